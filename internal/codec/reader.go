@@ -1,0 +1,147 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// ErrMalformed means that the input is not something a Writer produced.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Reader reads what a Writer wrote. After the first error every read returns
+// zero, so a decoder checks once, at its end.
+type Reader struct {
+	buf []byte
+	err error
+}
+
+// Decoder is a value that can read itself.
+type Decoder interface{ Decode(*Reader) }
+
+// Unmarshal decodes all of b into v, which may keep references into b.
+func Unmarshal(b []byte, v Decoder) error {
+	r := NewReader(b)
+	v.Decode(r)
+	return r.Finish()
+}
+
+// NewReader returns a Reader of b.
+func NewReader(b []byte) *Reader { return &Reader{buf: b} }
+
+// Fail records that the input broke one of the caller's own rules.
+func (r *Reader) Fail(why string) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w: %s", ErrMalformed, why)
+	}
+	r.buf = nil
+}
+
+// Err returns the first error so far.
+func (r *Reader) Err() error { return r.err }
+
+// Len returns the number of bytes not yet read.
+func (r *Reader) Len() int { return len(r.buf) }
+
+// Finish returns the first error, or an error if input is left over.
+func (r *Reader) Finish() error {
+	if len(r.buf) > 0 {
+		r.Fail("trailing bytes")
+	}
+	return r.err
+}
+
+// Take returns the next n bytes without copying, or nil if there are fewer.
+func (r *Reader) Take(n int) []byte {
+	if n < 0 || n > len(r.buf) {
+		r.Fail("truncated")
+		return nil
+	}
+	b := r.buf[:n:n]
+	r.buf = r.buf[n:]
+	return b
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Bool reads what Writer.Bool wrote.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Uint reads what Writer.Uint wrote.
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.buf)
+	if n <= 0 {
+		r.Fail("bad integer")
+		return 0
+	}
+	r.buf = r.buf[n:]
+	return v
+}
+
+// Int reads what Writer.Int wrote.
+func (r *Reader) Int() int64 {
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+// Count reads the number of elements that follow, each of which takes at least
+// size bytes.
+func (r *Reader) Count(size int) int {
+	n := r.Uint()
+	if n > uint64(len(r.buf)/size) {
+		r.Fail("count exceeds the input")
+		return 0
+	}
+	return int(n)
+}
+
+// Uint32 reads four bytes.
+func (r *Reader) Uint32() uint32 {
+	if b := r.Take(4); b != nil {
+		return binary.LittleEndian.Uint32(b)
+	}
+	return 0
+}
+
+// Uint64 reads eight bytes.
+func (r *Reader) Uint64() uint64 {
+	if b := r.Take(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Float32 reads four bytes.
+func (r *Reader) Float32() float32 { return math.Float32frombits(r.Uint32()) }
+
+// Float64 reads eight bytes.
+func (r *Reader) Float64() float64 { return math.Float64frombits(r.Uint64()) }
+
+// Bytes reads what Writer.Bytes wrote, without copying. Empty reads as nil.
+func (r *Reader) Bytes() []byte {
+	if n := r.Count(1); n > 0 {
+		return r.Take(n)
+	}
+	return nil
+}
+
+// Text reads what Writer.Text wrote.
+func (r *Reader) Text() string { return string(r.Bytes()) }
+
+// Floats reads what Writer.Floats wrote, into new memory. Empty reads as nil.
+func (r *Reader) Floats() []float32 {
+	n := r.Count(4)
+	if n == 0 {
+		return nil
+	}
+	v := make([]float32, n)
+	copy(FloatBytes(v), r.Take(4*n))
+	return v
+}

@@ -1,0 +1,110 @@
+// Package failpoint lets a test stop, delay or fail a running node at a named
+// moment. Points are inert until set, and a node accepts settings only if it
+// was started with TIDEWATER_FAILPOINTS=1 in its environment.
+//
+// The registry is the project's one piece of global state: a point must be
+// reachable from anywhere without showing in any signature.
+package failpoint
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// ErrInjected is what a point set to "fail" returns.
+var ErrInjected = errors.New("injected failure")
+
+type action struct {
+	verb string
+	span time.Duration
+}
+
+var (
+	setting sync.Mutex                        // serialises Set
+	points  atomic.Pointer[map[string]action] // nil when no point is set
+)
+
+// Armed reports whether any point is set. Hot paths ask before they build a name.
+func Armed() bool { return points.Load() != nil }
+
+func lookup(name string) action {
+	if set := points.Load(); set != nil {
+		return (*set)[name]
+	}
+	return action{}
+}
+
+// Hit performs the action set for name, if there is one.
+func Hit(name string) error {
+	switch a := lookup(name); a.verb {
+	case "fail":
+		return fmt.Errorf("%w at %s", ErrInjected, name)
+	case "sleep":
+		time.Sleep(a.span)
+	case "kill":
+		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	case "pause":
+		return errors.Join(Set(name, ""), syscall.Kill(os.Getpid(), syscall.SIGSTOP))
+	}
+	return nil
+}
+
+// Wall returns the wall clock, moved by the point "clock".
+func Wall() time.Time { return time.Now().Round(0).Add(lookup("clock").span) }
+
+// Set gives a point its action: "fail", "kill", "pause" (once), "sleep 50ms",
+// "shift -10s" (for "clock"), or "" for none.
+func Set(name, spec string) (err error) {
+	verb, arg, _ := strings.Cut(strings.TrimSpace(spec), " ")
+	a := action{verb: verb}
+	switch verb {
+	case "", "fail", "kill", "pause":
+	case "sleep", "shift":
+		if a.span, err = time.ParseDuration(arg); err != nil {
+			return err
+		}
+	default:
+		return fmt.Errorf("unknown failpoint action %q", verb)
+	}
+	setting.Lock()
+	defer setting.Unlock()
+	next := map[string]action{}
+	if set := points.Load(); set != nil {
+		maps.Copy(next, *set)
+	}
+	if next[name] = a; verb == "" {
+		delete(next, name)
+	}
+	if len(next) == 0 {
+		points.Store(nil)
+	} else {
+		points.Store(&next)
+	}
+	return nil
+}
+
+// Register serves "PUT /failpoints/NAME", whose body is the action, if the
+// environment allows it.
+func Register(mux *http.ServeMux) {
+	if os.Getenv("TIDEWATER_FAILPOINTS") != "1" {
+		return
+	}
+	mux.HandleFunc("PUT /failpoints/{name...}", func(w http.ResponseWriter, r *http.Request) {
+		spec, err := io.ReadAll(io.LimitReader(r.Body, 256))
+		if err == nil {
+			err = Set(r.PathValue("name"), string(spec))
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		}
+	})
+}
