@@ -1,0 +1,135 @@
+package workload
+
+import (
+	"math"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+// The recipe: a point from one of many overlapping Gaussians in a few latent
+// dimensions, bent by a random ReLU layer, projected, and blurred with noise.
+// journal/benchmark.md measures how hard the result is to search.
+const (
+	categories   = 2000
+	categorySkew = 0.7 // a category's weight is its rank to the minus this
+	spread       = 0.9 // of a category around its unit-normal centre...
+	spreadRange  = 0.3 // ...give or take this share
+	hiddenUnits  = 256
+
+	usualLatent, usualNoise = 24, 0.03
+	hardLatent, hardNoise   = 48, 0.1
+
+	// A query lies near one of many Zipf-popular topics. topicShare of its
+	// variance within the category is the topic's, and the rest is its own:
+	// enough that two queries on one topic have different answers.
+	topics     = 1 << 20
+	topicShare = 0.8
+)
+
+// Config chooses a synthetic catalogue.
+type Config struct {
+	Seed uint64
+	Dim  int
+	// Hard doubles the intrinsic dimension and triples the noise.
+	Hard bool
+	// Drift, unless zero, makes categories come and go. The first Drift rows
+	// come from fixed categories. After that each category gives way to a new
+	// one somewhere else once every Drift rows, each at its own moment.
+	Drift uint64
+}
+
+// Synthetic is a Source of listing embeddings.
+type Synthetic struct {
+	config     Config
+	latent     int
+	noise      float32
+	cumulative []float64 // of the categories' weights
+	hidden     []float32 // hiddenUnits rows of latent weights
+	output     []float32 // Dim rows of hiddenUnits weights
+}
+
+// New returns the catalogue that config describes.
+func New(config Config) *Synthetic {
+	s := &Synthetic{config: config, latent: usualLatent, noise: usualNoise}
+	if config.Hard {
+		s.latent, s.noise = hardLatent, hardNoise
+	}
+	var total float64
+	for rank := range categories {
+		total += math.Pow(float64(rank+1), -categorySkew)
+		s.cumulative = append(s.cumulative, total)
+	}
+	r := newRandom(config.Seed, forLayers, 0)
+	s.hidden = randomLayer(&r, s.latent, hiddenUnits)
+	s.output = randomLayer(&r, hiddenUnits, config.Dim)
+	return s
+}
+
+// randomLayer returns weights that preserve the variance of their inputs.
+func randomLayer(r *random, inputs, outputs int) []float32 {
+	weights := make([]float32, inputs*outputs)
+	r.addNormal(weights, float32(1/math.Sqrt(float64(inputs))))
+	return weights
+}
+
+// Dim implements Source.
+func (s *Synthetic) Dim() int { return s.config.Dim }
+
+// Row returns the vector of row n in a new slice.
+func (s *Synthetic) Row(n uint64) []float32 { return s.AppendRow(nil, n) }
+
+// Query returns query n, as asked before any drift, in a new slice.
+func (s *Synthetic) Query(n uint64) []float32 { return s.AppendQuery(nil, n, 0) }
+
+// AppendRow implements Source.
+func (s *Synthetic) AppendRow(dst []float32, n uint64) []float32 {
+	var buffer [hardLatent]float32
+	point := buffer[:s.latent]
+	r := newRandom(s.config.Seed, forRow, n)
+	deviation := s.centre(point, r.uniform(), n)
+	r.addNormal(point, deviation)
+	return s.appendEmbedding(dst, point, &r)
+}
+
+// AppendQuery implements Source.
+func (s *Synthetic) AppendQuery(dst []float32, n, newest uint64) []float32 {
+	var buffer [hardLatent]float32
+	point := buffer[:s.latent]
+	r := newRandom(s.config.Seed, forQuery, n)
+	topic := newRandom(s.config.Seed, forTopic, uint64(Zipf(r.uniform(), topics)))
+	// Some topics follow the newest categories, and others those on the way out.
+	lag := min(newest, uint64(topic.uniform()*float64(s.config.Drift)))
+	deviation := s.centre(point, topic.uniform(), newest-lag)
+	topic.addNormal(point, deviation*float32(math.Sqrt(topicShare)))
+	r.addNormal(point, deviation*float32(math.Sqrt(1-topicShare)))
+	return s.appendEmbedding(dst, point, &r)
+}
+
+// centre picks a category by u, adds to point its centre as of row n, and
+// returns its spread.
+func (s *Synthetic) centre(point []float32, u float64, n uint64) float32 {
+	category, _ := slices.BinarySearch(s.cumulative, u*s.cumulative[categories-1])
+	traits := newRandom(s.config.Seed, forCategory, uint64(category))
+	deviation := spread * (1 + spreadRange*(2*traits.uniform()-1))
+	var generation uint64
+	if drift := s.config.Drift; drift > 0 && n >= drift {
+		generation = (n - traits.next()%drift) / drift
+	}
+	r := newRandom(s.config.Seed, forCentre, generation*categories+uint64(category))
+	r.addNormal(point, 1)
+	return float32(deviation)
+}
+
+func (s *Synthetic) appendEmbedding(dst, point []float32, r *random) []float32 {
+	var hidden [hiddenUnits]float32
+	for i := range hidden {
+		hidden[i] = max(0, vector.Dot(point, s.hidden[i*s.latent:][:s.latent]))
+	}
+	dst = slices.Grow(dst, s.config.Dim)
+	for i := range s.config.Dim {
+		dst = append(dst, vector.Dot(hidden[:], s.output[i*hiddenUnits:][:hiddenUnits]))
+	}
+	r.addNormal(dst[len(dst)-s.config.Dim:], s.noise)
+	return dst
+}
