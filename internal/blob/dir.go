@@ -1,0 +1,209 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// drafts is the folder in which an object is written before it has a name.
+	drafts = ".drafts"
+	// draftLifetime is far longer than any Put. Sweeping a draft whose writer
+	// is only paused is still safe: that Put fails.
+	draftLifetime = 10 * time.Minute
+)
+
+// dirStore keeps each object in a file.
+//
+// Put writes and syncs a draft, hard-links it to its name, syncs the folders
+// and only then removes the draft. Unlike a rename, a link fails if the name
+// is taken, which excludes other processes with no lock to be left behind.
+type dirStore struct{ root string }
+
+func openDir(root string) (Store, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	d := dirStore{root}
+	if err := os.MkdirAll(d.path(drafts), 0o755); err != nil {
+		return nil, fmt.Errorf("open object store: %w", err)
+	}
+	d.sweepDrafts()
+	return d, syncFolder(filepath.Dir(root))
+}
+
+func (d dirStore) path(name string) string { return filepath.Join(d.root, name) }
+
+func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
+	if err := cmp.Or(checkName(name), ctx.Err()); err != nil {
+		return err
+	}
+	draft := d.path(path.Join(drafts, rand.Text()))
+	defer os.Remove(draft)
+	if err := writeSynced(draft, data); err != nil {
+		return err
+	}
+	switch err := d.link(draft, name); {
+	case errors.Is(err, fs.ErrExist):
+		// A caller that retries takes this to mean that its object is safe.
+		return cmp.Or(d.syncName(name), exists(name))
+	case err != nil:
+		return err
+	}
+	return d.syncName(name)
+}
+
+// link gives a draft its name. It tries again if a Delete removes the folder,
+// for being empty, just as it is needed.
+func (d dirStore) link(draft, name string) (err error) {
+	for range 100 {
+		if err = os.MkdirAll(d.path(path.Dir(name)), 0o755); err != nil {
+			err = fmt.Errorf("make folder for %s: %v", name, err) // not to be taken for ErrExist
+			continue
+		}
+		if err = os.Link(draft, d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
+// syncName syncs every folder above name, since any of them may have just been
+// made, by this process or another.
+func (d dirStore) syncName(name string) error {
+	for name != "." {
+		name = path.Dir(name)
+		if err := syncFolder(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// open opens an object and returns its size. A second link means that the Put
+// has not finished, and perhaps never will; open then syncs for it, so that
+// nobody acts on an object that a power cut could take back.
+func (d dirStore) open(ctx context.Context, name string) (*os.File, int64, error) {
+	if err := cmp.Or(checkName(name), ctx.Err()); err != nil {
+		return nil, 0, err
+	}
+	f, err := os.Open(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, notFound(name)
+	} else if err != nil {
+		return nil, 0, err
+	}
+	info, err := f.Stat()
+	if err == nil && info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		err = d.syncName(name)
+	}
+	if err != nil {
+		f.Close()
+		return nil, 0, err
+	}
+	return f, info.Size(), nil
+}
+
+func (d dirStore) Get(ctx context.Context, name string) ([]byte, error) {
+	f, size, err := d.open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, size)
+	if _, err := io.ReadFull(f, data); err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	return data, nil
+}
+
+func (d dirStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	f, _, err := d.open(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.ReadAt(p, offset); err != nil {
+		return fmt.Errorf("read %d bytes at %d of %s: %w", len(p), offset, name, err)
+	}
+	return nil
+}
+
+func (d dirStore) List(ctx context.Context, folder string) ([]Object, error) {
+	if err := cmp.Or(checkFolder(folder), ctx.Err()); err != nil {
+		return nil, err
+	}
+	d.sweepDrafts() // whoever lists is usually collecting garbage
+	var objects []Object
+	err := fs.WalkDir(os.DirFS(d.root), path.Clean(folder), func(name string, e fs.DirEntry, err error) error {
+		if name == drafts {
+			return fs.SkipDir
+		}
+		if err == nil && !e.IsDir() {
+			var info fs.FileInfo
+			if info, err = e.Info(); err == nil {
+				objects = append(objects, Object{name, info.Size(), info.ModTime()})
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // deleted under our feet
+		}
+		return err
+	})
+	slices.SortFunc(objects, byName)
+	return objects, err
+}
+
+func (d dirStore) Delete(ctx context.Context, name string) error {
+	if err := cmp.Or(checkName(name), ctx.Err()); err != nil {
+		return err
+	}
+	if err := os.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for folder := path.Dir(name); folder != "."; folder = path.Dir(folder) {
+		if syscall.Rmdir(d.path(folder)) != nil {
+			break // not empty
+		}
+	}
+	return nil
+}
+
+// sweepDrafts removes what writers left behind when they died.
+func (d dirStore) sweepDrafts() {
+	entries, _ := os.ReadDir(d.path(drafts))
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && time.Since(info.ModTime()) > draftLifetime {
+			os.Remove(d.path(path.Join(drafts, e.Name())))
+		}
+	}
+}
+
+func writeSynced(file string, data []byte) error {
+	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return cmp.Or(err, f.Sync(), f.Close())
+}
+
+func syncFolder(folder string) error {
+	f, err := os.Open(folder)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.Sync(), f.Close())
+}
