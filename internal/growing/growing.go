@@ -1,0 +1,110 @@
+// Package growing holds the writes to one shard that are above the frontier,
+// and reads them as of any timestamp.
+//
+// Invariant: a Segment holds every write to its shard in (Floor, Newest], with
+// no gap, and answers only about intervals inside that one.
+package growing
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// Change is a write with the timestamp that the log gave it. It is immutable.
+type Change struct {
+	Time hlc.Timestamp
+	schema.Write
+}
+
+// Encode implements codec.Encoder.
+func (c *Change) Encode(w *codec.Writer) {
+	w.Uint64(uint64(c.Time))
+	c.Write.Encode(w)
+}
+
+// Decode implements codec.Decoder.
+func (c *Change) Decode(r *codec.Reader) {
+	c.Time = hlc.Timestamp(r.Uint64())
+	c.Write.Decode(r)
+}
+
+// Segment is a growing segment. It has one writer and any number of readers.
+type Segment struct {
+	mu            sync.RWMutex // guards the fields below, but not what a Change holds
+	floor, newest hlc.Timestamp
+	changes       []*Change // by rising time; never overwritten, so a slice of it is a snapshot
+	size          int
+}
+
+// New returns an empty segment that will hold the writes above floor.
+func New(floor hlc.Timestamp) *Segment { return &Segment{floor: floor, newest: floor} }
+
+// Append adds the next write, which must be later than Newest.
+func (s *Segment) Append(c *Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.Time <= s.newest {
+		panic("growing: write at " + c.Time.String() + " is not after " + s.newest.String())
+	}
+	s.changes, s.newest = append(s.changes, c), c.Time
+	s.size += c.Size()
+}
+
+// Size returns roughly how many bytes c takes when encoded.
+func (c *Change) Size() int { return c.Rows.Size() + 10*len(c.Deletes) }
+
+// Advance records that no write at or before t is still to come.
+func (s *Segment) Advance(t hlc.Timestamp) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.newest = max(s.newest, t)
+}
+
+// Trim forgets the writes at or below floor, or below Newest if that is lower.
+func (s *Segment) Trim(floor hlc.Timestamp) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.floor = max(s.floor, min(floor, s.newest))
+	n := s.countThrough(s.floor)
+	for _, c := range s.changes[:n] {
+		s.size -= c.Size()
+	}
+	if n > 0 {
+		s.changes = append([]*Change(nil), s.changes[n:]...)
+	}
+}
+
+// Bounds returns the interval (floor, newest] that the segment holds.
+func (s *Segment) Bounds() (floor, newest hlc.Timestamp) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.floor, s.newest
+}
+
+// Size returns the sum of the sizes of the changes held.
+func (s *Segment) Size() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.size
+}
+
+// Changes returns the writes in (after, through], oldest first, without copying.
+// It fails with failure.NotServed unless the segment holds that whole interval.
+func (s *Segment) Changes(after, through hlc.Timestamp) ([]*Change, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if after < s.floor || through > s.newest || after > through {
+		return nil, failure.NotServed.Errorf("asked for writes in (%v, %v] but holding (%v, %v]", after, through, s.floor, s.newest)
+	}
+	end := s.countThrough(through)
+	return s.changes[s.countThrough(after):end:end], nil
+}
+
+func (s *Segment) countThrough(t hlc.Timestamp) int {
+	return sort.Search(len(s.changes), func(i int) bool { return s.changes[i].Time > t })
+}

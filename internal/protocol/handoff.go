@@ -1,0 +1,95 @@
+package protocol
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// The messages in this file are rare, so they travel as JSON, through Ask and Answer.
+
+// AskBacklog asks any replica of a shard what it has applied above After.
+type AskBacklog struct {
+	Shard catalog.ShardID
+	After hlc.Timestamp
+	// Budget is how many bytes the asker would like one seal to hold.
+	Budget int
+}
+
+// Backlog describes a shard's writes above some frontier.
+type Backlog struct {
+	Leader  transport.Addr // as far as this replica knows
+	Newest  hlc.Timestamp  // of any applied entry, a tick too
+	Oldest  hlc.Timestamp  // of the first write above the frontier, or 0
+	Changes int            // rows written and keys deleted
+	Bytes   int
+	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
+	Cut hlc.Timestamp
+}
+
+// Seal asks any replica of a shard to store the net effect of its writes in
+// (After, Through] as File. A leader that has not reached Through ticks up to it;
+// a follower waits a moment and then fails with failure.NotServed.
+type Seal struct {
+	Shard          catalog.ShardID
+	After, Through hlc.Timestamp
+	File           string
+}
+
+// Prepared says that a query node can serve all its regions of a view.
+type Prepared struct {
+	Regions []RegionState
+}
+
+// RegionState is what a query node knows of a region and a view does not.
+type RegionState struct {
+	ID         view.RegionID
+	Live, Dead int
+	Probes     uint64 // cells of it scanned on this node so far
+}
+
+// Upkeep asks the coordinator to do some work now, and how far it has got.
+// Asking again is harmless.
+type Upkeep struct {
+	Collection catalog.ID
+	// Seal asks that the frontier pass every write at or below it.
+	Seal hlc.Timestamp
+	// Compact asks also that rows deleted at or below it be dropped from their files.
+	Compact hlc.Timestamp
+}
+
+// UpkeepState says whether a published view satisfies an Upkeep.
+type UpkeepState struct{ Sealed, Compacted bool }
+
+// Ask makes a call whose request and reply are JSON.
+func Ask[Reply any](ctx context.Context, net *transport.Network, to transport.Addr, kind transport.Kind, request any) (Reply, error) {
+	var reply Reply
+	body, err := json.Marshal(request)
+	if err == nil {
+		body, err = net.Call(ctx, to, transport.Bulk, kind, body)
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &reply)
+	}
+	return reply, err
+}
+
+// Answer serves the calls that Ask makes, up to limit at once.
+func Answer[Request, Reply any](net *transport.Network, kind transport.Kind, limit int, handler func(context.Context, Request) (Reply, error)) {
+	net.Serve(kind, limit, func(ctx context.Context, body []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, failure.Invalid.Errorf("message of kind %d: %w", kind, err)
+		}
+		reply, err := handler(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	})
+}

@@ -1,0 +1,33 @@
+// Package protocol holds the messages through which the roles meet. No role
+// imports another.
+package protocol
+
+import "github.com/parcelbright/tidewater/internal/transport"
+
+// The kinds of message. The numbers are part of the wire format.
+const (
+	// Between stream nodes.
+	KindRaft transport.Kind = 1
+
+	// From gateways to stream nodes, and back: 10 to 19.
+
+	// KindReadGrowing is a call from a gateway to a stream node: ReadGrowing, read.Result.
+	KindReadGrowing transport.Kind = 20
+	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
+	KindReadSealed transport.Kind = 21
+
+	// KindBacklog is a call from the coordinator to a stream node: AskBacklog, Backlog.
+	KindBacklog transport.Kind = 30
+	// KindSeal is a call from the coordinator to a stream node: Seal, struct{}.
+	KindSeal transport.Kind = 31
+	// KindPrepare is a call from the coordinator to a query node: view.View, Prepared.
+	KindPrepare transport.Kind = 32
+
+	// From the coordinator to index nodes: 40 to 49.
+
+	// KindUpkeep is a call from a gateway to the coordinator: Upkeep, UpkeepState.
+	KindUpkeep transport.Kind = 50
+	// KindRefresh is a call to any node, which replies once it has acted on the
+	// newest catalog. Neither has a body.
+	KindRefresh transport.Kind = 51
+)

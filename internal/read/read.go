@@ -1,0 +1,106 @@
+// Package read is the question that growing and sealed segments both answer,
+// and the rule by which their answers are merged.
+package read
+
+import (
+	"cmp"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+// Mode is a kind of question.
+type Mode uint8
+
+// The modes.
+const (
+	Nearest Mode = iota // the Limit rows nearest Vector, approximately
+	Exact               // the same, from every row's original vector
+	Scan                // the Limit rows with the lowest keys
+	Count               // how many rows there are
+)
+
+// MaxLimit is the most rows that a client may ask for, as in Milvus.
+const MaxLimit = 16384
+
+// Request is a question about the live rows that pass Filter, less those in Exclude.
+type Request struct {
+	Mode   Mode
+	Metric vector.Metric
+	Vector []float32
+	Limit  int
+	Filter *filter.Expr
+	// Exclude lists, without repeats, keys whose rows the asker knows to be stale.
+	Exclude []schema.Key
+	// WantAttrs and WantVector say what a Hit carries beside its key.
+	WantAttrs, WantVector bool
+}
+
+// Hit is one row of an answer.
+type Hit struct {
+	schema.Row
+	Distance float32 // as vector.Metric.Distance gives it; zero in a Scan
+}
+
+// Compare orders hits by distance and then by key.
+func Compare(a, b Hit) int {
+	if c := cmp.Compare(a.Distance, b.Distance); c != 0 {
+		return c
+	}
+	return a.Key.Compare(b.Key)
+}
+
+// Result is an answer: a Count, or Hits in the order of Compare.
+type Result struct {
+	Hits  []Hit
+	Count int64
+}
+
+// Encode implements codec.Encoder.
+func (q *Request) Encode(w *codec.Writer) {
+	w.Byte(byte(q.Mode))
+	w.Byte(byte(q.Metric))
+	w.Floats(q.Vector)
+	w.Uint(uint64(q.Limit))
+	q.Filter.Encode(w)
+	schema.EncodeKeys(w, q.Exclude)
+	w.Bool(q.WantAttrs)
+	w.Bool(q.WantVector)
+}
+
+// Decode implements codec.Decoder.
+func (q *Request) Decode(r *codec.Reader) {
+	*q = Request{
+		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
+		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
+	}
+	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*MaxLimit {
+		r.Fail("mode, metric or limit out of range")
+	}
+}
+
+// Encode implements codec.Encoder.
+func (a *Result) Encode(w *codec.Writer) {
+	w.Int(a.Count)
+	w.Count(len(a.Hits))
+	for i := range a.Hits {
+		hit := &a.Hits[i]
+		hit.Key.Encode(w)
+		w.Float32(hit.Distance)
+		w.Floats(hit.Vector)
+		w.Bytes(hit.Attrs)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (a *Result) Decode(r *codec.Reader) {
+	a.Count = r.Int()
+	a.Hits = make([]Hit, r.Count(8))
+	for i := range a.Hits {
+		hit := &a.Hits[i]
+		hit.Key.Decode(r)
+		hit.Distance, hit.Vector, hit.Attrs = r.Float32(), r.Floats(), r.Bytes()
+	}
+}

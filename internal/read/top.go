@@ -1,0 +1,35 @@
+package read
+
+import "slices"
+
+// Top keeps the best hits offered to it, in the order of Compare.
+type Top struct {
+	limit int
+	hits  []Hit // fewer than twice the limit, unordered
+	full  bool  // at least limit hits are no worse than worst
+	worst Hit
+}
+
+// NewTop returns a Top that keeps limit hits. The limit must be positive.
+func NewTop(limit int) Top { return Top{limit: limit} }
+
+// Admits reports whether a hit at that distance could be kept, so that a scan
+// can pass over most rows before it looks at anything else.
+func (t *Top) Admits(distance float32) bool { return !t.full || distance <= t.worst.Distance }
+
+// Offer considers a hit.
+func (t *Top) Offer(hit Hit) {
+	if t.full && Compare(hit, t.worst) >= 0 {
+		return
+	}
+	if t.hits = append(t.hits, hit); len(t.hits) == 2*t.limit {
+		t.full, t.worst = true, t.Hits()[t.limit-1]
+	}
+}
+
+// Hits returns the hits kept so far, best first.
+func (t *Top) Hits() []Hit {
+	slices.SortFunc(t.hits, Compare)
+	t.hits = t.hits[:min(len(t.hits), t.limit)]
+	return t.hits
+}

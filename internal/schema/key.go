@@ -1,0 +1,81 @@
+package schema
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+)
+
+// Key is a row's ID. A collection uses one of the two fields and leaves the
+// other zero. Keys are always compared in full, never by their hashes.
+type Key struct {
+	Int int64
+	Str string
+}
+
+// Hash is the same on every node and in every version: it places keys on shards.
+func (k Key) Hash() uint64 {
+	if k.Str != "" {
+		return xxhash.Sum64String(k.Str)
+	}
+	h := uint64(k.Int) // SplitMix64's finaliser
+	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
+	h = (h ^ h>>27) * 0x94d049bb133111eb
+	return h ^ h>>31
+}
+
+// Shard returns which of n shards orders the writes to k. It uses the hash's
+// high bits, leaving the low ones to hash tables.
+func (k Key) Shard(n int) int { return int((k.Hash() >> 32) * uint64(n) >> 32) }
+
+// Compare orders keys by value.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Int, other.Int), cmp.Compare(k.Str, other.Str))
+}
+
+// String shows k as a filter would spell it.
+func (k Key) String() string {
+	if k.Str != "" {
+		return strconv.Quote(k.Str)
+	}
+	return strconv.FormatInt(k.Int, 10)
+}
+
+// Encode implements codec.Encoder.
+func (k Key) Encode(w *codec.Writer) {
+	w.Text(k.Str)
+	if k.Str == "" {
+		w.Int(k.Int)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (k *Key) Decode(r *codec.Reader) {
+	if *k = (Key{Str: r.Text()}); k.Str == "" {
+		k.Int = r.Int()
+	}
+}
+
+// EncodeKeys writes a list of keys.
+func EncodeKeys(w *codec.Writer, keys []Key) {
+	w.Count(len(keys))
+	for _, k := range keys {
+		k.Encode(w)
+	}
+}
+
+// DecodeKeys reads what EncodeKeys wrote.
+func DecodeKeys(r *codec.Reader) []Key {
+	n := r.Count(2)
+	if n == 0 {
+		return nil
+	}
+	keys := make([]Key, n)
+	for i := range keys {
+		keys[i].Decode(r)
+	}
+	return keys
+}

@@ -1,0 +1,57 @@
+package schema
+
+import "github.com/parcelbright/tidewater/internal/codec"
+
+// Write is one shard's part of a client's call. It applies atomically: first
+// the deletes, then the rows, each replacing any earlier row with its key.
+type Write struct {
+	Deletes []Key
+	Rows    Rows
+	// Tags is empty, or holds for each row the cell that the writer found
+	// nearest. A tag is a hint: its cell may be gone by the time it is read.
+	Tags []Tag
+}
+
+// Tag names a cell of the sealed side.
+type Tag struct {
+	Region uint32
+	Cell   uint32
+}
+
+// Encode implements codec.Encoder.
+func (x *Write) Encode(w *codec.Writer) {
+	EncodeKeys(w, x.Deletes)
+	x.Rows.Encode(w)
+	EncodeTags(w, x.Tags)
+}
+
+// Decode implements codec.Decoder.
+func (x *Write) Decode(r *codec.Reader) {
+	x.Deletes = DecodeKeys(r)
+	x.Rows.Decode(r)
+	if x.Tags = DecodeTags(r); x.Tags != nil && len(x.Tags) != x.Rows.Len() {
+		r.Fail("the tags do not match the rows")
+	}
+}
+
+// EncodeTags writes a list of tags.
+func EncodeTags(w *codec.Writer, tags []Tag) {
+	w.Count(len(tags))
+	for _, tag := range tags {
+		w.Uint(uint64(tag.Region))
+		w.Uint(uint64(tag.Cell))
+	}
+}
+
+// DecodeTags reads what EncodeTags wrote.
+func DecodeTags(r *codec.Reader) []Tag {
+	n := r.Count(2)
+	if n == 0 {
+		return nil
+	}
+	tags := make([]Tag, n)
+	for i := range tags {
+		tags[i] = Tag{uint32(r.Uint()), uint32(r.Uint())}
+	}
+	return tags
+}

@@ -1,0 +1,58 @@
+// Package view records what the sealed side of a collection holds, and who
+// serves it.
+//
+// Invariant: the regions of a published View hold exactly the rows live at its
+// Frontier, each row once. Sealing, compacting and moving are all one step from
+// one View to the next: two steps would show a row twice, or not at all.
+package view
+
+import (
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// Number counts a collection's views. View 0 is empty, has frontier 0, and is
+// in force without ever being published.
+type Number uint64
+
+// RegionID identifies a region within its collection. Rewriting a region gives
+// it a new ID, and a published ID is never used again.
+type RegionID uint32
+
+// View is immutable.
+type View struct {
+	Collection catalog.ID
+	Number     Number
+	// Stamp is random. It tells this view from another that a rival coordinator
+	// prepared under the same number, and that was never published.
+	Stamp    uint64
+	Frontier hlc.Timestamp
+	// Oldest is the oldest view that must stay servable, because no later one is
+	// known to have all its copies loaded. Floor is that view's frontier: writes
+	// above it must stay readable on the growing side. Neither ever falls.
+	Oldest Number
+	Floor  hlc.Timestamp
+
+	Regions []Region // by rising ID
+	Deltas  []Delta  // consecutive, from the oldest region's base to Frontier
+}
+
+// Region is a sealed segment: the unit of placement, replication and compaction.
+// It holds the rows of its base file, less those whose keys a delta lists as
+// changed after Base.
+type Region struct {
+	ID   RegionID
+	File string
+	Base hlc.Timestamp // every row in File was live at this time
+	Rows int           // in File
+	// Normalized says that the cells were drawn around unit vectors, for COSINE.
+	Normalized bool
+	Owners     []transport.Addr
+}
+
+// Delta is a file that lists every key changed in (After, Through], on any shard.
+type Delta struct {
+	File           string
+	After, Through hlc.Timestamp
+}
