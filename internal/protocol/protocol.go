@@ -22,6 +22,11 @@ const (
 	KindSeal transport.Kind = 31
 	// KindPrepare is a call from the coordinator to a query node: view.View, Prepared.
 	KindPrepare transport.Kind = 32
+	// KindPreload is a call from the coordinator to a query node: view.View, struct{}.
+	// The view is a draft, never served, of regions that the node is about to own.
+	// The node loads them without holding up any Prepare, and keeps them for a
+	// minute, so that a Prepare that names the same files has only to catch up.
+	KindPreload transport.Kind = 33
 
 	// From the coordinator to index nodes: 40 to 49.
 

@@ -7,6 +7,10 @@
 package view
 
 import (
+	"cmp"
+	"slices"
+	"sort"
+
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -33,6 +37,11 @@ type View struct {
 	// above it must stay readable on the growing side. Neither ever falls.
 	Oldest Number
 	Floor  hlc.Timestamp
+	// Cutoff condemns every file born before it that this view does not name.
+	// See Condemns. It never falls.
+	Cutoff Number
+	// LastRegion is the highest ID that any view so far has given out.
+	LastRegion RegionID
 
 	Regions []Region // by rising ID
 	Deltas  []Delta  // consecutive, from the oldest region's base to Frontier
@@ -55,4 +64,18 @@ type Region struct {
 type Delta struct {
 	File           string
 	After, Through hlc.Timestamp
+}
+
+// Region returns the region with that ID, or nil.
+func (v *View) Region(id RegionID) *Region {
+	i, found := slices.BinarySearchFunc(v.Regions, id, func(r Region, id RegionID) int { return cmp.Compare(r.ID, id) })
+	if !found {
+		return nil
+	}
+	return &v.Regions[i]
+}
+
+// DeltasAfter returns the deltas that hold any change later than t.
+func (v *View) DeltasAfter(t hlc.Timestamp) []Delta {
+	return v.Deltas[sort.Search(len(v.Deltas), func(i int) bool { return v.Deltas[i].Through > t }):]
 }
