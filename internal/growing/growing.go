@@ -39,6 +39,8 @@ type Segment struct {
 	floor, newest hlc.Timestamp
 	changes       []*Change // by rising time; never overwritten, so a slice of it is a snapshot
 	size          int
+
+	keys history // locked before mu
 }
 
 // New returns an empty segment that will hold the writes above floor.
@@ -68,14 +70,19 @@ func (s *Segment) Advance(t hlc.Timestamp) {
 // Trim forgets the writes at or below floor, or below Newest if that is lower.
 func (s *Segment) Trim(floor hlc.Timestamp) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.floor = max(s.floor, min(floor, s.newest))
-	n := s.countThrough(s.floor)
-	for _, c := range s.changes[:n] {
-		s.size -= c.Size()
-	}
-	if n > 0 {
+	floor = max(s.floor, min(floor, s.newest))
+	s.floor = floor
+	if n := s.countThrough(floor); n > 0 {
+		for _, c := range s.changes[:n] {
+			s.size -= c.Size()
+		}
 		s.changes = append([]*Change(nil), s.changes[n:]...)
+	}
+	s.mu.Unlock()
+	for more := true; more; {
+		s.keys.mu.Lock()
+		more = s.keys.trim(floor)
+		s.keys.mu.Unlock()
 	}
 }
 
@@ -103,6 +110,16 @@ func (s *Segment) Changes(after, through hlc.Timestamp) ([]*Change, error) {
 	}
 	end := s.countThrough(through)
 	return s.changes[s.countThrough(after):end:end], nil
+}
+
+// since returns the writes held that are later than t.
+func (s *Segment) since(t hlc.Timestamp) []*Change {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if n := len(s.changes); n == 0 || s.changes[n-1].Time <= t {
+		return nil
+	}
+	return s.changes[s.countThrough(t):]
 }
 
 func (s *Segment) countThrough(t hlc.Timestamp) int {

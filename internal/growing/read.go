@@ -1,12 +1,114 @@
 package growing
 
 import (
+	"slices"
+
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 // Read answers q from the rows written in (after, through] and live at through.
+// The hits point into the segment's changes.
 func (s *Segment) Read(after, through hlc.Timestamp, q *read.Request) (read.Result, error) {
-	_, err := s.Changes(after, through)
-	return read.Result{}, err
+	changes, err := s.Changes(after, through)
+	if err != nil {
+		return read.Result{}, err
+	}
+	r := s.newReading(through, q)
+	if keys, limited, _ := q.Filter.Keys(); limited {
+		r.lookUp(keys, after)
+	} else {
+		r.scan(changes)
+	}
+	return r.finish(after)
+}
+
+// reading gathers the answer to one request.
+type reading struct {
+	segment  *Segment
+	snapshot hlc.Timestamp
+	q        *read.Request
+	exclude  map[schema.Key]bool
+	top      read.Top
+	count    int64
+}
+
+func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
+	r := reading{segment: s, snapshot: snapshot, q: q, top: read.NewTop(max(q.Limit, 1))}
+	if len(q.Exclude) > 0 {
+		r.exclude = make(map[schema.Key]bool, len(q.Exclude))
+		for _, key := range q.Exclude {
+			r.exclude[key] = true
+		}
+	}
+	return r
+}
+
+func (r *reading) ranked() bool { return r.q.Mode == read.Nearest || r.q.Mode == read.Exact }
+
+func (r *reading) version(key schema.Key) *version {
+	h := r.segment.history()
+	defer h.mu.RUnlock()
+	v, _ := h.at(key, r.snapshot)
+	return v
+}
+
+func (r *reading) lookUp(keys []schema.Key, after hlc.Timestamp) {
+	for _, key := range keys {
+		v := r.version(key)
+		if v == nil || v.row == deleted || v.change.Time <= after {
+			continue
+		}
+		var distance float32
+		if r.ranked() {
+			distance = r.q.Metric.Distance(r.q.Vector, v.change.Rows.Row(v.row).Vector)
+		}
+		r.offer(v.change, v.row, distance)
+	}
+}
+
+func (r *reading) scan(changes []*Change) {
+	var distances []float32
+	for _, c := range changes {
+		distances = slices.Grow(distances[:0], c.Rows.Len())[:c.Rows.Len()]
+		if r.ranked() && len(distances) > 0 {
+			r.q.Metric.Distances(distances, r.q.Vector, c.Rows.Vectors)
+		}
+		for i, distance := range distances {
+			if r.top.Admits(distance) {
+				r.offer(c, i, distance)
+			}
+		}
+	}
+}
+
+// offer takes row i of c if it is wanted, and live at the snapshot.
+func (r *reading) offer(c *Change, i int, distance float32) {
+	row := c.Rows.Row(i)
+	if r.exclude[row.Key] || !r.q.Filter.Match(row.Key, row.Attrs) {
+		return
+	}
+	if v := r.version(row.Key); v == nil || v.change != c || v.row != i {
+		return
+	}
+	if r.q.Mode == read.Count {
+		r.count++
+		return
+	}
+	if !r.q.WantVector {
+		row.Vector = nil
+	}
+	if !r.q.WantAttrs {
+		row.Attrs = nil
+	}
+	r.top.Offer(read.Hit{Row: row, Distance: distance})
+}
+
+// finish returns the answer, unless a trim took part of the interval meanwhile.
+func (r *reading) finish(after hlc.Timestamp) (read.Result, error) {
+	if _, err := r.segment.Changes(after, r.snapshot); err != nil {
+		return read.Result{}, err
+	}
+	return read.Result{Hits: r.top.Hits(), Count: r.count}, nil
 }

@@ -1,0 +1,106 @@
+package growing
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+const testKeys = 30
+
+func randomChange(rng *rand.Rand, at hlc.Timestamp) *Change {
+	c := &Change{Time: at}
+	for range rng.IntN(3) {
+		c.Deletes = append(c.Deletes, schema.Key{Int: rng.Int64N(testKeys)})
+	}
+	for range rng.IntN(4) {
+		c.Rows.Append(schema.Row{Key: schema.Key{Int: rng.Int64N(testKeys)}, Vector: []float32{rng.Float32()}})
+	}
+	return c
+}
+
+// replay is the model: it applies the log to a map.
+func replay(log []*Change, after, through hlc.Timestamp) (live []read.Hit, fates map[schema.Key]Fate) {
+	rows, fates := map[schema.Key]float32{}, map[schema.Key]Fate{}
+	for _, c := range log[after:through] {
+		for _, key := range c.Deletes {
+			delete(rows, key)
+			fates[key] = Fate{Changed: true}
+		}
+		for i, key := range c.Rows.Keys {
+			rows[key], fates[key] = c.Rows.Vectors[i], Fate{Changed: true}
+		}
+	}
+	for _, c := range slices.Backward(log[through:]) {
+		for _, key := range c.Deletes {
+			fates[key] = Fate{fates[key].Changed, c.Time}
+		}
+	}
+	for key, x := range rows {
+		live = append(live, read.Hit{Row: schema.Row{Key: key}, Distance: x * x})
+	}
+	slices.SortFunc(live, read.Compare)
+	return live, fates
+}
+
+func sameHit(a, b read.Hit) bool { return read.Compare(a, b) == 0 }
+
+func TestEveryIntervalMatchesAMap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	s := New(0)
+	var log []*Change
+	var floor hlc.Timestamp
+	between := func(low, high hlc.Timestamp) hlc.Timestamp {
+		return low + hlc.Timestamp(rng.IntN(int(high-low)+1))
+	}
+	for now := hlc.Timestamp(1); now < 3000; now++ {
+		log = append(log, randomChange(rng, now))
+		s.Append(log[now-1])
+		if rng.IntN(60) == 0 {
+			floor = between(floor, now)
+			s.Trim(floor)
+		}
+		if rng.IntN(3) == 0 {
+			continue // let the history fall behind
+		}
+		after := between(floor, now)
+		through := between(after, now)
+		live, fates := replay(log, after, through)
+
+		got, err := s.Read(after, through, &read.Request{Mode: read.Exact, Vector: []float32{0}, Limit: 5})
+		if want := live[:min(5, len(live))]; err != nil || !slices.EqualFunc(got.Hits, want, sameHit) {
+			t.Fatalf("(%v, %v]: got %v, %v; want %v", after, through, got.Hits, err, want)
+		}
+		if got, _ = s.Read(after, through, &read.Request{Mode: read.Count}); got.Count != int64(len(live)) {
+			t.Fatalf("(%v, %v]: counted %d, want %d", after, through, got.Count, len(live))
+		}
+		all := map[schema.Key]Fate{}
+		s.Fates(all, after, through)
+		for i := range int64(testKeys) {
+			key := schema.Key{Int: i}
+			if one := s.Fate(key, after, through); one != fates[key] || all[key] != one {
+				t.Fatalf("(%v, %v]: key %v has fates %v and %v, want %v", after, through, key, one, all[key], fates[key])
+			}
+		}
+	}
+	if s.Trim(hlc.Max); len(s.keys.latest) > 0 || s.Size() != 0 {
+		t.Errorf("%d keys and %d bytes outlived their changes", len(s.keys.latest), s.Size())
+	}
+}
+
+func TestRefusesAnIntervalThatItLacks(t *testing.T) {
+	s := New(10)
+	s.Advance(20)
+	for _, interval := range [][2]hlc.Timestamp{{9, 15}, {15, 21}} {
+		_, err := s.Read(interval[0], interval[1], &read.Request{Mode: read.Count})
+		if !errors.Is(err, failure.NotServed) {
+			t.Errorf("%v: got %v", interval, err)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package growing
+
+import (
+	"sync"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// history lists what happened to each key of a segment. Readers bring it up to
+// date, so a replica that nobody reads pays nothing for it.
+type history struct {
+	mu      sync.RWMutex // guards the fields below, and every version's prev
+	latest  map[schema.Key]*version
+	changes []*Change // those indexed, by rising time
+	through hlc.Timestamp
+}
+
+// version is one thing that happened to a key.
+type version struct {
+	change *Change
+	row    int      // in change.Rows, or deleted
+	prev   *version // older, or nil
+}
+
+const deleted = -1
+
+// history returns the segment's history, complete up to the present, locked for
+// reading. The caller unlocks it.
+func (s *Segment) history() *history {
+	h := &s.keys
+	h.mu.RLock()
+	if len(s.since(h.through)) == 0 {
+		return h
+	}
+	h.mu.RUnlock()
+	h.mu.Lock()
+	for _, c := range s.since(h.through) {
+		h.add(c)
+	}
+	h.mu.Unlock()
+	h.mu.RLock()
+	return h
+}
+
+func (h *history) add(c *Change) {
+	if h.latest == nil {
+		h.latest = map[schema.Key]*version{}
+	}
+	versions := make([]version, 0, len(c.Deletes)+c.Rows.Len())
+	record := func(key schema.Key, row int) {
+		versions = append(versions, version{c, row, h.latest[key]})
+		h.latest[key] = &versions[len(versions)-1]
+	}
+	for _, key := range c.Deletes {
+		record(key, deleted)
+	}
+	for row, key := range c.Rows.Keys {
+		record(key, row)
+	}
+	h.changes, h.through = append(h.changes, c), c.Time
+}
+
+// trimStep bounds the changes forgotten under one hold of the lock.
+const trimStep = 32
+
+// trim forgets some changes at or below floor, and reports whether more remain.
+func (h *history) trim(floor hlc.Timestamp) bool {
+	for range trimStep {
+		if len(h.changes) == 0 || h.changes[0].Time > floor {
+			return false
+		}
+		for _, keys := range [][]schema.Key{h.changes[0].Deletes, h.changes[0].Rows.Keys} {
+			for _, key := range keys {
+				h.forget(key, floor)
+			}
+		}
+		h.changes[0], h.changes = nil, h.changes[1:]
+	}
+	return true
+}
+
+func (h *history) forget(key schema.Key, floor hlc.Timestamp) {
+	v := h.latest[key]
+	if v == nil || v.change.Time <= floor {
+		delete(h.latest, key)
+		return
+	}
+	for v.prev != nil && v.prev.change.Time > floor {
+		v = v.prev
+	}
+	v.prev = nil
+}
+
+// at returns the version of key in force at t, or nil if the segment has none,
+// and the time of key's first delete after t, or 0.
+func (h *history) at(key schema.Key, t hlc.Timestamp) (v *version, takedown hlc.Timestamp) {
+	for v = h.latest[key]; v != nil && v.change.Time > t; v = v.prev {
+		if v.row == deleted {
+			takedown = v.change.Time
+		}
+	}
+	return v, takedown
+}
