@@ -1,0 +1,180 @@
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+// Cluster is a running local cluster. It never restarts a node by itself.
+// Different nodes may be driven from different goroutines.
+type Cluster struct {
+	Manifest
+	Dir string
+	env []string
+}
+
+// Start starts or resumes a cluster, waits until every node is ready, and then
+// writes cluster.json.
+func Start(ctx context.Context, o Options) (c *Cluster, err error) {
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o755); err != nil {
+		return nil, err
+	}
+	manifest, err := plan(o)
+	if err != nil {
+		return nil, err
+	}
+	c = &Cluster{Manifest: *manifest, Dir: o.Dir, env: o.Env}
+	if status, err := c.Nodes[0].Status(ctx); err == nil {
+		return nil, fmt.Errorf("the cluster in %s is already running: %s is process %d", o.Dir, status.Name, status.PID)
+	}
+	path := filepath.Join(o.Dir, "cluster.json")
+	err = os.RemoveAll(path)
+	for i := 0; err == nil && i < len(c.Nodes); i++ {
+		err = c.Launch(c.Nodes[i])
+	}
+	if err == nil {
+		err = c.AwaitReady(ctx, c.Nodes...)
+	}
+	if err == nil {
+		err = writeJSON(path, c.Manifest)
+	}
+	if err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+// WithRole returns the nodes that have a role.
+func (c *Cluster) WithRole(role string) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !slices.Contains(n.Roles, role) })
+}
+
+// Launch starts the process of a node that is not running.
+func (c *Cluster) Launch(n *Node) error {
+	log, err := os.OpenFile(n.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), c.env...), log, log, dieWithParent()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	n.PID, n.exited = cmd.Process.Pid, exited
+	go func() {
+		_ = cmd.Wait() // why it ended is in its log
+		close(exited)
+	}()
+	return nil
+}
+
+// AwaitReady waits until each of nodes has said that it is ready.
+func (c *Cluster) AwaitReady(ctx context.Context, nodes ...*Node) error {
+	for _, n := range nodes {
+		for {
+			if status, err := n.Status(ctx); err == nil && status.Ready && status.PID == n.PID {
+				break
+			}
+			select {
+			case <-n.exited:
+				return fmt.Errorf("%s exited before it was ready; the end of %s:\n%s", n.Name, n.log, n.LogTail())
+			case <-ctx.Done():
+				return fmt.Errorf("%s is not ready: %w; the end of %s:\n%s", n.Name, ctx.Err(), n.log, n.LogTail())
+			case <-time.After(25 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+// stopGrace is how long a node gets to stop by itself.
+const stopGrace = 5 * time.Second
+
+// Stop ends every node and waits for it.
+func (c *Cluster) Stop() {
+	var wg sync.WaitGroup
+	for _, n := range c.Nodes {
+		wg.Go(func() {
+			n.Signal(syscall.SIGTERM)
+			n.Signal(syscall.SIGCONT)
+			if n.Running() {
+				select {
+				case <-n.exited:
+				case <-time.After(stopGrace):
+					n.Kill()
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// Running reports whether the node's process is alive, if only paused.
+func (n *Node) Running() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return n.exited != nil
+	}
+}
+
+// Signal signals the node's process, if it has one.
+func (n *Node) Signal(signal syscall.Signal) {
+	if n.Running() {
+		_ = syscall.Kill(n.PID, signal) // it can fail only if the process has just ended
+	}
+}
+
+// Kill crashes the node's process and waits until it is gone.
+func (n *Node) Kill() {
+	if n.Running() {
+		n.Signal(syscall.SIGKILL)
+		<-n.exited
+	}
+}
+
+// LogTail returns the last few lines that the node logged.
+func (n *Node) LogTail() string {
+	data, _ := os.ReadFile(n.log)
+	return string(data[max(0, len(data)-2000):])
+}
+
+// Status asks the node how it is.
+func (n *Node) Status(ctx context.Context) (status protocol.Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.StatusURL, nil)
+	if err != nil {
+		return status, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return status, err
+	}
+	err = json.NewDecoder(reply.Body).Decode(&status)
+	return status, errors.Join(err, reply.Body.Close())
+}

@@ -1,0 +1,165 @@
+// Package local runs a whole cluster on one machine, a process for each node.
+// It backs "tidewater up", the demo, and every test that needs real processes.
+package local
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// Options describes a local cluster. A count of zero means as many as Dir
+// already has, or the default for a new cluster.
+type Options struct {
+	Dir    string
+	Port   int    // of the first gateway; 0 picks a free one
+	Binary string // the tidewater program; empty means this one
+	Store  string // the object store; empty means a folder in Dir
+	Env    []string
+
+	Meta, Stream, Query, Index, Gateways int
+}
+
+// Manifest is the content of cluster.json.
+type Manifest struct {
+	Gateways []string `json:"gateways"`
+	Nodes    []*Node  `json:"nodes"`
+}
+
+// Node is one process of the cluster.
+type Node struct {
+	Name      string   `json:"name"`
+	Roles     []string `json:"roles"`
+	PID       int      `json:"pid"`
+	Dir       string   `json:"dir"`
+	Argv      []string `json:"argv"`
+	StatusURL string   `json:"status_url"`
+	Addr      string   `json:"addr"` // at which other nodes reach it
+
+	log    string
+	exited chan struct{} // closed when the process with PID has been reaped
+}
+
+// layout holds the base port of each node, by role. It is saved, because a
+// node's address is its identity.
+type layout map[string][]int
+
+// portsPerNode is how many consecutive ports a node may use.
+const portsPerNode = 4
+
+// plan returns the cluster that o describes, keeping the nodes that o.Dir has.
+func plan(o Options) (*Manifest, error) {
+	ports, err := loadLayout(o)
+	if err != nil {
+		return nil, err
+	}
+	var metas []string
+	for _, port := range ports["meta"] {
+		metas = append(metas, loopback(port))
+	}
+	if o.Port == 0 {
+		o.Port = freePorts(len(ports["gateway"]), ports.uses)
+	}
+	m := &Manifest{}
+	for _, role := range []string{"meta", "stream", "query", "index", "gateway"} {
+		for i, port := range ports[role] {
+			name := fmt.Sprintf("%s-%d", role, i+1)
+			n := &Node{
+				Name: name, Roles: []string{role}, Dir: filepath.Join(o.Dir, "nodes", name),
+				Addr: loopback(port), StatusURL: "http://" + loopback(port+1) + "/status",
+				log: filepath.Join(o.Dir, "logs", name+".log"),
+			}
+			n.Argv = []string{
+				o.Binary, "node", "--name", name, "--roles", role, "--addr", n.Addr, "--dir", n.Dir,
+				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
+			}
+			if role == "gateway" {
+				m.Gateways = append(m.Gateways, loopback(o.Port+i))
+				n.Argv = append(n.Argv, "--api", m.Gateways[i], "--log-replicas", strconv.Itoa(min(3, len(ports["stream"]))))
+			}
+			m.Nodes = append(m.Nodes, n)
+		}
+	}
+	return m, nil
+}
+
+// loadLayout reads the saved layout, grows it to the counts in o, and saves it.
+func loadLayout(o Options) (layout, error) {
+	path, ports := filepath.Join(o.Dir, "ports.json"), layout{}
+	if data, err := os.ReadFile(path); err == nil {
+		if err := json.Unmarshal(data, &ports); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// Stay well clear of the gateways' ports, where a neighbour may soon start.
+	taken := func(port int) bool { return ports.uses(port) || max(port-o.Port, o.Port-port) < 200 }
+	for _, r := range []struct {
+		role           string
+		want, standard int
+	}{{"meta", o.Meta, 3}, {"stream", o.Stream, 3}, {"query", o.Query, 3}, {"index", o.Index, 2}, {"gateway", o.Gateways, 2}} {
+		have := len(ports[r.role])
+		want := cmp.Or(r.want, have, r.standard)
+		if want < have || want < 1 || r.role == "meta" && have > 0 && want != have {
+			return nil, fmt.Errorf("%s has %d %s nodes and cannot change to %d", o.Dir, have, r.role, want)
+		}
+		for range want - have {
+			ports[r.role] = append(ports[r.role], freePorts(portsPerNode, taken))
+		}
+	}
+	return ports, writeJSON(path, ports)
+}
+
+func (l layout) uses(port int) bool {
+	for _, bases := range l {
+		for _, base := range bases {
+			if port >= base && port < base+portsPerNode {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// freePorts returns the first of n consecutive free ports. They lie below the
+// range of outgoing connections, one of which could otherwise take the port of
+// a node that is restarting.
+func freePorts(n int, taken func(int) bool) int {
+	for {
+		first, free := 2048+rand.IntN(30000), 0
+		for free < n && !taken(first+free) && canListen(first+free) {
+			free++
+		}
+		if free == n {
+			return first
+		}
+	}
+}
+
+func canListen(port int) bool {
+	l, err := net.Listen("tcp", loopback(port))
+	return err == nil && l.Close() == nil
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// writeJSON replaces a file in one step, so that no reader sees half of it.
+func writeJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err == nil {
+		err = os.WriteFile(path+".new", append(data, '\n'), 0o644)
+	}
+	if err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	return err
+}
