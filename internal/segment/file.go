@@ -1,0 +1,201 @@
+// Package segment reads and writes the sealed side's files in the object store.
+//
+// A seal file carries one shard's writes to an index node. A base file holds a
+// region's cells as compaction left them. A delta file says what happened to
+// every region over an interval. All hold original vectors, never codes.
+//
+// Invariant: no byte reaches a caller before its checksum has been verified.
+package segment
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/codec"
+)
+
+// ErrDamaged means that a file is not what its writer stored.
+var ErrDamaged = errors.New("damaged file")
+
+// Every file is a prefix, a directory and some parts, each of which can be read
+// and verified without the others:
+//
+//	prefix     "TIDE", kind, version, two zeros, number of parts, CRC of those 12 bytes
+//	directory  for each part its label, its CRC and its size; then their CRC, and four zeros
+//	parts      each padded to the alignment
+const (
+	magic      = "TIDE"
+	version    = 1
+	prefixSize = 16
+	entrySize  = 16
+	alignment  = 8       // lets a reader use a part's vectors where they lie
+	maxParts   = 1 << 20 // a delta has one for each region
+	maxPart    = 1 << 36 // beyond what an index node could have held in memory
+)
+
+type kind byte
+
+const (
+	sealFile  kind = 'S'
+	baseFile  kind = 'B'
+	deltaFile kind = 'D'
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+func directorySize(parts int) int { return parts*entrySize + alignment }
+
+func aligned(size int64) int64 { return (size + alignment - 1) &^ (alignment - 1) }
+
+// builder lays a file out in one buffer.
+type builder struct {
+	codec.Writer
+	parts, added int
+}
+
+func newBuilder(k kind, parts, sizeHint int) *builder {
+	b := &builder{parts: parts}
+	head := prefixSize + directorySize(parts)
+	b.Buf = append(make([]byte, 0, head+sizeHint+32*parts), magic...)
+	b.Buf = append(b.Buf, byte(k), version, 0, 0)
+	b.Uint32(uint32(parts))
+	b.Uint32(checksum(b.Buf))
+	b.Buf = b.Buf[:head]
+	return b
+}
+
+// add appends the part that encode writes.
+func (b *builder) add(label uint32, encode func(*codec.Writer)) {
+	start := len(b.Buf)
+	encode(&b.Writer)
+	entry := b.Buf[prefixSize+b.added*entrySize:]
+	binary.LittleEndian.PutUint32(entry, label)
+	binary.LittleEndian.PutUint32(entry[4:], checksum(b.Buf[start:]))
+	binary.LittleEndian.PutUint64(entry[8:], uint64(len(b.Buf)-start))
+	for len(b.Buf)%alignment != 0 {
+		b.Byte(0)
+	}
+	b.added++
+}
+
+func (b *builder) put(ctx context.Context, store blob.Store, name string) error {
+	if b.added != b.parts {
+		panic(fmt.Sprintf("segment: %s has %d parts but room for %d", name, b.added, b.parts))
+	}
+	end := prefixSize + b.parts*entrySize
+	binary.LittleEndian.PutUint32(b.Buf[end:], checksum(b.Buf[prefixSize:end]))
+	if err := store.Put(ctx, name, b.Buf); err != nil {
+		return fmt.Errorf("writing %s: %w", name, err)
+	}
+	return nil
+}
+
+// file is a stored file whose directory has been read.
+type file struct {
+	store blob.Store
+	name  string
+	parts []part
+}
+
+type part struct {
+	label, sum   uint32
+	offset, size int64
+}
+
+func (p part) end() int64 { return p.offset + p.size }
+
+func open(ctx context.Context, store blob.Store, name string, k kind) (*file, error) {
+	f := &file{store: store, name: name}
+	prefix, err := f.readAt(ctx, 0, prefixSize)
+	if err != nil {
+		return nil, err
+	}
+	parts := binary.LittleEndian.Uint32(prefix[8:])
+	switch {
+	case string(prefix[:4]) != magic || binary.LittleEndian.Uint32(prefix[12:]) != checksum(prefix[:12]):
+		return nil, f.damaged("its prefix fails its checksum")
+	case prefix[5] != version:
+		return nil, fmt.Errorf("%s has format version %d, and this program reads only version %d", name, prefix[5], version)
+	case kind(prefix[4]) != k || parts == 0 || parts > maxParts:
+		return nil, f.damaged("it is of kind %q with %d parts, and should be of kind %q", prefix[4], parts, k)
+	}
+	return f, f.readDirectory(ctx, int(parts))
+}
+
+func (f *file) readDirectory(ctx context.Context, parts int) error {
+	size := int64(directorySize(parts))
+	data, err := f.readAt(ctx, prefixSize, size)
+	if err != nil {
+		return err
+	}
+	r, offset := codec.NewReader(data), prefixSize+size
+	f.parts = make([]part, parts)
+	for i := range f.parts {
+		f.parts[i] = part{label: r.Uint32(), sum: r.Uint32(), offset: offset, size: int64(min(r.Uint64(), maxPart))}
+		offset += aligned(f.parts[i].size)
+	}
+	if r.Uint32() != checksum(data[:parts*entrySize]) {
+		return f.damaged("its directory fails its checksum")
+	}
+	return nil
+}
+
+func (f *file) readAt(ctx context.Context, offset, size int64) ([]byte, error) {
+	data := make([]byte, size)
+	if err := f.store.ReadAt(ctx, f.name, data, offset); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", f.name, err)
+	}
+	return data, nil
+}
+
+// Parts are fetched together when they lie close, because a request to an object
+// store costs about as much as reading maxGap more bytes. A reader holds only
+// maxSpan bytes at a time, unless one part is larger.
+const (
+	maxGap  = 128 << 10
+	maxSpan = 4 << 20
+)
+
+// read verifies the parts, which must be in file order, and passes each to
+// visit, which must read all of it and may keep references into it.
+func (f *file) read(ctx context.Context, parts []part, visit func(part, *codec.Reader) error) error {
+	for len(parts) > 0 {
+		start, n := parts[0].offset, 1
+		for n < len(parts) && parts[n].offset-parts[n-1].end() <= maxGap && parts[n].end()-start <= maxSpan {
+			n++
+		}
+		span, err := f.readAt(ctx, start, parts[n-1].end()-start)
+		if err != nil {
+			return err
+		}
+		for _, p := range parts[:n] {
+			data := span[p.offset-start:][:p.size]
+			if checksum(data) != p.sum {
+				return f.damaged("the part at offset %d fails its checksum", p.offset)
+			}
+			if err := visit(p, codec.NewReader(data)); err != nil {
+				return err
+			}
+		}
+		parts = parts[n:]
+	}
+	return nil
+}
+
+// finish reports whether a part decoded cleanly.
+func (f *file) finish(r *codec.Reader) error {
+	if err := r.Finish(); err != nil {
+		return f.damaged("%v", err)
+	}
+	return nil
+}
+
+func (f *file) damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s: %s", ErrDamaged, f.name, fmt.Sprintf(format, args...))
+}
