@@ -1,0 +1,137 @@
+package filter
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"unicode/utf8"
+
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// family maps the types that can be compared with each other to one of them.
+func family(t schema.Type) schema.Type {
+	if t >= schema.Int8 && t <= schema.Double {
+		return schema.Double
+	}
+	return t
+}
+
+// compare orders values by family, and then by value.
+func compare(a, b schema.Value) int {
+	switch {
+	case a.Type == schema.Int64 && b.Type == schema.Int64:
+		return cmp.Compare(a.Int, b.Int)
+	case family(a.Type) != family(b.Type):
+		return cmp.Compare(family(a.Type), family(b.Type))
+	case a.Type == schema.Int64:
+		return compareMixed(a.Int, b.Float)
+	case b.Type == schema.Int64:
+		return -compareMixed(b.Int, a.Float)
+	}
+	return cmp.Or(cmp.Compare(a.Int, b.Int), cmp.Compare(a.Float, b.Float), bytes.Compare(a.Bytes, b.Bytes))
+}
+
+// compareMixed is exact, although a float64 cannot hold every int64.
+func compareMixed(n int64, x float64) int {
+	if c := cmp.Compare(float64(n), x); c != 0 {
+		return c
+	}
+	if x >= 1<<63 {
+		return -1
+	}
+	return cmp.Compare(n, int64(x))
+}
+
+// related applies a comparison. Values of different families, and JSON arrays
+// and objects, are in no relation.
+func related(op op, a, b schema.Value) bool {
+	if family(a.Type) != family(b.Type) || a.Type == schema.JSON {
+		return false
+	}
+	c := compare(a, b)
+	return c < 0 && op != opEqual || c == 0 && op != opLess
+}
+
+// calculate does arithmetic, in integers while they are exact. Where there is no
+// answer, as in dividing by zero, it returns null.
+func calculate(op op, a, b schema.Value) schema.Value {
+	switch {
+	case a.Null() || b.Null():
+		return schema.Value{}
+	case family(a.Type) != schema.Double || family(b.Type) != schema.Double:
+		return missing
+	}
+	x, y := a.Float+float64(a.Int), b.Float+float64(b.Int)
+	var result float64
+	switch op {
+	case opAdd:
+		result = x + y
+	case opSubtract:
+		result = x - y
+	case opMultiply:
+		result = x * y
+	case opDivide:
+		result = x / y
+	case opModulo:
+		result = math.Mod(x, y)
+	case opPower:
+		result = math.Pow(x, y)
+	}
+	if math.IsNaN(result) || math.IsInf(result, 0) {
+		return schema.Value{}
+	}
+	if a.Type == schema.Int64 && b.Type == schema.Int64 && op != opPower {
+		// A result that wrapped around is at least 2^63 from the estimate.
+		if n := wrapping(op, a.Int, b.Int); op == opModulo || math.Abs(float64(n)-result) < 1<<62 {
+			return integer(n)
+		}
+	}
+	return double(result)
+}
+
+func wrapping(op op, a, b int64) int64 {
+	switch op {
+	case opAdd:
+		return a + b
+	case opSubtract:
+		return a - b
+	case opMultiply:
+		return a * b
+	case opDivide:
+		return a / b
+	}
+	return a % b
+}
+
+// like matches s against a pattern in which % is any text, _ is any character,
+// and a backslash makes the next character plain.
+func like(s, pattern []byte) bool {
+	var retryText, retryPattern []byte // where the last % began, to let it take more
+	for wild := false; len(s) > 0; {
+		head := 1
+		if len(pattern) > 1 && pattern[0] == '\\' {
+			head = 2
+		}
+		switch {
+		case len(pattern) > 0 && pattern[0] == '%':
+			pattern = pattern[1:]
+			wild, retryText, retryPattern = true, s, pattern
+		case len(pattern) > 0 && pattern[0] == '_':
+			s, pattern = afterRune(s), pattern[1:]
+		case len(pattern) > 0 && pattern[head-1] == s[0]:
+			s, pattern = s[1:], pattern[head:]
+		case wild:
+			retryText = afterRune(retryText)
+			s, pattern = retryText, retryPattern
+		default:
+			return false
+		}
+	}
+	return len(bytes.TrimLeft(pattern, "%")) == 0
+}
+
+func afterRune(s []byte) []byte {
+	_, size := utf8.DecodeRune(s)
+	return s[size:]
+}
