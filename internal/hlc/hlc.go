@@ -23,6 +23,11 @@ func At(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) << counterBits 
 // can, and is greater than t whatever that clock says.
 func (t Timestamp) Next(wall time.Time) Timestamp { return max(t+1, At(wall)) }
 
+// Add returns t moved by the whole milliseconds of d.
+func (t Timestamp) Add(d time.Duration) Timestamp {
+	return t + Timestamp(d.Milliseconds()<<counterBits)
+}
+
 // Time returns the wall-clock part of t.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t >> counterBits)) }
 

@@ -6,10 +6,17 @@ import "github.com/parcelbright/tidewater/internal/transport"
 
 // The kinds of message. The numbers are part of the wire format.
 const (
-	// Between stream nodes.
+	// KindRaft is a message between stream nodes: Raft.
 	KindRaft transport.Kind = 1
 
-	// From gateways to stream nodes, and back: 10 to 19.
+	// KindRequest is a message from a gateway to a stream node: Request.
+	KindRequest transport.Kind = 10
+	// KindReply is a message from a stream node to a gateway: Reply.
+	KindReply transport.Kind = 11
+	// KindFeed is a message from a stream node to a gateway: Feed.
+	KindFeed transport.Kind = 12
+	// KindForce is a call from an operator to a stream node: Force, Forced.
+	KindForce transport.Kind = 13
 
 	// KindReadGrowing is a call from a gateway to a stream node: ReadGrowing, read.Result.
 	KindReadGrowing transport.Kind = 20

@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+)
+
+// Feed is every committed write to a shard in (After, Through]. It is true
+// whoever sends it and whoever receives it, so one encoding serves all gateways.
+type Feed struct {
+	Shard          catalog.ShardID
+	After, Through hlc.Timestamp
+	// Sealed says that the writes up to After are gone from the growing side. A
+	// gateway that lacks some of them must start afresh from After.
+	Sealed bool
+	// Urgent says that a delete is waiting for the gateway to acknowledge.
+	Urgent  bool
+	Changes []*growing.Change
+}
+
+// Encode implements codec.Encoder.
+func (m *Feed) Encode(w *codec.Writer) {
+	encodeShard(w, m.Shard)
+	w.Uint64(uint64(m.After))
+	w.Uint64(uint64(m.Through))
+	w.Bool(m.Sealed)
+	w.Bool(m.Urgent)
+	w.Count(len(m.Changes))
+	for _, c := range m.Changes {
+		c.Encode(w)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (m *Feed) Decode(r *codec.Reader) {
+	*m = Feed{
+		Shard: decodeShard(r), After: hlc.Timestamp(r.Uint64()), Through: hlc.Timestamp(r.Uint64()),
+		Sealed: r.Bool(), Urgent: r.Bool(),
+	}
+	changes := make([]growing.Change, r.Count(12))
+	m.Changes = make([]*growing.Change, len(changes))
+	last := m.After
+	for i := range changes {
+		c := &changes[i]
+		if c.Decode(r); c.Time <= last {
+			r.Fail("a feed's changes are out of order")
+		}
+		m.Changes[i], last = c, c.Time
+	}
+	if last > m.Through {
+		r.Fail("a feed overruns its interval")
+	}
+}
+
+// Raft carries a message from one replica of a shard's log to another.
+type Raft struct {
+	Shard catalog.ShardID
+	// Wall is the sender's wall clock, by which a leader checks its own.
+	Wall hlc.Timestamp
+	Data []byte
+}
+
+// Encode implements codec.Encoder.
+func (m *Raft) Encode(w *codec.Writer) {
+	encodeShard(w, m.Shard)
+	w.Uint64(uint64(m.Wall))
+	w.Bytes(m.Data)
+}
+
+// Decode implements codec.Decoder.
+func (m *Raft) Decode(r *codec.Reader) {
+	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bytes()}
+}

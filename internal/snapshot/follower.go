@@ -1,0 +1,167 @@
+package snapshot
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// Hub brings the shards' messages to a gateway's Followers.
+type Hub struct {
+	net       *transport.Network
+	followers sync.Map // of catalog.ID to *Follower
+}
+
+// NewHub returns a Hub, and registers its handlers. A message that does not
+// decode is dropped, as the network might have dropped it.
+func NewHub(net *transport.Network) *Hub {
+	h := &Hub{net: net}
+	net.Handle(protocol.KindFeed, func(r transport.Request) {
+		var feed protocol.Feed
+		if codec.Unmarshal(r.Body, &feed) == nil {
+			h.deliver(feed.Shard, func(m *Machine, now time.Duration) { m.Feed(now, &feed) })
+		}
+	})
+	net.Handle(protocol.KindReply, func(r transport.Request) {
+		var reply protocol.Reply
+		if codec.Unmarshal(r.Body, &reply) == nil {
+			h.deliver(reply.Shard, func(m *Machine, now time.Duration) { m.Reply(now, r.From, &reply) })
+		}
+	})
+	return h
+}
+
+func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)) {
+	if f, ok := h.followers.Load(shard.Collection); ok {
+		f.(*Follower).do(event)
+	}
+}
+
+// Open starts to follow a collection's writes above floor. A collection may have
+// one Follower at a time.
+func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
+	f := &Follower{
+		hub: h, id: c.ID, origin: time.Now().Add(-time.Nanosecond),
+		leaders: make([]atomic.Pointer[transport.Addr], len(c.Shards)),
+		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Send), wake: never,
+	}
+	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
+	h.followers.Store(c.ID, f)
+	f.SetMembers(c.Shards)
+	return f
+}
+
+// Follower runs a Machine against the real clock and network. It has no goroutine
+// of its own: callers, message handlers and a timer take turns. It is safe for
+// concurrent use.
+type Follower struct {
+	hub     *Hub
+	id      catalog.ID
+	origin  time.Time
+	leaders []atomic.Pointer[transport.Addr] // copied from the machine, for queries to read
+
+	mu      sync.Mutex // guards the fields below, except for machine.Peek
+	machine *Machine
+	timer   *time.Timer
+	wake    time.Duration // when timer fires
+}
+
+func (f *Follower) now() time.Duration { return time.Since(f.origin) }
+
+// do gives the machine one event, and then a step.
+func (f *Follower) do(event func(*Machine, time.Duration)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	event(f.machine, f.now())
+	now := f.now() // Later than the event, so that a probe can serve its query.
+	if wake := f.machine.Step(now); wake < f.wake {
+		f.wake = wake
+		f.timer.Reset(wake - now)
+	}
+	for i := range f.leaders {
+		if known := f.leaders[i].Load(); known == nil || *known != f.machine.Leader(i) {
+			f.leaders[i].Store(new(f.machine.Leader(i)))
+		}
+	}
+}
+
+// SetMembers says where the catalog now puts the shards.
+func (f *Follower) SetMembers(shards []catalog.Shard) {
+	f.do(func(m *Machine, _ time.Duration) { m.SetMembers(shards) })
+}
+
+// Trim forgets the writes at or below floor, which a published view must hold.
+func (f *Follower) Trim(floor hlc.Timestamp) {
+	f.do(func(m *Machine, _ time.Duration) { m.Trim(floor) })
+}
+
+// Leader returns the replica of a shard that is likeliest to hold its newest writes.
+func (f *Follower) Leader(shard int) transport.Addr { return *f.leaders[shard].Load() }
+
+// Ready reports whether a bounded query would be answered without waiting.
+func (f *Follower) Ready() bool {
+	_, ok := f.machine.Peek(f.now(), Freshness{Level: Bounded, Bound: DefaultBound})
+	return ok
+}
+
+// Acquire returns a snapshot for a query that has just arrived.
+func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error) {
+	if s, ok := f.machine.Peek(f.now(), want); ok {
+		return s, nil
+	}
+	result := make(promise[Snapshot], 1)
+	f.do(func(m *Machine, now time.Duration) { m.Acquire(now, want, result.keep) })
+	select {
+	case r := <-result:
+		return r.value, r.err
+	case <-ctx.Done():
+		return Snapshot{}, failure.Unavailable.Errorf("waiting for a snapshot: %w", ctx.Err())
+	}
+}
+
+// Check fails if s has outlived its query's bound. Call it just before replying.
+func (f *Follower) Check(s Snapshot) error { return s.Check(f.now()) }
+
+// Write applies w and returns its timestamp, the highest if it spans shards. Any
+// error but failure.Unknown means that no part of it was applied, or ever will be.
+func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, error) {
+	result := make(promise[hlc.Timestamp], 1)
+	var call *Call
+	f.do(func(m *Machine, now time.Duration) { call = m.Write(now, w, result.keep) })
+	select {
+	case r := <-result:
+		return r.value, r.err
+	case <-ctx.Done():
+		f.do(func(*Machine, time.Duration) { call.Abandon(failure.Unavailable.Errorf("%w", ctx.Err())) })
+		r := <-result
+		return r.value, r.err
+	}
+}
+
+// Close fails whatever is waiting and gives up the leases.
+func (f *Follower) Close() {
+	f.do(func(m *Machine, _ time.Duration) {
+		m.Close()
+		f.timer.Stop()
+	})
+	f.hub.followers.CompareAndDelete(f.id, f)
+}
+
+// promise carries one result from a callback to the goroutine that waits for it.
+type promise[T any] chan result[T]
+
+type result[T any] struct {
+	value T
+	err   error
+}
+
+func (p promise[T]) keep(value T, err error) { p <- result[T]{value, err} }

@@ -1,0 +1,165 @@
+package snapshot
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+const (
+	// barrierEvery is the pause between barriers that no query has asked for. A
+	// lease has all but this much left when a leader fails.
+	barrierEvery = 100 * time.Millisecond
+	// patience is how long a leader may leave probes unanswered before its peers
+	// are asked too. No election is over sooner, so waiting costs nothing.
+	patience = 200 * time.Millisecond
+	// searchEvery is the pause between probes while no leader is known.
+	searchEvery = 25 * time.Millisecond
+	// acknowledgeBytes is how much of a feed may go unacknowledged until the next
+	// probe. It is a fraction of what the leader sends ahead.
+	acknowledgeBytes = 1 << 20
+	// maxUrgentBytes is the most writes that may share a message with a probe.
+	// More take the slower lane, where they hold up no barrier or search.
+	maxUrgentBytes = 256 << 10
+)
+
+// link is what the gateway knows of one shard.
+type link struct {
+	id      catalog.ShardID
+	name    string
+	members []transport.Addr
+
+	leader  transport.Addr // who sent grant, unless it has since denied leading
+	hint    transport.Addr // who else is said to lead
+	term    uint64
+	full    bool
+	clock   hlc.Timestamp // the leader's, at clockAt
+	clockAt time.Duration
+
+	probed   time.Duration  // when the last probe left
+	awaiting time.Duration  // since when a grant has been due; 0 if none is
+	grant    protocol.Grant // that answered the latest probe
+	offer    protocol.Grant // a lease that counts once the feed reaches it
+	leased   time.Duration  // when the lease ends
+	tickedTo hlc.Timestamp  // the last TickTo sent
+
+	mirror         *growing.Segment
+	unacknowledged int // bytes of the feed
+
+	parts  map[uint64]*part // started and not ended, by number
+	queued []*part          // to be attempted in the next request
+}
+
+func (l *link) have() hlc.Timestamp {
+	_, newest := l.mirror.Bounds()
+	return newest
+}
+
+// apply adds a piece of the feed to the mirror, unless that would leave a gap.
+// The leader sends again what stays unacknowledged.
+func (l *link) apply(feed *protocol.Feed) {
+	have := l.have()
+	if feed.After > have {
+		if !feed.Sealed {
+			return
+		}
+		l.mirror = growing.New(feed.After)
+	}
+	for _, c := range feed.Changes {
+		if c.Time > have {
+			l.mirror.Append(c)
+			l.unacknowledged += c.Size()
+		}
+	}
+	l.mirror.Advance(feed.Through)
+	if feed.Urgent {
+		l.unacknowledged = acknowledgeBytes
+	}
+	l.takeLease()
+}
+
+// hear learns from a reply who leads. Only a grant is proof.
+func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Reply) {
+	if reply.Leader != from {
+		if l.hint = reply.Leader; from == l.leader {
+			l.leader = ""
+		}
+	}
+	if reply.Grant.Probe > l.grant.Probe {
+		if from != l.leader || reply.Term != l.term {
+			l.follow(from, reply.Term)
+		}
+		if l.grant, l.awaiting = reply.Grant, 0; l.probed > l.grant.Probe {
+			l.awaiting = now
+		}
+		if l.grant.Leased {
+			l.offer = l.grant
+			l.takeLease()
+		}
+	}
+	if from == l.leader {
+		l.full, l.clock, l.clockAt = reply.Full, reply.Clock, now
+	}
+}
+
+// follow turns to a new leader, which knows nothing of what the last was told.
+func (l *link) follow(leader transport.Addr, term uint64) {
+	l.leader, l.term, l.tickedTo, l.unacknowledged = leader, term, 0, acknowledgeBytes
+	for _, number := range slices.Sorted(maps.Keys(l.parts)) {
+		l.parts[number].enqueue()
+	}
+}
+
+func (l *link) takeLease() {
+	if l.offer.Leased && l.have() >= l.offer.Newest {
+		l.leased, l.offer = l.offer.Probe+protocol.Lease, protocol.Grant{}
+	}
+}
+
+// lost reports that no replica has lately proved that it leads.
+func (l *link) lost(now time.Duration) bool {
+	return l.leader == "" || l.awaiting != 0 && now >= l.awaiting+patience
+}
+
+// candidates lists the replicas that might lead.
+func (l *link) candidates() []transport.Addr {
+	all := slices.Clip(l.members)
+	for _, addr := range [...]transport.Addr{l.leader, l.hint} {
+		if addr != "" && !slices.Contains(all, addr) {
+			all = append(all, addr)
+		}
+	}
+	return all
+}
+
+func (l *link) probe(now time.Duration) {
+	if l.probed = now; l.awaiting == 0 {
+		l.awaiting = now
+	}
+}
+
+// probeDue returns when the next probe should leave, given the arrival of the
+// last query that needs a barrier.
+func (l *link) probeDue(wanted time.Duration) time.Duration {
+	switch {
+	case l.probed == 0:
+		return 0
+	case l.lost(l.probed):
+		return l.probed + searchEvery
+	case wanted >= l.probed:
+		return wanted + 1
+	}
+	return l.probed + barrierEvery
+}
+
+// owed reports whether the leader needs a request without waiting for a probe.
+func (l *link) owed(target hlc.Timestamp) bool {
+	return !l.lost(l.probed) &&
+		(len(l.queued) > 0 || l.unacknowledged >= acknowledgeBytes || target > l.tickedTo && target > l.have())
+}

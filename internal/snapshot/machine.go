@@ -1,0 +1,208 @@
+package snapshot
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// never is later than any elapsed time.
+const never time.Duration = math.MaxInt64
+
+var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the collection")
+
+// Machine makes a gateway's decisions about one collection. It has no clock,
+// goroutines or sockets: its owner passes in the elapsed time, which must be
+// positive, and calls Step after any other method and when Step last asked.
+//
+// Only Peek is safe for concurrent use. Callbacks run inside the methods, and
+// must not call back.
+type Machine struct {
+	holder protocol.Holder
+	send   protocol.Send
+	links  []*link // one for each shard
+	pacer  protocol.Pacer
+	buf    codec.Writer
+	closed bool
+
+	// horizon is stored before any acknowledgement of the feed leaves, so a query
+	// sent after a delete was acknowledged finds that delete in the mirrors.
+	horizon  atomic.Pointer[horizon]
+	began    time.Duration // of the newest complete barrier
+	barriers []barrier     // whose T the feeds have yet to reach, oldest first
+	wanted   time.Duration // when the last query that needs a new barrier arrived
+	queries  []query       // waiting, oldest first
+
+	calls    []*Call       // oldest first; the first has not ended
+	held     []*Call       // not yet started, because some shard has no leader
+	numbered uint64        // counts parts
+	resent   time.Duration // when calls were last searched for parts to resend
+}
+
+// NewMachine returns a Machine whose mirrors hold the writes above floor. The
+// holder must never have been used before.
+func NewMachine(c *catalog.Collection, floor hlc.Timestamp, holder protocol.Holder, send protocol.Send) *Machine {
+	m := &Machine{holder: holder, send: send}
+	for i, shard := range c.Shards {
+		m.links = append(m.links, &link{
+			id: catalog.ShardID{Collection: c.ID, Index: i}, name: c.ShardName(i), members: shard.Members,
+			mirror: growing.New(floor), parts: map[uint64]*part{},
+		})
+	}
+	return m
+}
+
+// SetMembers says where the catalog now puts the shards.
+func (m *Machine) SetMembers(shards []catalog.Shard) {
+	for i, l := range m.links {
+		l.members = shards[i].Members
+	}
+}
+
+// Trim forgets the writes at or below floor, which a published view must hold.
+func (m *Machine) Trim(floor hlc.Timestamp) {
+	for _, l := range m.links {
+		l.mirror.Trim(floor)
+	}
+}
+
+// Leader returns who last proved that it led a shard, or else one of its members.
+func (m *Machine) Leader(shard int) transport.Addr {
+	l := m.links[shard]
+	if l.leader == "" {
+		return l.members[0]
+	}
+	return l.leader
+}
+
+// Feed applies a piece of a shard's feed.
+func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
+	if l := m.link(feed.Shard); l != nil {
+		l.apply(feed)
+		m.advance(now)
+	}
+}
+
+// Reply takes a replica's reply.
+func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.Reply) {
+	l := m.link(reply.Shard)
+	if l == nil || reply.Holder != m.holder {
+		return
+	}
+	l.hear(now, from, reply)
+	for _, outcome := range reply.Outcomes {
+		if p := l.parts[outcome.Number]; p != nil {
+			p.settle(now, outcome)
+		}
+	}
+	if reply.Grant.Probe != 0 {
+		m.formBarrier()
+		m.advance(now)
+		m.startHeld(now)
+	}
+}
+
+func (m *Machine) link(id catalog.ShardID) *link {
+	if m.closed || id.Index < 0 || id.Index >= len(m.links) {
+		return nil
+	}
+	return m.links[id.Index]
+}
+
+// Step sends what is due, and returns when to call it next.
+func (m *Machine) Step(now time.Duration) (wake time.Duration) {
+	if m.closed {
+		return never
+	}
+	deadline := min(m.expireQueries(now), m.expireCalls(now))
+	if m.due() <= now && m.pacer.Take(now) {
+		// Shards are probed together, which makes barriers complete sooner and
+		// lets messages to one node share a packet.
+		background := false
+		for _, l := range m.links {
+			background = background || now >= l.probed+barrierEvery
+		}
+		for _, l := range m.links {
+			m.request(now, l, background || l.probeDue(m.wanted) <= now)
+		}
+	}
+	return min(deadline, max(m.due(), m.pacer.Next()))
+}
+
+// due returns when some shard next needs a request.
+func (m *Machine) due() time.Duration {
+	due := never
+	for _, l := range m.links {
+		if l.owed(m.target()) {
+			return 0
+		}
+		due = min(due, l.probeDue(m.wanted))
+	}
+	return due
+}
+
+// request sends one shard all that there is to say to it, if anything.
+func (m *Machine) request(now time.Duration, l *link, probe bool) {
+	if !probe && !l.owed(m.target()) {
+		return
+	}
+	req := protocol.Request{Shard: l.id, Holder: m.holder, Have: l.have(), TickTo: m.target()}
+	l.unacknowledged, l.tickedTo = 0, req.TickTo
+	if probe {
+		req.Probe = now
+		l.probe(now)
+	}
+	if l.lost(now) {
+		m.broadcast(l, &req)
+		return
+	}
+	attempts, size := l.takeAttempts(now)
+	if size <= maxUrgentBytes {
+		req.Attempts, attempts = attempts, nil
+	}
+	m.post(l.leader, transport.Fast, &req)
+	for i := range attempts {
+		bulk := protocol.Request{Shard: l.id, Holder: m.holder, Have: req.Have, Attempts: attempts[i : i+1]}
+		m.post(l.leader, transport.Log, &bulk)
+	}
+}
+
+func (m *Machine) broadcast(l *link, req *protocol.Request) {
+	for _, to := range l.candidates() {
+		m.post(to, transport.Fast, req)
+	}
+}
+
+func (m *Machine) post(to transport.Addr, lane transport.Lane, req *protocol.Request) {
+	m.buf.Buf = m.buf.Buf[:0]
+	req.Encode(&m.buf)
+	m.send(to, lane, protocol.KindRequest, m.buf.Buf)
+}
+
+// Close fails whatever is waiting and gives up the leases, so that no delete
+// waits for them to run out.
+func (m *Machine) Close() {
+	if m.closed {
+		return
+	}
+	m.closed = true
+	m.horizon.Store(nil)
+	for _, q := range m.queries {
+		q.done(Snapshot{}, errClosed)
+	}
+	for _, c := range m.calls {
+		c.Abandon(errClosed)
+	}
+	m.queries, m.calls, m.held = nil, nil, nil
+	for _, l := range m.links {
+		m.broadcast(l, &protocol.Request{Shard: l.id, Holder: m.holder, Leaving: true})
+	}
+}

@@ -1,0 +1,61 @@
+package snapshot
+
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+)
+
+// Snapshot is where one query reads.
+type Snapshot struct {
+	// Time is at or after every write that the query's level owes it, except for
+	// the deletes that a lease covers.
+	Time hlc.Timestamp
+	// Shards mirrors each shard's changes through Time and beyond. The query must
+	// also hide every row that a mirror shows as deleted after Time.
+	Shards []*growing.Segment
+	// Age is how long before the snapshot was taken its barrier began.
+	Age time.Duration
+
+	staleAt time.Duration // when a bounded query may no longer reply; 0 for never
+}
+
+// Check fails if the snapshot has outlived its query's bound.
+func (s Snapshot) Check(now time.Duration) error {
+	if s.staleAt != 0 && now > s.staleAt {
+		return failure.Unavailable.Errorf("the snapshot passed the query's staleness bound %v before the answer "+
+			"was ready; retry, or raise max_staleness_ms", (now - s.staleAt).Round(time.Millisecond))
+	}
+	return nil
+}
+
+// horizon is what the gateway knows at one moment. It is immutable, so that
+// queries can judge it without a lock.
+type horizon struct {
+	time   hlc.Timestamp // every feed is gapless through it
+	began  time.Duration // when the newest barrier whose T is at or below time began
+	leased time.Duration // when the first of the shards' leases ends
+	shards []*growing.Segment
+}
+
+// serve returns a snapshot for a query that arrived at or before now, if the
+// horizon is fresh enough for it.
+func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, bool) {
+	if h == nil || h.time < want.Token {
+		return Snapshot{}, false
+	}
+	s := Snapshot{Time: h.time, Shards: h.shards, Age: now - h.began}
+	if h.began > arrived {
+		return s, true // Strong, which satisfies every level and needs no lease.
+	}
+	switch want.Level {
+	case Session:
+		return s, s.Age <= DefaultBound && now < h.leased
+	case Bounded:
+		s.staleAt = h.began + min(want.Bound, never-h.began)
+		return s, s.Age <= want.Bound && (now < h.leased || want.Bound > DefaultBound)
+	}
+	return s, want.Level == Eventually
+}

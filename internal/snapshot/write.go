@@ -1,0 +1,256 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+const (
+	// writeWait is how long a write is tried: an election, a lease, and room to spare.
+	writeWait = 5 * time.Second
+	// retryLife is how long a shard must remember a write that the gateway named.
+	retryLife = writeWait + 2*time.Second
+	// resendAfter is how long the first attempt may go unanswered by a leader that
+	// answers probes, as when a connection broke. The wait doubles each time.
+	resendAfter = 600 * time.Millisecond
+	// busyPause is the least pause before a refused attempt is repeated.
+	busyPause = 50 * time.Millisecond
+)
+
+// Write is one client's call.
+type Write struct {
+	// Parts has an element for each shard. The caller must not change them again.
+	Parts []schema.Write
+	// Confirm makes every shard, even one whose part is empty, wait as for a
+	// delete. A delete by filter needs it: a row that did not match may have just
+	// been deleted by a call that is still waiting for some gateway.
+	Confirm bool
+	Retry   Retry
+}
+
+// Call is a Write in progress.
+type Call struct {
+	parts    []part
+	open     int // parts not yet ended
+	deadline time.Duration
+	time     hlc.Timestamp // the highest that any part was given
+	err      error         // why the first part to fail did
+	done     func(hlc.Timestamp, error)
+}
+
+// part is one shard's part of a Call.
+type part struct {
+	protocol.Attempt
+	call          *Call
+	link          *link
+	named         bool // the client chose the ID and expiry, and may have used them before
+	queued, ended bool
+	doubts        int // attempts that were sent and not refused
+	attempts      int
+	resendAt      time.Duration
+	busy          bool // the last outcome was Busy
+}
+
+// Write starts w and calls done once, with its timestamp or an error. Any error
+// but failure.Unknown means that no part of it was applied, or ever will be.
+func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
+	c := &Call{parts: make([]part, 0, len(w.Parts)), deadline: now + writeWait, done: done}
+	for i, write := range w.Parts {
+		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
+			c.parts = append(c.parts, part{
+				Attempt: m.newAttempt(write, takedown, w.Retry), call: c, link: m.links[i], named: w.Retry.ID != [16]byte{},
+			})
+		}
+	}
+	switch c.open = len(c.parts); {
+	case c.open == 0:
+		done(0, nil)
+	case m.closed:
+		c.Abandon(errClosed)
+	default:
+		if m.calls = append(m.calls, c); !c.start(now) {
+			m.held = append(m.held, c)
+		}
+	}
+	return c
+}
+
+func (m *Machine) newAttempt(write schema.Write, takedown bool, retry Retry) protocol.Attempt {
+	m.numbered++
+	a := protocol.Attempt{Number: m.numbered, ID: retry.ID, Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
+	if a.ID == [16]byte{} {
+		binary.LittleEndian.PutUint64(a.ID[:], uint64(m.holder))
+		binary.LittleEndian.PutUint64(a.ID[8:], a.Number)
+	}
+	return a
+}
+
+// start queues the call's parts, and reports whether it need be held no longer.
+// Inserts start only when all their shards can take them, so that a shard that
+// is full or has no majority gets the whole call refused, not half of it applied.
+// Deletes wait for no other shard.
+func (c *Call) start(now time.Duration) bool {
+	if c.open == 0 {
+		return true
+	}
+	for i := range c.parts {
+		switch p := &c.parts[i]; {
+		case p.Write.Rows.Len() == 0:
+		case p.link.lost(now):
+			return false
+		case p.link.full:
+			c.Abandon(p.link.errBusy())
+			return true
+		}
+	}
+	for i := range c.parts {
+		p := &c.parts[i]
+		p.link.parts[p.Number] = p
+		p.enqueue()
+	}
+	return true
+}
+
+func (m *Machine) startHeld(now time.Duration) {
+	m.held = slices.DeleteFunc(m.held, func(c *Call) bool { return c.start(now) })
+}
+
+// Abandon makes no more attempts, and ends the call if it has not ended.
+func (c *Call) Abandon(why error) {
+	for i := range c.parts {
+		c.parts[i].end(why)
+	}
+}
+
+func (p *part) enqueue() {
+	if !p.queued {
+		p.queued, p.link.queued = true, append(p.link.queued, p)
+	}
+}
+
+// takeAttempts empties the queue, and returns the attempts with their size.
+func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, size int) {
+	attempts = make([]protocol.Attempt, 0, len(l.queued))
+	for _, p := range l.queued {
+		if p.queued = false; p.ended {
+			continue
+		}
+		if !p.named && p.doubts == 0 {
+			p.Expiry = l.clock.Add(now - l.clockAt + retryLife)
+		}
+		p.resendAt = now + resendAfter<<min(p.attempts, 3)
+		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
+		attempts, size = append(attempts, p.Attempt), size+p.Write.Rows.Size()+10*len(p.Write.Deletes)
+	}
+	clear(l.queued)
+	l.queued = l.queued[:0]
+	return attempts, size
+}
+
+// settle takes the outcome of one of the part's attempts.
+func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
+	if outcome.Verdict > protocol.InDoubt {
+		p.doubts--
+	}
+	switch outcome.Verdict {
+	case protocol.Applied:
+		p.call.time = max(p.call.time, outcome.Time)
+		p.end(nil)
+	case protocol.Superseded:
+		p.end(failure.Invalid.Errorf("shard %s deleted one of these rows after the insert was sent, and will not let a "+
+			"late retry bring it back; if the insert is new, check the client's clock", p.link.name))
+	case protocol.Expired:
+		if p.named || p.doubts > 0 {
+			p.doubts++ // The shard has forgotten whether an earlier attempt applied.
+			p.end(failure.Invalid.Errorf("the write's expiry %v has passed or is too far ahead for shard %s, "+
+				"whose clock reads %v", p.Expiry, p.link.name, p.link.clock))
+			return
+		}
+		fallthrough
+	default:
+		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause
+	}
+}
+
+// end ends the part, and the call with its last part.
+func (p *part) end(err error) {
+	if p.ended {
+		return
+	}
+	p.ended, p.Write = true, schema.Write{}
+	delete(p.link.parts, p.Number)
+	c := p.call
+	if c.err == nil {
+		c.err = err
+	}
+	switch c.open--; {
+	case c.open > 0:
+	case c.err == nil:
+		c.done(c.time, nil)
+	case slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
+		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %v", c.err))
+	default:
+		c.done(0, c.err)
+	}
+}
+
+// resend queues the parts whose last attempts have gone unanswered, or were
+// refused for the moment. Any order will do, so long as it is always the same.
+func (m *Machine) resend(now time.Duration) {
+	for _, c := range m.calls {
+		for i := range c.parts {
+			if p := &c.parts[i]; !p.ended && p.attempts > 0 && now >= p.resendAt {
+				p.enqueue()
+			}
+		}
+	}
+	m.held = slices.DeleteFunc(m.held, func(c *Call) bool { return c.open == 0 })
+	for _, l := range m.links {
+		l.queued = slices.DeleteFunc(l.queued, func(p *part) bool { return p.ended })
+	}
+}
+
+// expireCalls ends the calls that have been tried long enough, and returns when
+// the next will have been.
+func (m *Machine) expireCalls(now time.Duration) time.Duration {
+	if now >= m.resent+busyPause {
+		m.resent = now
+		m.resend(now)
+	}
+	for ; len(m.calls) > 0; m.calls[0], m.calls = nil, m.calls[1:] {
+		if c := m.calls[0]; c.open > 0 {
+			if now < c.deadline {
+				return min(c.deadline, m.resent+busyPause)
+			}
+			c.Abandon(c.whyStalled(now))
+		}
+	}
+	return never
+}
+
+// whyStalled names the shard that holds up the call.
+func (c *Call) whyStalled(now time.Duration) (err error) {
+	for i := range c.parts {
+		switch p := &c.parts[i]; {
+		case p.ended:
+		case p.link.lost(now):
+			return p.link.errNoMajority()
+		case p.busy:
+			err = p.link.errBusy()
+		case err == nil:
+			err = failure.Unavailable.Errorf("shard %s did not answer in %v", p.link.name, writeWait)
+		}
+	}
+	return err
+}
+
+func (l *link) errBusy() error {
+	return failure.Overloaded.Errorf("shard %s has more unsealed writes than it may hold; retry later, "+
+		"and check the index nodes and the object store", l.name)
+}
