@@ -108,3 +108,13 @@ func Register(mux *http.ServeMux) {
 		}
 	})
 }
+
+// Link returns what to do with traffic in a direction, "to" or "from", between
+// this node and addr, by the points "link/DIRECTION/ADDR" and "link/DIRECTION/*".
+func Link(direction, addr string) (drop bool, delay time.Duration) {
+	if !Armed() {
+		return false, 0
+	}
+	one, all := lookup("link/"+direction+"/"+addr), lookup("link/"+direction+"/*")
+	return one.verb == "fail" || all.verb == "fail", max(one.span, all.span)
+}

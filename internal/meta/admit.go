@@ -1,0 +1,135 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+const (
+	standingPath = "/tidewater/standing"
+	admitPath    = "/tidewater/admit"
+
+	// joinLimit bounds one attempt to found or join. It must outlast the waits
+	// that a starting etcd makes for a member that is paused.
+	joinLimit = 30 * time.Second
+)
+
+// standing is what members tell each other about themselves.
+type standing struct {
+	Addr       string `json:"addr"`
+	Generation uint64 `json:"generation"` // 0 while seeking
+	Leads      bool   `json:"leads"`
+}
+
+func (s *Server) serveStanding(w http.ResponseWriter, _ *http.Request) {
+	generation, voter := s.state()
+	json.NewEncoder(w).Encode(standing{s.Addr, generation, voter != nil && voter.leads()})
+}
+
+// survey returns the standing of each other member that answers.
+func (s *Server) survey(ctx context.Context) []standing {
+	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	defer cancel()
+	others := make([]standing, len(s.Members))
+	var asking sync.WaitGroup
+	for i, addr := range s.Members {
+		if addr == s.Addr {
+			continue
+		}
+		asking.Go(func() {
+			if reply, err := s.ask(ctx, http.MethodGet, addr, standingPath, &others[i]); err == nil {
+				reply.Close()
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(others, func(other standing) bool { return other.Addr == "" })
+}
+
+// ask decodes the first JSON value of a member's reply, and leaves the reply open.
+func (s *Server) ask(ctx context.Context, method, addr, path string, answer any) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := s.peers.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	body := io.LimitReader(reply.Body, 1<<16)
+	if reply.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(body)
+		err = fmt.Errorf("%s refused: %s", addr, strings.TrimSpace(string(reason)))
+	} else if err = json.NewDecoder(body).Decode(answer); err == nil {
+		return reply.Body, nil
+	}
+	reply.Body.Close()
+	return nil, err
+}
+
+// join has the leader admit this member, and returns once it votes.
+func (s *Server) join(ctx context.Context, leader string) (*etcd, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinLimit)
+	defer cancel()
+	peerURL, err := s.peerURL()
+	if err != nil {
+		return nil, err
+	}
+	var cluster string
+	query := url.Values{"member": {s.Addr}, "peer": {peerURL.String()}}
+	admission, err := s.ask(ctx, http.MethodPost, leader, admitPath+"?"+query.Encode(), &cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer admission.Close()
+	// The leader ends its reply when it has promoted us or has given up.
+	go func() {
+		io.Copy(io.Discard, admission)
+		if pause(ctx, heartbeat) {
+			cancel()
+		}
+	}()
+	return s.startEtcd(ctx, peerURL, cluster, "")
+}
+
+// serveAdmit replaces a member's last incarnation by a learner, sends the
+// member list that it needs to start, and promotes it once it has caught up.
+// Admitting one at a time keeps that list true while it is in use.
+func (s *Server) serveAdmit(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), joinLimit)
+	defer cancel()
+	select {
+	case s.admitting <- struct{}{}:
+		defer func() { <-s.admitting }()
+	case <-ctx.Done():
+		return
+	}
+	_, voter := s.state()
+	name := r.FormValue("member")
+	peerURLs, err := types.NewURLs([]string{r.FormValue("peer")})
+	if err != nil || voter == nil || name == s.Addr || !slices.Contains(s.Members, name) {
+		http.Error(w, "not serving, or "+name+" is not a fellow member", http.StatusConflict)
+		return
+	}
+	now := time.Now()
+	learner := membership.NewMemberAsLearner(name, peerURLs, now.String(), &now)
+	cluster, err := voter.replace(ctx, learner)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	json.NewEncoder(w).Encode(cluster)
+	http.NewResponseController(w).Flush()
+	voter.promote(ctx, learner.ID)
+}

@@ -1,0 +1,155 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+)
+
+// startPoll is how often a starting member, or its sponsor, checks on it.
+const startPoll = 10 * time.Millisecond
+
+// etcd is one incarnation of the embedded member.
+type etcd struct {
+	*embed.Etcd
+	api *grpc.Server
+}
+
+func (s *Server) peerURL() (url.URL, error) {
+	host, _, _ := net.SplitHostPort(s.Addr)
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(s.PeerPort)))
+	if err != nil {
+		return url.URL{}, err
+	}
+	return url.URL{Scheme: "http", Host: listener.Addr().String()}, listener.Close()
+}
+
+// startEtcd starts etcd on an empty folder, and waits until it is a voter with
+// a leader. With a token it founds the cluster; without, it joins.
+func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token string) (*etcd, error) {
+	cfg := etcdConfig()
+	cfg.Name, cfg.Dir = s.Addr, filepath.Join(s.Dir, "etcd")
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{peerURL}, []url.URL{peerURL}
+	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "http", Host: s.Addr}}
+	cfg.InitialCluster, cfg.InitialClusterToken = cluster, token
+	cfg.MaxLearners = len(s.Members)
+	if token == "" {
+		cfg.ClusterState = embed.ClusterStateFlagExisting
+	}
+	if err := os.RemoveAll(cfg.Dir); err != nil {
+		return nil, err
+	}
+	started, err := embed.StartEtcd(cfg)
+	if err != nil {
+		return nil, err
+	}
+	e := &etcd{started, v3rpc.Server(started.Server, nil, nil)}
+	for !e.voting() {
+		if token != "" && e.Server.Leader() == 0 {
+			e.campaign(ctx)
+		}
+		if !pause(ctx, startPoll) {
+			e.close()
+			return nil, errors.New("etcd did not become a voter")
+		}
+	}
+	return e, nil
+}
+
+func etcdConfig() *embed.Config {
+	cfg := embed.NewConfig()
+	cfg.ListenClientUrls = nil // the Server listens, whether or not etcd is running
+	cfg.UnsafeNoFsync = true   // safe here: no member ever reads its disk after a restart
+	// The strict check refuses changes for 5 s after any member connects. A
+	// quorum lost without it is only a new generation.
+	cfg.StrictReconfigCheck = false
+	cfg.TickMs, cfg.ElectionMs = 200, 1000 // the fewest heartbeats that etcd allows
+	cfg.BackendBatchInterval = time.Second
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, "1000"
+	cfg.WarningUnaryRequestDuration = heartbeat
+	// etcd reports every departed member several times a second. What matters
+	// is logged by the Server, and a fatal error still says why.
+	quiet := zap.NewProductionConfig()
+	quiet.Level.SetLevel(zap.DPanicLevel)
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.Must(quiet.Build()))
+	return cfg
+}
+
+// campaign spares a lone founder its election timeout.
+func (e *etcd) campaign(ctx context.Context) {
+	id := uint64(e.Server.MemberID())
+	e.Server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id})
+}
+
+func (e *etcd) voting() bool {
+	select {
+	case <-e.Server.ReadyNotify():
+		self := e.Server.Cluster().Member(e.Server.MemberID())
+		return self != nil && !self.IsLearner
+	default:
+		return false
+	}
+}
+
+func (e *etcd) leads() bool { return e.Server.Leader() == e.Server.MemberID() }
+
+func (e *etcd) voters() (n int) {
+	for _, member := range e.Server.Cluster().Members() {
+		if !member.IsLearner {
+			n++
+		}
+	}
+	return n
+}
+
+// replace removes the members that have the learner's name, adds it, and
+// returns the new member list in the form of etcd's initial-cluster setting.
+func (e *etcd) replace(ctx context.Context, learner *membership.Member) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*heartbeat)
+	defer cancel()
+	for _, member := range e.Server.Cluster().Members() {
+		if member.Name == learner.Name {
+			if _, err := e.Server.RemoveMember(ctx, uint64(member.ID)); err != nil {
+				return "", err
+			}
+		}
+	}
+	members, err := e.Server.AddMember(ctx, *learner)
+	var cluster []string
+	for _, member := range members {
+		cluster = append(cluster, member.Name+"="+member.PeerURLs[0])
+	}
+	return strings.Join(cluster, ","), err
+}
+
+// promote makes a learner a voter as soon as etcd finds that it has caught up.
+func (e *etcd) promote(ctx context.Context, learner types.ID) {
+	for pause(ctx, startPoll) && e.leads() {
+		attempt, cancel := context.WithTimeout(ctx, heartbeat)
+		e.Server.PromoteMember(attempt, uint64(learner))
+		cancel()
+		if member := e.Server.Cluster().Member(learner); member == nil || !member.IsLearner {
+			return
+		}
+	}
+}
+
+func (e *etcd) close() {
+	e.Server.HardStop() // a graceful stop would wait for peers that may be gone
+	e.api.Stop()
+	e.Close()
+}

@@ -1,0 +1,186 @@
+// Package meta tells nodes who is alive, who coordinates, and when something
+// new has been published. It keeps this in etcd: a Server embedded in each node
+// with the meta role, or a cluster run by somebody else.
+//
+// Invariant: etcd holds only what its clients can write again, so losing it
+// costs time and never data. Nothing here is a fence. Two nodes may briefly
+// both believe that they coordinate, and the object store decides between them.
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+const (
+	// leaseTTL is how long a silent node still counts as alive. It leaves time
+	// to notice a stuck etcd member and renew through another.
+	leaseTTL = 4 * time.Second
+	// heartbeat is the time between renewals, and the limit on each request.
+	heartbeat = time.Second
+)
+
+// Member is a node of the cluster.
+type Member struct {
+	Name        string         `json:"name"`
+	Addr        transport.Addr `json:"addr"`
+	Roles       []string       `json:"roles"`
+	StatusURL   string         `json:"status_url"`
+	Incarnation uint64         `json:"incarnation"` // differs at each start; Join sets it
+	Alive       bool           `json:"alive"`
+}
+
+// Has reports whether the member has a role.
+func (m Member) Has(role string) bool { return slices.Contains(m.Roles, role) }
+
+// Client is one node's registration, and its copy of what etcd holds. Only
+// Campaign and Close block. While etcd is away the copy stays as it was.
+type Client struct {
+	self Member
+	log  *slog.Logger
+	wake chan struct{} // tells the session that there is something to write
+	stop func()
+
+	mu          sync.Mutex // guards the rest
+	ready       bool
+	members     map[string]Member
+	sorted      []Member // members by name; nil when out of date
+	coordinator Member
+	changed     signal // of the four fields above
+	notices     map[string]uint64
+	announced   map[string]uint64 // the notices that this node gave
+	noticed     signal
+	campaigning bool
+	leaseEnd    time.Time // the earliest that etcd could expire this node
+}
+
+// Join registers self with the etcd at endpoints (host:port), and keeps it
+// registered until ctx ends or Close is called. It returns at once.
+func Join(ctx context.Context, endpoints []string, self Member, log *slog.Logger) *Client {
+	self.Incarnation, self.Alive = rand.Uint64N(1<<53), true // exact in any JSON reader
+	c := &Client{
+		self: self, log: log, wake: make(chan struct{}, 1),
+		members: map[string]Member{}, notices: map[string]uint64{}, announced: map[string]uint64{},
+	}
+	c.stop = background(ctx, (&session{Client: c, endpoints: endpoints}).run)
+	return c
+}
+
+// Close leaves the cluster: if etcd can be reached, the node is dead to the
+// others at once.
+func (c *Client) Close() { c.stop() }
+
+// Self returns this node as the others see it.
+func (c *Client) Self() Member { return c.self }
+
+// Ready reports whether this node has ever registered and read the members.
+func (c *Client) Ready() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ready
+}
+
+// Members returns the nodes, dead ones too, sorted by name. A node that died
+// before etcd was last rebuilt may be missing. The slice must not be modified.
+func (c *Client) Members() []Member {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sorted == nil {
+		c.sorted = slices.SortedFunc(maps.Values(c.members), func(a, b Member) int {
+			return strings.Compare(a.Name, b.Name)
+		})
+	}
+	return c.sorted
+}
+
+// Coordinator returns the elected node's address, or "" if there is none.
+func (c *Client) Coordinator() transport.Addr {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.coordinator.Addr
+}
+
+// Changed returns a channel that is closed when Ready, Members or Coordinator
+// may have changed. Take it before reading them, and again after each change.
+func (c *Client) Changed() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.changed.next()
+}
+
+// Announce tells every node that topic has reached number. Numbers only rise,
+// and a reader may skip some. A notice is a hint: it may be late, or lost.
+func (c *Client) Announce(topic string, number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.announced[topic] = max(c.announced[topic], number)
+	c.notice(topic, number)
+	c.poke()
+}
+
+// Notices returns the highest number announced for each topic, and a channel
+// that is closed when one of them next rises.
+func (c *Client) Notices() (map[string]uint64, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.notices), c.noticed.next()
+}
+
+func (c *Client) notice(topic string, number uint64) {
+	if number > c.notices[topic] {
+		c.notices[topic] = number
+		c.noticed.raise()
+	}
+}
+
+func (c *Client) poke() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// signal wakes any number of waiters. Its owner's mutex guards it.
+type signal struct{ ch chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.ch == nil {
+		s.ch = make(chan struct{})
+	}
+	return s.ch
+}
+
+func (s *signal) raise() {
+	if s.ch != nil {
+		close(s.ch)
+		s.ch = nil
+	}
+}
+
+// background starts run, and returns a function that ends it and waits.
+func background(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,139 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+)
+
+// What etcd holds. Known sorts before live, so a node is listed and then revived.
+const (
+	allKeys        = "/tidewater/"
+	coordinatorKey = allKeys + "coordinator" // a Member, under its lease
+	knownKeys      = allKeys + "known/"      // + name: a Member
+	liveKeys       = allKeys + "live/"       // + name: the same, under its lease
+	noticeKeys     = allKeys + "notice/"     // + topic: a number, padded to sort
+)
+
+// mirror is what one connection has shown of etcd, beyond the Client's copy.
+type mirror struct {
+	revision int64 // of the first full read
+	loaded   time.Time
+	election int64             // the revision of coordinatorKey, or 0
+	notices  map[string]uint64 // as etcd has them
+	missing  map[string]bool   // nodes that we know and etcd does not
+}
+
+// load reads everything. A node that etcd has never heard of stays as it was,
+// for etcd may have just been rebuilt.
+func (s *session) load(ctx context.Context) error {
+	all, err := s.kv.Get(ctx, allKeys, clientv3.WithPrefix())
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mirror = mirror{
+		revision: all.Header.Revision, loaded: time.Now(),
+		notices: map[string]uint64{}, missing: map[string]bool{},
+	}
+	for name := range s.members {
+		s.mirror.missing[name] = true
+	}
+	s.ready, s.coordinator = true, Member{}
+	for _, kv := range all.Kvs {
+		s.put(kv)
+	}
+	return nil
+}
+
+// buryMissing declares dead the nodes that have had a whole lease to register.
+func (s *session) buryMissing() {
+	if len(s.mirror.missing) == 0 || time.Since(s.mirror.loaded) < leaseTTL {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name := range s.mirror.missing {
+		s.setMember(s.members[name], false)
+	}
+}
+
+func (s *session) apply(change *pb.WatchResponse) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, event := range change.Events {
+		key := string(event.Kv.Key)
+		name, live := strings.CutPrefix(key, liveKeys)
+		switch member, known := s.members[name]; {
+		case event.Type == mvccpb.Event_PUT:
+			s.put(event.Kv)
+		case key == coordinatorKey:
+			s.coordinator, s.mirror.election = Member{}, 0
+			s.changed.raise()
+		case live && known:
+			s.setMember(member, false)
+		}
+	}
+}
+
+// put takes in one key. The caller holds mu.
+func (s *session) put(kv *mvccpb.KeyValue) {
+	key := string(kv.Key)
+	if topic, ok := strings.CutPrefix(key, noticeKeys); ok {
+		number, _ := strconv.ParseUint(string(kv.Value), 10, 64)
+		s.mirror.notices[topic] = max(s.mirror.notices[topic], number)
+		s.notice(topic, number)
+		return
+	}
+	var member Member
+	switch err := json.Unmarshal(kv.Value, &member); {
+	case err == nil && key == coordinatorKey:
+		s.coordinator, s.mirror.election = member, kv.ModRevision
+		s.changed.raise()
+	case err == nil && (key == knownKeys+member.Name || key == liveKeys+member.Name):
+		s.setMember(member, key == liveKeys+member.Name)
+	default:
+		s.log.Warn("ignoring a strange key in etcd", "key", key)
+	}
+}
+
+func (s *session) setMember(member Member, alive bool) {
+	member.Alive = alive
+	s.members[member.Name], s.sorted = member, nil
+	delete(s.mirror.missing, member.Name)
+	s.changed.raise()
+}
+
+// watch passes on every change from a revision onward, until the stream breaks.
+func watch(ctx context.Context, conn *grpc.ClientConn, from int64, changes chan<- *pb.WatchResponse) error {
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(allKeys), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(allKeys)), StartRevision: from,
+	}}}) // Recv reports any failure
+	for {
+		change, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if change.Canceled {
+			return fmt.Errorf("etcd ended the watch: %s", change.CancelReason)
+		}
+		select {
+		case changes <- change:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+)
+
+const (
+	// seekPause is the time between a seeking member's looks at the others.
+	seekPause = 50 * time.Millisecond
+	// leaderlessLimit is how long a member waits for a leader before it gives
+	// up on its generation: time for two elections at their slowest.
+	leaderlessLimit = 4 * time.Second
+)
+
+// ServerConfig describes an embedded etcd member.
+type ServerConfig struct {
+	Addr     string   // host:port to serve clients on; one of Members
+	Members  []string // the same list on every node, and the endpoints for Join
+	PeerPort int      // for Raft between members; 0 picks a free one at each start
+	Dir      string   // scratch: its subfolder "etcd" is erased at each start
+	Store    blob.Store
+	Log      *slog.Logger
+}
+
+// Server is an embedded etcd member.
+//
+// It cannot know whether its disk is old, so it never reads it. Each start is a
+// new member that replaces the last one, as a learner until it has caught up.
+// When no quorum is left to let it in, and a majority of the members say so,
+// one of them founds a new, empty cluster: a generation. The generations are a
+// ledger in the object store, which picks the founder.
+type Server struct {
+	ServerConfig
+	generations *blob.Ledger
+	peers       *http.Client
+	admitting   chan struct{} // held while a learner is let in: one at a time
+	stop        func()
+
+	mu         sync.Mutex // guards the rest
+	generation uint64     // the one being founded, joined or served; 0 while seeking
+	voter      *etcd      // set once caught up and voting
+}
+
+// StartServer starts a member, which runs until ctx ends or Close is called.
+// It returns once it is listening.
+func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
+	if !slices.Contains(cfg.Members, cfg.Addr) {
+		return nil, fmt.Errorf("this node's etcd address %s is not among the members %v", cfg.Addr, cfg.Members)
+	}
+	listener, err := net.Listen("tcp", cfg.Addr)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		ServerConfig: cfg,
+		generations:  blob.NewLedger(cfg.Store, "meta/generations/"),
+		peers:        &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
+		admitting:    make(chan struct{}, 1),
+	}
+	front := &http.Server{Handler: s.routes(), Protocols: new(http.Protocols), ReadHeaderTimeout: time.Minute}
+	front.Protocols.SetHTTP1(true)
+	front.Protocols.SetUnencryptedHTTP2(true)
+	s.stop = background(ctx, func(ctx context.Context) {
+		defer background(ctx, func(context.Context) { front.Serve(listener) })()
+		defer front.Close()
+		s.run(ctx)
+	})
+	return s, nil
+}
+
+// Close stops the member and waits for it.
+func (s *Server) Close() { s.stop() }
+
+// Ready reports whether the member has caught up, votes and has a leader.
+func (s *Server) Ready() bool {
+	_, voter := s.state()
+	return voter != nil && voter.Server.Leader() != 0
+}
+
+func (s *Server) state() (uint64, *etcd) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.generation, s.voter
+}
+
+func (s *Server) setState(generation uint64, voter *etcd) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.generation, s.voter = generation, voter
+}
+
+// routes serves etcd's gRPC API, only from a voter, beside the members' own two calls.
+func (s *Server) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+standingPath, s.serveStanding)
+	mux.HandleFunc("POST "+admitPath, s.serveAdmit)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if _, voter := s.state(); voter != nil && strings.HasPrefix(r.URL.Path, "/etcdserverpb.") {
+			voter.api.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "this etcd member is not serving", http.StatusServiceUnavailable)
+		}
+	})
+	return mux
+}
+
+var errKeepSeeking = errors.New("no cluster to join, and no majority to found one")
+
+func (s *Server) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		generation, member, err := s.seek(ctx)
+		if err == nil {
+			s.Log.Info("etcd member is serving", "generation", generation)
+			s.setState(generation, member)
+			err = s.serve(ctx, generation, member)
+		}
+		s.setState(0, nil)
+		if member != nil {
+			member.close()
+		}
+		if !errors.Is(err, errKeepSeeking) && ctx.Err() == nil {
+			s.Log.Warn("etcd member is starting afresh", "error", err)
+			pause(ctx, 4*seekPause)
+		}
+		pause(ctx, seekPause)
+	}
+}
+
+// seek makes one attempt to become a voter.
+func (s *Server) seek(ctx context.Context) (uint64, *etcd, error) {
+	// The order matters. A founder shows its generation before it publishes it,
+	// so whoever read that generation here will find the founder in the survey.
+	short, cancel := context.WithTimeout(ctx, leaderlessLimit)
+	latest, _, storeErr := s.generations.Latest(short)
+	cancel()
+	leader, found := decide(s.survey(ctx), latest, len(s.Members))
+	switch {
+	case leader != nil:
+		s.setState(leader.Generation, nil)
+		member, err := s.join(ctx, leader.Addr)
+		return leader.Generation, member, err
+	case storeErr != nil:
+		return 0, nil, storeErr
+	case found:
+		member, err := s.found(ctx, latest+1)
+		return latest + 1, member, err
+	}
+	return 0, nil, errKeepSeeking
+}
+
+// decide returns the leader to join, or else whether to found a generation.
+// Founding takes a majority of seekers, ourselves included: otherwise a member
+// that was merely cut off would depose a healthy cluster, again and again.
+func decide(others []standing, latest uint64, members int) (leader *standing, found bool) {
+	seekers, busy := 1, false
+	for i, other := range others {
+		switch {
+		case other.Generation == 0:
+			seekers++
+		case other.Generation < latest:
+		case other.Leads && (leader == nil || other.Generation > leader.Generation):
+			leader = &others[i]
+		default:
+			busy = true
+		}
+	}
+	return leader, leader == nil && !busy && seekers > members/2
+}
+
+func (s *Server) found(ctx context.Context, generation uint64) (*etcd, error) {
+	s.setState(generation, nil)
+	ctx, cancel := context.WithTimeout(ctx, joinLimit)
+	defer cancel()
+	token := fmt.Sprintf("generation %d, founded by %s at %s", generation, s.Addr, time.Now().UTC().Format(time.RFC3339Nano))
+	if err := s.generations.Publish(ctx, generation, []byte(token)); errors.Is(err, blob.ErrExists) {
+		return nil, errKeepSeeking
+	} else if err != nil {
+		return nil, err
+	}
+	peerURL, err := s.peerURL()
+	if err != nil {
+		return nil, err
+	}
+	return s.startEtcd(ctx, peerURL, s.Addr+"="+peerURL.String(), token)
+}
+
+// serve watches over a voter, and returns when it is of no more use.
+func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) error {
+	ticks := time.NewTicker(heartbeat / 2)
+	defer ticks.Stop()
+	for led := time.Now(); time.Since(led) < leaderlessLimit; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-member.Server.StopNotify():
+			return errors.New("etcd stopped")
+		case <-ticks.C:
+		}
+		if member.Server.Leader() != 0 {
+			led = time.Now()
+		}
+		// A cluster that lacks members can keep a quorum while a majority founds another.
+		if member.voters() < len(s.Members) && s.superseded(ctx, generation) {
+			return errors.New("a newer generation was founded")
+		}
+	}
+	return errors.New("etcd has no leader")
+}
+
+func (s *Server) superseded(ctx context.Context, generation uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	defer cancel()
+	latest, _, _ := s.generations.Latest(ctx)
+	return latest > generation
+}
