@@ -1,11 +1,20 @@
 // Package transport carries messages between nodes, many to a write, on
 // long-lived connections.
 //
+// A node dials one connection for each peer and lane that it uses. Its messages
+// and calls go out on it, and the replies come back on it.
+//
 // Invariant: sending never blocks. A message that cannot be queued is dropped
 // and a call that cannot be queued fails, so no peer can stall another.
 package transport
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+)
 
 // Addr is a node's host and port. It is also the node's identity.
 type Addr string
@@ -21,54 +30,132 @@ const (
 	Bulk             // large or slow: snapshots, scans, views, jobs
 )
 
+func (l Lane) String() string { return lanes[l].name }
+
 // Kind says what a message means, and so which handler receives it.
 type Kind uint8
+
+// MaxBody is the size of the largest message, call or reply.
+const MaxBody = 512 << 20
+
+// ErrInterrupted means that a call's connection broke while the peer may have
+// had it, and may have acted on it. It comes with failure.Unavailable. Any other
+// error was either the handler's own, or means that no handler saw the call.
+var ErrInterrupted = errors.New("call interrupted")
 
 // Request is one incoming message or call. The handler owns Body.
 type Request struct {
 	From Addr
 	Body []byte
+
+	conn *conn
+	call uint64 // 0 for a message
 }
 
 // Reply answers a call, once, from any goroutine. The body is copied.
-func (r Request) Reply(body []byte) {}
+func (r Request) Reply(body []byte) {
+	if len(body) > MaxBody {
+		r.Fail(fmt.Errorf("a reply of %d bytes is over the limit of %d", len(body), MaxBody))
+		return
+	}
+	r.answer(frame{verb: verbReply, body: body})
+}
 
 // Fail answers a call with an error, which keeps its text and its failure.Code.
-func (r Request) Fail(err error) {}
+func (r Request) Fail(err error) {
+	r.answer(frame{verb: verbFail, kind: Kind(failure.CodeOf(err)), body: []byte(err.Error())})
+}
 
-// Network is one node's end of all its connections. A node may send to itself.
-type Network struct{ self Addr }
+func (r Request) answer(f frame) {
+	if f.call = r.call; r.call == 0 {
+		return
+	}
+	if _, err := r.conn.enqueue(f, nil); err != nil {
+		r.conn.close(err) // the caller must not wait for a reply that was dropped
+	}
+}
 
 // Self returns this node's address.
 func (n *Network) Self() Addr { return n.self }
 
 // Handle sets the handler of a kind of message or call. The handler runs on the
 // connection's reader, so it must not block.
-func (n *Network) Handle(kind Kind, handler func(Request)) {}
+func (n *Network) Handle(kind Kind, handler func(Request)) { n.handlers[kind].Store(&handler) }
 
 // Serve sets a handler that may block. Each call gets a goroutine, up to limit
 // at once; further calls fail with failure.Overloaded. The context ends when the
 // caller's connection does.
 func (n *Network) Serve(kind Kind, limit int, handler func(ctx context.Context, body []byte) ([]byte, error)) {
+	slots := make(chan struct{}, limit)
+	n.Handle(kind, func(r Request) {
+		select {
+		case slots <- struct{}{}:
+		default:
+			r.Fail(failure.Overloaded.Errorf("%s is already serving %d calls of kind %d", n.self, limit, kind))
+			return
+		}
+		r.conn.serving.Add(1)
+		n.running.Go(func() {
+			reply, err := handler(r.conn.ctx, r.Body)
+			r.conn.serving.Add(-1)
+			<-slots
+			if err != nil {
+				r.Fail(err)
+			} else {
+				r.Reply(reply)
+			}
+		})
+	})
 }
 
 // Send sends a message that wants no reply, and may lose it. The body is copied.
-func (n *Network) Send(to Addr, lane Lane, kind Kind, body []byte) {}
+func (n *Network) Send(to Addr, lane Lane, kind Kind, body []byte) {
+	n.connTo(route{to, lane}).enqueue(frame{verb: verbRequest, kind: kind, body: body}, nil)
+}
 
 // Go starts a call. The body is copied. Unless the call is cancelled first, done
 // runs exactly once, on any goroutine and perhaps before Go returns, and must not
-// block. It owns the reply. A broken connection gives failure.Unavailable.
+// block. It owns the reply. A broken connection gives failure.Unavailable, at
+// once if the peer is known to be down.
 func (n *Network) Go(to Addr, lane Lane, kind Kind, body []byte, done func(reply []byte, err error)) Pending {
-	return Pending{}
+	c := n.connTo(route{to, lane})
+	call, err := c.enqueue(frame{verb: verbRequest, kind: kind, body: body}, done)
+	if err != nil {
+		done(nil, err)
+		return Pending{}
+	}
+	return Pending{c, call}
 }
 
 // Pending is a call that has been started.
-type Pending struct{}
+type Pending struct {
+	conn *conn
+	call uint64
+}
 
 // Cancel forgets the call. It does nothing if the call has ended.
-func (p Pending) Cancel() {}
+func (p Pending) Cancel() {
+	if p.conn != nil {
+		p.conn.take(p.call)
+	}
+}
 
 // Call makes a call and waits for its reply, or for the end of ctx.
 func (n *Network) Call(ctx context.Context, to Addr, lane Lane, kind Kind, body []byte) ([]byte, error) {
-	return nil, nil
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	type result struct {
+		reply []byte
+		err   error
+	}
+	done := make(chan result, 1)
+	pending := n.Go(to, lane, kind, body, func(reply []byte, err error) { done <- result{reply, err} })
+	select {
+	case r := <-done:
+		return r.reply, r.err
+	case <-ctx.Done():
+		pending.Cancel()
+		return nil, ctx.Err()
+	}
 }

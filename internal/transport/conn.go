@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+)
+
+const (
+	// linger is the least time between two small writes. An idle connection
+	// sends at once; a busy one pays for a system call and two wake-ups per
+	// batch, not per message. journal/transport.md has the measurements.
+	linger = 500 * time.Microsecond
+	// fullBatch is the size beyond which a larger write is hardly cheaper.
+	fullBatch = 64 << 10
+	// keptBuffer is the largest write buffer worth keeping between writes.
+	keptBuffer = 4 << 20
+	// maxCalls bounds the calls waiting on one connection.
+	maxCalls = 1 << 16
+)
+
+var lanes = [...]struct {
+	name     string
+	queue    int // bytes waiting, past which frames are refused; one of any size fits
+	patience int // pulse ticks of silence, after which the peer is given up
+}{
+	Fast: {"fast", 32 << 20, 6},
+	Log:  {"log", 64 << 20, 6},
+	Bulk: {"bulk", 256 << 20, 16}, // a break throws away long jobs
+}
+
+// conn is one connection, at either end. It is never reused once it has broken.
+type conn struct {
+	route
+	network  *Network
+	metrics  *laneMetrics
+	ctx      context.Context
+	close    context.CancelCauseFunc
+	wake     chan struct{} // tells the writer that the queue is no longer empty
+	dialler  hello         // inbound only
+	finished chan struct{} // inbound only: closed when no handler can be called again
+
+	wanted  atomic.Bool  // a frame was refused since the last dial
+	heard   atomic.Bool  // bytes were read since the last pulse tick
+	serving atomic.Int32 // calls that are in Serve handlers
+	pulse   pulse        // belongs to watchAll
+
+	mu       sync.Mutex // guards the rest
+	up       bool       // the socket is established
+	refusal  error      // if set, what every frame gets
+	queue    []byte
+	queued   activity // since the last pulse tick
+	lastCall uint64
+	calls    map[uint64]func([]byte, error)
+}
+
+func (n *Network) newConn(r route) *conn {
+	c := &conn{
+		route: r, network: n, metrics: &n.metrics[r.lane],
+		wake: make(chan struct{}, 1), finished: make(chan struct{}), calls: map[uint64]func([]byte, error){},
+	}
+	c.ctx, c.close = context.WithCancelCause(n.ctx)
+	return c
+}
+
+// enqueue queues a frame. With done, it makes the frame a call and returns its number.
+func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
+	c.mu.Lock()
+	if err := c.admit(f, done != nil); err != nil {
+		c.mu.Unlock()
+		c.metrics.refused.Inc()
+		return 0, err
+	}
+	if done != nil {
+		c.lastCall++
+		f.call, c.calls[c.lastCall] = c.lastCall, done
+	}
+	first := len(c.queue) == 0
+	c.queue = f.appendTo(c.queue)
+	c.queued.spoke = true
+	c.queued.asked = c.queued.asked || f.verb == verbRequest
+	c.mu.Unlock()
+	if first {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+	return f.call, nil
+}
+
+func (c *conn) admit(f frame, call bool) error {
+	switch {
+	case len(f.body) > MaxBody:
+		return failure.Invalid.Errorf("a message of %d bytes is over the limit of %d", len(f.body), MaxBody)
+	case c.refusal != nil:
+		c.wanted.Store(true)
+		return c.refusal
+	case len(c.queue) >= lanes[c.lane].queue || call && len(c.calls) >= maxCalls:
+		return failure.Overloaded.Errorf("the %v lane to %s is full", c.lane, c.peer)
+	}
+	return nil
+}
+
+// take ends a call, and returns its callback unless it had ended already.
+func (c *conn) take(call uint64) func([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	done := c.calls[call]
+	delete(c.calls, call)
+	return done
+}
+
+// refuse drops the queue, fails every call, and refuses more until run is called.
+func (c *conn) refuse(cause error) {
+	refusal := failure.Unavailable.Errorf("cannot reach %s: %v", c.peer, cause)
+	c.mu.Lock()
+	calls, sent := c.calls, c.up
+	c.up, c.refusal, c.queue, c.calls = false, refusal, nil, map[uint64]func([]byte, error){}
+	c.mu.Unlock()
+	if sent {
+		refusal = failure.Unavailable.Errorf("%w: lost %s: %v", ErrInterrupted, c.peer, cause)
+	}
+	for _, done := range calls {
+		done(nil, refusal)
+	}
+}
+
+// run reads and writes until the connection breaks, and returns why it did.
+func (c *conn) run(socket net.Conn) error {
+	c.mu.Lock()
+	c.up, c.refusal = true, nil
+	c.mu.Unlock()
+	context.AfterFunc(c.ctx, func() { socket.Close() })
+	var running sync.WaitGroup
+	var stream io.ReadWriter = socket
+	if c.peer != c.network.self {
+		stream = &faultyStream{socket: socket, conn: c, running: &running}
+	}
+	running.Go(func() { c.close(c.writeAll(stream)) })
+	c.close(c.readAll(stream))
+	running.Wait()
+	return context.Cause(c.ctx)
+}
+
+func (c *conn) writeAll(w io.Writer) error {
+	var batch []byte
+	var lastWrite time.Time
+	for {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case <-c.wake:
+		}
+		if wait := linger - time.Since(lastWrite); wait > 0 {
+			time.Sleep(wait)
+		}
+		c.mu.Lock()
+		batch, c.queue = c.queue, batch[:0]
+		c.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		frames := seal(batch)
+		lastWrite = time.Now()
+		if _, err := w.Write(batch); err != nil {
+			return err
+		}
+		c.metrics.wrote(frames, len(batch))
+		if len(batch) >= fullBatch {
+			lastWrite = time.Time{} // lingering would only cut throughput
+		}
+		if cap(batch) > keptBuffer {
+			batch = nil
+		}
+	}
+}
+
+func (c *conn) readAll(r io.Reader) error {
+	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, fullBatch)
+	for c.ctx.Err() == nil {
+		f, err := readFrame(buffered, MaxBody)
+		if err != nil {
+			return err
+		}
+		switch f.verb {
+		case verbRequest:
+			c.handle(f)
+		case verbReply, verbFail:
+			c.finish(f)
+		case verbPing:
+			c.enqueue(frame{verb: verbPong}, nil)
+		case verbPong:
+		default:
+			return fmt.Errorf("unexpected frame with verb %d", f.verb)
+		}
+	}
+	return nil
+}
+
+func (c *conn) handle(f frame) {
+	r := Request{From: c.peer, Body: f.body, conn: c, call: f.call}
+	if handler := c.network.handlers[f.kind].Load(); handler != nil {
+		(*handler)(r)
+	} else {
+		r.Fail(failure.Unavailable.Errorf("%s does not serve kind %d, or is still starting", c.network.self, f.kind))
+	}
+}
+
+func (c *conn) finish(f frame) {
+	switch done := c.take(f.call); {
+	case done == nil: // cancelled
+	case f.verb == verbFail:
+		done(nil, failure.Code(f.kind).With(string(f.body)))
+	default:
+		done(f.body, nil)
+	}
+}

@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+type verb uint8
+
+const (
+	verbRequest verb = iota + 1 // a call, or a message if its number is 0
+	verbReply
+	verbFail // kind is the failure.Code, and the body is the text
+	verbPing
+	verbPong
+	verbHello
+)
+
+// frame is what travels. On the wire, little-endian:
+//
+//	CRC-32C of the rest (4), body length (4), call (8), verb (1), kind (1), body
+//
+// TCP's own checksum is 16 bits, which a large cluster's traffic will defeat.
+type frame struct {
+	call uint64
+	verb verb
+	kind Kind
+	body []byte
+}
+
+const headerSize = 18
+
+var (
+	wire       = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// appendTo leaves the checksum to seal, which runs outside the queue's lock.
+func (f frame) appendTo(b []byte) []byte {
+	b = wire.AppendUint32(slices.Grow(b, headerSize+len(f.body)), 0)
+	b = wire.AppendUint32(b, uint32(len(f.body)))
+	b = wire.AppendUint64(b, f.call)
+	return append(append(b, byte(f.verb), byte(f.kind)), f.body...)
+}
+
+// seal fills in the checksums of a batch of frames, and counts them.
+func seal(batch []byte) (frames int) {
+	for ; len(batch) > 0; frames++ {
+		end := headerSize + int(wire.Uint32(batch[4:]))
+		wire.PutUint32(batch, crc32.Checksum(batch[4:end], castagnoli))
+		batch = batch[end:]
+	}
+	return frames
+}
+
+// readFrame returns the next frame, with a body of its own.
+func readFrame(r *bufio.Reader, limit uint32) (frame, error) {
+	header, err := r.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	f := frame{call: wire.Uint64(header[8:]), verb: verb(header[16]), kind: Kind(header[17])}
+	want, sum, size := wire.Uint32(header), crc32.Checksum(header[4:], castagnoli), wire.Uint32(header[4:])
+	if size > limit {
+		return frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
+	}
+	r.Discard(headerSize)
+	f.body = make([]byte, size)
+	if _, err := io.ReadFull(r, f.body); err != nil {
+		return frame{}, err
+	}
+	if crc32.Update(sum, castagnoli, f.body) != want {
+		return frame{}, errors.New("a frame failed its checksum")
+	}
+	return f, nil
+}

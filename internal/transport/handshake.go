@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failpoint"
+)
+
+const (
+	// version covers the frames and every message in them. It is the kind of a
+	// hello frame, whose header must never change.
+	version = 1
+
+	// connectLimit is under the kernel's one second between SYNs: after a
+	// partition heals, a fresh attempt gets through before an old one would.
+	connectLimit = 500 * time.Millisecond
+	// greetLimit bounds the whole handshake.
+	greetLimit = 2 * time.Second
+)
+
+var errRefused = errors.New("handshake refused")
+
+// hello is the first frame from whoever dials. The answer is a reply or a failure.
+type hello struct {
+	route      // the dialler's address, and the lane
+	cluster    string
+	boot, dial uint64
+}
+
+func (h hello) frame() frame {
+	body := append(wire.AppendUint64(nil, h.boot), byte(h.lane))
+	return frame{verb: verbHello, kind: version, call: h.dial, body: fmt.Appendf(body, "%s %s", h.peer, h.cluster)}
+}
+
+func parseHello(f frame) (hello, error) {
+	if f.verb == verbHello && f.kind != version {
+		return hello{}, fmt.Errorf("protocol version %d is not this node's %d", f.kind, version)
+	}
+	if f.verb != verbHello || len(f.body) < 9 || int(f.body[8]) >= len(lanes) {
+		return hello{}, errors.New("malformed hello")
+	}
+	peer, cluster, _ := strings.Cut(string(f.body[9:]), " ")
+	return hello{route{Addr(peer), Lane(f.body[8])}, cluster, wire.Uint64(f.body), f.call}, nil
+}
+
+// connect dials a route and introduces this node.
+func (n *Network) connect(r route) (net.Conn, error) {
+	if drop, _ := failpoint.Link("to", string(r.peer)); drop && r.peer != n.self {
+		return nil, failpoint.ErrInjected
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
+	defer cancel()
+	socket, err := n.dial(ctx, "tcp", string(r.peer))
+	if err != nil {
+		return nil, err
+	}
+	err = within(ctx, socket, func() error {
+		if err := writeOne(socket, hello{route{n.self, r.lane}, n.cluster, n.boot, n.dials.Add(1)}.frame()); err != nil {
+			return err
+		}
+		answer, err := readOne(socket)
+		if err == nil && answer.verb != verbReply {
+			err = fmt.Errorf("%w: %s", errRefused, answer.body)
+		}
+		return err
+	})
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// greet finds out who has dialled, and tells them whether they are welcome.
+func (n *Network) greet(socket net.Conn) (from hello, err error) {
+	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
+	defer cancel()
+	err = within(ctx, socket, func() error {
+		first, err := readOne(socket)
+		if err != nil {
+			return err
+		}
+		if from, err = parseHello(first); err == nil && from.cluster != n.cluster {
+			err = errors.New("the node belongs to another cluster")
+		}
+		if err != nil {
+			writeOne(socket, frame{verb: verbFail, body: []byte(err.Error())})
+			return err
+		}
+		if drop, _ := failpoint.Link("from", string(from.peer)); drop && from.peer != n.self {
+			return failpoint.ErrInjected
+		}
+		return writeOne(socket, frame{verb: verbReply})
+	})
+	return from, err
+}
+
+// within runs exchange, and closes the socket under it if ctx ends first.
+func within(ctx context.Context, socket net.Conn, exchange func() error) error {
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	err := exchange()
+	if !stop() {
+		return fmt.Errorf("handshake: %w", context.Cause(ctx))
+	}
+	return err
+}
+
+func writeOne(w io.Writer, f frame) error {
+	b := f.appendTo(nil)
+	seal(b)
+	_, err := w.Write(b)
+	return err
+}
+
+// readOne may read past the frame. Nothing is lost, because the dialler is
+// silent until it is welcomed, and the other end until it is spoken to.
+func readOne(r io.Reader) (frame, error) { return readFrame(bufio.NewReaderSize(r, 256), 1024) }

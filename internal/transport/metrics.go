@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type laneMetrics struct{ frames, bytes, writes, refused, breaks prometheus.Counter }
+
+func newMetrics(reg prometheus.Registerer) (metrics [len(lanes)]laneMetrics) {
+	for lane := range metrics {
+		counter := func(name, help string) prometheus.Counter {
+			return promauto.With(reg).NewCounter(prometheus.CounterOpts{
+				Name: "tidewater_transport_" + name + "_total", Help: help,
+				ConstLabels: prometheus.Labels{"lane": Lane(lane).String()},
+			})
+		}
+		metrics[lane] = laneMetrics{
+			frames:  counter("sent_frames", "Messages, calls and replies sent."),
+			bytes:   counter("sent_bytes", "Bytes sent."),
+			writes:  counter("writes", "Batches written to sockets."),
+			refused: counter("refused_frames", "Frames not sent, because a queue was full or the peer was down."),
+			breaks:  counter("breaks", "Connections to peers that broke."),
+		}
+	}
+	return metrics
+}
+
+func (m *laneMetrics) wrote(frames, bytes int) {
+	m.frames.Add(float64(frames))
+	m.bytes.Add(float64(bytes))
+	m.writes.Inc()
+}

@@ -1,0 +1,248 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// redialPause is the time between attempts to reach a peer that is down.
+	redialPause = 50 * time.Millisecond
+	// redialInterest is how long those attempts go on after the last send.
+	redialInterest = 2 * time.Second
+)
+
+// Config describes a node's place in the network.
+type Config struct {
+	Addr    Addr   // where peers reach this node; port 0 picks a free one
+	Cluster string // nodes that differ in this refuse each other
+
+	// The rest are optional. Listener and Dial replace plain TCP: with TLS, say.
+	Listener net.Listener
+	Dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Network is one node's end of all its connections. A node may send to itself.
+type Network struct {
+	self     Addr
+	cluster  string
+	boot     uint64        // differs at each start
+	dials    atomic.Uint64 // orders this start's connections
+	listener net.Listener
+	dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	log      *slog.Logger
+	metrics  [len(lanes)]laneMetrics
+	handlers [256]atomic.Pointer[func(Request)]
+
+	ctx     context.Context // ends at Close, under mu
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu       sync.RWMutex // guards the maps; never taken under a conn's mutex
+	outbound map[route]*conn
+	inbound  map[route]*conn
+}
+
+type route struct {
+	peer Addr
+	lane Lane
+}
+
+var errClosed = errors.New("this node is shutting down")
+
+// Listen starts a Network. Calls of a kind that has no handler yet fail with
+// failure.Unavailable.
+func Listen(cfg Config) (_ *Network, err error) {
+	if cfg.Listener == nil {
+		if cfg.Listener, err = net.Listen("tcp", string(cfg.Addr)); err != nil {
+			return nil, err
+		}
+	}
+	if cfg.Addr == "" || strings.HasSuffix(string(cfg.Addr), ":0") {
+		cfg.Addr = Addr(cfg.Listener.Addr().String())
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = (&net.Dialer{Timeout: connectLimit}).DialContext
+	}
+	n := &Network{
+		self: cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(),
+		listener: cfg.Listener, dial: cfg.Dial,
+		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
+		outbound: map[route]*conn{}, inbound: map[route]*conn{},
+	}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.running.Go(n.acceptAll)
+	n.running.Go(n.watchAll)
+	return n, nil
+}
+
+// Close breaks every connection, and waits for handlers to return.
+func (n *Network) Close() {
+	n.mu.Lock()
+	n.cancel(errClosed)
+	n.mu.Unlock()
+	n.listener.Close()
+	n.running.Wait()
+}
+
+// connTo returns the connection for a route, which may still be dialling.
+func (n *Network) connTo(r route) *conn {
+	n.mu.RLock()
+	c := n.outbound[r]
+	n.mu.RUnlock()
+	if c != nil {
+		return c
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if c = n.outbound[r]; c == nil {
+		c = n.startDialling(r, nil)
+	}
+	return c
+}
+
+// startDialling makes a route's connection. Until that is established it
+// queues, or refuses if the peer is thought to be down. The caller holds mu.
+func (n *Network) startDialling(r route, down error) *conn {
+	c := n.newConn(r)
+	if down = cmp.Or(context.Cause(n.ctx), down); down != nil {
+		c.refuse(down)
+	}
+	if n.ctx.Err() == nil {
+		n.outbound[r] = c
+		n.running.Go(func() { n.runOutbound(c) })
+	}
+	return c
+}
+
+func (n *Network) runOutbound(c *conn) {
+	socket, err := n.reach(c)
+	if err == nil {
+		err = c.run(socket)
+	}
+	c.close(err)
+	n.mu.Lock()
+	if delete(n.outbound, c.route); errors.Is(err, errSilent) {
+		n.startDialling(c.route, err)
+	}
+	n.mu.Unlock()
+	if socket != nil && n.ctx.Err() == nil {
+		n.log.Info("connection broke", "peer", c.peer, "lane", c.lane, "error", err)
+		n.metrics[c.lane].breaks.Inc()
+	}
+	c.refuse(err) // last, so that a caller who retries gets a new connection
+}
+
+// reach dials until it succeeds, or until nobody is sending any more.
+func (n *Network) reach(c *conn) (net.Conn, error) {
+	wanted := time.Now()
+	for attempt := 0; ; attempt++ {
+		socket, err := n.connect(c.route)
+		if err == nil {
+			return socket, nil
+		}
+		if attempt == 0 && errors.Is(err, errRefused) {
+			n.log.Warn("peer refused this node", "peer", c.peer, "error", err)
+		}
+		c.refuse(err)
+		select {
+		case <-n.ctx.Done():
+			return nil, errClosed
+		case <-time.After(redialPause):
+		}
+		if c.wanted.Swap(false) {
+			wanted = time.Now()
+		} else if time.Since(wanted) > redialInterest {
+			return nil, err
+		}
+	}
+}
+
+func (n *Network) acceptAll() {
+	greeting := make(chan struct{}, 1024) // bounds the sockets that have not said who they are
+	for n.ctx.Err() == nil {
+		socket, err := n.listener.Accept()
+		if err != nil {
+			if n.ctx.Err() == nil {
+				n.log.Warn("cannot accept a connection", "error", err)
+				time.Sleep(redialPause)
+			}
+			continue
+		}
+		greeting <- struct{}{}
+		n.running.Go(func() {
+			defer socket.Close()
+			from, err := n.greet(socket)
+			<-greeting
+			if err != nil {
+				n.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
+				return
+			}
+			n.runInbound(from, socket)
+		})
+	}
+}
+
+// runInbound serves a connection in place of its route's last one. It lets that
+// one finish first, or messages from the two could be handled out of order.
+func (n *Network) runInbound(from hello, socket net.Conn) {
+	c := n.newConn(from.route)
+	c.dialler = from
+	defer close(c.finished)
+	defer c.close(errClosed)
+	n.mu.Lock()
+	old := n.inbound[c.route]
+	stale := old != nil && old.dialler.boot == from.boot && old.dialler.dial > from.dial
+	if !stale {
+		n.inbound[c.route] = c
+	}
+	n.mu.Unlock()
+	if stale {
+		return // it sat in the kernel's backlog while this node was paused
+	}
+	if old != nil {
+		old.close(errors.New("the peer dialled again"))
+		<-old.finished
+	}
+	c.refuse(c.run(socket))
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.inbound[c.route] == c {
+		delete(n.inbound, c.route)
+	}
+}
+
+// watchAll checks the pulse of every connection, with one timer for them all.
+func (n *Network) watchAll() {
+	ticks := time.NewTicker(pulseTick)
+	defer ticks.Stop()
+	var conns []*conn
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticks.C:
+		}
+		n.mu.RLock()
+		conns = slices.AppendSeq(slices.AppendSeq(conns[:0], maps.Values(n.outbound)), maps.Values(n.inbound))
+		n.mu.RUnlock()
+		for _, c := range conns {
+			c.checkPulse()
+		}
+		clear(conns)
+	}
+}
