@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+)
+
+// format is the version of a record's encoding.
+const format = 1
+
+type record struct {
+	Format int
+	// Nonce keeps two rivals that make the same edit from both thinking they won.
+	Nonce       uint64
+	Collections []*Collection
+}
+
+// Ledger is the published catalogs. It is safe for concurrent use.
+type Ledger struct{ records *blob.Ledger }
+
+// NewLedger returns the ledger in store.
+func NewLedger(store blob.Store) *Ledger { return &Ledger{blob.NewLedger(store, "catalog/")} }
+
+// Latest returns the newest catalog, in memory that is the caller's own.
+func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
+	version, data, err := l.records.Latest(ctx)
+	if err != nil || version == 0 {
+		return &Catalog{}, err
+	}
+	var r record
+	if err := json.Unmarshal(data, &r); err != nil {
+		return nil, fmt.Errorf("catalog %d: %w", version, err)
+	}
+	if r.Format != format {
+		return nil, fmt.Errorf("catalog %d has format %d, and this program reads only %d", version, r.Format, format)
+	}
+	return &Catalog{Version: version, Collections: r.Collections}, nil
+}
+
+// Update publishes the catalog that edit makes of the newest, starting again if
+// somebody else gets in first. Edit is given a copy that bears the next version.
+func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalog, error) {
+	for {
+		next, err := l.Latest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next.Version++
+		if err := edit(next); err != nil {
+			return nil, err
+		}
+		data, err := json.Marshal(record{format, rand.Uint64(), next.Collections})
+		if err != nil {
+			return nil, err
+		}
+		if err := l.records.Publish(ctx, next.Version, data); !errors.Is(err, blob.ErrExists) {
+			return next, err
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Notices spreads the news that something has been published. It is a hint.
+type Notices interface {
+	Announce(topic string, number uint64)
+	Notices() (map[string]uint64, <-chan struct{})
+}
+
+const (
+	// pollEvery is how long news can take when no notice comes. It is shorter
+	// than the grace period of an old view, so a node that has lost etcd keeps up.
+	pollEvery = 1500 * time.Millisecond
+	// storePatience bounds one round of reading.
+	storePatience = 5 * time.Second
+	catalogTopic  = "catalog"
+)
+
+func viewTopic(id catalog.ID) string { return fmt.Sprintf("view/%d", id) }
+
+// State follows the catalog and the views. Its getters never block.
+type State struct {
+	store    blob.Store
+	catalogs *catalog.Ledger
+	notices  Notices
+	log      *slog.Logger
+	wake     chan struct{}
+	known    atomic.Pointer[known]
+
+	mu          sync.Mutex // serialises changes to known, and the subscribers' calls
+	subscribers []func(context.Context)
+}
+
+// known is immutable.
+type known struct {
+	catalog *catalog.Catalog
+	views   map[catalog.ID]*view.View
+}
+
+// NewState returns a State that knows nothing until Refresh or Run.
+func NewState(store blob.Store, notices Notices, log *slog.Logger) *State {
+	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: make(chan struct{}, 1)}
+	s.known.Store(&known{&catalog.Catalog{}, map[catalog.ID]*view.View{}})
+	return s
+}
+
+// Catalog returns the newest catalog seen.
+func (s *State) Catalog() *catalog.Catalog { return s.known.Load().catalog }
+
+// View returns the newest view seen of a collection, or nil before the first.
+func (s *State) View(id catalog.ID) *view.View { return s.known.Load().views[id] }
+
+// Subscribe has f called after each change, one call at a time, and once when Run
+// begins. It must be quick, and must not call Refresh, Update or Published.
+func (s *State) Subscribe(f func(context.Context)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.subscribers = append(s.subscribers, f)
+}
+
+// Refresh reads the catalog now. The subscribers have seen it when it returns.
+func (s *State) Refresh(ctx context.Context) error {
+	c, err := s.catalogs.Latest(ctx)
+	if err == nil {
+		s.learnCatalog(ctx, c)
+	}
+	return err
+}
+
+// Update publishes the next catalog, as catalog.Ledger.Update does, and announces it.
+func (s *State) Update(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	c, err := s.catalogs.Update(ctx, edit)
+	if err == nil {
+		s.notices.Announce(catalogTopic, c.Version)
+		s.learnCatalog(ctx, c)
+	}
+	return err
+}
+
+// Published announces a view that this node has just published.
+func (s *State) Published(v *view.View) {
+	s.notices.Announce(viewTopic(v.Collection), uint64(v.Number))
+	s.learnView(context.Background(), v)
+}
+
+// Poll has the object store read again soon, for a caller that suspects news.
+func (s *State) Poll() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *State) learnCatalog(ctx context.Context, c *catalog.Catalog) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old := s.known.Load(); c.Version > old.catalog.Version {
+		views := maps.Clone(old.views)
+		maps.DeleteFunc(views, func(id catalog.ID, _ *view.View) bool { return c.Dropped(id) })
+		s.set(ctx, &known{c, views})
+		s.Poll() // for the views of new collections
+	}
+}
+
+func (s *State) learnView(ctx context.Context, v *view.View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.known.Load()
+	if have := old.views[v.Collection]; (have == nil || v.Number > have.Number) && !old.catalog.Dropped(v.Collection) {
+		views := maps.Clone(old.views)
+		views[v.Collection] = v
+		s.set(ctx, &known{old.catalog, views})
+	}
+}
+
+func (s *State) set(ctx context.Context, k *known) {
+	s.known.Store(k)
+	for _, f := range s.subscribers {
+		f(ctx)
+	}
+}
+
+// Run follows the store until ctx ends.
+func (s *State) Run(ctx context.Context) error {
+	s.mu.Lock()
+	s.set(ctx, s.known.Load())
+	s.mu.Unlock()
+	ticker := time.NewTicker(pollEvery)
+	defer ticker.Stop()
+	ledgers := map[catalog.ID]*view.Ledger{}
+	for everything, failing := true, false; ; {
+		heard, more := s.notices.Notices()
+		err := s.read(ctx, ledgers, heard, everything)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.log.Warn("cannot follow the object store", "err", err)
+		}
+		failing = err != nil
+		select {
+		case <-more:
+			everything = false
+		case <-s.wake:
+			everything = true
+		case <-ticker.C:
+			everything = true
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// read fetches everything, or only what the notices say is new.
+func (s *State) read(ctx context.Context, ledgers map[catalog.ID]*view.Ledger, heard map[string]uint64, everything bool) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	if everything || heard[catalogTopic] > s.Catalog().Version {
+		err = s.Refresh(ctx)
+	}
+	current := s.Catalog()
+	maps.DeleteFunc(ledgers, func(id catalog.ID, _ *view.Ledger) bool { return current.Dropped(id) })
+	for _, c := range current.Collections {
+		if have := s.View(c.ID); !everything && have != nil && heard[viewTopic(c.ID)] <= uint64(have.Number) {
+			continue
+		}
+		if ledgers[c.ID] == nil {
+			ledgers[c.ID] = view.NewLedger(s.store, c.ID)
+		}
+		v, readErr := ledgers[c.ID].Latest(ctx)
+		if readErr == nil {
+			s.learnView(ctx, v)
+		}
+		err = errors.Join(err, readErr)
+	}
+	return err
+}
