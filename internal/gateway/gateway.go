@@ -1,0 +1,127 @@
+// Package gateway is the role that clients talk to. It sends writes to their
+// shards, and answers a read by joining the two sides at one frontier F:
+//
+//	answer(T) = sealed rows at F, less the keys changed in (F, T], plus growing rows in (F, T]
+//
+// Invariant: every part of an answer comes from the same view and the same
+// snapshot. A node that cannot serve exactly those refuses, and another is asked.
+package gateway
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// Gateway serves every collection. Its errors carry a failure.Code.
+type Gateway struct {
+	cluster.Node
+	logReplicas int
+	hub         *snapshot.Hub
+	peers       peers
+	hedges      hedgeBudget
+	metrics     *metrics
+	// open is replaced, never modified, and only by follow.
+	open atomic.Pointer[map[catalog.ID]*collection]
+}
+
+// New returns a gateway whose new collections get logReplicas copies of each log.
+func New(node cluster.Node, logReplicas int) *Gateway {
+	g := &Gateway{Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics)}
+	g.hub = snapshot.NewHub(node.Net)
+	g.open.Store(&map[catalog.ID]*collection{})
+	node.State.Subscribe(g.follow)
+	return g
+}
+
+// Run serves until ctx ends, and then gives up the gateway's leases.
+func (g *Gateway) Run(ctx context.Context) error {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			for _, c := range *g.open.Load() {
+				c.release()
+			}
+		case <-ctx.Done():
+			for _, c := range *g.open.Load() {
+				c.logs.Close()
+			}
+			return nil
+		}
+	}
+}
+
+// Ready reports whether the gateway could answer a bounded read of every collection.
+func (g *Gateway) Ready() bool {
+	open := *g.open.Load()
+	for _, def := range g.State.Catalog().Collections {
+		if c := open[def.ID]; c == nil || !c.logs.Ready() {
+			return false
+		}
+	}
+	return true
+}
+
+// follow brings the open collections into line with the catalog and the views.
+func (g *Gateway) follow(context.Context) {
+	current, open := g.State.Catalog(), maps.Clone(*g.open.Load())
+	for _, def := range current.Collections {
+		v := g.State.View(def.ID)
+		if v == nil {
+			continue
+		}
+		if open[def.ID] == nil {
+			open[def.ID] = &collection{g: g, logs: g.hub.Open(def, v.Floor)}
+		}
+		open[def.ID].define(def)
+		open[def.ID].adopt(v)
+	}
+	for id, c := range open {
+		if current.Dropped(id) {
+			c.logs.Close()
+			delete(open, id)
+		}
+	}
+	g.open.Store(&open)
+}
+
+// collection waits, if need be, for the first view of a collection that is new here.
+func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, error) {
+	for waited := time.Duration(0); ; waited += firstPause {
+		if c := (*g.open.Load())[id]; c != nil {
+			return c, nil
+		}
+		if g.State.Catalog().Dropped(id) || waited > readPatience {
+			return nil, g.explain(id, errNoView)
+		}
+		if err := sleep(ctx, firstPause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// explain replaces an error with the real cause if the collection was dropped
+// under the request.
+func (g *Gateway) explain(id catalog.ID, err error) error {
+	if err != nil && g.State.Catalog().Dropped(id) {
+		return failure.NotFound.Errorf("collection %d has been dropped", id)
+	}
+	return err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// mask hides the rows that a read at one snapshot over one frontier must not
+// return: sealed rows whose keys changed in between, and any row deleted since.
+type mask struct {
+	shards             []*growing.Segment
+	frontier, snapshot hlc.Timestamp
+	// token is the snapshot, or the latest delete after it that hid a row.
+	token hlc.Timestamp
+}
+
+func (m *mask) hides(key schema.Key, sealed bool) bool {
+	fate := m.shards[key.Shard(len(m.shards))].Fate(key, m.frontier, m.snapshot)
+	m.token = max(m.token, fate.Takedown)
+	return fate.Takedown != 0 || sealed && fate.Changed
+}
+
+// all lists every key that the mask hides on each side.
+func (m *mask) all() (sealed, grown []schema.Key) {
+	fates := map[schema.Key]growing.Fate{}
+	for _, shard := range m.shards {
+		shard.Fates(fates, m.frontier, m.snapshot)
+	}
+	sealed = make([]schema.Key, 0, len(fates))
+	for key, fate := range fates {
+		if sealed = append(sealed, key); fate.Changed && fate.Takedown != 0 {
+			grown = append(grown, key)
+		}
+		m.token = max(m.token, fate.Takedown)
+	}
+	return sealed, grown
+}
+
+// intact returns an error unless the feeds have held everything above the
+// frontier all along. Floors only rise, so one check after the last use will do.
+func (m *mask) intact() error {
+	for _, shard := range m.shards {
+		if floor, _ := shard.Bounds(); floor > m.frontier {
+			return errViewTooOld
+		}
+	}
+	return nil
+}
+
+// findings are the results of one round of asking both sides.
+type findings struct {
+	sealed, grown []read.Result
+	asked         int // the limit that each result was given
+}
+
+func (f *findings) count() (n int64) {
+	for _, result := range slices.Concat(f.sealed, f.grown) {
+		n += result.Count
+	}
+	return n
+}
+
+// merged is the best rows of a round.
+type merged struct {
+	hits []read.Hit
+	// complete is false if the mask took so much of some result that a row
+	// beyond its end might belong in hits.
+	complete bool
+	// duplicates counts the rows found twice, which only a bug can cause.
+	duplicates int
+}
+
+// merge returns the best limit rows that the mask lets through. It looks up only
+// the rows that it would otherwise return.
+func (f *findings) merge(limit int, m *mask) merged {
+	lists := make([][]read.Hit, 0, 16)
+	for _, result := range f.sealed {
+		lists = append(lists, result.Hits)
+	}
+	for _, result := range f.grown {
+		lists = append(lists, result.Hits)
+	}
+	out := merged{hits: make([]read.Hit, 0, min(limit, 128)), complete: true}
+	next := append(make([]int, 0, 16), make([]int, len(lists))...)
+	seen := make(map[schema.Key]struct{}, min(limit, 128))
+	for len(out.hits) < limit {
+		best := -1
+		for i, list := range lists {
+			switch {
+			case next[i] == f.asked:
+				out.complete = false
+				return out
+			case next[i] < len(list) && (best < 0 || read.Compare(list[next[i]], lists[best][next[best]]) < 0):
+				best = i
+			}
+		}
+		if best < 0 {
+			break
+		}
+		hit := lists[best][next[best]]
+		next[best]++
+		if m.hides(hit.Key, best < len(f.sealed)) {
+			continue
+		}
+		if _, twice := seen[hit.Key]; twice {
+			out.duplicates++
+			continue
+		}
+		seen[hit.Key] = struct{}{}
+		out.hits = append(out.hits, hit)
+	}
+	return out
+}

@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	calls, hedges, reasks, restarts, duplicates prometheus.Counter
+	snapshotAge                                 prometheus.Histogram
+}
+
+func newMetrics(reg prometheus.Registerer) *metrics {
+	auto := promauto.With(reg)
+	counter := func(name, help string) prometheus.Counter {
+		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		calls:      counter("tidewater_read_calls_total", "Calls made to other nodes to answer reads."),
+		hedges:     counter("tidewater_read_hedges_total", "Calls repeated to other replicas because the first was slow or failed."),
+		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),
+		restarts:   counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
+		duplicates: counter("tidewater_merge_duplicates_total", "Rows that a merge found twice. Anything but zero is a bug."),
+		snapshotAge: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidewater_snapshot_age_seconds", Help: "Age of each read's snapshot when the read arrived.",
+			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},
+		}),
+	}
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// suspicion is how long a node that failed or fell silent is passed over. After
+// it, real queries try the node again, at the price of one hedge delay.
+const suspicion = 500 * time.Millisecond
+
+// epoch is the origin of the times that peers keep in atomics.
+var epoch = time.Now()
+
+func elapsed() int64 { return int64(time.Since(epoch)) }
+
+// peer is what this gateway has seen of a node that answers reads.
+type peer struct {
+	addr         transport.Addr
+	inFlight     atomic.Int32
+	lastReply    atomic.Int64
+	suspectUntil atomic.Int64
+}
+
+func (p *peer) suspect() { p.suspectUntil.Store(elapsed() + int64(suspicion)) }
+
+// peers gives each address one peer, for good.
+type peers struct{ byAddr sync.Map }
+
+func (ps *peers) resolve(addrs []transport.Addr) []*peer {
+	resolved := make([]*peer, len(addrs))
+	for i, addr := range addrs {
+		p, _ := ps.byAddr.LoadOrStore(addr, &peer{addr: addr})
+		resolved[i] = p.(*peer)
+	}
+	return resolved
+}
+
+// hedgeBudget lets one call in callsPerHedge be sent twice merely for being
+// slow. Without it, hedges would double the load just when all nodes are busy.
+type hedgeBudget struct{ calls atomic.Int64 }
+
+const (
+	callsPerHedge = 20
+	hedgeBurst    = 200
+)
+
+func (b *hedgeBudget) earn(calls int) {
+	if b.calls.Load() < callsPerHedge*hedgeBurst {
+		b.calls.Add(int64(calls))
+	}
+}
+
+func (b *hedgeBudget) spend() bool {
+	if b.calls.Load() < callsPerHedge {
+		return false
+	}
+	b.calls.Add(-callsPerHedge)
+	return true
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// Query is one call's questions, all answered at one snapshot.
+type Query struct {
+	Freshness snapshot.Freshness
+	Recall    float32 // 0 means the default
+	Requests  []read.Request
+}
+
+// Answer holds a result for each request of a Query.
+type Answer struct {
+	Results  []read.Result
+	Snapshot hlc.Timestamp
+	// Token is what a session must remember: Snapshot, or the time of a later
+	// delete that the answer honours.
+	Token hlc.Timestamp
+}
+
+const (
+	// readPatience is how long a read keeps starting again. It outlasts the
+	// replacement of a view that a node can no longer serve.
+	readPatience = 5 * time.Second
+	firstPause   = 5 * time.Millisecond
+	// requestsAtOnce bounds the share of the query nodes that one call can take.
+	requestsAtOnce = 8
+)
+
+var (
+	errNoView     = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
+	errViewTooOld = failure.NotServed.Errorf("the log has been trimmed past this gateway's view")
+)
+
+// Read answers q.
+func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return Answer{}, err
+	}
+	began := time.Now()
+	for pause := firstPause; ; pause = min(2*pause, 100*time.Millisecond) {
+		at, err := c.logs.Acquire(ctx, q.Freshness)
+		if err != nil {
+			return Answer{}, g.explain(id, err)
+		}
+		answer, err := c.answer(ctx, at, q)
+		if err == nil {
+			err = c.logs.Check(at)
+		}
+		if err == nil {
+			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
+			return answer, nil
+		}
+		if !passing(err) || time.Since(began) > readPatience {
+			return Answer{}, g.explain(id, giveUp(err))
+		}
+		g.metrics.restarts.Inc()
+		g.State.Poll()
+		if err := sleep(ctx, pause); err != nil {
+			return Answer{}, err
+		}
+	}
+}
+
+// passing reports whether another view or a later try could do better.
+func passing(err error) bool {
+	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable)
+}
+
+func giveUp(err error) error {
+	if errors.Is(err, failure.NotServed) {
+		return failure.Unavailable.Errorf("part of the collection is not loaded on any node that can be reached: %v", err)
+	}
+	return err
+}
+
+// answer tries the views that the gateway holds, newest first.
+func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query) (answer Answer, err error) {
+	for _, v := range c.views() {
+		if answer, err = c.answerFrom(ctx, v, at, q); !passing(err) {
+			break
+		}
+	}
+	return answer, err
+}
+
+func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Snapshot, q Query) (Answer, error) {
+	v.readers.Add(1)
+	defer v.readers.Add(-1)
+	// A view that has overtaken the snapshot is a fresher snapshot by itself.
+	shared := mask{shards: at.Shards, frontier: v.Frontier, snapshot: max(at.Time, v.Frontier)}
+	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
+	searches := make([]search, len(q.Requests))
+	run := func(ctx context.Context, i int) (err error) {
+		searches[i] = search{collection: c, view: v, mask: shared, recall: q.Recall, request: q.Requests[i]}
+		answer.Results[i], err = searches[i].run(ctx)
+		return err
+	}
+	if err := each(ctx, len(searches), run); err != nil {
+		return Answer{}, err
+	}
+	for i := range searches {
+		answer.Token = max(answer.Token, searches[i].mask.token)
+	}
+	return answer, shared.intact()
+}
+
+// each calls f for 0 to n-1, a few at once, and stops at the first error.
+func each(ctx context.Context, n int, f func(context.Context, int) error) error {
+	if n == 1 {
+		return f(ctx, 0)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		group.Go(func() error { return f(ctx, i) })
+	}
+	cut := ctx.Err()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cut
+}

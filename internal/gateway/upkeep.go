@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// coordinatorPatience outlasts the election of a new coordinator.
+const coordinatorPatience = 15 * time.Second
+
+// Upkeep asks the coordinator to seal or compact, and reports how far it has got.
+func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorPatience)
+	defer cancel()
+	for {
+		state, err := g.askCoordinator(ctx, request)
+		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Dropped(request.Collection) {
+			return state, err
+		}
+		if sleep(ctx, 100*time.Millisecond) != nil {
+			return state, failure.Unavailable.Errorf("the coordinator cannot be reached: %v", err)
+		}
+	}
+}
+
+func (g *Gateway) askCoordinator(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error) {
+	coordinator := g.Meta.Coordinator()
+	if coordinator == "" {
+		return protocol.UpkeepState{}, failure.Unavailable.Errorf("none has been elected")
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return protocol.Ask[protocol.UpkeepState](ctx, g.Net, coordinator, protocol.KindUpkeep, request)
+}
+
+// View returns the newest published view of a collection.
+func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
+	if _, err := g.collection(ctx, id); err != nil {
+		return nil, err
+	}
+	return view.Latest(ctx, g.Store, id)
+}

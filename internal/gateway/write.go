@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// Mutation is one call's write, which may span shards. Its rows must be valid.
+type Mutation struct {
+	Deletes []schema.Key
+	Rows    schema.Rows
+	// Confirm is for a delete by filter: see snapshot.Write.
+	Confirm bool
+	Retry   snapshot.Retry
+}
+
+// Write applies m and returns its timestamp, the highest if it spans shards.
+func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Timestamp, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	at, err := c.logs.Write(ctx, snapshot.Write{Parts: split(m, len(c.def.Load().Shards)), Confirm: m.Confirm, Retry: m.Retry})
+	return at, g.explain(id, err)
+}
+
+// split returns each shard's part of m.
+func split(m Mutation, shards int) []schema.Write {
+	if shards == 1 {
+		return []schema.Write{{Deletes: m.Deletes, Rows: m.Rows}}
+	}
+	writes := make([]schema.Write, shards)
+	for _, key := range m.Deletes {
+		w := &writes[key.Shard(shards)]
+		w.Deletes = append(w.Deletes, key)
+	}
+	for i, key := range m.Rows.Keys {
+		writes[key.Shard(shards)].Rows.Append(m.Rows.Row(i))
+	}
+	return writes
+}
+
+// Now returns a timestamp at or after every write acknowledged so far.
+func (g *Gateway) Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Strong})
+	return at.Time, g.explain(id, err)
+}
