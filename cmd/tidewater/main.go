@@ -1,0 +1,26 @@
+// Tidewater is a distributed vector database that stays fresh and fast while
+// inserts, deletes and queries never stop.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:          "tidewater",
+		Short:        "A distributed vector database that stays fresh and fast under churn",
+		SilenceUsage: true,
+	}
+	root.AddCommand(nodeCommand(), upCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	var o local.Options
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Run a cluster on this machine, one process for each node",
+		Long: "Run a cluster on loopback until interrupted. Run it again to resume from DIR.\n" +
+			"Once every node is ready, DIR/cluster.json lists them. Their logs are in DIR/logs.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := local.Start(cmd.Context(), o)
+			if err != nil {
+				return err
+			}
+			defer c.Stop()
+			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are ready. Connect to %s. Press Ctrl-C to stop.\n",
+				len(c.Nodes), strings.Join(c.Gateways, " or "))
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.Dir, "dir", "", "the cluster's folder")
+	f.IntVar(&o.Port, "port", 19530, "the first gateway's port; the others follow it")
+	f.StringVar(&o.Store, "store", "", "the object store (default: DIR/store)")
+	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 2, or as many as DIR has)")
+	f.IntVar(&o.Stream, "stream", 0, "stream nodes (default 3, likewise)")
+	f.IntVar(&o.Query, "query", 0, "query nodes (default 3, likewise)")
+	f.IntVar(&o.Index, "index", 0, "index nodes (default 2, likewise)")
+	f.IntVar(&o.Meta, "meta", 0, "meta nodes (default 3, likewise)")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
+)
+
+// Config is everything that an operator tells a node.
+type Config struct {
+	Name  string
+	Roles []string
+	// Addr is the host and port at which other nodes reach this one, and its
+	// identity. The node also uses the next three ports.
+	Addr string
+	// Bind is the host to listen on, if not Addr's.
+	Bind  string
+	Dir   string
+	Store string   // a directory or an s3:// URL
+	Meta  []string // the Addr of every meta node; empty for a cluster of one
+	Etcd  []string // an external etcd, to use instead of the embedded one
+	API   string   // where a gateway serves clients
+	// LogReplicas is how many copies each log of a new collection gets. Zero
+	// means three, or one in a cluster of one.
+	LogReplicas int
+}
+
+// AllRoles lists the roles.
+var AllRoles = []string{cluster.Meta, cluster.Stream, cluster.Query, cluster.Index, cluster.Gateway}
+
+// The ports of a node, counted from that of its Addr.
+const (
+	peerPort = iota
+	statusPort
+	etcdClientPort
+	etcdPeerPort
+)
+
+func (c *Config) has(role string) bool { return slices.Contains(c.Roles, role) }
+
+// complete checks c and fills in its defaults.
+func (c *Config) complete() error {
+	for _, role := range c.Roles {
+		if !slices.Contains(AllRoles, role) {
+			return fmt.Errorf("--roles: %q is not one of %v", role, AllRoles)
+		}
+	}
+	for _, addr := range append([]string{c.Addr}, c.Meta...) {
+		if host, port := split(addr); host == "" || port == 0 {
+			return fmt.Errorf("--addr and --meta take host:port, not %q", addr)
+		}
+	}
+	alone := len(c.Meta) == 0 && len(c.Etcd) == 0
+	if alone {
+		c.Meta, c.LogReplicas = []string{c.Addr}, cmp.Or(c.LogReplicas, 1)
+	}
+	host, _ := split(c.Addr)
+	c.Name, c.Bind, c.LogReplicas = cmp.Or(c.Name, c.Addr), cmp.Or(c.Bind, host), cmp.Or(c.LogReplicas, 3)
+	switch {
+	case len(c.Roles) == 0:
+		return errors.New("--roles is empty")
+	case c.LogReplicas < 1:
+		return errors.New("--log-replicas must be positive")
+	case alone && !c.has(cluster.Meta):
+		return errors.New("a node without the meta role needs --meta or --etcd")
+	case c.embedsEtcd() && !slices.Contains(c.Meta, c.Addr):
+		return fmt.Errorf("--meta must list this node's own --addr, %s", c.Addr)
+	}
+	return nil
+}
+
+func (c *Config) embedsEtcd() bool { return c.has(cluster.Meta) && len(c.Etcd) == 0 }
+
+func (c *Config) etcdEndpoints() []string {
+	if len(c.Etcd) > 0 {
+		return c.Etcd
+	}
+	var endpoints []string
+	for _, addr := range c.Meta {
+		endpoints = append(endpoints, offset(addr, etcdClientPort))
+	}
+	return endpoints
+}
+
+func (c *Config) port(which int) int {
+	_, port := split(c.Addr)
+	return port + which
+}
+
+func (c *Config) listen(which int) (net.Listener, error) {
+	return net.Listen("tcp", net.JoinHostPort(c.Bind, strconv.Itoa(c.port(which))))
+}
+
+// split returns addr's host and port, or zeros for what is malformed.
+func split(addr string) (host string, port int) {
+	host, digits, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(digits)
+	return host, port
+}
+
+func offset(addr string, which int) string {
+	host, port := split(addr)
+	return net.JoinHostPort(host, strconv.Itoa(port+which))
+}

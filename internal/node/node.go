@@ -1,0 +1,151 @@
+// Package node wires roles into a process.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+type node struct {
+	Config
+	log     *slog.Logger
+	metrics *prometheus.Registry
+	parts   atomic.Pointer[parts] // nil until the node has started
+}
+
+// parts are the pieces of a started node.
+type parts struct {
+	meta   *meta.Client
+	etcd   *meta.Server // or nil
+	roles  []role
+	stream interface{ LeaderOf() []string } // or nil
+}
+
+// Run runs a node until ctx ends or a role fails.
+func Run(ctx context.Context, c Config, log *slog.Logger) error {
+	if err := c.complete(); err != nil {
+		return err
+	}
+	n := &node{Config: c, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
+	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	// Holding this port also keeps a second copy of the node away from its disk.
+	status, err := c.listen(statusPort)
+	if err != nil {
+		return err
+	}
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.serveStatus(running, status) })
+	group.Go(func() error { return n.run(running) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (n *node) run(ctx context.Context) error {
+	store, network, err := n.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+
+	p := &parts{}
+	if n.embedsEtcd() {
+		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
+			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), PeerPort: n.port(etcdPeerPort),
+			Dir: filepath.Join(n.Dir, cluster.Meta), Store: store, Log: n.log,
+		})
+		if err != nil {
+			return err
+		}
+		defer p.etcd.Close()
+	}
+	p.meta = meta.Join(ctx, n.etcdEndpoints(), meta.Member{
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, StatusURL: "http://" + offset(n.Addr, statusPort) + "/status",
+	}, n.log)
+	defer p.meta.Close()
+
+	state := cluster.NewState(store, p.meta, n.log)
+	if err := n.persist(ctx, state.Refresh); err != nil {
+		return err
+	}
+	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
+	if err := n.addRoles(p, env); err != nil {
+		return err
+	}
+	network.Serve(protocol.KindRefresh, 64, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return state.Run(ctx) })
+	for _, r := range p.roles {
+		group.Go(func() error { return r.Run(ctx) })
+	}
+	n.parts.Store(p)
+	n.log.Info("started", "roles", n.Roles, "addr", n.Addr)
+	return group.Wait()
+}
+
+// connect opens the object store, and the network of the cluster that uses it.
+func (n *node) connect(ctx context.Context) (blob.Store, *transport.Network, error) {
+	store, err := blob.Open(n.Store)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--store: %w", err)
+	}
+	store = blob.Instrument(store, n.metrics)
+	config := transport.Config{Addr: transport.Addr(n.Addr), Log: n.log, Metrics: n.metrics}
+	if err = n.persist(ctx, func(ctx context.Context) (err error) {
+		config.Cluster, err = clusterID(ctx, store)
+		return err
+	}); err != nil {
+		return nil, nil, err
+	}
+	if config.Listener, err = n.listen(peerPort); err != nil {
+		return nil, nil, err
+	}
+	network, err := transport.Listen(config)
+	return store, network, err
+}
+
+// clusterID returns the name that the first node to use the store gave it. Nodes
+// that were pointed at different stores thereby refuse each other.
+func clusterID(ctx context.Context, store blob.Store) (string, error) {
+	const name = "cluster-id"
+	id, err := store.Get(ctx, name)
+	if errors.Is(err, blob.ErrNotFound) {
+		if err = store.Put(ctx, name, []byte(rand.Text())); err == nil || errors.Is(err, blob.ErrExists) {
+			id, err = store.Get(ctx, name)
+		}
+	}
+	return string(id), err
+}
+
+// persist repeats a step that needs the object store until it works.
+func (n *node) persist(ctx context.Context, step func(context.Context) error) error {
+	for {
+		err := step(ctx)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		n.log.Warn("waiting for the object store", "err", err)
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+}

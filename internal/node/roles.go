@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
+)
+
+// role is one of a node's jobs. Making one registers its message handlers.
+type role interface {
+	Run(context.Context) error
+	Ready() bool
+}
+
+func (n *node) addRoles(p *parts, env cluster.Node) error {
+	for _, name := range AllRoles {
+		if !n.has(name) {
+			continue
+		}
+		env.Dir, env.Log = filepath.Join(n.Dir, name), n.log.With("role", name)
+		switch name {
+		case cluster.Meta:
+
+		case cluster.Stream:
+
+		case cluster.Query:
+
+		case cluster.Index:
+
+		case cluster.Gateway:
+		}
+	}
+	return nil
+}
