@@ -13,12 +13,13 @@ import (
 const (
 	categories   = 2000
 	categorySkew = 0.7 // a category's weight is its rank to the minus this
-	spread       = 0.9 // of a category around its unit-normal centre...
-	spreadRange  = 0.3 // ...give or take this share
+	spreadRange  = 0.3 // the share by which a category's spread may differ from the mean
 	hiddenUnits  = 256
 
-	usualLatent, usualNoise = 24, 0.03
-	hardLatent, hardNoise   = 48, 0.1
+	// Spread is around a category's unit-normal centre. More latent dimensions
+	// alone make search no harder, because they also pull the categories apart.
+	usualLatent, usualSpread, usualNoise = 24, 0.9, 0.03
+	hardLatent, hardSpread, hardNoise    = 36, 1.2, 0.1
 
 	// A query lies near one of many Zipf-popular topics. topicShare of its
 	// variance within the category is the topic's, and the rest is its own:
@@ -31,7 +32,7 @@ const (
 type Config struct {
 	Seed uint64
 	Dim  int
-	// Hard doubles the intrinsic dimension and triples the noise.
+	// Hard raises the intrinsic dimension, the overlap of categories and the noise.
 	Hard bool
 	// Drift, unless zero, makes categories come and go. The first Drift rows
 	// come from fixed categories. After that each category gives way to a new
@@ -43,6 +44,7 @@ type Config struct {
 type Synthetic struct {
 	config     Config
 	latent     int
+	spread     float64
 	noise      float32
 	cumulative []float64 // of the categories' weights
 	hidden     []float32 // hiddenUnits rows of latent weights
@@ -51,9 +53,9 @@ type Synthetic struct {
 
 // New returns the catalogue that config describes.
 func New(config Config) *Synthetic {
-	s := &Synthetic{config: config, latent: usualLatent, noise: usualNoise}
+	s := &Synthetic{config: config, latent: usualLatent, spread: usualSpread, noise: usualNoise}
 	if config.Hard {
-		s.latent, s.noise = hardLatent, hardNoise
+		s.latent, s.spread, s.noise = hardLatent, hardSpread, hardNoise
 	}
 	var total float64
 	for rank := range categories {
@@ -111,7 +113,7 @@ func (s *Synthetic) AppendQuery(dst []float32, n, newest uint64) []float32 {
 func (s *Synthetic) centre(point []float32, u float64, n uint64) float32 {
 	category, _ := slices.BinarySearch(s.cumulative, u*s.cumulative[categories-1])
 	traits := newRandom(s.config.Seed, forCategory, uint64(category))
-	deviation := spread * (1 + spreadRange*(2*traits.uniform()-1))
+	deviation := s.spread * (1 + spreadRange*(2*traits.uniform()-1))
 	var generation uint64
 	if drift := s.config.Drift; drift > 0 && n >= drift {
 		generation = (n - traits.next()%drift) / drift
