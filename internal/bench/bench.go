@@ -1,0 +1,156 @@
+// Package bench measures the number that matters: queries a second per core,
+// under churn, with every answer checked. It speaks only Milvus's public gRPC
+// API, so it drives Milvus as well as Tidewater.
+//
+// Invariant: the load does not depend on the server. Each call has a time
+// drawn in advance, is timed from then, and counts as too slow if it fails.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/workload"
+)
+
+// The contract's workload and limits.
+const (
+	insertsPerQuery = 2.4
+	deletesPerQuery = 0.6
+	rowsPerCall     = 10
+	strongShare     = 0.2
+	sessionShare    = 0.2
+
+	queryLimit     = 80 * time.Millisecond  // at p99, for each level
+	writeLimit     = 150 * time.Millisecond // at p99
+	stalenessBound = 2 * time.Second
+	recallTarget   = 0.95
+	freshTarget    = 0.99
+	scoreTolerance = 0.01
+)
+
+// callTimeout is when a call under load is given up, and the latency recorded
+// for any call that fails.
+const callTimeout = 5 * time.Second
+
+// Catalogue describes the data in a collection.
+type Catalogue struct {
+	Seed uint64 `json:"seed"`
+	// Rows is how many rows are loaded before the churn begins.
+	Rows   int           `json:"rows"`
+	Dim    int           `json:"dim"`
+	Metric vector.Metric `json:"-"`
+	// Hard chooses the harder synthetic data.
+	Hard bool `json:"hard,omitempty"`
+	// File, if set, holds the vectors, and decides Dim.
+	File string `json:"file,omitempty"`
+}
+
+func (c Catalogue) source() (workload.Source, error) {
+	if c.File != "" {
+		return workload.Open(c.File, c.Seed)
+	}
+	if c.Dim < 1 {
+		return nil, fmt.Errorf("the dimension must be positive, not %d", c.Dim)
+	}
+	return workload.New(workload.Config{Seed: c.Seed, Dim: c.Dim, Hard: c.Hard, Drift: uint64(c.Rows)}), nil
+}
+
+// Config says which server to measure, and with what data.
+type Config struct {
+	Target    Target
+	Catalogue Catalogue
+	// Collection is dropped and made anew, unless StateFile describes it.
+	Collection string
+	// Shards is the collection's shard count, or 0 for the server's default.
+	Shards int
+	// IndexParams and SearchParams tune a server that needs it. The contract
+	// measures Tidewater without any.
+	IndexParams, SearchParams map[string]string
+	// StateFile, if set, is where Close records the collection's rows. If Open
+	// finds one, it carries on with that collection and its Catalogue.
+	StateFile string
+	// Progress, if set, is called as work proceeds, one call at a time.
+	Progress func(Progress)
+}
+
+// Phase is a stage of a benchmark.
+type Phase string
+
+// The phases, in order.
+const (
+	Loading   Phase = "loading"
+	Settling  Phase = "settling"
+	WarmingUp Phase = "warming up"
+	Measuring Phase = "measuring"
+	Scoring   Phase = "scoring recall"
+)
+
+// Progress is a glimpse of a benchmark under way.
+type Progress struct {
+	Phase Phase
+	// Note says in a few words how far the phase has got.
+	Note string
+	// Interval holds the latest figures while queries are running.
+	Interval *Interval
+}
+
+// Bench is a loaded collection, and the knowledge of what it must contain.
+// Its methods must be called one at a time.
+type Bench struct {
+	config  Config
+	source  workload.Source
+	driver  *driver
+	ledger  *ledger
+	queries uint64 // asked so far, so that no run repeats another's
+}
+
+// Open creates and loads the collection, and waits until the server has
+// indexed it and gone quiet.
+func Open(ctx context.Context, config Config) (*Bench, error) {
+	b := &Bench{config: config}
+	if err := b.restore(); err != nil {
+		return nil, err
+	}
+	var err error
+	if b.source, err = b.config.Catalogue.source(); err != nil {
+		return nil, err
+	}
+	b.config.Catalogue.Dim = b.source.Dim()
+	if b.driver, err = dial(b.config); err != nil {
+		return nil, err
+	}
+	b.report(Loading, nil, "collection %q, seed %d", b.config.Collection, b.config.Catalogue.Seed)
+	if b.ledger == nil {
+		err = b.load(ctx)
+	}
+	if err == nil {
+		err = b.settle(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, b.driver.close())
+	}
+	return b, nil
+}
+
+// Close writes the state file, if any, and leaves the collection in place.
+func (b *Bench) Close() error { return errors.Join(b.save(), b.driver.close()) }
+
+func (b *Bench) report(phase Phase, interval *Interval, format string, args ...any) {
+	if b.config.Progress != nil {
+		b.config.Progress(Progress{Phase: phase, Note: fmt.Sprintf(format, args...), Interval: interval})
+	}
+}
+
+// sleep waits for d, or until ctx ends.
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

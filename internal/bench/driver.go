@@ -1,0 +1,209 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+)
+
+const (
+	idField     = "id"
+	vectorField = "embedding"
+
+	// connectionsPerAddress keeps one connection's reader from being the limit.
+	connectionsPerAddress = 4
+	// flowWindow is fixed, which spares both sides gRPC's pings to estimate it.
+	flowWindow = 16 << 20
+)
+
+// driver makes bare Milvus calls, taking the connections in turn. Unlike a
+// client library it never retries, so every failure is seen and counted.
+type driver struct {
+	config      Config
+	connections []*grpc.ClientConn
+	turn        atomic.Uint64
+	// The search parameters of a query at Session, and of any other.
+	sessionParams, plainParams string
+}
+
+func dial(config Config) (*driver, error) {
+	if len(config.Target.Addresses) == 0 {
+		return nil, errors.New("no server address was given")
+	}
+	params := jsonValues(config.SearchParams)
+	d := &driver{config: config, plainParams: jsonText(params)}
+	params["tracks_reads"] = true
+	d.sessionParams = jsonText(params)
+	for range connectionsPerAddress {
+		for _, address := range config.Target.Addresses {
+			connection, err := grpc.NewClient(address,
+				grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDisableRetry(),
+				grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))
+			if err != nil {
+				return nil, errors.Join(err, d.close())
+			}
+			d.connections = append(d.connections, connection)
+		}
+	}
+	return d, nil
+}
+
+func (d *driver) close() (err error) {
+	for _, connection := range d.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
+
+func (d *driver) stub() milvuspb.MilvusServiceClient {
+	return milvuspb.NewMilvusServiceClient(d.connections[d.turn.Add(1)%uint64(len(d.connections))])
+}
+
+// failure returns the error of a call, whether gRPC or the reply carried it.
+func failure(status *commonpb.Status, err error) error {
+	//lint:ignore SA1019 Older servers set only the legacy code.
+	if err == nil && (status.GetCode() != 0 || status.GetErrorCode() != commonpb.ErrorCode_Success) {
+		return errors.New(status.GetReason())
+	}
+	return err
+}
+
+// put writes rows. Milvus keeps both rows if an existing ID is inserted, so
+// the caller must say when any of them may exist.
+func (d *driver) put(ctx context.Context, ids []int64, vectors []float32, mayExist bool) (hlc.Timestamp, error) {
+	columns := []*schemapb.FieldData{
+		{FieldName: idField, Type: schemapb.DataType_Int64, Field: &schemapb.FieldData_Scalars{
+			Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: ids}}},
+		}},
+		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
+			Vectors: &schemapb.VectorField{
+				Dim:  int64(d.config.Catalogue.Dim),
+				Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: vectors}},
+			},
+		}},
+	}
+	name, rows := d.config.Collection, uint32(len(ids))
+	if mayExist {
+		return written(d.stub().Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: name, FieldsData: columns, NumRows: rows}))
+	}
+	return written(d.stub().Insert(ctx, &milvuspb.InsertRequest{CollectionName: name, FieldsData: columns, NumRows: rows}))
+}
+
+func (d *driver) delete(ctx context.Context, ids []int64) (hlc.Timestamp, error) {
+	return written(d.stub().Delete(ctx, &milvuspb.DeleteRequest{
+		CollectionName: d.config.Collection,
+		Expr:           idField + " in " + jsonText(ids),
+	}))
+}
+
+func written(reply *milvuspb.MutationResult, err error) (hlc.Timestamp, error) {
+	return hlc.Timestamp(reply.GetTimestamp()), failure(reply.GetStatus(), err)
+}
+
+// answer is the result of one search.
+type answer struct {
+	ids    []int64
+	scores []float32
+	// snapshot is zero if the server does not say which it used.
+	snapshot hlc.Timestamp
+	// token is what the session's later queries must cover.
+	token hlc.Timestamp
+}
+
+// search asks for the k rows nearest to query. Only a Session query uses token.
+func (d *driver) search(ctx context.Context, query []float32, k int, level kind, token hlc.Timestamp) (answer, error) {
+	// A guarantee of 0 is Milvus's word for Strong, 1 for any snapshot, and 2 for Bounded.
+	consistency, guarantee, params := commonpb.ConsistencyLevel_Strong, hlc.Timestamp(0), d.plainParams
+	switch level {
+	case sessionQuery:
+		consistency, guarantee, params = commonpb.ConsistencyLevel_Session, max(token, 1), d.sessionParams
+	case boundedQuery:
+		consistency, guarantee = commonpb.ConsistencyLevel_Bounded, 2
+	}
+	group, err := placeholderGroup(query)
+	if err != nil {
+		return answer{}, err
+	}
+	reply, err := d.stub().Search(ctx, &milvuspb.SearchRequest{
+		CollectionName:     d.config.Collection,
+		SearchInput:        &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
+		DslType:            commonpb.DslType_BoolExprV1,
+		Nq:                 1,
+		ConsistencyLevel:   consistency,
+		GuaranteeTimestamp: uint64(guarantee),
+		SearchParams: []*commonpb.KeyValuePair{
+			{Key: "anns_field", Value: vectorField},
+			{Key: "metric_type", Value: d.config.Catalogue.Metric.String()},
+			{Key: "topk", Value: strconv.Itoa(k)},
+			{Key: "params", Value: params},
+		},
+	})
+	if err := failure(reply.GetStatus(), err); err != nil {
+		return answer{}, err
+	}
+	return decodeAnswer(reply)
+}
+
+func placeholderGroup(query []float32) ([]byte, error) {
+	raw := make([]byte, 0, 4*len(query))
+	for _, x := range query {
+		raw = binary.LittleEndian.AppendUint32(raw, math.Float32bits(x))
+	}
+	return proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{raw}},
+	}})
+}
+
+func decodeAnswer(reply *milvuspb.SearchResults) (answer, error) {
+	a := answer{
+		ids:      reply.GetResults().GetIds().GetIntId().GetData(),
+		scores:   reply.GetResults().GetScores(),
+		snapshot: hlc.Timestamp(reply.GetSessionTs()),
+	}
+	if len(a.ids) != len(a.scores) {
+		return answer{}, fmt.Errorf("the reply has %d IDs but %d scores", len(a.ids), len(a.scores))
+	}
+	a.token = a.snapshot
+	if text, ok := reply.GetStatus().GetExtraInfo()["session_token"]; ok {
+		token, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return answer{}, fmt.Errorf("reading the session token: %w", err)
+		}
+		a.token = max(a.token, hlc.Timestamp(token))
+	}
+	return a, nil
+}
+
+// jsonValues reads each parameter as a number or boolean if it is one.
+func jsonValues(params map[string]string) map[string]any {
+	values := make(map[string]any)
+	for name, text := range params {
+		values[name] = text
+		if json.Valid([]byte(text)) {
+			values[name] = json.RawMessage(text)
+		}
+	}
+	return values
+}
+
+func jsonText(value any) string {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // only IDs and validated parameters come here
+	}
+	return string(text)
+}

@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"context"
+	"os"
+	"time"
+)
+
+// Interval is one step of a run's time series.
+type Interval struct {
+	// End is in seconds from the start of the window, so negative in the warm-up.
+	End     float64 `json:"end_s"`
+	Seconds float64 `json:"seconds"`
+	// Latencies covers the calls that ended in the interval.
+	Latencies Latencies `json:"latency"`
+	// WrongAnswers counts all since the run began.
+	WrongAnswers int `json:"wrong_answers"`
+	// Recall is known only once the run is over, and only with samples.
+	Recall Recall `json:"recall"`
+
+	Roles map[string]Usage `json:"roles"`
+	// Unread counts the processes that are missing from Roles' figures.
+	Unread         int     `json:"unread_processes,omitempty"`
+	GeneratorCores float64 `json:"generator_cores"`
+
+	LiveRows    int64 `json:"live_rows"`
+	DiskBytes   int64 `json:"disk_bytes"`
+	ObjectBytes int64 `json:"object_store_bytes"`
+	// Upkeep is nil if the server did not say.
+	Upkeep *Upkeep `json:"upkeep,omitempty"`
+}
+
+// Upkeep is the state of a server's background work.
+type Upkeep struct {
+	Segments int `json:"segments"`
+	// Retired counts the segments that compaction replaced in the interval.
+	Retired int `json:"retired"`
+	// Backlog is in rows that await indexing.
+	Backlog int64 `json:"backlog"`
+}
+
+// Rate returns the queries answered a second.
+func (i *Interval) Rate() float64 {
+	return float64(i.Latencies.Queries.Count-i.Latencies.Queries.Failed) / i.Seconds
+}
+
+// Usage returns what all of the server's processes used.
+func (i *Interval) Usage() Usage { return total(i.Roles) }
+
+// An observation is the state of everything at the edge of an interval.
+type observation struct {
+	at        time.Duration
+	processes []reading
+	generator reading
+	layout    *layout // nil if the server did not say
+}
+
+// monitor reports each interval as it ends, and returns those of the window.
+func (r *run) monitor(ctx context.Context) (window []Interval) {
+	last := r.observe(ctx)
+	for _, phase := range []struct {
+		name       Phase
+		start, end time.Duration
+	}{
+		{WarmingUp, 0, r.load.WarmUp},
+		{Measuring, r.load.WarmUp, r.load.WarmUp + r.load.Duration},
+	} {
+		for edge := phase.start; edge < phase.end; {
+			edge = min(edge+r.load.Interval, phase.end)
+			if sleep(ctx, edge-r.now()) != nil {
+				return nil
+			}
+			calls, next := r.tally.recent.drain(), r.observe(ctx)
+			interval := r.interval(last, next, calls)
+			interval.End, last = (edge - r.load.WarmUp).Seconds(), next
+			r.report(phase.name, &interval, "%v of %v", edge-phase.start, phase.end-phase.start)
+			if phase.name == Measuring {
+				window = append(window, interval)
+			}
+		}
+	}
+	return window
+}
+
+func (r *run) observe(ctx context.Context) observation {
+	o := observation{at: r.now(), processes: r.config.Target.read(ctx)}
+	o.generator, _ = readProcess(os.Getpid()) // zero on a system that does not tell
+	ctx, cancel := context.WithTimeout(ctx, r.load.Interval/2)
+	defer cancel()
+	o.layout, _ = r.driver.layout(ctx)
+	return o
+}
+
+func (r *run) interval(before, after observation, calls histograms) Interval {
+	i := Interval{
+		Seconds:        (after.at - before.at).Seconds(),
+		Latencies:      latenciesOf(calls),
+		WrongAnswers:   r.findings.count(),
+		Roles:          r.config.Target.usage(before.processes, after.processes),
+		GeneratorCores: after.generator.since(before.generator).Cores,
+		LiveRows:       r.ledger.live.Load(),
+	}
+	for p := range after.processes {
+		if before.processes[p].at.IsZero() || after.processes[p].at.IsZero() {
+			i.Unread++
+		}
+	}
+	i.DiskBytes, i.ObjectBytes = r.config.Target.stored()
+	if before.layout != nil && after.layout != nil {
+		i.Upkeep = &Upkeep{Segments: len(after.layout.segments), Backlog: after.layout.backlog}
+		for segment := range before.layout.segments {
+			if !after.layout.segments[segment] {
+				i.Upkeep.Retired++
+			}
+		}
+	}
+	return i
+}

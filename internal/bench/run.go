@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxInFlight bounds the calls awaiting a reply. At the query limit it allows
+// 200,000 a second; a call that finds no room counts as failed.
+const maxInFlight = 16 << 10
+
+var errTooManyInFlight = errors.New("not sent: too many calls await replies")
+
+// Load describes one run.
+type Load struct {
+	// Rate is in queries a second. The writes follow from it.
+	Rate float64
+	// K is how many rows a query asks for.
+	K int
+	// WarmUp comes before Duration, the window that is measured.
+	WarmUp, Duration time.Duration
+	// Interval is the step of the time series and of progress reports.
+	Interval time.Duration
+	// RecallSamples is about how many queries are scored by brute force.
+	RecallSamples int
+	// Soak deletes as many listings as it adds, and requires the last third of
+	// the window to look like the first.
+	Soak bool
+	// Waive names conditions that are reported but not required.
+	Waive []string
+}
+
+// SoakDuration returns how long a soak at this rate takes to replace a
+// catalogue of so many rows three times.
+func (l Load) SoakDuration(rows int) time.Duration {
+	return time.Duration(3*float64(rows)/(l.Rate*insertsPerQuery*(1-replaceShare))+1) * time.Second
+}
+
+func (l Load) validate() error {
+	if l.Rate <= 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 1 {
+		return fmt.Errorf("rate, k, duration, interval and recall samples must be positive: %+v", l)
+	}
+	return checkWaivers(l.Waive)
+}
+
+// run is the state of one Run. Its times count from began.
+type run struct {
+	*Bench
+	load  Load
+	began time.Time
+
+	tally    *tally
+	findings findings
+	acked    watermarks
+	tokens   [sessions]maxTimestamp
+	// The latest writes that no query has yet looked for.
+	lastInsert, lastDelete atomic.Pointer[call]
+	nextVisibilityProbe    atomic.Int64 // a time.Duration
+
+	mu      sync.Mutex // guards samples
+	samples []*exchange
+}
+
+// Run puts the contract's workload on the collection and reports what happened.
+// Failed calls and wrong answers are part of the report, not errors.
+func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
+	if err := load.validate(); err != nil {
+		return nil, err
+	}
+	schedule := newSchedule(b, load)
+	defer b.ledger.finish()
+	r := &run{Bench: b, load: load, tally: newTally(), began: time.Now()}
+	var (
+		monitor sync.WaitGroup
+		series  []Interval
+	)
+	monitor.Go(func() { series = r.monitor(ctx) })
+	r.dispatch(ctx, schedule)
+	monitor.Wait()
+	b.queries = schedule.queries
+	if err := r.scoreRecall(ctx); err != nil {
+		return nil, err
+	}
+	return r.summarise(series), nil
+}
+
+func (r *run) now() time.Duration { return time.Since(r.began) }
+
+// third returns the third of the window in which t lies, or -1 before the window.
+func (r *run) third(t time.Duration) int {
+	if t < r.load.WarmUp {
+		return -1
+	}
+	return min(2, int(3*(t-r.load.WarmUp)/r.load.Duration))
+}
+
+// dispatch hands each call to an idle worker when it is due, and waits for the
+// replies. Workers are reused because growing a new goroutine's stack to
+// gRPC's depth costs a good part of a call.
+func (r *run) dispatch(ctx context.Context, s *schedule) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	calls := make(chan call)
+	defer close(calls)
+	for hired := 0; s.advance() < r.load.WarmUp+r.load.Duration && ctx.Err() == nil; {
+		time.Sleep(s.now - r.now())
+		c := s.draw()
+		select {
+		case calls <- c:
+			continue
+		default:
+		}
+		if hired == maxInFlight {
+			r.record(c, errTooManyInFlight)
+			continue
+		}
+		hired++
+		workers.Go(func() {
+			r.perform(ctx, c)
+			for c := range calls {
+				r.perform(ctx, c)
+			}
+		})
+	}
+}
+
+func (r *run) perform(ctx context.Context, c call) {
+	// The deadline does not hang off ctx: every call would contend for its lock.
+	callCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	if r.third(c.due) >= 0 {
+		r.tally.lateness.record(r.now() - c.due)
+	}
+	if c.kind.isQuery() {
+		r.query(callCtx, c)
+	} else if len(c.rows) > 0 {
+		r.write(callCtx, c)
+	}
+}
+
+// record counts a call that has just ended.
+func (r *run) record(c call, err error) {
+	if err != nil {
+		r.findings.add(failedCall, "%v at %.1fs: %v", c.kind, c.due.Seconds(), err)
+	}
+	r.tally.record(c.kind, r.third(c.due), r.now()-c.due, err != nil)
+}

@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// scrapeTimeout keeps a stopped node from holding up the time series.
+const scrapeTimeout = time.Second
+
+// Usage is what some processes used over some time.
+type Usage struct {
+	// Cores is how many were busy, on average.
+	Cores float64 `json:"cores"`
+	// Memory is resident bytes, mapped files included.
+	Memory float64 `json:"memory_bytes"`
+}
+
+func total(byRole map[string]Usage) (sum Usage) {
+	for _, u := range byRole {
+		sum.Cores += u.Cores
+		sum.Memory += u.Memory
+	}
+	return sum
+}
+
+// A reading is a process's counters at one moment. It is zero if the process
+// could not be read.
+type reading struct {
+	at          time.Time
+	cpu, memory float64 // seconds and bytes
+}
+
+// since returns what a process used between two readings.
+func (r reading) since(before reading) Usage {
+	if r.at.IsZero() || before.at.IsZero() {
+		return Usage{Memory: r.memory}
+	}
+	return Usage{Cores: max(0, r.cpu-before.cpu) / r.at.Sub(before.at).Seconds(), Memory: r.memory}
+}
+
+// read returns a reading for each of the target's processes.
+func (t Target) read(ctx context.Context) []reading {
+	readings := make([]reading, len(t.Processes))
+	var readers sync.WaitGroup
+	for i, p := range t.Processes {
+		readers.Go(func() {
+			var err error
+			if readings[i], err = readProcess(p.PID); err != nil {
+				readings[i], _ = scrape(ctx, p.MetricsURL) // Interval.Unread counts the failures
+			}
+		})
+	}
+	readers.Wait()
+	return readings
+}
+
+func (t Target) usage(before, after []reading) map[string]Usage {
+	byRole := make(map[string]Usage)
+	for i, p := range t.Processes {
+		sum, u := byRole[p.Role], after[i].since(before[i])
+		byRole[p.Role] = Usage{Cores: sum.Cores + u.Cores, Memory: sum.Memory + u.Memory}
+	}
+	return byRole
+}
+
+func readProcess(pid int) (reading, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return reading{}, err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return reading{}, err
+	}
+	return reading{at: time.Now(), cpu: stat.CPUTime(), memory: float64(stat.ResidentMemory())}, nil
+}
+
+// allowedCores returns the cores that a process may use, if the system tells.
+func allowedCores(pid int) (cores []int) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	status, _ := process.NewStatus()
+	for _, core := range status.CpusAllowedList {
+		cores = append(cores, int(core))
+	}
+	return cores
+}
+
+// scrape reads the standard process metrics from a Prometheus endpoint.
+func scrape(ctx context.Context, url string) (reading, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return reading{}, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return reading{}, err
+	}
+	defer response.Body.Close()
+	metrics := make(map[string]float64)
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			metrics[name] = value
+		}
+	}
+	cpu, ok := metrics["process_cpu_seconds_total"]
+	if !ok {
+		return reading{}, fmt.Errorf("%s has no process metrics", url)
+	}
+	return reading{at: time.Now(), cpu: cpu, memory: metrics["process_resident_memory_bytes"]}, nil
+}

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Measures a fresh local cluster under the contract's workload (Linux only).
+#
+#   scripts/contract-run.sh CORES [bench flags...]
+#   scripts/contract-run.sh 8 --rows 1000000 --rate 2000 --search
+#
+# The cluster gets the last CORES cores of those that this script may use, and
+# the load generator the rest. UP_FLAGS goes to `tidewater up`, PORT is the
+# first gateway's, and the data lives under TMPDIR. The result is printed last.
+set -euo pipefail
+source "$(dirname "$0")/pinned-run.sh" "$@"
+shift
+
+# shellcheck disable=SC2086 # UP_FLAGS is a list of words
+start_server "$work/data/cluster.json" "$work/tidewater" up --dir "$work/data" --port "$port" ${UP_FLAGS:-}
+run_bench --cluster "$work/data" "$@"
