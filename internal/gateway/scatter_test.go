@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+func listen(t *testing.T) *transport.Network {
+	network, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(network.Close)
+	return network
+}
+
+// honest answers with the sum of the parts' bits, so a part counted twice shows.
+func honest(r transport.Request) {
+	var sum read.Result
+	for _, id := range r.Body {
+		sum.Count += 1 << (4 * id)
+	}
+	r.Reply(codec.Marshal(&sum))
+}
+
+func silent(transport.Request)     {}
+func refusing(r transport.Request) { r.Fail(failure.NotServed) }
+func tardy(r transport.Request) {
+	time.AfterFunc(rand.N(3*time.Millisecond), func() { honest(r) })
+}
+
+// askThree asks about three parts, each of which two of the three nodes own.
+func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(transport.Request)) error {
+	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	var addrs []transport.Addr
+	for _, handler := range handlers {
+		network := listen(t)
+		network.Handle(protocol.KindReadSealed, handler)
+		addrs = append(addrs, network.Self())
+	}
+	var parts []part
+	for i := range addrs {
+		parts = append(parts, part{id: uint32(i), owners: g.peers.resolve([]transport.Addr{addrs[i], addrs[(i+1)%3]})})
+	}
+	s := scatter{g, protocol.KindReadSealed, pace{transport.Fast, time.Millisecond, patience}, func(w *codec.Writer, parts []part) {
+		for _, p := range parts {
+			w.Byte(byte(p.id))
+		}
+	}}
+	for range times {
+		results, err := s.ask(t.Context(), parts, nil)
+		if err != nil {
+			return err
+		}
+		if sum := (&findings{sealed: results}).count(); sum != 0x111 {
+			t.Fatalf("the parts were counted %03x times", sum)
+		}
+	}
+	return nil
+}
+
+func TestEachPartIsCountedOnce(t *testing.T) {
+	for name, handlers := range map[string][]func(transport.Request){
+		"one node is silent":       {silent, honest, honest},
+		"one node refuses":         {honest, refusing, honest},
+		"hedges race with replies": {tardy, tardy, tardy},
+	} {
+		if err := askThree(t, 200, time.Minute, handlers...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAPartWithNoOwnerLeftFailsTheRead(t *testing.T) {
+	if err := askThree(t, 1, time.Minute, refusing, refusing, honest); !errors.Is(err, failure.NotServed) {
+		t.Errorf("two nodes refuse: got %v", err)
+	}
+	if err := askThree(t, 1, 50*time.Millisecond, silent, silent, honest); !errors.Is(err, failure.Unavailable) {
+		t.Errorf("two nodes are silent: got %v", err)
+	}
+}
