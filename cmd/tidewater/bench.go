@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/bench"
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+// generatorGCPercent trades memory for fewer collections, whose pauses would
+// be charged to the server as latency.
+const generatorGCPercent = 400
+
+var errConditionsMissed = errors.New("the run missed the contract's conditions")
+
+// benchOptions holds the flags of the bench command.
+type benchOptions struct {
+	config     bench.Config
+	load       bench.Load
+	cluster    string
+	addresses  []string
+	pids       []int
+	metricURLs []string
+	metric     string
+	search     bool
+	json       bool
+}
+
+func benchCommand() *cobra.Command {
+	var o benchOptions
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure queries a second per core under churn",
+		Long: `Bench loads a collection, then sends queries, inserts and deletes at a fixed
+rate, checks every answer, and judges the run against the contract. It uses only
+Milvus's public API, so it can measure Milvus too. It replaces any collection of
+the same name, and fails if a condition is missed.`,
+		Example: `  tidewater bench --cluster /tmp/tidewater --rows 1000000 --rate 2000
+  tidewater bench --cluster /tmp/tidewater --rate 2000 --search --json
+  tidewater bench --address localhost:19530 --pid 1234 --index-param index_type=HNSW,M=16,efConstruction=100 --search-param ef=64`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if o.load.Soak && !command.Flags().Changed("duration") {
+				o.load.Duration = o.load.SoakDuration(o.config.Catalogue.Rows)
+			}
+			return o.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+	o.register(command)
+	return command
+}
+
+func (o *benchOptions) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&o.cluster, "cluster", "", "the `folder` of a cluster started by 'tidewater up'")
+	flags.StringSliceVar(&o.addresses, "address", []string{"127.0.0.1:19530"}, "gateways to call, without --cluster")
+	flags.IntSliceVar(&o.pids, "pid", nil, "server processes on this machine to measure")
+	flags.StringArrayVar(&o.metricURLs, "metrics", nil, "`role=URL` of a process's Prometheus metrics; may be repeated")
+	flags.IntVar(&o.config.Target.Cores, "cores", 0, "cores given to the server (default: those its processes may use)")
+	flags.StringVar(&o.config.Target.Dir, "data-dir", "", "the `folder` where the server stores data, without --cluster")
+
+	catalogue := &o.config.Catalogue
+	flags.StringVar(&o.config.Collection, "collection", "bench", "the collection to replace and measure")
+	flags.IntVar(&catalogue.Rows, "rows", 1_000_000, "rows to load")
+	flags.IntVar(&catalogue.Dim, "dim", 128, "dimension of the synthetic vectors")
+	flags.StringVar(&o.metric, "metric", "L2", "L2, IP or COSINE")
+	flags.BoolVar(&catalogue.Hard, "hard", false, "use harder synthetic data")
+	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped")
+	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
+	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
+	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
+	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
+	flags.StringToStringVar(&o.config.SearchParams, "search-param", nil, "search parameters")
+
+	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
+	flags.BoolVar(&o.search, "search", false, "find the highest rate that passes, starting from --rate")
+	flags.BoolVar(&o.load.Soak, "soak", false, "delete as much as is inserted, by default until the catalogue is replaced three times")
+	flags.IntVar(&o.load.K, "k", 10, "rows a query asks for")
+	flags.DurationVar(&o.load.WarmUp, "warm-up", 15*time.Second, "load before the measured window")
+	flags.DurationVar(&o.load.Duration, "duration", time.Minute, "the measured window")
+	flags.DurationVar(&o.load.Interval, "interval", 5*time.Second, "step of the time series")
+	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force")
+	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
+	flags.BoolVar(&o.json, "json", false, "print JSON instead of a table")
+	command.MarkFlagsMutuallyExclusive("cluster", "address")
+	command.MarkFlagsMutuallyExclusive("search", "soak")
+}
+
+func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) {
+	if err := errors.Join(o.resolveTarget(), o.resolveMetric()); err != nil {
+		return err
+	}
+	o.config.Catalogue.Seed = cmp.Or(o.config.Catalogue.Seed, uint64(rand.Uint32()))
+	debug.SetGCPercent(generatorGCPercent)
+	began := time.Now()
+	o.config.Progress = func(p bench.Progress) {
+		if p.Interval != nil {
+			p.Note += ": " + p.Interval.String()
+		}
+		fmt.Fprintf(log, "%4.0fs %s: %s\n", time.Since(began).Seconds(), p.Phase, p.Note)
+	}
+	b, err := bench.Open(ctx, o.config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.Close()) }()
+	if o.search {
+		return o.runSearch(ctx, b, out, log)
+	}
+	report, err := b.Run(ctx, o.load)
+	if err != nil {
+		return err
+	}
+	return o.print(out, report, report.String(), report.Passed)
+}
+
+func (o *benchOptions) runSearch(ctx context.Context, b *bench.Bench, out, log io.Writer) error {
+	var steps strings.Builder
+	search, err := b.Search(ctx, o.load, func(step *bench.Report) {
+		fmt.Fprintln(io.MultiWriter(log, &steps), step.Headline())
+	})
+	if err != nil {
+		return err
+	}
+	shown := cmp.Or(search.Best, search.Steps[len(search.Steps)-1])
+	return o.print(out, search, steps.String()+"\n"+shown.String(), search.Best != nil)
+}
+
+func (o *benchOptions) print(out io.Writer, result any, table string, passed bool) (err error) {
+	if o.json {
+		err = json.NewEncoder(out).Encode(result)
+	} else {
+		_, err = io.WriteString(out, table)
+	}
+	if err == nil && !passed {
+		return errConditionsMissed
+	}
+	return err
+}
+
+func (o *benchOptions) resolveTarget() error {
+	target := &o.config.Target
+	target.Addresses = o.addresses
+	if o.cluster != "" {
+		cluster, err := bench.ReadCluster(o.cluster)
+		if err != nil {
+			return err
+		}
+		cluster.Cores = target.Cores
+		*target = cluster
+	}
+	for _, pid := range o.pids {
+		target.Processes = append(target.Processes, bench.Process{Role: "server", PID: pid})
+	}
+	for _, pair := range o.metricURLs {
+		role, url, ok := strings.Cut(pair, "=")
+		if !ok {
+			return fmt.Errorf("--metrics wants role=URL, not %q", pair)
+		}
+		target.Processes = append(target.Processes, bench.Process{Role: role, MetricsURL: url})
+	}
+	return nil
+}
+
+func (o *benchOptions) resolveMetric() error {
+	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
+		if strings.EqualFold(o.metric, metric.String()) {
+			o.config.Catalogue.Metric = metric
+			return nil
+		}
+	}
+	return fmt.Errorf("--metric must be L2, IP or COSINE, not %q", o.metric)
+}
