@@ -2,7 +2,11 @@
 // instructions that the processor has.
 package vector
 
-import "math"
+import (
+	"math"
+
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
 
 // Metric is a way to compare two vectors.
 type Metric uint8
@@ -26,11 +30,7 @@ func (m Metric) Distance(a, b []float32) float32 {
 	case IP:
 		return -Dot(a, b)
 	}
-	norms := math.Sqrt(float64(Dot(a, a)) * float64(Dot(b, b)))
-	if norms == 0 {
-		return 0
-	}
-	return float32(-float64(Dot(a, b)) / norms)
+	return -cosine(a, b, Dot(a, a))
 }
 
 // Score turns a Distance into the figure that users expect.
@@ -42,17 +42,32 @@ func (m Metric) Score(distance float32) float32 {
 }
 
 // SquaredL2 returns the squared Euclidean distance between a and b.
-func SquaredL2(a, b []float32) (sum float32) {
+func SquaredL2(a, b []float32) float32 { return kernel.SquaredL2(a, b) }
+
+// Dot returns the inner product of a and b.
+func Dot(a, b []float32) float32 { return kernel.Dot(a, b) }
+
+// safeSquare reports whether a squared length summed in float32 is far from
+// both overflow and underflow.
+func safeSquare(x float32) bool { return x > 1e-30 && x < 1e30 }
+
+// wideDot is Dot in float64, for magnitudes whose squares float32 cannot hold.
+func wideDot(a, b []float32) (sum float64) {
 	for i, x := range a {
-		sum += (x - b[i]) * (x - b[i])
+		sum += float64(x) * float64(b[i])
 	}
 	return sum
 }
 
-// Dot returns the inner product of a and b.
-func Dot(a, b []float32) (sum float32) {
-	for i, x := range a {
-		sum += x * b[i]
+// cosine returns the cosine of the angle between a and b, or 0 if either is
+// zero, given the squared length of a.
+func cosine(a, b []float32, aa float32) float32 {
+	if bb := Dot(b, b); safeSquare(aa) && safeSquare(bb) {
+		return float32(float64(Dot(a, b)) / math.Sqrt(float64(aa)*float64(bb)))
 	}
-	return sum
+	norms := math.Sqrt(wideDot(a, a) * wideDot(b, b))
+	if norms == 0 {
+		return 0
+	}
+	return float32(wideDot(a, b) / norms)
 }

@@ -5,24 +5,40 @@ import "math"
 // Distances sets out[i] to m.Distance(query, row i), where rows holds len(out)
 // vectors end to end.
 func (m Metric) Distances(out, query, rows []float32) {
-	dim := len(query)
+	dim, square := len(query), Dot(query, query)
 	for i := range out {
-		out[i] = m.Distance(query, rows[i*dim:(i+1)*dim])
+		if row := rows[i*dim:][:dim]; m == Cosine {
+			out[i] = -cosine(query, row, square)
+		} else {
+			out[i] = m.Distance(query, row)
+		}
 	}
 }
 
 // Normalize sets dst to src scaled to unit length. The two may be the same
 // slice. A zero vector stays zero.
 func Normalize(dst, src []float32) {
-	var sum float64
-	for _, x := range src {
-		sum += float64(x) * float64(x)
+	square := float64(Dot(src, src))
+	if !safeSquare(float32(square)) {
+		square = wideDot(src, src)
 	}
 	scale := 0.0
-	if sum > 0 {
-		scale = 1 / math.Sqrt(sum)
+	if square > 0 {
+		scale = 1 / math.Sqrt(square)
 	}
+	dst = dst[:len(src)]
 	for i, x := range src {
 		dst[i] = float32(float64(x) * scale)
 	}
+}
+
+// Place sets dst to the point at which v is clustered and encoded: v itself,
+// or under Cosine its direction. The rest of dst, if it is longer, is zeroed.
+func (m Metric) Place(dst, v []float32) {
+	if m == Cosine {
+		Normalize(dst, v)
+	} else {
+		copy(dst, v)
+	}
+	clear(dst[len(v):])
 }

@@ -1,0 +1,112 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"math"
+	"unsafe"
+)
+
+// A block holds the sign bits of Lanes vectors, laid out so that a byte shuffle
+// looks up four bits of every vector at once:
+//
+//	16 × uint32   each vector's bias and norm, as the high halves of two float32s
+//	width/8 × 16 bytes: the signs of eight coordinates of each vector
+//
+// The width is a multiple of 32, and at most 4,096.
+const blockHeader = 4 * Lanes
+
+const (
+	// TablePeak bounds the code of a query to BuildTables, so that an entry,
+	// which is four coordinates and tableBias, fits in seven bits.
+	TablePeak = 15
+	tableBias = 64
+)
+
+// BlockBytes returns the size of a block.
+func BlockBytes(width int) int { return blockHeader + Lanes*width/8 }
+
+// TableBytes returns the size of a query's tables.
+func TableBytes(width int) int { return 4 * width }
+
+// SetBlock stores the signs of v in one lane of a block, and writes no byte of
+// the other lanes. Bias and norm keep 8 significant bits.
+func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
+	// The scan reads the whole word as the bias, so round with the norm in place.
+	low := (math.Float32bits(norm) + 1<<15) >> 16
+	high := (max(math.Float32bits(bias)+1<<15, low) - low) >> 16
+	if bias < 0 {
+		high |= 1 << 15
+	}
+	binary.NativeEndian.PutUint32(block[4*lane:], high<<16|low)
+	column := block[blockHeader+lane : BlockBytes(len(v))]
+	if isa != plain {
+		signsAVX2(column, v)
+		return
+	}
+	for i := 0; i < len(v); i += 8 {
+		var bits byte
+		for j, x := range v[i:][:8] {
+			bits |= byte(math.Float32bits(x)>>31) << j
+		}
+		column[2*i] = bits
+	}
+}
+
+// BuildTables tabulates the sums of every subset of each four coordinates.
+func BuildTables(tables []byte, query []int8) {
+	tables = tables[:TableBytes(len(query))]
+	if isa != plain {
+		buildTablesAVX2(tables, query)
+		return
+	}
+	for i := 0; i < len(query); i += 4 {
+		table := tables[tableOffset(i/8)+i/4%2*64:][:16]
+		table[0] = tableBias
+		for j, x := range query[i:][:4] {
+			for subset := range 1 << j {
+				table[1<<j+subset] = table[subset] + byte(x)
+			}
+		}
+	}
+}
+
+// tableOffset finds the table for the low nibble of a vector's nth byte. That
+// for the high nibble is 64 bytes later.
+func tableOffset(n int) int { return n/4*128 + n%4*16 }
+
+// Estimate is the linear function by which ScanBlocks scores a vector:
+//
+//	Base + BiasWeight*bias + norm*(Slope*(signs · query) + Intercept)
+type Estimate struct{ Base, BiasWeight, Slope, Intercept float32 }
+
+// ScanBlocks scores Lanes vectors of each block into out, given the tables of a
+// query and the sum of its coordinates. While it reads blocks[i] it prefetches
+// ahead[i].
+func ScanBlocks(out []float32, blocks, ahead []*byte, tables []byte, querySum float32, e Estimate) {
+	out, ahead = out[:Lanes*len(blocks)], ahead[:len(blocks)]
+	// The tables add up the coordinates whose sign is negative, and a bias.
+	width := len(tables) / 4
+	slope, intercept := -2*e.Slope, e.Intercept+e.Slope*(querySum+float32(2*tableBias*width/4))
+	switch isa {
+	case avx512:
+		scanBlocksAVX512(out, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept)
+	case avx2:
+		scanBlocksAVX2(out, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept)
+	default:
+		for row := range out {
+			block, lane, sum := unsafe.Slice(blocks[row/Lanes], BlockBytes(width)), row%Lanes, 0
+			for n := range width / 8 {
+				bits, table := block[blockHeader+Lanes*n+lane], tables[tableOffset(n):]
+				sum += int(table[bits&15]) + int(table[64+bits>>4])
+			}
+			bias := floatAt(block, lane)
+			norm := math.Float32frombits(math.Float32bits(bias) << 16)
+			out[row] = e.Base + e.BiasWeight*bias + norm*(slope*float32(sum)+intercept)
+		}
+	}
+}
+
+// Prefetch asks for s, which is not empty, to be brought into the cache.
+func Prefetch[T any](s []T) {
+	prefetch((*byte)(unsafe.Pointer(&s[0])), len(s)*int(unsafe.Sizeof(s[0])))
+}

@@ -1,0 +1,66 @@
+package kernel
+
+import "math"
+
+// Code describes a vector that Encode rounded to step*code.
+type Code struct {
+	Step         float32
+	Sum, Squares float32 // of the integers
+	Exact        float32 // the squared length before rounding
+}
+
+// Encode rounds whole lanes to integers of magnitude up to peak, at most 127.
+func Encode(dst []int8, v []float32, peak float32) (c Code) {
+	// Below this, the reciprocal of the step could overflow.
+	const smallest = 1e-35
+	exact, largest := Measure(v)
+	c.Step, c.Exact = max(largest, smallest)/peak, exact
+	c.Sum, c.Squares = quantize(dst[:len(v)], v, 1/c.Step)
+	return c
+}
+
+func quantize(dst []int8, v []float32, scale float32) (sum, squares float32) {
+	switch isa {
+	case avx512:
+		return quantizeAVX512(dst, v, scale)
+	case avx2:
+		return quantizeAVX2(dst, v, scale)
+	}
+	for i, x := range v {
+		x = float32(math.RoundToEven(float64(x * scale)))
+		dst[i], sum, squares = int8(x), sum+x, squares+x*x
+	}
+	return sum, squares
+}
+
+// CodeDot returns the inner product of v and code, whose length is a multiple of 32.
+func CodeDot(v []float32, code []int8) (sum float32) {
+	v = v[:len(code)]
+	switch isa {
+	case avx512:
+		return codeDotAVX512(v, code)
+	case avx2:
+		return codeDotAVX2(v, code)
+	}
+	for i, c := range code {
+		sum += v[i] * float32(c)
+	}
+	return sum
+}
+
+// CodeL2 returns the squared distance from v to centre + step*code, whose
+// length is a multiple of 32.
+func CodeL2(v, centre []float32, code []int8, step float32) (sum float32) {
+	v, centre = v[:len(code)], centre[:len(code)]
+	switch isa {
+	case avx512:
+		return codeL2AVX512(v, centre, code, step)
+	case avx2:
+		return codeL2AVX2(v, centre, code, step)
+	}
+	for i, c := range code {
+		x := v[i] - centre[i] - step*float32(c)
+		sum += x * x
+	}
+	return sum
+}

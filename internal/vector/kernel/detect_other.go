@@ -1,0 +1,26 @@
+//go:build !amd64
+
+package kernel
+
+func detect() instructionSet { return plain }
+
+func prefetch(*byte, int) {}
+
+// These stand in for the assembly, in branches that detect rules out.
+var (
+	dotAVX2, dotAVX512                 func(a []float32, b []float32) float32
+	squaredL2AVX2, squaredL2AVX512     func(a []float32, b []float32) float32
+	addScaledAVX2, addScaledAVX512     func(dst []float32, a []float32, b []float32, scale float32)
+	measureAVX2, measureAVX512         func(v []float32) (squares float32, largest float32)
+	minimumAVX2, minimumAVX512         func(v []float32) float32
+	countBelowAVX2, countBelowAVX512   func(v []float32, limit float32) int
+	belowAVX2, belowAVX512             func(dst []uint32, v []float32, limit float32) int
+	quantizeAVX2, quantizeAVX512       func(dst []int8, v []float32, scale float32) (sum float32, squares float32)
+	codeDotAVX2, codeDotAVX512         func(v []float32, code []int8) float32
+	codeL2AVX2, codeL2AVX512           func(v []float32, centre []float32, code []int8, step float32) float32
+	scorePanelsAVX2, scorePanelsAVX512 func(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+	scanBlocksAVX2, scanBlocksAVX512   func(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
+	mixAVX2                            func(dst []float32, src []float32, weights []float32)
+	signsAVX2                          func(column []byte, v []float32)
+	buildTablesAVX2                    func(tables []byte, query []int8)
+)

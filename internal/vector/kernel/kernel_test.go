@@ -1,0 +1,200 @@
+package kernel
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func normals(r *rand.Rand, n int) []float32 {
+	v := make([]float32, n)
+	for i := range v {
+		v[i] = float32(r.NormFloat64())
+	}
+	return v
+}
+
+// eachSet runs f under every instruction set that this processor has.
+func eachSet(f func(name string)) {
+	defer func() { isa = detect() }()
+	for isa = plain; isa <= detect(); isa++ {
+		f([]string{"plain", "avx2", "avx512"}[isa])
+	}
+}
+
+// agree checks that every instruction set computes what a formula says, for
+// each width. The case returns both, as lists of numbers.
+func agree(t *testing.T, widths []int, run func(r *rand.Rand, n int) (got, want []float32)) {
+	t.Helper()
+	eachSet(func(name string) {
+		for _, n := range widths {
+			got, want := run(rand.New(rand.NewPCG(1, uint64(n))), n)
+			near := func(a, b float32) bool { return math.Abs(float64(a-b)) <= 1e-3*(1+math.Abs(float64(b))) }
+			if !slices.EqualFunc(got, want, near) {
+				t.Errorf("%s, width %d:\n got %v\nwant %v", name, n, got, want)
+			}
+		}
+	})
+}
+
+var (
+	anyWidths  = []int{0, 1, 7, 8, 15, 17, 33, 64, 100, 128, 767, 4096}
+	laneWidths = []int{16, 48, 128, 4096}
+	codeWidths = []int{32, 96, 128, 768, 4096}
+)
+
+func TestFloatArithmetic(t *testing.T) {
+	agree(t, anyWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		a, b, sum := normals(r, n), normals(r, n), make([]float32, n+1)
+		var dot, l2 float32
+		for i := range a {
+			dot, l2, want = dot+a[i]*b[i], l2+(a[i]-b[i])*(a[i]-b[i]), append(want, a[i]+3*b[i])
+		}
+		AddScaled(sum, a, b, 3)
+		return append(sum, Dot(a, b), SquaredL2(a, b)), append(want, 0, dot, l2)
+	})
+}
+
+func TestMixMatchesPlainAndKeepsLength(t *testing.T) {
+	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		v, weights := normals(r, n), normals(r, n)
+		for i, w := range weights {
+			weights[i] = float32(math.Copysign(0.25, float64(w)))
+		}
+		got, want = make([]float32, n), make([]float32, n)
+		Mix(got, v, weights)
+		defer func(was instructionSet) { isa = was }(isa)
+		isa = plain
+		Mix(want, v, weights)
+		return append(got, Dot(got, got)), append(want, Dot(v, v))
+	})
+}
+
+func TestSelection(t *testing.T) {
+	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		v, positions := normals(r, n), make([]uint32, n)
+		v[3] = v[4]
+		least := slices.Min(v)
+		v[3] = float32(math.NaN())
+		for i, x := range v {
+			if x < 0.3 {
+				want = append(want, float32(i))
+			}
+		}
+		for _, i := range positions[:Below(positions, v, 0.3)] {
+			got = append(got, float32(i))
+		}
+		got = append(got, float32(CountBelow(v, 0.3)), Min(v), float32(CountBelow(v, Cutoff(v, n/3, 0))))
+		return got, append(want, float32(len(want)), least, float32(n/3))
+	})
+}
+
+func TestCutoffKeepsTies(t *testing.T) {
+	for _, x := range []float32{-1e30, -1, 0, 1e-40, 7} {
+		v := slices.Repeat([]float32{x}, 32)
+		if n := CountBelow(v, Cutoff(v, 5, 2)); n != len(v) {
+			t.Errorf("%d copies of %g lie below the cutoff, want all", n, x)
+		}
+	}
+}
+
+func TestCodes(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		v, q, centre, code := normals(r, n), normals(r, n), normals(r, n), make([]int8, n)
+		c := Encode(code, v, 127)
+		var sum, squares, dot, l2 float32
+		for i, x := range code {
+			x, gap := float32(x), q[i]-centre[i]-c.Step*float32(x)
+			sum, squares, dot, l2 = sum+x, squares+x*x, dot+x*q[i], l2+gap*gap
+			if math.Abs(float64(v[i]/c.Step-x)) > 0.501 {
+				t.Errorf("%g became %g steps of %g", v[i], x, c.Step)
+			}
+		}
+		return []float32{c.Sum, c.Squares, c.Exact, CodeDot(q, code), CodeL2(q, centre, code, c.Step)},
+			[]float32{sum, squares, Dot(v, v), dot, l2}
+	})
+}
+
+// extremes returns coordinates of which the first has every one at its peak,
+// to show any overflow.
+func extremes(r *rand.Rand, n int, peak int8, first bool) (code []int8, sum float32) {
+	code = slices.Repeat([]int8{peak}, n)
+	for i := range code {
+		if !first {
+			code[i] = int8(r.IntN(2*int(peak)+1) - int(peak))
+		}
+		sum += float32(code[i])
+	}
+	return code, sum
+}
+
+func TestScorePanels(t *testing.T) {
+	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		query, sum := extremes(r, n, QueryPeak, n == 4096)
+		got, panels := make([]float32, 2*Lanes), make([]byte, 2*PanelBytes(n))
+		for row := range got {
+			code, _ := extremes(r, n, 127, row == 0)
+			step, square, dot := r.Float32(), r.Float32(), 0
+			SetPanel(panels[row/Lanes*PanelBytes(n):], row%Lanes, code, step, square)
+			for i := range code {
+				dot += int(code[i]) * int(query[i])
+			}
+			want = append(want, 5+700*square-2*step*float32(dot))
+		}
+		ScorePanels(got, panels, query, sum, 5, 700, -2)
+		return got, want
+	})
+}
+
+func TestScanBlocks(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		query, sum := extremes(r, n, TablePeak, n == 4096)
+		got, blocks := make([]float32, 2*Lanes), make([]byte, 2*BlockBytes(n))
+		for row := range got {
+			v, norm, dot := normals(r, n), float32(row+1), float32(0)
+			if row == 0 {
+				v = slices.Repeat([]float32{-1}, n)
+			}
+			SetBlock(blocks[row/Lanes*BlockBytes(n):], row%Lanes, v, float32(row-9)/64, norm)
+			for i, x := range v {
+				dot += float32(math.Copysign(1, float64(x))) * float32(query[i])
+			}
+			want = append(want, 5+float32(row-9)/32+norm*(3*dot+7))
+		}
+		tables, list := make([]byte, TableBytes(n)), []*byte{&blocks[0], &blocks[BlockBytes(n)]}
+		BuildTables(tables, query)
+		ScanBlocks(got, list, list, tables, sum, Estimate{Base: 5, BiasWeight: 2, Slope: 3, Intercept: 7})
+		return got, want
+	})
+}
+
+// BenchmarkKernels times each routine on 128 dimensions, all in cache.
+func BenchmarkKernels(b *testing.B) {
+	const n = 128
+	r := rand.New(rand.NewPCG(1, 1))
+	u, v, out, code := normals(r, n), normals(r, n), make([]float32, 256), make([]int8, n)
+	tables, panels := make([]byte, TableBytes(n)), make([]byte, 16*PanelBytes(n))
+	blocks := slices.Repeat([]*byte{&make([]byte, BlockBytes(n))[0]}, 16)
+	for _, routine := range []struct {
+		name string
+		run  func()
+	}{
+		{"SquaredL2", func() { SquaredL2(u, v) }},
+		{"Mix", func() { Mix(out, u, v) }},
+		{"Encode", func() { Encode(code, u, TablePeak) }},
+		{"CodeL2", func() { CodeL2(u, v, code, 1) }},
+		{"BuildTables", func() { BuildTables(tables, code) }},
+		{"Scan256", func() { ScanBlocks(out, blocks, blocks, tables, 0, Estimate{}) }},
+		{"Score256", func() { ScorePanels(out, panels, code, 0, 0, 1, 1) }},
+	} {
+		eachSet(func(name string) {
+			b.Run(fmt.Sprint(routine.name, "/", name), func(b *testing.B) {
+				for b.Loop() {
+					routine.run()
+				}
+			})
+		})
+	}
+}

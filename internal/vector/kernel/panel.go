@@ -1,0 +1,60 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// A panel holds the 8-bit codes of Lanes vectors, laid out so that one query
+// is scored against all of them with no sum across a register:
+//
+//	16 × float32   each vector's step
+//	16 × float32   each vector's squared length
+//	width/4 × 64 bytes: four coordinates of each vector, plus 128
+const panelHeader = 2 * 4 * Lanes
+
+// QueryPeak bounds the code of a query to ScorePanels. Any more, and a pair of
+// products could overflow the 16 bits in which AVX2 adds them.
+const QueryPeak = 63
+
+// PanelBytes returns the size of a panel of vectors whose width is whole lanes.
+func PanelBytes(width int) int { return panelHeader + Lanes*width }
+
+// SetPanel stores a vector in one lane of a panel.
+func SetPanel(panel []byte, lane int, code []int8, step, square float32) {
+	binary.NativeEndian.PutUint32(panel[4*lane:], math.Float32bits(step))
+	binary.NativeEndian.PutUint32(panel[4*(Lanes+lane):], math.Float32bits(square))
+	for i := 0; i < len(code); i += 4 {
+		to, from := panel[panelHeader+Lanes*i+4*lane:][:4], code[i:][:4]
+		to[0], to[1], to[2], to[3] = byte(from[0])+128, byte(from[1])+128, byte(from[2])+128, byte(from[3])+128
+	}
+}
+
+func floatAt(b []byte, i int) float32 {
+	return math.Float32frombits(binary.NativeEndian.Uint32(b[4*i:]))
+}
+
+// ScorePanels fills out, which is whole lanes, with each vector's
+//
+//	base + squareWeight*square + dotWeight*step*(code · query)
+//
+// given the sum of the query's coordinates.
+func ScorePanels(out []float32, panels []byte, query []int8, querySum, base, squareWeight, dotWeight float32) {
+	size, start := PanelBytes(len(query)), -128*int32(querySum)
+	panels = panels[:len(out)/Lanes*size]
+	switch isa {
+	case avx512:
+		scorePanelsAVX512(out, panels, query, start, base, squareWeight, dotWeight)
+	case avx2:
+		scorePanelsAVX2(out, panels, query, start, base, squareWeight, dotWeight)
+	default:
+		for row := range out {
+			panel, lane, dot := panels[row/Lanes*size:], row%Lanes, start
+			for i := 0; i < len(query); i += 4 {
+				c, q := panel[panelHeader+Lanes*i+4*lane:][:4], query[i:][:4]
+				dot += int32(c[0])*int32(q[0]) + int32(c[1])*int32(q[1]) + int32(c[2])*int32(q[2]) + int32(c[3])*int32(q[3])
+			}
+			out[row] = float32(dot)*floatAt(panel, lane)*dotWeight + base + squareWeight*floatAt(panel, Lanes+lane)
+		}
+	}
+}
