@@ -1,107 +1,150 @@
 // Package cell is the in-memory index of one region: its rows, grouped in cells.
+//
+// A row is kept as two codes of its residual, the rotated difference from its
+// cell's centre. The short code, one bit a dimension as in RaBitQ, is scanned
+// for every row of a probed cell and gives a likely lower bound on the
+// distance. The fine code, one byte a dimension, is read only where that bound
+// beats the kth best so far. Neither needs training.
+//
+// Invariant: a row's codes never move or change once its cell's count includes
+// it, so a search takes no lock.
 package cell
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // Index holds the rows of one region. One goroutine at a time may Add, while
 // any number search. Rows are never removed: a search hides them instead.
 type Index struct {
-	dim int
+	layout
+	metric   vector.Metric
+	rotation *vector.Rotation
+	// origin is subtracted before rotating, so that data far from zero keeps
+	// its precision. It is zero under IP, which a shift would change.
+	origin  []float32
+	centres []float32 // rotated
+	cells   []cell
+	closed  atomic.Bool
 
-	mu      sync.RWMutex // guards rows and vectors
-	rows    [][]uint32
-	vectors [][]float32
+	// These belong to the writer.
+	arena             arena
+	residual, scratch []float32
 }
+
+// cell lists its rows as runs. A writer stores runs before rows and a reader
+// loads them in the other order, so the runs always cover the rows.
+type cell struct {
+	rows atomic.Int32
+	runs atomic.Pointer[[]run]
+}
+
+var rotations sync.Map // width → *vector.Rotation, shared by all indexes
 
 // New returns an empty index with one cell for each of the centres, which lie
 // end to end. It does not keep the slice.
 func New(metric vector.Metric, dim int, centres []float32) *Index {
-	n := len(centres) / dim
-	return &Index{dim: dim, rows: make([][]uint32, n), vectors: make([][]float32, n)}
+	l, n := newLayout(dim), len(centres)/dim
+	rotation, ok := rotations.Load(l.width)
+	if !ok {
+		rotation, _ = rotations.LoadOrStore(l.width, vector.NewRotation(l.width))
+	}
+	x := &Index{
+		layout: l, metric: metric, rotation: rotation.(*vector.Rotation),
+		origin: make([]float32, l.width), centres: make([]float32, n*l.width), cells: make([]cell, n),
+		residual: make([]float32, l.width), scratch: make([]float32, l.width),
+	}
+	if metric != vector.IP && n > 0 {
+		copy(x.origin, centres[:dim])
+	}
+	for c := range n {
+		centre := x.centre(c)
+		copy(centre, centres[c*dim:][:dim])
+		x.rotate(centre, centre, x.scratch)
+	}
+	return x
 }
 
+// rotate sets dst to a placed vector in the coordinates of the centres and codes.
+func (x *Index) rotate(dst, placed, scratch []float32) {
+	kernel.AddScaled(dst, placed, x.origin, -1)
+	x.rotation.Apply(dst, scratch)
+}
+
+func (x *Index) centre(c int) []float32 { return x.centres[c*x.width:][:x.width] }
+
 // Cells returns the number of cells.
-func (x *Index) Cells() int { return len(x.rows) }
+func (x *Index) Cells() int { return len(x.cells) }
 
 // Add encodes vec, an original vector under any metric, into a cell. The row
 // number means nothing to the index, which only hands it back. Searches are
 // fastest when a batch of rows is added cell by cell.
 func (x *Index) Add(cell int, row uint32, vec []float32) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.rows[cell] = append(x.rows[cell], row)
-	x.vectors[cell] = append(x.vectors[cell], vec...)
+	x.mustBeOpen()
+	residual, centre := x.residual, x.centre(cell)
+	x.metric.Place(residual, vec)
+	directionless := x.metric == vector.Cosine && kernel.Dot(residual, residual) == 0
+	x.rotate(residual, residual, x.scratch)
+	kernel.AddScaled(residual, residual, centre, -1)
+
+	c := &x.cells[cell]
+	n := int(c.rows.Load())
+	last := x.runFor(c, n)
+	fine := x.record(last, n)
+	code := kernel.Encode(x.code(fine), residual, finePeak)
+	*fine = record{row: row, step: code.Step}
+	if directionless {
+		fine.step = noDirection
+	}
+	bias := code.Exact
+	if x.metric == vector.IP {
+		bias = kernel.Dot(residual, centre)
+	}
+	kernel.SetBlock(unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes, residual, bias, sqrt(code.Exact))
+	c.rows.Store(int32(n + 1))
+}
+
+// runFor returns the run that will hold row n of c, which has n rows.
+func (x *Index) runFor(c *cell, n int) run {
+	var runs []run
+	if n > 0 {
+		runs = *c.runs.Load()
+		if n%kernel.Lanes != 0 {
+			return runs[len(runs)-1]
+		}
+	}
+	next, follows := x.arena.take(x.layout, c)
+	if follows {
+		return runs[len(runs)-1]
+	}
+	next.first = n
+	longer := append(runs, next) // readers of the shorter slice never look at its spare room
+	x.arena.bytes.Add(int64(cap(longer)-cap(runs)) * int64(unsafe.Sizeof(next)))
+	c.runs.Store(&longer)
+	return next
 }
 
 // Bytes returns the memory that the index holds.
-func (x *Index) Bytes() (n int64) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for _, v := range x.vectors {
-		n += 4 * int64(cap(v))
-	}
-	return n
+func (x *Index) Bytes() int64 {
+	const cellBytes = unsafe.Sizeof(cell{}) + unsafe.Sizeof([]run{})
+	return x.arena.bytes.Load() + int64(4*(len(x.centres)+3*x.width)+len(x.cells)*int(cellBytes))
 }
 
 // Close frees the index's memory for reuse at once, so every search that
 // scanned it must have finished.
-func (x *Index) Close() {}
-
-// Hit is a row that a search found.
-type Hit struct {
-	Source   int // which call to Scan found it, counting from 0 since Reset
-	Row      uint32
-	Distance float32 // as Metric.Distance, to within 1%
-}
-
-// ReadOriginal fills dst with the original vector of a row.
-type ReadOriginal func(source int, row uint32, dst []float32) error
-
-// Searcher finds the nearest rows in chosen cells of several indexes. The zero
-// value is ready for Reset. It is for one goroutine, and meant to be reused.
-type Searcher struct {
-	query   []float32
-	metric  vector.Metric
-	k       int
-	sources int
-	hits    []Hit
-}
-
-// Reset begins a search for the k rows nearest to query.
-func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
-	*s = Searcher{query: query, metric: metric, k: k, hits: s.hits[:0]}
-}
-
-// Scan adds cells of x to the search; name each cell once, the nearest first.
-// Only rows that accept approves can be found, and nil approves all. The work
-// may be put off, so x must stay open and accept valid until Finish returns.
-func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for _, c := range cells {
-		for i, row := range x.rows[c] {
-			if accept == nil || accept(row) {
-				s.hits = append(s.hits, Hit{s.sources, row, s.metric.Distance(s.query, x.vectors[c][i*x.dim:][:x.dim])})
-			}
-		}
+func (x *Index) Close() {
+	if !x.closed.Swap(true) {
+		x.arena.free()
 	}
-	s.sources++
 }
 
-// Finish returns the k nearest accepted rows, nearest first, or all of them if
-// there are fewer. It calls read for the rare rows whose codes are too coarse
-// to score or rank. The result is valid until the next Reset.
-func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
-	slices.SortFunc(s.hits, func(a, b Hit) int {
-		if a.Distance < b.Distance {
-			return -1
-		}
-		return 1
-	})
-	return s.hits[:min(s.k, len(s.hits))], nil
+func (x *Index) mustBeOpen() {
+	if x.closed.Load() {
+		panic("cell: an index is in use after Close, and its memory may be another's")
+	}
 }

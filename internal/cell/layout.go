@@ -1,0 +1,61 @@
+package cell
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
+
+// layout says where the codes of a row lie. Memory is handed out for
+// kernel.Lanes rows at a time: a block of short codes, and a record for each.
+type layout struct {
+	width       int // dimensions after padding
+	blockBytes  int
+	recordBytes int
+}
+
+func newLayout(dim int) layout {
+	// Below 64 bits a short code rules out too little to be worth scanning.
+	width := max(64, (dim+31)/32*32)
+	return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width}
+}
+
+// run is a stretch of a cell whose blocks are adjacent, as are its records. It
+// ends where the next begins.
+type run struct {
+	first           int // the position in the cell of its first row
+	blocks, records unsafe.Pointer
+}
+
+// record precedes a row's fine code. The residual is close to step*code.
+type record struct {
+	row  uint32
+	step float32
+}
+
+const (
+	finePeak = 127
+	// noDirection is the step of a zero vector under Cosine.
+	noDirection = -1
+)
+
+// block returns the block that holds row n of a cell, which lies in r.
+func (l layout) block(r run, n int) *byte {
+	return (*byte)(unsafe.Add(r.blocks, uint(n-r.first)/kernel.Lanes*uint(l.blockBytes)))
+}
+
+// record returns the record of row n of a cell, which lies in r.
+func (l layout) record(r run, n int) *record {
+	return (*record)(unsafe.Add(r.records, (n-r.first)*l.recordBytes))
+}
+
+func (l layout) code(r *record) []int8 {
+	return unsafe.Slice((*int8)(unsafe.Add(unsafe.Pointer(r), unsafe.Sizeof(*r))), l.width)
+}
+
+func (l layout) prefetch(r *record) {
+	kernel.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(r)), l.recordBytes))
+}
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

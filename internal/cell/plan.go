@@ -1,0 +1,69 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
+
+// lookAhead is how many blocks the prefetches run ahead of the scan.
+const lookAhead = 12
+
+// plan is the order of a scan. A scan waits on memory more than it computes,
+// and knowing every block in advance lets it prefetch across cells and indexes.
+type plan struct {
+	order  []uint64 // sort keys of the probes, the nearest centre first
+	blocks []*byte  // of those probes in that order, and lookAhead more
+}
+
+// makePlan puts near cells first because they tighten the limit soonest, and a
+// tight limit saves reranks.
+func (s *Searcher) makePlan() {
+	p := &s.plan
+	p.order, p.blocks = p.order[:0], p.blocks[:0]
+	for i := range s.probes {
+		probe := &s.probes[i]
+		if probe.rows = int(probe.cell.rows.Load()); probe.rows > 0 {
+			probe.runs = *probe.cell.runs.Load()
+		}
+	}
+	for i := range s.probes {
+		if next := i + 4; next < len(s.probes) {
+			kernel.Prefetch(s.probes[next].centre)
+		}
+		if probe := &s.probes[i]; probe.rows > 0 {
+			kernel.Prefetch(probe.runs)
+			p.order = append(p.order, kernel.SortKey(s.centreDistance(probe), uint32(i)))
+		}
+	}
+	slices.Sort(p.order)
+	for _, key := range p.order {
+		p.blocks = s.appendBlocks(p.blocks, &s.probes[uint32(key)])
+	}
+	if n := len(p.blocks); n > 0 {
+		for range lookAhead {
+			p.blocks = append(p.blocks, p.blocks[n-1])
+		}
+	}
+}
+
+func (s *Searcher) centreDistance(p *probe) float32 {
+	if s.metric == vector.IP {
+		return -kernel.Dot(s.queryIn(p.source), p.centre)
+	}
+	return kernel.SquaredL2(s.queryIn(p.source), p.centre)
+}
+
+func (l layout) appendBlocks(blocks []*byte, p *probe) []*byte {
+	for i, r := range p.runs {
+		end := p.rows
+		if i+1 < len(p.runs) {
+			end = min(end, p.runs[i+1].first)
+		}
+		for n := r.first; n < end; n += kernel.Lanes {
+			blocks = append(blocks, l.block(r, n))
+		}
+	}
+	return blocks
+}

@@ -1,0 +1,124 @@
+package cell
+
+import (
+	"math"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
+
+const (
+	// A distance from a fine code has a Gaussian error of known size. It is
+	// reported only if scoreSigmas of those are within scoreTolerance, which
+	// leaves under one wrong score in ten million even of those at the edge.
+	scoreTolerance = 0.01
+	scoreSigmas    = 5.5
+	// rankSigmas is the doubt allowed for when ranking, where a slip costs
+	// only a little recall.
+	rankSigmas = 3
+
+	// roundoff bounds the relative error of rotating in float32.
+	roundoff = 4e-7
+	// rightAngle is the squared distance between unit vectors of cosine 0.
+	// Cosine is searched as that distance, which keeps more precision.
+	rightAngle = 2
+)
+
+// roundingError returns the standard deviation of rounding, in steps.
+func roundingError(dim int) float32 {
+	if dim < 8 {
+		// So few values are behind all the rotated coordinates that their
+		// errors are not independent, and the sum has heavier tails.
+		return 2 / sqrt(12)
+	}
+	return 1 / sqrt(12)
+}
+
+func (s *Searcher) rerankWaiting() {
+	for _, w := range s.scanner.waiting {
+		if w.bound >= s.best.limit {
+			continue
+		}
+		source := w.probe.source
+		if accept := s.sources[source].accept; accept != nil && !accept(w.record.row) {
+			continue
+		}
+		s.work.Reranked++
+		distance, sigma := s.fineDistance(w.probe, w.record)
+		c := candidate{distance: distance, sigma: sigma, reported: distance, source: int32(source), row: w.record.row}
+		if s.metric == vector.Cosine {
+			c.reported = distance/rightAngle - 1
+		}
+		if s.best.wants(c) {
+			s.best.add(c)
+		}
+	}
+	s.scanner.waiting = s.scanner.waiting[:0]
+}
+
+// fineDistance returns a row's distance by its fine code, and the standard
+// deviation of that figure.
+func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
+	query := s.queryIn(p.source)
+	switch {
+	case s.metric == vector.IP:
+		distance = -kernel.Dot(query, p.centre) - r.step*kernel.CodeDot(query, s.code(r))
+		sigma = s.length * (r.step*s.rounding + p.noise)
+	case s.metric == vector.Cosine && (r.step == noDirection || s.length == 0):
+		return rightAngle, 0
+	default:
+		distance = kernel.CodeL2(query, p.centre, s.code(r), r.step)
+		sigma = 2 * sqrt(distance) * (r.step*s.rounding + p.noise)
+		distance = max(0, distance-float32(s.width)*r.step*r.step/12)
+	}
+	if sum := distance + sigma; sum-sum != 0 { // overflow: only the original can say
+		return overflow, overflow / 8
+	}
+	return distance, sigma
+}
+
+const overflow = math.MaxFloat32 / 2
+
+// settle replaces the distances that are too doubtful with exact ones.
+func (s *Searcher) settle(read ReadOriginal) error {
+	contenders := s.best.drain()
+	// A few rows always vie for the last places. Many more mean that the fine
+	// codes cannot tell them apart, as in a burst of near-duplicates.
+	hopeless := len(contenders) > s.best.k+s.best.k/2+6
+	for _, c := range contenders {
+		if !s.best.wants(c) || s.metric == vector.L2 && s.best.limit == 0 {
+			continue
+		}
+		if c.sigma > 0 && (hopeless || !s.precise(c)) {
+			original := s.scratch[:len(s.query)]
+			if err := read(int(c.source), c.row, original); err != nil {
+				return err
+			}
+			s.work.Read++
+			s.makeExact(&c, original)
+		}
+		s.best.add(c)
+	}
+	return nil
+}
+
+func (s *Searcher) precise(c candidate) bool {
+	size := max(c.distance, -c.distance)
+	if s.metric == vector.Cosine {
+		size = min(size, max(rightAngle-size, size-rightAngle))
+	}
+	return scoreSigmas*c.sigma <= scoreTolerance*size
+}
+
+// makeExact may overwrite original.
+func (s *Searcher) makeExact(c *candidate, original []float32) {
+	c.reported, c.sigma = s.metric.Distance(s.query, original), 0
+	if c.reported != c.reported { // infinities of both signs were summed
+		c.reported = infinity
+	}
+	c.distance = c.reported
+	if s.metric == vector.Cosine {
+		vector.Normalize(original, original)
+		c.distance = kernel.SquaredL2(original, s.placed)
+	}
+}

@@ -1,0 +1,191 @@
+package cell
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+var metrics = []vector.Metric{vector.L2, vector.IP, vector.Cosine}
+
+// world is some rows dealt into the cells of two indexes.
+type world struct {
+	metric  vector.Metric
+	rows    [][]float32
+	indexes []*Index
+	s       Searcher
+}
+
+var allCells = []uint32{0, 1, 2, 3}
+
+// around returns n points scattered about centre.
+func around(r *rand.Rand, n int, centre []float32, spread float64) [][]float32 {
+	points := make([][]float32, n)
+	for i := range points {
+		for _, x := range centre {
+			points[i] = append(points[i], x+float32(spread*r.NormFloat64()))
+		}
+	}
+	return points
+}
+
+func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
+	w, dim := &world{metric: metric, rows: rows}, len(rows[0])
+	centres := make([]float32, len(allCells)*dim)
+	for c := range allCells {
+		metric.Place(centres[c*dim:][:dim], rows[c%len(rows)])
+	}
+	for range 2 {
+		x := New(metric, dim, centres)
+		t.Cleanup(x.Close)
+		w.indexes = append(w.indexes, x)
+	}
+	for i, row := range rows {
+		w.indexes[i%2].Add(i/2%len(allCells), uint32(i), row)
+	}
+	return w
+}
+
+func (w *world) read(source int, row uint32, dst []float32) error {
+	if source != int(row%2) {
+		return fmt.Errorf("row %d is not in source %d", row, source)
+	}
+	copy(dst, w.rows[row])
+	return nil
+}
+
+func (w *world) search(t *testing.T, query []float32, k int, accept func(uint32) bool) []Hit {
+	w.s.Reset(query, w.metric, k)
+	for _, x := range w.indexes {
+		w.s.Scan(x, allCells, accept)
+	}
+	hits, err := w.s.Finish(w.read)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return hits
+}
+
+// check holds a search to the contract, and returns its recall, counting ties.
+func (w *world) check(t *testing.T, query []float32, k int, accept func(uint32) bool) float64 {
+	t.Helper()
+	var truth []float32
+	for i, row := range w.rows {
+		if accept == nil || accept(uint32(i)) {
+			truth = append(truth, w.metric.Distance(query, row))
+		}
+	}
+	slices.Sort(truth)
+	hits, seen, found := w.search(t, query, k, accept), map[uint32]bool{}, 0
+	if k = min(k, len(truth)); len(hits) != k {
+		t.Fatalf("%d hits, want %d", len(hits), k)
+	}
+	for i, h := range hits {
+		exact := w.metric.Distance(query, w.rows[h.Row])
+		if seen[h.Row] || h.Source != int(h.Row%2) || accept != nil && !accept(h.Row) || i > 0 && h.Distance < hits[i-1].Distance {
+			t.Fatalf("hit %d of %v is repeated, hidden or misplaced", i, hits)
+		}
+		if math.Abs(float64(h.Distance-exact)) > 0.01*math.Abs(float64(exact)) {
+			t.Fatalf("row %d scored %g, truly %g", h.Row, h.Distance, exact)
+		}
+		// A float32 similarity has no more digits than this.
+		if seen[h.Row] = true; exact <= truth[k-1] || w.metric != vector.L2 && exact <= truth[k-1]*(1-5e-7) {
+			found++
+		}
+	}
+	return float64(found) / float64(max(k, 1))
+}
+
+func TestRecallAndScores(t *testing.T) {
+	shapes := []struct {
+		dim            int
+		offset, spread float64
+	}{{1, 0, 1}, {3, 0, 1}, {100, 0, 1}, {128, 1e4, 1}, {128, 0, 1e-12}, {128, 0, 1e13}, {770, 1, 1}, {4096, 0, 1}}
+	for _, metric := range metrics {
+		for _, shape := range shapes {
+			t.Run(fmt.Sprint(metric, shape), func(t *testing.T) {
+				r, centre := rand.New(rand.NewPCG(1, 2)), slices.Repeat([]float32{float32(shape.offset)}, shape.dim)
+				w := newWorld(t, metric, around(r, min(5000, 1_000_000/shape.dim), centre, shape.spread))
+				queries, recall := append(around(r, 20, centre, shape.spread), w.rows[:10]...), 0.0
+				for _, query := range queries {
+					recall += w.check(t, query, 10, nil) / float64(len(queries))
+					w.check(t, query, 1000, nil)
+				}
+				if recall < 0.95 {
+					t.Errorf("recall %.3f", recall)
+				}
+			})
+		}
+	}
+}
+
+func TestBurstsOfDuplicates(t *testing.T) {
+	for _, metric := range metrics {
+		for _, spread := range []float64{0, 1e-4, 1e-2} {
+			r := rand.New(rand.NewPCG(3, 4))
+			rows := around(r, 2000, make([]float32, 128), 1)
+			burst := around(r, 1500, rows[99], spread)
+			w := newWorld(t, metric, append(rows, burst...))
+			for _, query := range append(around(r, 5, rows[99], 0.5), burst[:20]...) {
+				if recall := w.check(t, query, 10, nil); recall < 1 {
+					t.Errorf("%v, spread %g: recall %.1f", metric, spread, recall)
+				}
+			}
+		}
+	}
+}
+
+func TestZeroVectors(t *testing.T) {
+	for _, metric := range metrics {
+		zero := make([]float32, 8)
+		w := newWorld(t, metric, append(around(rand.New(rand.NewPCG(5, 6)), 50, zero, 1), zero, zero))
+		w.check(t, zero, 5, nil)
+		w.check(t, w.rows[0], 100, nil)
+		newWorld(t, metric, [][]float32{zero, zero, zero}).check(t, zero, 2, nil)
+	}
+}
+
+func TestHiddenRowsLeaveRoomForOthers(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 8))
+	w := newWorld(t, vector.L2, around(r, 6000, make([]float32, 32), 1))
+	for _, every := range []uint32{2, 100, 1000, 10_000} {
+		w.check(t, w.rows[1], 10, func(row uint32) bool { return row%every == every-1 })
+	}
+}
+
+func TestFinishAgainAfterMoreCells(t *testing.T) {
+	w := newWorld(t, vector.L2, around(rand.New(rand.NewPCG(9, 10)), 24, make([]float32, 16), 1))
+	want := slices.Clone(w.search(t, w.rows[3], 20, nil))
+	w.s.Reset(w.rows[3], vector.L2, 20)
+	var got []Hit
+	for _, x := range w.indexes {
+		w.s.Scan(x, allCells, nil)
+		got, _ = w.s.Finish(w.read)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestFailedReadFailsTheSearch(t *testing.T) {
+	w, broken := newWorld(t, vector.L2, around(rand.New(rand.NewPCG(1, 1)), 100, make([]float32, 16), 1)), errors.New("disk")
+	w.s.Reset(w.rows[50], vector.L2, 1)
+	w.s.Scan(w.indexes[0], allCells, nil)
+	if _, err := w.s.Finish(func(int, uint32, []float32) error { return broken }); !errors.Is(err, broken) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOrdinarySearchNeitherAllocatesNorReads(t *testing.T) {
+	r := rand.New(rand.NewPCG(11, 12))
+	points := around(r, 4001, make([]float32, 128), 1)
+	w := newWorld(t, vector.L2, points[1:])
+	if n := testing.AllocsPerRun(20, func() { w.search(t, points[0], 10, nil) }); n > 0 || w.s.Work().Read > 0 {
+		t.Errorf("%v allocations, and %+v", n, w.s.Work())
+	}
+}

@@ -1,0 +1,128 @@
+package cell
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
+
+// Hit is a row that a search found.
+type Hit struct {
+	Source   int // which call to Scan found it, counting from 0 since Reset
+	Row      uint32
+	Distance float32 // as Metric.Distance, to within 1%
+}
+
+// ReadOriginal fills dst with the original vector of a row.
+type ReadOriginal func(source int, row uint32, dst []float32) error
+
+// Work counts what a search has done.
+type Work struct {
+	Scanned  int // short codes
+	Reranked int // fine codes
+	Read     int // original vectors
+}
+
+// Searcher finds the nearest rows in chosen cells of several indexes. The zero
+// value is ready for Reset. It is for one goroutine, and allocates nothing once
+// it has served a few searches.
+type Searcher struct {
+	layout
+	metric   vector.Metric
+	query    []float32 // as given
+	placed   []float32
+	length   float32 // of placed
+	rounding float32 // see roundingError
+	work     Work
+
+	sources []source
+	rotated []float32 // the query in the coordinates of each source
+	probes  []probe   // not yet scanned
+	plan    plan
+	scanner scanner
+	best    shortlist
+
+	scratch []float32
+	hits    []Hit
+}
+
+// source is one call to Scan.
+type source struct {
+	index  *Index
+	accept func(row uint32) bool
+	length float32 // of the query in the index's coordinates
+}
+
+// probe is a cell to scan.
+type probe struct {
+	source int
+	cell   *cell
+	centre []float32
+	rows   int // with runs, the cell as it stood when the scan was planned
+	runs   []run
+	noise  float32 // the error that float32 adds to a fine code's, in the same units
+}
+
+// Reset begins a search for the k rows nearest to query.
+func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
+	s.layout, s.metric, s.work = newLayout(len(query)), metric, Work{}
+	s.query, s.rounding = append(s.query[:0], query...), roundingError(len(query))
+	s.placed, s.scratch = resize(s.placed, s.width), resize(s.scratch, s.width)
+	metric.Place(s.placed, query)
+	s.length = sqrt(kernel.Dot(s.placed, s.placed))
+	clear(s.sources)
+	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
+	s.best.reset(k)
+}
+
+// Scan adds cells of x to the search; name each cell once. Only rows that
+// accept approves can be found, and nil approves all. The work is put off, so x
+// must stay open and accept valid until Finish returns.
+func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) {
+	if x.width != s.width || x.metric != s.metric {
+		panic(fmt.Sprintf("cell: a %v search of width %d met a %v index of width %d", s.metric, s.width, x.metric, x.width))
+	}
+	for _, c := range cells {
+		kernel.Prefetch(x.cells[c : c+1])
+		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centre: x.centre(int(c))})
+	}
+	s.rotated = slices.Grow(s.rotated, s.width)[:len(s.rotated)+s.width]
+	query := s.queryIn(len(s.sources))
+	x.rotate(query, s.placed, s.scratch)
+	s.sources = append(s.sources, source{x, accept, sqrt(kernel.Dot(query, query))})
+}
+
+func (s *Searcher) queryIn(source int) []float32 { return s.rotated[source*s.width:][:s.width] }
+
+// Finish returns the k nearest accepted rows, nearest first, or all of them if
+// there are fewer. It calls read for the rare rows whose codes are too coarse
+// to score or rank. A caller who wants more may Scan further cells and Finish
+// again. The result is valid until the next call of any method.
+func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
+	if s.best.k > 0 {
+		for _, src := range s.sources {
+			src.index.mustBeOpen()
+		}
+		s.scanProbes()
+	}
+	if err := s.settle(read); err != nil {
+		return nil, err
+	}
+	s.hits = s.hits[:0]
+	for _, c := range s.best.top() {
+		s.hits = append(s.hits, Hit{int(c.source), c.row, c.reported})
+	}
+	if s.metric == vector.Cosine { // whose two forms can round into different orders
+		slices.SortStableFunc(s.hits, func(a, b Hit) int { return cmp.Compare(a.Distance, b.Distance) })
+	}
+	return s.hits, nil
+}
+
+// Work returns the work done since Reset.
+func (s *Searcher) Work() Work { return s.work }
+
+// resize returns a slice of n elements with any contents, in s if they fit.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

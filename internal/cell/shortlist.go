@@ -1,0 +1,93 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxTies bounds the rows kept beyond k because their codes cannot be told
+// apart, and so the originals that one search may read: about 20 ms of work.
+const maxTies = 16384
+
+// candidate is an accepted row, whose distance is known to within a Gaussian error.
+type candidate struct {
+	distance, sigma float32
+	reported        float32 // as Metric.Distance
+	source          int32
+	row             uint32
+}
+
+// shortlist keeps the candidates that may yet be among the k nearest.
+type shortlist struct {
+	k int
+	// limit is a distance within which k candidates surely lie, or infinity.
+	limit      float32
+	uppers     []float32 // a max-heap of the k least upper bounds
+	candidates []candidate
+}
+
+func (l *shortlist) reset(k int) {
+	l.k, l.limit, l.uppers, l.candidates = k, infinity, l.uppers[:0], l.candidates[:0]
+}
+
+func (l *shortlist) wants(c candidate) bool {
+	return c.distance-rankSigmas*c.sigma < l.limit || len(l.uppers) < l.k
+}
+
+func (l *shortlist) add(c candidate) {
+	if len(l.candidates) >= 2*(l.k+maxTies) {
+		l.trim()
+	}
+	l.candidates = append(l.candidates, c)
+	switch upper := c.distance + rankSigmas*c.sigma; {
+	case len(l.uppers) < l.k:
+		if l.uppers = append(l.uppers, upper); len(l.uppers) < l.k {
+			return
+		}
+		for i := l.k/2 - 1; i >= 0; i-- {
+			l.sink(i, l.uppers[i])
+		}
+	case upper < l.limit:
+		l.sink(0, upper)
+	}
+	l.limit = l.uppers[0]
+}
+
+// sink puts x in the heap at position i or below.
+func (l *shortlist) sink(i int, x float32) {
+	heap := l.uppers
+	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child+1] > heap[child] {
+			child++
+		}
+		if heap[child] <= x {
+			break
+		}
+		heap[i] = heap[child]
+	}
+	heap[i] = x
+}
+
+// trim drops the candidates that the limit has overtaken, and sorts the rest.
+func (l *shortlist) trim() {
+	l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool {
+		return c.distance-rankSigmas*c.sigma > l.limit
+	})
+	slices.SortFunc(l.candidates, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
+	l.candidates = l.candidates[:min(len(l.candidates), l.k+maxTies)]
+}
+
+// drain empties the list and returns its candidates, nearest first. They share
+// its memory, which is safe for a caller who adds each back at most once, in order.
+func (l *shortlist) drain() []candidate {
+	l.trim()
+	all := l.candidates
+	l.reset(l.k)
+	return all
+}
+
+// top returns the k nearest candidates, in order.
+func (l *shortlist) top() []candidate {
+	l.trim()
+	return l.candidates[:min(l.k, len(l.candidates))]
+}
