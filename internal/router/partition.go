@@ -2,13 +2,28 @@ package router
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // RowsPerCell is the cell size at which searches cost least.
 const RowsPerCell = 256
+
+const (
+	coldRounds = 10
+	warmRounds = 3
+	// flatCells is the most cells made by one k-means, whose cost a row grows
+	// with their number. More are made in two levels.
+	flatCells = 1024
+	// A cell is dissolved below 1/thinFactor of the mean size, and split above
+	// fatFactor times it. Holding cells any closer to the mean would put rows
+	// in cells that are not their nearest, where queries do not look first.
+	thinFactor = 4
+	fatFactor  = 3
+)
 
 // Options says how to Partition.
 type Options struct {
@@ -20,49 +35,148 @@ type Options struct {
 
 // Partition clusters original vectors, which lie end to end, into cells of
 // similar size, none empty. It returns the cells' centres and each row's cell.
+// The same arguments give the same answer on the same kind of processor.
 func Partition(vectors []float32, dim int, o Options) (centres []float32, cells []uint32) {
-	n, size := len(vectors)/dim, cmp.Or(o.RowsPerCell, RowsPerCell)
-	if o.Metric == vector.Cosine {
-		vectors = slices.Clone(vectors)
-		for v := range slices.Chunk(vectors, dim) {
-			vector.Normalize(v, v)
+	if len(vectors) == 0 {
+		return nil, nil
+	}
+	p := partitioner{size: cmp.Or(o.RowsPerCell, RowsPerCell), random: rand.New(rand.NewPCG(o.Seed, 0))}
+	if p.points = padded(vectors, dim); o.Metric == vector.Cosine {
+		p.points.data = slices.Clone(p.points.data)
+		for i := range p.points.len() {
+			vector.Normalize(p.points.row(i), p.points.row(i))
 		}
 	}
-	k := (n + size - 1) / size
-	centres, cells = make([]float32, k*dim), make([]uint32, n)
-	counts := make([]float32, k)
-	for i, c := range Group(vectors, dim, nil, k) {
-		cells[i] = uint32(c)
-		counts[c]++
-		for j, x := range vectors[i*dim:][:dim] {
-			centres[c*dim+j] += (x - centres[c*dim+j]) / counts[c]
+	rows := sequence(p.points.len())
+	var clusters [][]int32
+	if p.cellsFor(rows) <= flatCells {
+		clusters = p.lloyd(rows, p.cellsFor(rows), padded(o.Warm, dim))
+	} else {
+		clusters = p.twoLevels(rows)
+	}
+	clusters = p.splitFat(nil, clusters)
+
+	centres, cells = make([]float32, 0, len(clusters)*dim), make([]uint32, len(rows))
+	centre := make([]float32, p.points.width)
+	for c, members := range clusters {
+		p.points.mean(centre, members)
+		centres = append(centres, centre[:dim]...)
+		for _, row := range members {
+			cells[row] = uint32(c)
 		}
 	}
 	return centres, cells
 }
 
-// Group divides points, which lie end to end, into parts groups of neighbours
-// with similar total weight, and returns each point's group. Nil weights are
-// all equal. No group is empty unless there are fewer points than parts.
-func Group(points []float32, dim int, weights []float64, parts int) []int {
-	order := make([]int, len(points)/dim)
-	for i := range order {
-		order[i] = i
+type partitioner struct {
+	points matrix
+	size   int
+	random *rand.Rand
+}
+
+func (p *partitioner) cellsFor(rows []int32) int { return (len(rows) + p.size - 1) / p.size }
+
+// lloyd returns about k clusters of rows, none empty.
+func (p *partitioner) lloyd(rows []int32, k int, warm matrix) [][]int32 {
+	if k == 1 {
+		return [][]int32{rows}
 	}
-	groups := make([]int, len(order))
-	var halve func(ids []int, first, parts, axis int)
-	halve = func(ids []int, first, parts, axis int) {
-		if parts <= 1 {
-			for _, i := range ids {
-				groups[i] = first
-			}
-			return
+	m, rounds := newKMeans(p.points, rows), coldRounds
+	if old := warm.len(); 2*old >= k && old <= 2*k {
+		m.centres, rounds = matrix{warm.width, slices.Clone(warm.data)}, warmRounds
+	} else {
+		m.seed(k, p.random)
+	}
+	for round := range rounds {
+		m.round()
+		if round < rounds-2 { // the last two let the changes settle
+			p.rebalance(m, k)
 		}
-		slices.SortStableFunc(ids, func(a, b int) int { return cmp.Compare(points[a*dim+axis], points[b*dim+axis]) })
-		cut := len(ids) * (parts / 2) / parts
-		halve(ids[:cut], first, parts/2, (axis+1)%dim)
-		halve(ids[cut:], first+parts/2, parts-parts/2, (axis+1)%dim)
 	}
-	halve(order, 0, parts, 0)
-	return groups
+	return slices.DeleteFunc(m.members, func(c []int32) bool { return len(c) == 0 })
+}
+
+// rebalance leaves k centres or a few less, by dropping those of the smallest
+// clusters and doubling those of the largest.
+func (p *partitioner) rebalance(m *kmeans, k int) {
+	bySize := sequence(len(m.members))
+	slices.SortStableFunc(bySize, func(a, b int32) int { return len(m.members[b]) - len(m.members[a]) })
+	size := func(rank int) int { return len(m.members[bySize[rank]]) }
+	kept := min(k, len(bySize))
+	// A cluster also gives way when another's halves would each be well larger.
+	for kept > 1 && (size(kept-1)*thinFactor*k < len(m.rows) || k-kept < kept && size(k-kept) > 4*size(kept-1)) {
+		kept--
+	}
+	next, half := matrix{width: m.centres.width}, make([]float32, m.centres.width)
+	for rank, c := range bySize[:kept] {
+		if rank >= k-kept || size(rank) < 2 {
+			next.data = append(next.data, m.centres.row(int(c))...)
+			continue
+		}
+		for _, rows := range p.cut(m.members[c], 2) {
+			p.points.mean(half, rows)
+			next.data = append(next.data, half...)
+		}
+	}
+	m.centres = next
+}
+
+// cut divides rows into equal parts along a line through two of them. Unlike
+// k-means it cannot fail, even if the rows are all the same.
+func (p *partitioner) cut(rows []int32, parts int) [][]int32 {
+	a, b := p.points.row(int(rows[p.random.IntN(len(rows))])), p.points.row(int(rows[p.random.IntN(len(rows))]))
+	keys := make([]uint64, len(rows))
+	for i, row := range rows {
+		x := p.points.row(int(row))
+		keys[i] = kernel.SortKey(kernel.SquaredL2(x, a)-kernel.SquaredL2(x, b), uint32(row))
+	}
+	slices.Sort(keys)
+	pieces := make([][]int32, parts)
+	for i, key := range keys {
+		part := i * parts / len(keys)
+		pieces[part] = append(pieces[part], int32(key))
+	}
+	return pieces
+}
+
+// splitFat appends clusters to done, splitting those that are too large. Each
+// split rounds its rows afresh, and so sees detail that its parent could not.
+func (p *partitioner) splitFat(done, clusters [][]int32) [][]int32 {
+	for _, rows := range clusters {
+		if len(rows) <= fatFactor*p.size {
+			done = append(done, rows)
+			continue
+		}
+		parts := p.lloyd(rows, min(p.cellsFor(rows), flatCells), matrix{width: p.points.width})
+		if slices.ContainsFunc(parts, func(part []int32) bool { return len(part) > len(rows)*9/10 }) {
+			parts = p.cut(rows, (p.cellsFor(rows)+1)/2)
+		}
+		done = p.splitFat(done, parts)
+	}
+	return done
+}
+
+// twoLevels clusters rows coarsely and then each coarse cluster finely. Many a
+// row's nearest cell is then across a border, so a last round moves it there.
+func (p *partitioner) twoLevels(rows []int32) [][]int32 {
+	const cellsPerPiece = flatCells / 8
+	var pieces []*Piece
+	var firstCell []int
+	total := 0
+	for _, coarse := range p.lloyd(rows, p.cellsFor(rows)/cellsPerPiece, matrix{width: p.points.width}) {
+		fine := p.splitFat(nil, [][]int32{coarse})
+		centres := newMatrix(p.points.width, len(fine))
+		for c, members := range fine {
+			p.points.mean(centres.row(c), members)
+		}
+		pieces, firstCell = append(pieces, NewPiece(centres.width, centres.data)), append(firstCell, total)
+		total += len(fine)
+	}
+	table, clusters := NewTable(vector.L2, pieces), make([][]int32, total)
+	for _, row := range rows {
+		nearest := table.Nearest(p.points.row(int(row)))
+		c := firstCell[nearest.Region] + int(nearest.Cell)
+		clusters[c] = append(clusters[c], row)
+	}
+	return slices.DeleteFunc(clusters, func(c []int32) bool { return len(c) == 0 })
 }

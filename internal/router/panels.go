@@ -1,0 +1,117 @@
+package router
+
+import (
+	"math"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
+
+var infinity = float32(math.Inf(1))
+
+// panels holds points as 8-bit offsets from some origin, ready to be scored
+// against a query 16 at a time. The score is the exact squared distance between
+// the two rounded points, so its error shrinks as the origin comes nearer.
+type panels struct {
+	size int // of one panel
+	data []byte
+}
+
+// reset makes room for n points, all infinitely far away.
+func (p *panels) reset(width, n int) {
+	p.size = kernel.PanelBytes(width)
+	p.data = resize(p.data, kernel.WholeLanes(n)/kernel.Lanes*p.size)
+	for i := range kernel.WholeLanes(n) {
+		kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, nil, 0, infinity)
+	}
+}
+
+// set stores point i, of the panels' width, using o as working memory.
+func (p *panels) set(i int, point, origin []float32, o *offset) {
+	o.encode(point, origin, 127)
+	kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, o.code, o.Step, o.square())
+}
+
+// distances fills out with the squared distances from q to the points of one
+// or more panels, starting at first.
+func (p *panels) distances(out []float32, first int, q *offset) {
+	kernel.ScorePanels(out, p.data[first*p.size:], q.code, q.Sum, q.square(), 1, -2*q.Step)
+}
+
+// offset is a point's rounded difference from an origin.
+type offset struct {
+	kernel.Code
+	code  []int8
+	exact []float32
+}
+
+func (o *offset) encode(point, origin []float32, peak float32) {
+	o.code, o.exact = resize(o.code, len(point)), resize(o.exact, len(point))
+	kernel.AddScaled(o.exact, point, origin, -1)
+	o.Code = kernel.Encode(o.code, o.exact, peak)
+}
+
+func (o *offset) square() float32 { return o.Step * o.Step * o.Squares }
+
+// argMin returns the position of the least of whole lanes, or 0 if none is finite.
+func argMin(v []float32, scratch []uint32) int {
+	if kernel.Below(scratch, v, math.Nextafter32(kernel.Min(v), infinity)) == 0 {
+		return 0
+	}
+	return int(scratch[0])
+}
+
+// matrix is a list of points, padded with zeros to whole lanes.
+type matrix struct {
+	width int
+	data  []float32
+}
+
+func newMatrix(width, n int) matrix { return matrix{width, make([]float32, n*width)} }
+
+// padded views points of dim values as a matrix, copying only if it must.
+func padded(points []float32, dim int) matrix {
+	if dim == kernel.WholeLanes(dim) {
+		return matrix{dim, points}
+	}
+	m := newMatrix(kernel.WholeLanes(dim), len(points)/dim)
+	for i := range m.len() {
+		copy(m.row(i), points[i*dim:][:dim])
+	}
+	return m
+}
+
+func (m matrix) len() int            { return len(m.data) / m.width }
+func (m matrix) row(i int) []float32 { return m.data[i*m.width:][:m.width] }
+
+// mean sets dst to the mean of some rows. It sums their differences from the
+// first, so that data far from zero keeps its precision.
+func (m matrix) mean(dst []float32, rows []int32) {
+	first, difference := m.row(int(rows[0])), make([]float32, m.width)
+	clear(dst)
+	for _, i := range rows {
+		kernel.AddScaled(difference, m.row(int(i)), first, -1)
+		kernel.AddScaled(dst, dst, difference, 1/float32(len(rows)))
+	}
+	kernel.AddScaled(dst, dst, first, 1)
+}
+
+// sequence returns 0, 1, … n-1.
+func sequence(n int) []int32 {
+	s := make([]int32, n)
+	for i := range s {
+		s[i] = int32(i)
+	}
+	return s
+}
+
+// resize returns a slice of n elements with any contents, in s if they fit.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// products is like distances, but gives negated inner products with q, which
+// is measured from zero. Its product with the panels' origin is atOrigin.
+func (p *panels) products(out []float32, first int, q *offset, atOrigin float32) {
+	// The least weight keeps an empty lane infinite, and adds nothing to the rest.
+	const least = 0x1p-126
+	kernel.ScorePanels(out, p.data[first*p.size:], q.code, q.Sum, -atOrigin, least, -q.Step)
+}

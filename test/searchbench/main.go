@@ -1,0 +1,142 @@
+// Searchbench measures the sealed search alone, routing included: the CPU time
+// of one thread against recall, with no network or churn.
+//
+//	go run ./test/searchbench -dir /tmp/sb -rows 10000000 -efforts 100,150,200
+//	python3 test/searchbench/compare_faiss.py /tmp/sb
+//
+// Rows, queries, true neighbours and cells are kept in -dir for later runs, and
+// for the script, so use a new folder for different data.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/parcelbright/tidewater/internal/cell"
+	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/workload"
+)
+
+var (
+	dir         = flag.String("dir", "", "folder for the data (required)")
+	rows        = flag.Int("rows", 1_000_000, "rows in the catalogue")
+	dim         = flag.Int("dim", 128, "dimensions")
+	hard        = flag.Bool("hard", false, "use the harder catalogue")
+	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
+	k           = flag.Int("k", 10, "neighbours a query")
+	queries     = flag.Int("queries", 2000, "held-out queries")
+	rowsPerCell = flag.Int("cell", router.RowsPerCell, "mean rows a cell")
+	regionRows  = flag.Int("region", 40_000, "mean rows a region")
+	efforts     = flag.String("efforts", "50,100,150,200", "efforts to try")
+	profile     = flag.String("cpuprofile", "", "write a profile of the searches here")
+)
+
+func main() {
+	flag.Parse()
+	metric := vector.Metric(slices.Index([]string{"L2", "IP", "COSINE"}, *metricName))
+	if *dir == "" || metric > vector.Cosine {
+		flag.Usage()
+		os.Exit(2)
+	}
+	check(os.MkdirAll(*dir, 0o755))
+	data := loadData(workload.New(workload.Config{Seed: 1, Dim: *dim, Hard: *hard}), metric)
+	c := buildCatalogue(data)
+	if *profile != "" {
+		f, err := os.Create(*profile)
+		check(err)
+		check(pprof.StartCPUProfile(f))
+		defer pprof.StopCPUProfile()
+	}
+	runtime.LockOSThread()
+	fmt.Println("effort  recall  µs CPU  routing  regions  cells  scanned  reranked   read")
+	for field := range strings.SplitSeq(*efforts, ",") {
+		effort, err := strconv.ParseFloat(field, 64)
+		check(err)
+		c.measure(effort)
+	}
+}
+
+// searcher does for one query what a gateway and a query node do between them.
+type searcher struct {
+	*catalogue
+	cells   cell.Searcher
+	probes  []router.Probe
+	byOwner [][]uint32
+	owners  []int
+	routing time.Duration
+}
+
+func (s *searcher) search(query []float32, effort float64) []cell.Hit {
+	start := time.Now()
+	s.probes = s.table.Route(query, effort, s.probes[:0])
+	s.routing += time.Since(start)
+	s.owners = s.owners[:0]
+	for _, p := range s.probes {
+		if len(s.byOwner[p.Region]) == 0 {
+			s.owners = append(s.owners, p.Region)
+		}
+		s.byOwner[p.Region] = append(s.byOwner[p.Region], p.Cell)
+	}
+	s.cells.Reset(query, s.metric, *k)
+	for _, r := range s.owners {
+		s.cells.Scan(s.indexes[r], s.byOwner[r], func(uint32) bool { return true })
+		s.byOwner[r] = s.byOwner[r][:0]
+	}
+	hits, err := s.cells.Finish(func(_ int, row uint32, dst []float32) error {
+		copy(dst, s.row(int(row)))
+		return nil
+	})
+	check(err)
+	return hits
+}
+
+// measure runs every query three times, and reports the median pass.
+func (c *catalogue) measure(effort float64) {
+	s := searcher{catalogue: c, byOwner: make([][]uint32, len(c.indexes))}
+	var found, regions, cells, scanned, reranked, read int
+	var passes []time.Duration
+	answers := make([]cell.Hit, *queries**k)
+	for range 3 {
+		start := threadTime()
+		for q := range *queries {
+			copy(answers[q**k:], s.search(c.queries[q**dim:][:*dim], effort))
+			work := s.cells.Work()
+			regions, cells = regions+len(s.owners), cells+len(s.probes)
+			scanned, reranked, read = scanned+work.Scanned, reranked+work.Reranked, read+work.Read
+		}
+		passes = append(passes, threadTime()-start)
+	}
+	for i, hit := range answers {
+		if slices.Contains(c.truth[i / *k * *k:][:*k], hit.Row) {
+			found++
+		}
+	}
+	slices.Sort(passes)
+	mean := func(sum int) float64 { return float64(sum) / float64(len(passes)**queries) }
+	fmt.Printf("%6.0f  %.4f  %6.1f  %7.1f  %7.1f  %5.0f  %7.0f  %8.0f  %5.2f\n", effort,
+		float64(found)/float64(len(answers)), passes[1].Seconds()*1e6/float64(*queries), mean(int(s.routing))/1e3,
+		mean(regions), mean(cells), mean(scanned), mean(reranked), mean(read))
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
+	return time.Duration(t.Nano())
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
