@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+const (
+	// maxEntryBytes ends an entry, though one large write may exceed it.
+	maxEntryBytes = 4 << 20
+	// maxQueueBytes bounds the inserts that wait for a round. Deletes get as much again.
+	maxQueueBytes = 64 << 20
+	// maxRetryLife is the longest that a retry ID is remembered.
+	maxRetryLife = 5 * time.Minute
+	// lateMargin is by how much an insert's sending must precede a delete's for it
+	// to count as late. It allows for the skew between two clients that run NTP.
+	lateMargin = 250 * time.Millisecond
+)
+
+// submission is an attempt that waits for a round.
+type submission struct {
+	*protocol.Attempt
+	gateway *gateway
+	size    int
+}
+
+// full reports whether gateways should refuse inserts.
+func (l *leader) full() bool { return l.segment.Size() > l.MaxBacklog }
+
+func (l *leader) submit(g *gateway, a *protocol.Attempt) {
+	limit := maxQueueBytes
+	if a.Write.Rows.Len() == 0 {
+		limit *= 2
+	}
+	if l.queueBytes > limit {
+		l.tell(g, protocol.Outcome{Number: a.Number, Verdict: protocol.Busy})
+		return
+	}
+	s := submission{a, g, 64 + a.Write.Rows.Size() + 10*len(a.Write.Deletes)}
+	l.queue, l.queueBytes = append(l.queue, s), l.queueBytes+s.size
+}
+
+// admit moves submissions into an entry and stamps them, or refuses them.
+func (l *leader) admit(now Now, e *entry, p *proposal) {
+	wall, n, size := l.wall(now), 0, 0
+	// The limit here is above the one that gateways are told, so that calls already
+	// on their way are not applied on some shards and refused on others.
+	overfull := l.segment.Size() > l.MaxBacklog+l.MaxBacklog/4
+	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
+	for ; n < len(l.queue) && size < maxEntryBytes; n++ {
+		s := l.queue[n]
+		size += s.size
+		// A repeat, too, waits for this entry: the original may be uncommitted, or
+		// still be waiting for some gateway.
+		t, repeat := l.ids[s.ID]
+		if !repeat {
+			t = e.time.Next(wall)
+			if verdict := l.judge(s.Attempt, t, overfull); verdict != protocol.Applied {
+				l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: verdict})
+				continue
+			}
+			e.time, l.ids[s.ID] = t, t
+			e.writes = append(e.writes, write{growing.Change{Time: t, Write: s.Write}, s.ID, s.Expiry, s.Sent})
+		}
+		p.waiters = append(p.waiters, waiter{s.gateway, s.Number, t, s.Takedown})
+	}
+	l.queue, l.queueBytes = slices.Delete(l.queue, 0, n), l.queueBytes-size
+}
+
+// judge says whether a write that has not been seen before may apply at t.
+func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool) protocol.Verdict {
+	if t > a.Expiry || a.Expiry > t.Add(maxRetryLife) {
+		return protocol.Expired
+	}
+	if overfull && a.Write.Rows.Len() > 0 {
+		return protocol.Busy
+	}
+	if a.Sent != 0 {
+		for _, key := range a.Write.Rows.Keys {
+			if l.deleted[key] > a.Sent.Add(lateMargin) {
+				return protocol.Superseded
+			}
+		}
+	}
+	return protocol.Applied
+}
+
+func (l *leader) noteDeletes(keys []schema.Key, sent hlc.Timestamp) {
+	for _, key := range keys {
+		l.deleted[key] = sent
+	}
+}
+
+func (l *leader) forgetDeletion(d deletion) {
+	for _, key := range d.keys {
+		if l.deleted[key] == d.sent {
+			delete(l.deleted, key)
+		}
+	}
+}
+
+func (l *leader) forgetRetry(x retry) {
+	if l.ids[x.id] == x.time {
+		delete(l.ids, x.id)
+	}
+}

@@ -1,0 +1,22 @@
+package shard
+
+import (
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+// Backlog describes the writes in a replica's segment above ask.After.
+func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Backlog, err error) {
+	_, b.Newest = segment.Bounds()
+	changes, err := segment.Changes(ask.After, b.Newest)
+	for i, c := range changes {
+		if i == 0 {
+			b.Oldest = c.Time
+		}
+		b.Changes += c.Rows.Len() + len(c.Deletes)
+		if b.Bytes += c.Size(); b.Cut == 0 && ask.Budget > 0 && b.Bytes >= ask.Budget {
+			b.Cut = c.Time
+		}
+	}
+	return b, err
+}

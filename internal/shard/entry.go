@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+// format begins every entry and snapshot, since both outlive the program.
+const format = 1
+
+// entry is what a leader puts in the log in one round. With nothing but a time,
+// it is a tick.
+type entry struct {
+	time         hlc.Timestamp // after the last entry's, and at or after every write's
+	writes       []write
+	joined, left []protocol.Holder
+}
+
+// write is a change, with what later attempts are checked against.
+type write struct {
+	growing.Change
+	id     [16]byte
+	expiry hlc.Timestamp
+	sent   hlc.Timestamp
+}
+
+// Encode implements codec.Encoder.
+func (e *entry) Encode(w *codec.Writer) {
+	w.Byte(format)
+	w.Uint64(uint64(e.time))
+	w.Count(len(e.writes))
+	for i := range e.writes {
+		x := &e.writes[i]
+		w.Buf = append(w.Buf, x.id[:]...)
+		w.Uint64(uint64(x.expiry))
+		w.Uint(uint64(x.sent))
+		x.Change.Encode(w)
+	}
+	encodeHolders(w, e.joined)
+	encodeHolders(w, e.left)
+}
+
+// Decode implements codec.Decoder.
+func (e *entry) Decode(r *codec.Reader) {
+	checkFormat(r)
+	e.time = hlc.Timestamp(r.Uint64())
+	e.writes = make([]write, r.Count(37))
+	for i := range e.writes {
+		x := &e.writes[i]
+		copy(x.id[:], r.Take(len(x.id)))
+		x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
+		x.Change.Decode(r)
+	}
+	e.joined, e.left = decodeHolders(r), decodeHolders(r)
+}
+
+func checkFormat(r *codec.Reader) {
+	if r.Byte() != format {
+		r.Fail("written by another version")
+	}
+}
+
+func encodeHolders(w *codec.Writer, holders []protocol.Holder) {
+	w.Count(len(holders))
+	for _, h := range holders {
+		w.Uint64(uint64(h))
+	}
+}
+
+func decodeHolders(r *codec.Reader) []protocol.Holder {
+	holders := make([]protocol.Holder, r.Count(8))
+	for i := range holders {
+		holders[i] = protocol.Holder(r.Uint64())
+	}
+	return holders
+}

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+const (
+	// maxPieceBytes ends a piece of a feed, though one large write may exceed it.
+	maxPieceBytes = 1 << 20
+	// feedWindow is how much may be sent ahead of a gateway's acknowledgements. It
+	// is all that a slow gateway costs: the rest is read from the segment when due.
+	feedWindow = 8 << 20
+	// rewindAfter is how long a gateway may go on reporting no progress before
+	// what it lacks is taken to be lost.
+	rewindAfter = 300 * time.Millisecond
+)
+
+// feed is how far one gateway has got.
+type feed struct {
+	have, sent hlc.Timestamp
+	flying     []piece // sent and not acknowledged
+	flyingSize int
+	progressed time.Duration // when have last rose, or flying stopped being empty
+}
+
+// piece describes one message of a feed.
+type piece struct {
+	after, through hlc.Timestamp
+	size           int
+}
+
+func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
+	if have > f.have {
+		f.have, f.sent, f.progressed = have, max(f.sent, have), now.Elapsed
+	}
+	n := 0
+	for ; n < len(f.flying) && f.flying[n].through <= f.have; n++ {
+		f.flyingSize -= f.flying[n].size
+	}
+	f.flying = slices.Delete(f.flying, 0, n)
+	if len(f.flying) > 0 && now.Elapsed > f.progressed+rewindAfter {
+		*f = feed{have: f.have, sent: f.have}
+	}
+}
+
+// feed sends each gateway what it lacks. Those that keep up all lack the same
+// piece, which is encoded once.
+func (l *leader) feed(now Now) {
+	var last piece
+	var body []byte
+	for _, g := range l.gateways {
+		for g.addr != "" && g.standing != gone && g.sent < l.newest && g.flyingSize < feedWindow {
+			if body == nil || last.after != g.sent {
+				m := l.nextPiece(g.sent)
+				body = l.encode(m)
+				last = piece{g.sent, m.Through, len(body)}
+			}
+			l.Send(g.addr, transport.Log, protocol.KindFeed, body)
+			if len(g.flying) == 0 {
+				g.progressed = now.Elapsed
+			}
+			g.sent, g.flying, g.flyingSize = last.through, append(g.flying, last), g.flyingSize+last.size
+		}
+	}
+}
+
+// nextPiece returns the piece of the feed that follows after.
+func (l *leader) nextPiece(after hlc.Timestamp) *protocol.Feed {
+	floor, _ := l.segment.Bounds()
+	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Sealed: after < floor}
+	m.Urgent = len(l.takedowns) > 0 && l.takedowns[len(l.takedowns)-1].time > after
+	changes, _ := l.segment.Changes(m.After, m.Through)
+	size := 0
+	for i, c := range changes {
+		if size >= maxPieceBytes {
+			m.Through = changes[i-1].Time
+			break
+		}
+		c = mirrored(c)
+		m.Changes, size = append(m.Changes, c), size+c.Size()
+	}
+	return m
+}
+
+// mirrored returns as much of a change as gateways keep: its keys.
+func mirrored(c *growing.Change) *growing.Change {
+	rows := schema.Rows{Keys: c.Rows.Keys, Attrs: make([][]byte, c.Rows.Len())}
+	return &growing.Change{Time: c.Time, Write: schema.Write{Deletes: c.Deletes, Rows: rows}}
+}

@@ -1,0 +1,258 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+)
+
+const (
+	// idleTickEvery keeps an idle shard's snapshots near the wall clock. Idle
+	// ticks bear whole multiples of it, so that shards agree on T by themselves
+	// and barriers need ask for no more.
+	idleTickEvery = 200 * time.Millisecond
+	// aheadPatience is how long a leader's clock may be far ahead before it hands over.
+	aheadPatience = time.Second
+	// Probes ride on an entry only if it is this small, with this few before it.
+	// Otherwise a bulk load would hold up the leases.
+	maxRideBytes, maxRideDepth = 256 << 10, 2
+)
+
+// leader is what a replica adds to its state for as long as it leads one term.
+type leader struct {
+	*Replica
+	term    uint64
+	pacer   protocol.Pacer
+	stamped hlc.Timestamp // of the last entry proposed
+	tickTo  hlc.Timestamp
+	ahead   time.Duration // since when the clock has been far ahead; 0 if it is not
+
+	// ids and deleted index the memory, and the entries proposed besides.
+	ids     map[[16]byte]hlc.Timestamp   // to the write's time
+	deleted map[schema.Key]hlc.Timestamp // to when its last delete was sent
+
+	queue      []submission // for the next rounds
+	queueBytes int
+	proposals  []proposal     // by rising index
+	reads      []confirmation // by rising token
+	takedowns  []takedown     // by rising time
+
+	gateways []*gateway
+	replying []*gateway // those with something to be told
+}
+
+// proposal is an entry on its way to a majority, and who waits for it.
+type proposal struct {
+	index   uint64
+	waiters []waiter
+	joined  []*gateway
+	probes  []probe
+}
+
+// waiter is an attempt that will have been applied when its entry commits.
+type waiter struct {
+	gateway  *gateway
+	number   uint64
+	time     hlc.Timestamp
+	takedown bool
+}
+
+// confirmation is a ReadIndex on its way to a majority.
+type confirmation struct {
+	token  uint64
+	probes []probe
+}
+
+// newLeader takes over. Any registered gateway may hold a lease from an earlier
+// leader, which cannot have been asked for later than this election.
+func newLeader(r *Replica, term uint64, now Now) *leader {
+	l := &leader{
+		Replica: r, term: term, stamped: r.newest,
+		ids: make(map[[16]byte]hlc.Timestamp, len(r.retries)), deleted: map[schema.Key]hlc.Timestamp{},
+	}
+	for _, x := range r.retries {
+		l.ids[x.id] = x.time
+	}
+	for _, d := range r.deletions {
+		l.noteDeletes(d.keys, d.sent)
+	}
+	for _, id := range r.holders {
+		l.gateways = append(l.gateways, &gateway{id: id, standing: registered, heard: now.Elapsed, leased: now.Elapsed + leaseWait})
+	}
+	return l
+}
+
+// wall returns the time by which the leader stamps.
+func (l *leader) wall(now Now) time.Time { return l.clock.read(now, l.Log.Status().Members) }
+
+// tick does what depends only on the passing of time.
+func (l *leader) tick(now Now) {
+	wall := l.wall(now)
+	l.tickTo = max(l.tickTo, hlc.At(wall.Truncate(idleTickEvery)))
+	switch {
+	case !wall.Before(now.Wall):
+		l.ahead = 0
+	case l.ahead == 0:
+		l.ahead = now.Elapsed
+	case now.Elapsed > l.ahead+aheadPatience:
+		l.ahead = 0
+		l.Log.StepDown()
+	}
+	for _, g := range l.gateways {
+		if now.Elapsed >= g.leased && now.Elapsed >= g.heard+forgetAfter {
+			g.standing = gone
+		}
+	}
+}
+
+func (l *leader) needsEntry() bool {
+	return len(l.queue) > 0 || l.tickTo > l.stamped ||
+		slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.standing == stranger || g.standing == gone })
+}
+
+func (l *leader) hasWork() bool {
+	return l.needsEntry() || slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.probe.Probe != 0 })
+}
+
+// round asks a majority for all that has gathered since the last round. An entry
+// proposed after a probe arrived proves the lead just as a ReadIndex does, so
+// under load barriers cost the replicas no messages.
+func (l *leader) round(now Now) {
+	if !l.hasWork() || !l.pacer.Take(now.Elapsed) {
+		return
+	}
+	probes := l.takeProbes()
+	if l.needsEntry() {
+		if size, ok := l.propose(now); ok && size <= maxRideBytes && len(l.proposals) <= 1+maxRideDepth {
+			l.proposals[len(l.proposals)-1].probes = probes
+			return
+		}
+	}
+	if l.lastRead++; len(probes) > 0 && l.Log.ReadIndex(l.lastRead) == nil {
+		l.reads = append(l.reads, confirmation{l.lastRead, probes})
+	}
+}
+
+// propose puts the next entry in the log. It returns the entry's size, and
+// whether the log took it.
+func (l *leader) propose(now Now) (size int, ok bool) {
+	e, p := entry{time: l.stamped}, proposal{}
+	l.admit(now, &e, &p)
+	for _, g := range l.gateways {
+		switch g.standing {
+		case stranger:
+			e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)
+		case gone:
+			e.left = append(e.left, g.id)
+		}
+	}
+	// A mere tick goes no further than was asked. If it followed the wall clock,
+	// each barrier's ticks would raise the next one's T, and need ticks again.
+	e.time = max(e.time, l.tickTo, l.stamped+1)
+
+	data := slices.Clone(l.encode(&e))
+	var err error
+	if p.index, err = l.Log.Propose(data); err != nil {
+		l.withdraw(&e, &p, err)
+		return 0, false
+	}
+	l.stamped, l.proposals = e.time, append(l.proposals, p)
+	for i := range e.writes {
+		l.noteDeletes(e.writes[i].Deletes, e.writes[i].deleteSent())
+	}
+	for _, g := range p.joined {
+		g.standing = joining
+	}
+	l.gateways = slices.DeleteFunc(l.gateways, func(g *gateway) bool { return g.standing == gone })
+	return len(data), true
+}
+
+// withdraw refuses the attempts of an entry that the log did not take.
+func (l *leader) withdraw(e *entry, p *proposal, why error) {
+	verdict := protocol.NotLeader
+	if errors.Is(why, shardlog.ErrBusy) {
+		verdict = protocol.Busy
+	}
+	for i := range e.writes {
+		delete(l.ids, e.writes[i].id)
+	}
+	for _, w := range p.waiters {
+		l.tell(w.gateway, protocol.Outcome{Number: w.number, Verdict: verdict})
+	}
+}
+
+// committed acts on an entry that has just been applied.
+func (l *leader) committed(now Now, index uint64) {
+	if len(l.proposals) == 0 || l.proposals[0].index != index {
+		return // One of the log's own.
+	}
+	p := l.proposals[0]
+	l.proposals = slices.Delete(l.proposals, 0, 1)
+	var held []waiter
+	for _, w := range p.waiters {
+		if w.takedown {
+			held = append(held, w)
+		} else {
+			l.tell(w.gateway, w.applied())
+		}
+	}
+	if len(held) > 0 {
+		l.takedowns = append(l.takedowns, takedown{l.newest, now.Elapsed, held})
+	}
+	for _, g := range p.joined {
+		if g.standing == joining {
+			g.standing = registered
+		}
+	}
+	l.grant(p.probes)
+}
+
+func (w waiter) applied() protocol.Outcome {
+	return protocol.Outcome{Number: w.number, Verdict: protocol.Applied, Time: w.time}
+}
+
+// confirmed answers the probes that arrived before a majority was asked.
+func (l *leader) confirmed(reads []shardlog.Read) {
+	for _, read := range reads {
+		for len(l.reads) > 0 && l.reads[0].token <= read.Token {
+			l.grant(l.reads[0].probes)
+			l.reads = slices.Delete(l.reads, 0, 1)
+		}
+	}
+}
+
+// resign tells the gateways what became of their attempts, and to look elsewhere.
+func (l *leader) resign(now Now) {
+	for _, s := range l.queue {
+		l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: protocol.NotLeader})
+	}
+	var doubtful []waiter
+	for _, t := range l.takedowns {
+		doubtful = append(doubtful, t.waiters...)
+	}
+	for _, p := range l.proposals {
+		doubtful = append(doubtful, p.waiters...)
+	}
+	for _, w := range doubtful {
+		l.tell(w.gateway, protocol.Outcome{Number: w.number, Verdict: protocol.InDoubt})
+	}
+	for _, g := range l.gateways {
+		if g.addr != "" {
+			l.owe(g)
+		}
+	}
+	l.reply(now, "")
+}
+
+// flush sends the gateways what this step has produced. Feeds go first, so that
+// a grant usually finds its feed already applied.
+func (l *leader) flush(now Now) {
+	l.feed(now)
+	l.release(now)
+	l.reply(now, l.Self)
+}

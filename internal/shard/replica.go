@@ -1,0 +1,198 @@
+// Package shard is one replica of one shard: it turns a replicated log into a
+// growing segment and, while it leads, stamps writes, answers barriers, feeds
+// the gateways and holds back deletes until none of them can miss one.
+//
+// Invariant: timestamps rise with the log, across leaders too. So an entry at T
+// says that nothing more will come at or before T, and every replica's segment
+// is the same over any interval that both hold.
+//
+// The leader decides everything before it proposes, and an entry holds only
+// facts. Applying one cannot fail and depends on no earlier state, which lets a
+// replica forget old retry IDs and deletes whenever it likes.
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// Now is a moment on this node's two clocks. It must be read after the events
+// that it accompanies arrived. Safety rests on the rate of Elapsed alone.
+type Now struct {
+	Elapsed time.Duration
+	Wall    time.Time
+}
+
+// Config describes one replica.
+type Config struct {
+	ID   catalog.ShardID
+	Self transport.Addr
+	Log  *shardlog.Replica
+	Send protocol.Send
+	// MaxBacklog is how many bytes the growing segment may hold before inserts
+	// are refused.
+	MaxBacklog int
+	Observer   Observer
+}
+
+// Observer hears of a replica's notable moments.
+type Observer interface {
+	// Elected says that the replica has begun to lead.
+	Elected(term uint64)
+	// TakedownHeld says how long a committed delete waited for the gateways.
+	TakedownHeld(time.Duration)
+	// Trimming says that the log is about to drop its entries up to index.
+	Trimming(index uint64)
+}
+
+// Replica is a state machine with no goroutines, clock or sockets, and is not
+// safe for concurrent use. Its owner gives it any number of events, and then
+// calls Step. The owner may also call the log's Written, SetMembers and Force.
+type Replica struct {
+	Config
+	state
+	clock  clock
+	leader *leader // nil unless this replica leads
+	buf    codec.Writer
+	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
+	lastRead uint64
+
+	ticked  time.Duration // when the log was last told the time
+	tidied  time.Duration // when old state was last looked for
+	floors  []floor       // learned, and still in their grace
+	floor   hlc.Timestamp // the highest whose grace is over
+	trimmed trimmed
+}
+
+// New returns a replica that has applied nothing yet.
+func New(cfg Config, now Now) *Replica {
+	return &Replica{
+		Config: cfg, state: state{segment: growing.New(0)},
+		ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
+	}
+}
+
+// Segment returns the writes applied so far. Anybody may read it, at any time,
+// but a Step may leave it behind and start another.
+func (r *Replica) Segment() *growing.Segment { return r.segment }
+
+// Holders returns how many gateways the log has registered.
+func (r *Replica) Holders() int { return len(r.holders) }
+
+// Raft takes a message from another replica.
+func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
+	r.clock.sample(now, from, m.Wall)
+	return r.Log.Receive(from, m.Data)
+}
+
+// Request takes a message from a gateway, and keeps references into it.
+func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
+	if r.leader != nil {
+		r.leader.request(now, from, req)
+		return
+	}
+	if req.Probe == 0 && len(req.Attempts) == 0 {
+		return
+	}
+	status := r.Log.Status()
+	reply := protocol.Reply{Shard: r.ID, Holder: req.Holder, Term: status.Term}
+	if status.Leader != r.Self {
+		reply.Leader = status.Leader
+	}
+	for i := range req.Attempts {
+		reply.Outcomes = append(reply.Outcomes, protocol.Outcome{Number: req.Attempts[i].Number, Verdict: protocol.NotLeader})
+	}
+	r.post(from, transport.Log, protocol.KindReply, &reply)
+}
+
+// TickTo has a leader bring the log up to t, which some shard has committed.
+func (r *Replica) TickTo(t hlc.Timestamp) {
+	if r.leader != nil {
+		r.leader.tickTo = max(r.leader.tickTo, t)
+	}
+}
+
+// Step acts on the events so far. It returns disk work for the log's Written, or
+// nil, and the elapsed time at which to call it again.
+func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
+	if elapsed := now.Elapsed - r.ticked; elapsed >= shardlog.TickEvery {
+		r.ticked = now.Elapsed
+		r.Log.Tick(elapsed)
+		r.tidy(now)
+		if r.leader != nil {
+			r.leader.tick(now)
+		}
+	}
+	if r.leader != nil {
+		r.leader.round(now)
+	}
+	for more := true; more; {
+		out := r.Log.Ready()
+		if out.Write != nil {
+			write = out.Write
+		}
+		r.handle(now, &out)
+		more = out.More
+	}
+	wake = r.ticked + shardlog.TickEvery
+	if r.leader != nil {
+		r.leader.flush(now)
+		if r.leader.hasWork() {
+			wake = min(wake, r.leader.pacer.Next())
+		}
+	}
+	return write, wake
+}
+
+func (r *Replica) handle(now Now, out *shardlog.Ready) {
+	for _, m := range out.Messages {
+		r.post(m.To, transport.Log, protocol.KindRaft, &protocol.Raft{Shard: r.ID, Wall: hlc.At(now.Wall), Data: m.Data})
+	}
+	status := r.Log.Status()
+	leading := status.Leading && status.Phase == shardlog.Serving
+	if r.leader != nil && (!leading || status.Term != r.leader.term || out.Snapshot != nil) {
+		r.leader.resign(now)
+		r.leader = nil
+	}
+	if out.Snapshot != nil {
+		r.must(out.Snapshot.Index, r.restore(out.Snapshot.Data))
+	}
+	for _, e := range out.Committed {
+		r.must(e.Index, r.apply(e))
+		if r.leader != nil {
+			r.leader.committed(now, e.Index)
+		}
+	}
+	if r.leader != nil {
+		r.leader.confirmed(out.Reads)
+	} else if leading {
+		r.leader = newLeader(r, status.Term, now)
+		r.Observer.Elected(status.Term)
+	}
+}
+
+// must panics if the log, which checks its own sums, held what no leader wrote.
+func (r *Replica) must(index uint64, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("shard %v: index %d: %v", r.ID, index, err))
+	}
+}
+
+func (r *Replica) post(to transport.Addr, lane transport.Lane, kind transport.Kind, m codec.Encoder) {
+	r.Send(to, lane, kind, r.encode(m))
+}
+
+// encode returns bytes that are valid until the next call.
+func (r *Replica) encode(m codec.Encoder) []byte {
+	r.buf.Buf = r.buf.Buf[:0]
+	m.Encode(&r.buf)
+	return r.buf.Buf
+}

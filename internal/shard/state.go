@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+)
+
+// state is what every replica makes of the log.
+type state struct {
+	memory
+	segment *growing.Segment
+	marks   []mark // one for each entry that the log still holds
+}
+
+// mark is where an entry lies, in the log and in time.
+type mark struct {
+	index uint64
+	time  hlc.Timestamp
+	size  int
+}
+
+// memory is what the log knows besides its writes, and is what a Raft snapshot
+// holds. Only a leader searches it, so followers keep plain lists.
+type memory struct {
+	newest hlc.Timestamp
+	// floor is set in a snapshot: there is no write in (floor, newest].
+	floor     hlc.Timestamp
+	holders   []protocol.Holder
+	retries   []retry    // by rising time
+	deletions []deletion // by rising time
+}
+
+// retry says that the write with some ID has been applied.
+type retry struct {
+	id           [16]byte
+	time, expiry hlc.Timestamp
+}
+
+// deletion says that some keys were lately deleted.
+type deletion struct {
+	keys []schema.Key
+	time hlc.Timestamp
+	sent hlc.Timestamp // see write.deleteSent
+}
+
+// deleteSent returns a time at or before the sending of the write's deletes, by
+// the log's clock and by the client's too. A client whose clock is slow can thus
+// always put back what it has just deleted.
+func (w *write) deleteSent() hlc.Timestamp {
+	if w.sent == 0 {
+		return w.Time
+	}
+	return min(w.Time, w.sent)
+}
+
+func (s *state) apply(committed shardlog.Entry) error {
+	if len(committed.Data) > 0 {
+		var e entry
+		if err := codec.Unmarshal(committed.Data, &e); err != nil {
+			return err
+		}
+		if e.time <= s.newest {
+			return fmt.Errorf("an entry at %v follows one at %v", e.time, s.newest)
+		}
+		s.applyEntry(&e)
+	}
+	s.marks = append(s.marks, mark{committed.Index, s.newest, len(committed.Data)})
+	return nil
+}
+
+func (s *state) applyEntry(e *entry) {
+	for i := range e.writes {
+		w := &e.writes[i]
+		s.segment.Append(&w.Change)
+		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry})
+		if len(w.Deletes) > 0 {
+			s.deletions = append(s.deletions, deletion{w.Deletes, w.Time, w.deleteSent()})
+		}
+	}
+	s.newest = e.time
+	s.segment.Advance(e.time)
+	for _, h := range e.joined {
+		if !slices.Contains(s.holders, h) {
+			s.holders = append(s.holders, h)
+		}
+	}
+	s.holders = slices.DeleteFunc(s.holders, func(h protocol.Holder) bool { return slices.Contains(e.left, h) })
+}
+
+// asOf returns the memory of the entry at t, an earlier time with no write in
+// (floor, t]. Its holders are today's: replaying the entries after t brings them
+// back to today's, and a replica leads only once it has.
+func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
+	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
+	deletions, _ := slices.BinarySearchFunc(m.deletions, t, func(d deletion, t hlc.Timestamp) int { return after(d.time, t) })
+	return &memory{t, min(floor, t), m.holders, m.retries[:retries], m.deletions[:deletions]}
+}
+
+// after orders times for a search that finds the first one later than t.
+func after(time, t hlc.Timestamp) int {
+	if time > t {
+		return 1
+	}
+	return -1
+}
+
+func (s *state) restore(snapshot []byte) (err error) {
+	*s = state{}
+	if len(snapshot) > 0 {
+		err = codec.Unmarshal(snapshot, &s.memory)
+	}
+	s.segment = growing.New(s.memory.floor)
+	s.segment.Advance(s.newest)
+	return err
+}
+
+// Encode implements codec.Encoder.
+func (m *memory) Encode(w *codec.Writer) {
+	w.Byte(format)
+	w.Uint64(uint64(m.newest))
+	w.Uint64(uint64(m.floor))
+	encodeHolders(w, m.holders)
+	w.Count(len(m.retries))
+	for _, x := range m.retries {
+		w.Buf = append(w.Buf, x.id[:]...)
+		w.Uint64(uint64(x.time))
+		w.Uint64(uint64(x.expiry))
+	}
+	w.Count(len(m.deletions))
+	for _, d := range m.deletions {
+		schema.EncodeKeys(w, d.keys)
+		w.Uint64(uint64(d.time))
+		w.Uint(uint64(d.time - d.sent))
+	}
+}
+
+// Decode implements codec.Decoder.
+func (m *memory) Decode(r *codec.Reader) {
+	checkFormat(r)
+	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
+	m.retries = make([]retry, r.Count(32))
+	for i := range m.retries {
+		x := &m.retries[i]
+		copy(x.id[:], r.Take(len(x.id)))
+		x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
+	}
+	m.deletions = make([]deletion, r.Count(10))
+	for i := range m.deletions {
+		d := &m.deletions[i]
+		d.keys, d.time = schema.DecodeKeys(r), hlc.Timestamp(r.Uint64())
+		d.sent = d.time - hlc.Timestamp(r.Uint())
+	}
+}

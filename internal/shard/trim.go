@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/hlc"
+)
+
+const (
+	// floorGrace is how long writes stay readable after a view's floor has passed
+	// them, for gateways that still use an older view.
+	floorGrace = 3 * time.Second
+	// tidyEvery is the pause between searches for what can be forgotten.
+	tidyEvery = time.Second
+	// idleTrimEvery is how often a log with little in it is trimmed all the same.
+	idleTrimEvery = 30 * time.Second
+	// keptEntries are never trimmed, so that a follower a moment behind needs no snapshot.
+	keptEntries = 16
+	// deletionLife is how long a delete guards its keys against late retries:
+	// twice the deadline within which the Node SDK repeats a call's send time.
+	deletionLife = 30 * time.Second
+)
+
+// floor is a view's floor, and when this replica learned it.
+type floor struct {
+	time    hlc.Timestamp
+	learned time.Duration
+}
+
+// trimmed describes the last snapshot that this replica made.
+type trimmed struct {
+	at   time.Duration
+	size int
+}
+
+// SetFloor says that a published view holds every write at or below t.
+func (r *Replica) SetFloor(now Now, t hlc.Timestamp) {
+	if n := len(r.floors); t > r.floor && (n == 0 || t > r.floors[n-1].time) {
+		r.floors = append(r.floors, floor{t, now.Elapsed})
+	}
+}
+
+// tidy forgets what nobody can need again.
+func (r *Replica) tidy(now Now) {
+	for len(r.floors) > 0 && now.Elapsed >= r.floors[0].learned+floorGrace {
+		r.floor, r.floors = r.floors[0].time, r.floors[1:]
+		r.segment.Trim(r.floor)
+	}
+	if now.Elapsed < r.tidied+tidyEvery {
+		return
+	}
+	r.tidied = now.Elapsed
+	r.segment.Trim(r.floor) // A replica that was behind may have caught up.
+	r.forget()
+	r.trimLog(now)
+}
+
+func (r *Replica) forget() {
+	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
+		expired := x.expiry < r.newest
+		if expired && r.leader != nil {
+			r.leader.forgetRetry(x)
+		}
+		return expired
+	})
+	for len(r.deletions) > 0 && r.deletions[0].time.Add(deletionLife) < r.newest {
+		if r.leader != nil {
+			r.leader.forgetDeletion(r.deletions[0])
+		}
+		r.deletions[0], r.deletions = deletion{}, r.deletions[1:]
+	}
+}
+
+// trimLog drops the entries before the first write above the floor, once that
+// frees more than the snapshot costs.
+func (r *Replica) trimLog(now Now) {
+	floor, needed := r.firstNeeded()
+	n, freed := 0, 0
+	for ; n < len(r.marks)-keptEntries && r.marks[n].time < needed; n++ {
+		freed += r.marks[n].size
+	}
+	if n == 0 || freed < max(2*r.trimmed.size, 4<<10) && now.Elapsed < r.trimmed.at+idleTrimEvery {
+		return
+	}
+	last := r.marks[n-1]
+	snapshot := codec.Marshal(r.asOf(floor, last.time))
+	r.Observer.Trimming(last.index)
+	r.Log.Trim(last.index, snapshot)
+	r.marks, r.trimmed = slices.Delete(r.marks, 0, n), trimmed{now.Elapsed, len(snapshot)}
+}
+
+// firstNeeded returns the segment's floor and the time of its first write.
+func (r *Replica) firstNeeded() (floor, needed hlc.Timestamp) {
+	floor, newest := r.segment.Bounds()
+	if changes, _ := r.segment.Changes(floor, newest); len(changes) > 0 {
+		return floor, changes[0].Time
+	}
+	return floor, hlc.Max
+}

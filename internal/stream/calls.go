@@ -1,0 +1,123 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/shard"
+)
+
+const (
+	// maxCalls bounds the calls of each kind that are served at once.
+	maxCalls = 256
+	// catchUpWait is how long a call waits for a replica to reach its interval.
+	// A follower hears of an idle tick well within it.
+	catchUpWait = 400 * time.Millisecond
+)
+
+func (s *Server) runner(id catalog.ShardID) (*runner, error) {
+	if r := s.all()[id]; r != nil {
+		return r, nil
+	}
+	return nil, failure.NotServed.Errorf("%s has no replica of shard %d of collection %d", s.Name, id.Index, id.Collection)
+}
+
+// holding returns the replica's segment, if it serves and has reached t.
+func (r *runner) holding(t hlc.Timestamp) (*growing.Segment, error) {
+	last := r.report()
+	if !last.serving {
+		return nil, failure.NotServed.Errorf("shard %s on %s has not caught up", r.name, r.server.Name)
+	}
+	if _, newest := last.segment.Bounds(); newest < t {
+		return nil, failure.NotServed.Errorf("shard %s on %s has reached %v, not %v", r.name, r.server.Name, newest, t)
+	}
+	return last.segment, nil
+}
+
+// await is holding, after a short wait if need be.
+func (r *runner) await(ctx context.Context, t hlc.Timestamp) (*growing.Segment, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	for {
+		stepped := r.nextStep()
+		held, err := r.holding(t)
+		if err == nil || !r.report().serving {
+			return held, err
+		}
+		select {
+		case <-stepped:
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.Backlog, error) {
+	r, err := s.runner(ask.Shard)
+	if err != nil {
+		return protocol.Backlog{}, err
+	}
+	held, err := r.holding(ask.After)
+	if err != nil {
+		return protocol.Backlog{}, err
+	}
+	backlog, err := shard.Backlog(held, ask)
+	backlog.Leader = r.report().leader
+	return backlog, err
+}
+
+func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, err error) {
+	r, err := s.runner(seal.Shard)
+	if err != nil {
+		return none, err
+	}
+	r.offer(1, func(replica *shard.Replica, _ shard.Now) { replica.TickTo(seal.Through) })
+	held, err := r.await(ctx, seal.Through)
+	if err != nil {
+		return none, err
+	}
+	changes, err := held.Changes(seal.After, seal.Through)
+	if err != nil {
+		return none, err
+	}
+	if err := failpoint.Hit("seal/before"); err != nil {
+		return none, err
+	}
+	if err := segment.WriteSeal(ctx, s.Store, seal.File, changes); err != nil {
+		return none, err
+	}
+	return none, failpoint.Hit("seal/after")
+}
+
+func (s *Server) force(ctx context.Context, force protocol.Force) (protocol.Forced, error) {
+	r, err := s.runner(force.Shard)
+	if err != nil {
+		return protocol.Forced{}, err
+	}
+	var forced protocol.Forced
+	done := make(chan error, 1)
+	r.offer(0, func(replica *shard.Replica, _ shard.Now) {
+		if err := ctx.Err(); err != nil {
+			done <- err
+			return
+		}
+		loss, err := replica.Log.Force()
+		_, newest := replica.Segment().Bounds()
+		forced = protocol.Forced{Kept: loss.Kept, Committed: loss.Committed, Certain: newest, Fenced: loss.Fenced}
+		r.log.Warn("forced to carry on alone", "kept", loss.Kept, "fenced", loss.Fenced, "err", err)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return forced, err
+	case <-ctx.Done():
+		return protocol.Forced{}, failure.Unknown.Errorf("forcing shard %s: %w", r.name, ctx.Err())
+	}
+}

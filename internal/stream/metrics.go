@@ -1,0 +1,74 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+)
+
+type metrics struct {
+	elections, trims prometheus.Counter
+	deleteWait       prometheus.Histogram
+}
+
+func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*runner) *metrics {
+	reg.MustRegister(shardCollector(runners))
+	with := promauto.With(reg)
+	return &metrics{
+		elections: with.NewCounter(prometheus.CounterOpts{
+			Name: "tidewater_stream_elections_total", Help: "Times that this node has begun to lead a shard.",
+		}),
+		trims: with.NewCounter(prometheus.CounterOpts{
+			Name: "tidewater_stream_trims_total", Help: "Times that a shard's log has been trimmed.",
+		}),
+		deleteWait: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidewater_stream_delete_wait_seconds", Help: "How long committed deletes waited for the gateways.",
+			Buckets: prometheus.ExponentialBuckets(time.Millisecond.Seconds()/2, 2, 13),
+		}),
+	}
+}
+
+// gauge is one measure of a replica.
+type gauge struct {
+	desc  *prometheus.Desc
+	value func(report) float64
+}
+
+func newGauge(name, help string, value func(report) float64) gauge {
+	return gauge{prometheus.NewDesc("tidewater_stream_"+name, help, []string{"shard"}, nil), value}
+}
+
+var gauges = []gauge{
+	newGauge("backlog_bytes", "Writes in the growing segment.", func(r report) float64 { return float64(r.segment.Size()) }),
+	newGauge("log_bytes", "Log entries held in memory.", func(r report) float64 { return float64(r.logBytes) }),
+	newGauge("lease_holders", "Gateways registered in the log.", func(r report) float64 { return float64(r.holders) }),
+	newGauge("tick_age_seconds", "Age of the newest entry applied.", func(r report) float64 {
+		_, newest := r.segment.Bounds()
+		return failpoint.Wall().Sub(newest.Time()).Seconds()
+	}),
+}
+
+// shardCollector measures the replicas when it is asked.
+type shardCollector func() map[catalog.ShardID]*runner
+
+// Describe implements prometheus.Collector.
+func (c shardCollector) Describe(descs chan<- *prometheus.Desc) {
+	for _, g := range gauges {
+		descs <- g.desc
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c shardCollector) Collect(out chan<- prometheus.Metric) {
+	for _, r := range c() {
+		if last := r.report(); last.segment != nil {
+			for _, g := range gauges {
+				out <- prometheus.MustNewConstMetric(g.desc, prometheus.GaugeValue, g.value(last), r.name)
+			}
+		}
+	}
+}

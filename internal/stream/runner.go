@@ -1,0 +1,241 @@
+package stream
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+const (
+	// maxBacklog is how much of a shard may be unsealed before inserts are refused:
+	// half a million rows of 128 dimensions, which the log holds a second time.
+	maxBacklog = 256 << 20
+	// maxInbox bounds the messages that wait for a replica. More are dropped.
+	maxInbox = 128 << 20
+	// reopenEvery is the pause between attempts to open a log.
+	reopenEvery = 250 * time.Millisecond
+)
+
+// event is something for a replica to do, on its own goroutine.
+type event func(*shard.Replica, shard.Now)
+
+// runner runs one replica: a goroutine for its decisions and one for its disk.
+type runner struct {
+	server *Server
+	id     catalog.ShardID
+	name   string
+	log    *slog.Logger
+	wake   chan struct{}
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	mu         sync.Mutex // guards the fields below
+	inbox      []event
+	inboxBytes int
+	placement  *placement // not yet passed on, or nil
+	last       report
+	stepped    chan struct{} // closed after the next step; nil if nobody waits
+}
+
+// placement is what the catalog and the views say about a shard.
+type placement struct {
+	members []transport.Addr
+	floor   hlc.Timestamp
+}
+
+// report describes a replica after a step.
+type report struct {
+	segment                 *growing.Segment // nil until the log is open
+	leader                  transport.Addr
+	serving, leading, voter bool
+	dismissed               bool // the log has members, and this node is not one
+	holders, logBytes       int
+}
+
+func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
+	r := &runner{
+		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, name: c.ShardName(index),
+		log: s.Log.With("shard", c.ShardName(index)), wake: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	ctx, r.cancel = context.WithCancel(ctx)
+	workers.Go(func() {
+		defer close(r.done)
+		if log := r.open(ctx, c.Shards[index].Founders); log != nil {
+			r.run(ctx, log)
+			if err := log.Close(); err != nil {
+				r.log.Warn("cannot close the log", "err", err)
+			}
+		}
+	})
+	return r
+}
+
+func (r *runner) stop() {
+	r.cancel()
+	<-r.done
+}
+
+// open returns the log, or nil if ctx ends first.
+func (r *runner) open(ctx context.Context, founders []transport.Addr) *shardlog.Replica {
+	for warned := false; ; warned = true {
+		log, err := shardlog.Open(ctx, shardlog.Config{
+			Shard: fmt.Sprintf("%d/%d", r.id.Collection, r.id.Index), Self: r.server.Net.Self(), Founders: founders,
+			FS: shardlog.Dir(r.server.folder(r.id)), Store: r.server.Store,
+			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log,
+		})
+		if err == nil {
+			return log
+		}
+		if !warned {
+			r.log.Warn("cannot open the log, and will keep trying", "err", err)
+		}
+		select {
+		case <-time.After(reopenEvery):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (r *runner) now() shard.Now {
+	return shard.Now{Elapsed: time.Since(r.server.origin), Wall: failpoint.Wall()}
+}
+
+func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
+	replica := shard.New(shard.Config{
+		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.Net.Send, MaxBacklog: maxBacklog, Observer: r,
+	}, r.now())
+
+	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.
+	var disk sync.WaitGroup
+	disk.Go(func() {
+		for w := range writes {
+			w.Do()
+			r.offer(0, func(*shard.Replica, shard.Now) { log.Written(w) })
+		}
+	})
+	defer disk.Wait()
+	defer close(writes)
+
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var events []event
+	for due := time.Duration(-1); ; {
+		select {
+		case <-r.wake:
+		case <-timer.C:
+			due = -1
+		case <-ctx.Done():
+			return
+		}
+		events = r.collect(events)
+		now := r.now() // Only now: leases count from after their messages arrived.
+		for _, e := range events {
+			e(replica, now)
+		}
+		write, wake := replica.Step(now)
+		if write != nil {
+			writes <- write
+		}
+		r.publish(replica)
+		if wake != due {
+			due = wake
+			timer.Reset(wake - now.Elapsed)
+		}
+	}
+}
+
+// offer queues an event that holds size bytes, unless too much is waiting. One
+// of no size is never dropped.
+func (r *runner) offer(size int, e event) {
+	r.mu.Lock()
+	if size == 0 || r.inboxBytes < maxInbox {
+		r.inbox, r.inboxBytes = append(r.inbox, e), r.inboxBytes+size
+	}
+	r.mu.Unlock()
+	signal(r.wake)
+}
+
+func (r *runner) place(p placement) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.placement = &p // The next tick is soon enough.
+}
+
+// collect returns the events that are waiting, and reuses the last batch's memory.
+func (r *runner) collect(spent []event) (events []event) {
+	clear(spent)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	events, r.inbox, r.inboxBytes = r.inbox, spent[:0], 0
+	if p := r.placement; p != nil {
+		r.placement = nil
+		events = append(events, func(replica *shard.Replica, now shard.Now) {
+			replica.Log.SetMembers(p.members)
+			replica.SetFloor(now, p.floor)
+		})
+	}
+	return events
+}
+
+func (r *runner) publish(replica *shard.Replica) {
+	status := replica.Log.Status()
+	next := report{
+		segment: replica.Segment(), leader: status.Leader, holders: replica.Holders(), logBytes: status.RetainedBytes,
+		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
+		dismissed: len(status.Members) > 0 &&
+			!slices.ContainsFunc(status.Members, func(m shardlog.Member) bool { return m.Addr == replica.Self }),
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if next.dismissed && !r.last.dismissed {
+		signal(r.server.wake)
+	}
+	if r.last = next; r.stepped != nil {
+		close(r.stepped)
+		r.stepped = nil
+	}
+}
+
+func (r *runner) report() report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.last
+}
+
+// nextStep returns a channel that is closed when the replica has next stepped.
+func (r *runner) nextStep() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stepped == nil {
+		r.stepped = make(chan struct{})
+	}
+	return r.stepped
+}
+
+// Elected implements shard.Observer.
+func (r *runner) Elected(term uint64) {
+	r.server.metrics.elections.Inc()
+	r.log.Info("leading", "term", term)
+}
+
+// TakedownHeld implements shard.Observer.
+func (r *runner) TakedownHeld(d time.Duration) { r.server.metrics.deleteWait.Observe(d.Seconds()) }
+
+// Trimming implements shard.Observer. A trim can be delayed or cut short, but not failed.
+func (r *runner) Trimming(uint64) {
+	r.server.metrics.trims.Inc()
+	_ = failpoint.Hit("trim")
+}

@@ -1,0 +1,217 @@
+// Package stream is the role that holds shards. It gives each replica its
+// goroutines, disk and sockets, and serves the growing segments.
+//
+// Invariant: a replica answers only once it has caught up, and only about an
+// interval that it holds whole.
+package stream
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// Server is the stream role of one node.
+type Server struct {
+	cluster.Node
+	metrics *metrics
+	origin  time.Time // of elapsed time
+	wake    chan struct{}
+	// reads and exactReads wait apart, so that exact mode starves nothing.
+	reads, exactReads chan *growingRead
+	postponed         atomic.Int32 // reads that wait for their replicas
+
+	// runners is replaced, never changed, and only by Run.
+	runners atomic.Pointer[map[catalog.ShardID]*runner]
+}
+
+// New returns a Server, and registers its handlers.
+func New(node cluster.Node) *Server {
+	s := &Server{
+		Node: node, origin: time.Now(), wake: make(chan struct{}, 1),
+		reads: make(chan *growingRead, maxWaitingReads), exactReads: make(chan *growingRead, maxWaitingReads),
+	}
+	s.runners.Store(&map[catalog.ShardID]*runner{})
+	s.metrics = newMetrics(node.Metrics, s.all)
+	node.Net.Handle(protocol.KindRaft, s.handleRaft)
+	node.Net.Handle(protocol.KindRequest, s.handleRequest)
+	node.Net.Handle(protocol.KindReadGrowing, s.handleRead)
+	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
+	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
+	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
+	node.State.Subscribe(func(context.Context) { signal(s.wake) })
+	return s
+}
+
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Server) all() map[catalog.ShardID]*runner { return *s.runners.Load() }
+
+func (s *Server) handleRaft(req transport.Request) {
+	var m protocol.Raft
+	if codec.Unmarshal(req.Body, &m) != nil {
+		return
+	}
+	if r := s.all()[m.Shard]; r != nil {
+		r.offer(len(req.Body), func(replica *shard.Replica, now shard.Now) {
+			if err := replica.Raft(now, req.From, &m); err != nil {
+				r.log.Warn("dropped a log message", "from", req.From, "err", err)
+			}
+		})
+	}
+}
+
+func (s *Server) handleRequest(req transport.Request) {
+	var m protocol.Request
+	if codec.Unmarshal(req.Body, &m) != nil {
+		return
+	}
+	if r := s.all()[m.Shard]; r != nil {
+		r.offer(len(req.Body), func(replica *shard.Replica, now shard.Now) { replica.Request(now, req.From, &m) })
+	}
+}
+
+// Run keeps the replicas that the catalog gives this node, until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for i := range runtime.GOMAXPROCS(0) {
+		workers.Go(func() { s.serveReads(ctx, s.reads, &workers) })
+		if i%2 == 0 {
+			workers.Go(func() { s.serveReads(ctx, s.exactReads, &workers) })
+		}
+	}
+	for seen := uint64(0); ; {
+		c := s.State.Catalog()
+		if c.Version != seen {
+			seen = c.Version
+			s.start(ctx, c, &workers)
+		}
+		s.update(c)
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// start runs a replica of each shard that the catalog gives this node, and of
+// each that has a folder here: until the log has let it go, it may be needed for
+// a majority. It removes the folders of dropped collections.
+func (s *Server) start(ctx context.Context, c *catalog.Catalog, workers *sync.WaitGroup) {
+	runners := maps.Clone(s.all())
+	for id, r := range runners {
+		if c.Dropped(id.Collection) {
+			r.stop()
+			delete(runners, id)
+		}
+	}
+	folders := s.folders()
+	for _, id := range folders {
+		if c.Dropped(id.Collection) {
+			s.removeFolder(id)
+		}
+	}
+	for _, collection := range c.Collections {
+		for i, placed := range collection.Shards {
+			id := catalog.ShardID{Collection: collection.ID, Index: i}
+			if runners[id] == nil && (slices.Contains(placed.Members, s.Net.Self()) || slices.Contains(folders, id)) {
+				runners[id] = startRunner(ctx, s, collection, i, workers)
+			}
+		}
+	}
+	s.runners.Store(&runners)
+}
+
+// update tells the replicas their members and floors, and discards those that
+// neither the catalog nor the log wants.
+func (s *Server) update(c *catalog.Catalog) {
+	for id, r := range s.all() {
+		members := c.Get(id.Collection).Shards[id.Index].Members
+		if !slices.Contains(members, s.Net.Self()) && r.report().dismissed {
+			r.stop()
+			runners := maps.Clone(s.all())
+			delete(runners, id)
+			s.runners.Store(&runners)
+			s.removeFolder(id)
+			continue
+		}
+		next := placement{members: members}
+		if v := s.State.View(id.Collection); v != nil {
+			next.floor = v.Floor
+		}
+		r.place(next)
+	}
+}
+
+const folderFormat = "shard-%d-%d"
+
+func (s *Server) folder(id catalog.ShardID) string {
+	return filepath.Join(s.Dir, fmt.Sprintf(folderFormat, id.Collection, id.Index))
+}
+
+func (s *Server) folders() (ids []catalog.ShardID) {
+	entries, _ := os.ReadDir(s.Dir) // A new node has no folder yet.
+	for _, entry := range entries {
+		var id catalog.ShardID
+		if _, err := fmt.Sscanf(entry.Name(), folderFormat, &id.Collection, &id.Index); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (s *Server) removeFolder(id catalog.ShardID) {
+	if err := os.RemoveAll(s.folder(id)); err != nil {
+		s.Log.Warn("cannot remove a shard's log", "err", err)
+	}
+}
+
+// Ready reports whether every shard that the catalog gives this node has caught
+// up and votes.
+func (s *Server) Ready() bool {
+	for _, collection := range s.State.Catalog().Collections {
+		for i, placed := range collection.Shards {
+			if !slices.Contains(placed.Members, s.Net.Self()) {
+				continue
+			}
+			r := s.all()[catalog.ShardID{Collection: collection.ID, Index: i}]
+			if r == nil || !r.report().serving || !r.report().voter {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// LeaderOf names the shards that this node leads.
+func (s *Server) LeaderOf() []string {
+	names := []string{}
+	for _, r := range s.all() {
+		if r.report().leading {
+			names = append(names, r.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
