@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/stream"
 )
 
 // role is one of a node's jobs. Making one registers its message handlers.
@@ -23,6 +24,8 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 		case cluster.Meta:
 
 		case cluster.Stream:
+			server := stream.New(env)
+			p.roles, p.stream = append(p.roles, server), server
 
 		case cluster.Query:
 

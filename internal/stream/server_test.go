@@ -1,0 +1,239 @@
+package stream_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/stream"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// rig is three stream nodes with one shard, and a gateway's end, on real sockets.
+type rig struct {
+	*testing.T
+	store   blob.Store
+	nodes   []*node
+	net     *transport.Network
+	logs    *snapshot.Follower
+	shard   catalog.ShardID
+	members []transport.Addr
+}
+
+type node struct {
+	*stream.Server
+	stop func()
+}
+
+type noNotices struct{}
+
+func (noNotices) Announce(string, uint64)                       {}
+func (noNotices) Notices() (map[string]uint64, <-chan struct{}) { return nil, nil }
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, store: blob.NewMemory(time.Now)}
+	for range 3 {
+		n := r.start("127.0.0.1:0", t.TempDir())
+		r.nodes, r.members = append(r.nodes, n), append(r.members, n.Net.Self())
+	}
+	c := &catalog.Collection{ID: 1, Name: "c", Shards: []catalog.Shard{{Founders: r.members, Members: r.members}}}
+	r.edit(func(next *catalog.Catalog) { next.Collections = append(next.Collections, c) })
+	r.net, r.shard = r.listen("127.0.0.1:0"), catalog.ShardID{Collection: c.ID}
+	r.logs = snapshot.NewHub(r.net).Open(c, 0)
+	t.Cleanup(func() { r.logs.Close(); r.net.Close() })
+	r.awaitReady()
+	return r
+}
+
+func (r *rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) listen(addr transport.Addr) *transport.Network {
+	net, err := transport.Listen(transport.Config{Addr: addr, Cluster: "test", Log: quiet, Metrics: prometheus.NewRegistry()})
+	r.check(err)
+	return net
+}
+
+func (r *rig) start(addr transport.Addr, dir string) *node {
+	env := cluster.Node{
+		Dir: dir, Net: r.listen(addr), Store: r.store, State: cluster.NewState(r.store, noNotices{}, quiet),
+		Log: quiet, Metrics: prometheus.NewRegistry(),
+	}
+	n := &node{Server: stream.New(env)}
+	r.check(env.State.Refresh(r.Context()))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { _ = n.Run(ctx) })
+	n.stop = sync.OnceFunc(func() { cancel(); running.Wait(); env.Net.Close() })
+	r.Cleanup(n.stop)
+	return n
+}
+
+func (r *rig) edit(change func(*catalog.Catalog)) {
+	r.check(r.nodes[0].State.Update(r.Context(), func(next *catalog.Catalog) error { change(next); return nil }))
+	for _, n := range r.nodes {
+		r.check(n.State.Refresh(r.Context()))
+	}
+}
+
+func (r *rig) await(what string, holds func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+func (r *rig) awaitReady() {
+	r.Helper()
+	r.await("every node is ready", func() bool { return !slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.Ready() }) })
+}
+
+func (r *rig) leader() (i int) {
+	r.await("a node leads", func() bool {
+		i = slices.IndexFunc(r.nodes, func(n *node) bool { return len(n.LeaderOf()) > 0 })
+		return i >= 0
+	})
+	return i
+}
+
+func (r *rig) write(w schema.Write) (hlc.Timestamp, error) {
+	return r.logs.Write(r.Context(), snapshot.Write{Parts: []schema.Write{w}})
+}
+
+func (r *rig) insert(ids ...int64) (hlc.Timestamp, error) {
+	var w schema.Write
+	for _, id := range ids {
+		w.Rows.Append(schema.Row{Key: schema.Key{Int: id}, Vector: []float32{float32(id)}})
+	}
+	return r.write(w)
+}
+
+// expect checks that a strong read from one node finds exactly these rows.
+func (r *rig) expect(n *node, want ...int64) {
+	r.Helper()
+	at, err := r.logs.Acquire(r.Context(), snapshot.Freshness{Level: snapshot.Strong})
+	r.check(err)
+	ask := protocol.ReadGrowing{Shard: r.shard, Through: at.Time, Request: read.Request{Mode: read.Scan, Limit: 10}}
+	var body []byte
+	r.await("the node answers", func() bool {
+		body, err = r.net.Call(r.Context(), n.Net.Self(), transport.Fast, protocol.KindReadGrowing, codec.Marshal(&ask))
+		return err == nil
+	})
+	var result read.Result
+	r.check(codec.Unmarshal(body, &result))
+	var got []int64
+	for _, hit := range result.Hits {
+		got = append(got, hit.Key.Int)
+	}
+	if !slices.Equal(got, want) {
+		r.Fatalf("%s holds %v, want %v", n.Net.Self(), got, want)
+	}
+}
+
+func TestEveryReplicaReadsAndSeals(t *testing.T) {
+	r := newRig(t)
+	_, err := r.insert(1, 2, 3)
+	r.check(err)
+	last, err := r.write(schema.Write{Deletes: []schema.Key{{Int: 2}}})
+	r.check(err)
+	for _, n := range r.nodes {
+		r.expect(n, 1, 3)
+		addr := n.Net.Self()
+		backlog, err := protocol.Ask[protocol.Backlog](t.Context(), r.net, addr, protocol.KindBacklog, protocol.AskBacklog{Shard: r.shard, Budget: 1})
+		if err != nil || backlog.Changes != 4 || backlog.Newest < last || backlog.Cut != backlog.Oldest {
+			t.Fatalf("backlog %+v, %v", backlog, err)
+		}
+		file := "seal-" + string(addr)
+		_, err = protocol.Ask[struct{}](t.Context(), r.net, addr, protocol.KindSeal, protocol.Seal{Shard: r.shard, Through: last, File: file})
+		r.check(err)
+		if seal, err := segment.ReadSeal(t.Context(), r.store, file); err != nil || seal.Rows.Len() != 2 {
+			t.Fatalf("seal %+v, %v", seal, err)
+		}
+	}
+}
+
+func TestLeaderReturnsWithAnEmptyDisk(t *testing.T) {
+	r := newRig(t)
+	_, err := r.insert(1)
+	r.check(err)
+	i := r.leader()
+	r.nodes[i].stop()
+	_, err = r.insert(2)
+	r.check(err)
+	r.nodes[i] = r.start(r.members[i], t.TempDir())
+	r.awaitReady()
+	r.expect(r.nodes[i], 1, 2)
+}
+
+func TestLostMajorityRefusesUntilForced(t *testing.T) {
+	r := newRig(t)
+	_, err := r.insert(1)
+	r.check(err)
+	survivor := r.nodes[r.leader()]
+	for _, n := range r.nodes {
+		if n != survivor {
+			n.stop()
+		}
+	}
+	if _, err := r.logs.Acquire(t.Context(), snapshot.Freshness{Level: snapshot.Strong}); !errors.Is(err, failure.Unavailable) {
+		t.Fatalf("a strong query got %v", err)
+	}
+	if _, err := r.insert(2); failure.CodeOf(err) != failure.Unavailable {
+		t.Fatalf("an insert got %v", err)
+	}
+	forced, err := protocol.Ask[protocol.Forced](t.Context(), r.net, survivor.Net.Self(), protocol.KindForce, protocol.Force{Shard: r.shard})
+	if err != nil || len(forced.Fenced) != 2 {
+		t.Fatalf("forced %+v, %v", forced, err)
+	}
+	_, err = r.insert(3)
+	r.check(err)
+	r.expect(survivor, 1, 3)
+}
+
+func TestShardMovesAndIsDropped(t *testing.T) {
+	r := newRig(t)
+	_, err := r.insert(1)
+	r.check(err)
+	spare, old := r.start("127.0.0.1:0", t.TempDir()), r.nodes[0]
+	r.nodes = append(r.nodes, spare)
+	shards := []catalog.Shard{{Founders: r.members, Members: []transport.Addr{r.members[1], r.members[2], spare.Net.Self()}}}
+	r.edit(func(next *catalog.Catalog) { next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards} })
+	r.logs.SetMembers(shards)
+	r.awaitReady()
+	r.expect(spare, 1)
+	empty := func(n *node) func() bool {
+		return func() bool { entries, _ := os.ReadDir(n.Dir); return len(entries) == 0 }
+	}
+	r.await("the old member has removed its log", empty(old))
+
+	r.edit(func(next *catalog.Catalog) { next.Collections = nil })
+	for _, n := range r.nodes {
+		r.await("the dropped collection's log is gone", empty(n))
+	}
+}
