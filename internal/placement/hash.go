@@ -1,0 +1,14 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// cost ranks the nodes for a region, by rendezvous hashing.
+func cost(r *region, n *node) float64 {
+	digest := xxhash.NewWithSeed(uint64(r.ID))
+	_, _ = digest.WriteString(string(n.addr)) // it cannot fail
+	return float64(digest.Sum64()) / math.MaxUint64
+}
