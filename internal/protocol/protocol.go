@@ -35,7 +35,10 @@ const (
 	// minute, so that a Prepare that names the same files has only to catch up.
 	KindPreload transport.Kind = 33
 
-	// From the coordinator to index nodes: 40 to 49.
+	// KindSealJob is a call from the coordinator to an index node: SealJob, Sealed.
+	KindSealJob transport.Kind = 40
+	// KindCompactJob is a call from the coordinator to an index node: CompactJob, Compacted.
+	KindCompactJob transport.Kind = 41
 
 	// KindUpkeep is a call from a gateway to the coordinator: Upkeep, UpkeepState.
 	KindUpkeep transport.Kind = 50

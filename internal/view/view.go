@@ -51,10 +51,11 @@ type View struct {
 // It holds the rows of its base file, less those whose keys a delta lists as
 // changed after Base.
 type Region struct {
-	ID   RegionID
-	File string
-	Base hlc.Timestamp // every row in File was live at this time
-	Rows int           // in File
+	ID    RegionID
+	Shard int // whose rows it holds
+	File  string
+	Base  hlc.Timestamp // every row in File was live at this time
+	Rows  int           // in File
 	// Normalized says that the cells were drawn around unit vectors, for COSINE.
 	Normalized bool
 	Owners     []transport.Addr

@@ -1,0 +1,68 @@
+// Package indexer is the index role. It turns the shards' seal files into
+// regions and deltas, and compacts regions.
+//
+// Invariant: a job's files depend on nothing but the job and the files that it
+// names. An index node keeps no state, so any node may run any job, twice too.
+package indexer
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+const (
+	// maxSealJobs bounds the seal jobs, of all collections, that a node runs at
+	// once. They have their own pool, so that none waits behind a compaction.
+	maxSealJobs = 16
+	// maxCompactions bounds the memory that compaction takes on a large machine.
+	maxCompactions = 8
+)
+
+// Server runs jobs for the coordinator, and refuses those it has no room for.
+type Server struct {
+	store   blob.Store
+	seconds *prometheus.HistogramVec
+}
+
+// New registers the role's handlers.
+func New(node cluster.Node) *Server {
+	s := &Server{store: node.Store, seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
+		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
+	}, []string{"job", "outcome"})}
+	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", Seal))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0), maxCompactions), timed(s, "compact", Compact))
+	return s
+}
+
+// Run waits for ctx to end. The jobs run on the network's goroutines.
+func (s *Server) Run(ctx context.Context) error {
+	<-ctx.Done()
+	return nil
+}
+
+// Ready is always true: there is nothing to catch up on.
+func (s *Server) Ready() bool { return true }
+
+func timed[Job, Result any](s *Server, name string, run func(context.Context, blob.Store, Job) (Result, error)) func(context.Context, Job) (Result, error) {
+	return func(ctx context.Context, job Job) (result Result, err error) {
+		start, outcome := time.Now(), "done"
+		if err = failpoint.Hit("index/job"); err == nil {
+			result, err = run(ctx, s.store, job)
+		}
+		if err != nil {
+			outcome = "failed"
+		}
+		s.seconds.WithLabelValues(name, outcome).Observe(time.Since(start).Seconds())
+		return result, err
+	}
+}
