@@ -1,0 +1,71 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// The world checks each view's rows, so a story need only arrange the race.
+func TestChangesDuringACompactionReachItsOutput(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(60)
+	input := w.view().Regions[0].ID
+	w.delay(protocol.KindCompactJob, "", 8*time.Second)
+	w.delete(0, 30)
+	w.untilSealed(2 * time.Second)
+
+	w.delete(30, 35)
+	w.insert(35, 40) // replacing rows that the job is copying
+	w.insert(0, 5)   // bringing back keys that it is dropping
+	w.untilSealed(2 * time.Second)
+	w.expect(w.view().Region(input) != nil, "the compaction should still be running")
+
+	w.until("it is done", 10*time.Second, func() bool { return w.view().Region(input) == nil })
+}
+
+func TestAManualCompactionLeavesNoTraceOfADeletedRow(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.delete(7, 8)
+	ask := protocol.Upkeep{Compact: w.clock}
+	w.until("it is done", 5*time.Second, func() bool { return w.planner().Upkeep(ask).Compacted })
+	w.untilTidy(4 * grace)
+	holdings, _ := w.replay(w.view(), w.view().Regions)
+	for _, h := range holdings {
+		w.expect(h.Dropped == 0, "a file still holds the row")
+	}
+}
+
+func TestDeletingEverythingEmptiesTheStore(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(500)
+	w.delete(0, 500)
+	w.until("no file is left", time.Minute, func() bool { return len(w.files()) == 0 })
+	w.insert(0, 10)
+	w.untilSealed(2 * time.Second)
+}
+
+func TestRegionsAreRedrawnWhenTheMetricBecomesCosine(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(500)
+	cosine := *w.collection
+	cosine.Metric = vector.Cosine
+	w.planner().SetCollection(&cosine)
+	w.until("all are normalized", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(w.view().Regions, func(r view.Region) bool { return !r.Normalized })
+	})
+}
+
+func TestACompactionThatMiscountsIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(60)
+	w.delete(0, 30)
+	w.until("a job is sent", 2*time.Second, func() bool { return len(w.started(protocol.KindCompactJob)) > 0 })
+	w.planner().Done(w.now, w.started(protocol.KindCompactJob)[0].ID, protocol.Compacted{Dropped: 1}, nil)
+	w.run(time.Minute) // the world would notice the lost rows
+}

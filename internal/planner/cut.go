@@ -1,0 +1,204 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// maxCuts lets the shards write one seal while the one before is indexed and
+	// loaded. More would not help, because those steps are the slower.
+	maxCuts = 2
+	// replicaPatience is how long a replica may take over a trivial request
+	// before another is asked.
+	replicaPatience = 500 * time.Millisecond
+)
+
+// sealing is the state of the handoff from the growing side.
+type sealing struct {
+	cuts     []*cut           // consecutive, from the view's frontier
+	leaders  []transport.Addr // of each shard, as last heard
+	polling  bool
+	nextPoll time.Time
+	since    time.Time     // no write above the last cut is older than this
+	wanted   hlc.Timestamp // by Upkeep
+}
+
+// cut is an interval of all the shards' logs, on its way to the sealed side.
+type cut struct {
+	after, through hlc.Timestamp
+	born           view.Number
+	bytes          int
+	seals          []string  // each shard's file, once it is written
+	errands        []*errand // all that were sent for it
+	indexing       bool
+	sealed         *protocol.Sealed
+	proposed       bool
+}
+
+func (s *sealing) want(t, frontier hlc.Timestamp) {
+	if t > max(s.wanted, frontier) {
+		s.wanted, s.nextPoll = t, time.Time{}
+	}
+}
+
+// cutThrough returns where the next cut begins.
+func (p *Planner) cutThrough() hlc.Timestamp {
+	if cuts := p.sealing.cuts; len(cuts) > 0 {
+		return cuts[len(cuts)-1].through
+	}
+	return p.view.Frontier
+}
+
+// cut asks every shard what it holds above the last cut, when it is time to.
+func (p *Planner) cut() {
+	s := &p.sealing
+	writing := slices.ContainsFunc(s.cuts, func(c *cut) bool { return !c.written() })
+	if s.polling || writing || len(s.cuts) == maxCuts || !p.due(s.nextPoll) {
+		return
+	}
+	s.polling, s.nextPoll = true, p.now.Add(p.policy.SealAge/2)
+	shards, after, wanted := len(p.collection.Shards), p.cutThrough(), s.wanted
+	var backlogs []protocol.Backlog
+	answers := 0
+	for i := range shards {
+		ask := protocol.AskBacklog{Shard: p.shard(i), After: after, Budget: p.policy.sealBytes(p.collection.Schema.Dim) / shards}
+		p.send(&errand{
+			nodes: p.replicas(i), kind: protocol.KindBacklog, patience: replicaPatience,
+			request: func() any { return ask },
+			done: func(_, reply any, err error) {
+				if err == nil {
+					backlogs = append(backlogs, reply.(protocol.Backlog))
+					p.heardLeader(i, reply.(protocol.Backlog).Leader)
+				}
+				answers++
+				if s.polling = answers < shards; len(backlogs) == shards && after == p.cutThrough() {
+					p.consider(backlogs, wanted)
+				}
+			},
+		})
+	}
+}
+
+func (p *Planner) shard(i int) catalog.ShardID {
+	return catalog.ShardID{Collection: p.collection.ID, Index: i}
+}
+
+// replicas returns a shard's replicas, the likeliest leader first.
+func (p *Planner) replicas(shard int) []transport.Addr {
+	members := p.collection.Shards[shard].Members
+	first := max(0, slices.Index(members, p.sealing.leaders[shard]))
+	return slices.Concat(members[first:], members[:first])
+}
+
+func (p *Planner) heardLeader(shard int, leader transport.Addr) {
+	// A replica that knows of no leader may be cut off, and would report an
+	// empty backlog for ever. Try its neighbour next.
+	if replicas := p.replicas(shard); !slices.Contains(replicas, leader) {
+		leader = replicas[1%len(replicas)]
+	}
+	p.sealing.leaders[shard] = leader
+}
+
+// consider begins a cut if the backlogs, which were asked for after wanted was,
+// are large enough or old enough.
+func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
+	s, after := &p.sealing, p.cutThrough()
+	changes, bytes, newest, limit := 0, 0, after, hlc.Max
+	for _, b := range backlogs {
+		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
+		if b.Cut > after {
+			limit = min(limit, b.Cut)
+		}
+	}
+	if wanted > newest && wanted == s.wanted {
+		// No log has got there. Sealing to a client's guess at the future would
+		// drag the shards' clocks along, so wait to be asked again.
+		s.wanted, p.compactions.wanted = 0, min(p.compactions.wanted, p.view.Frontier)
+	}
+	full := changes >= p.policy.SealRows || limit != hlc.Max
+	old := changes > 0 && p.now.Sub(s.since) >= p.policy.SealAge
+	switch {
+	case full || old || after < s.wanted && s.wanted <= newest:
+		p.beginCut(after, min(newest, limit), min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)))
+		s.since = p.now
+		if full || s.wanted > newest {
+			s.nextPoll = p.now
+		}
+	case changes == 0:
+		s.since = p.now
+	default:
+		s.nextPoll = p.now.Add(min(p.policy.SealAge/4, s.since.Add(p.policy.SealAge).Sub(p.now)))
+	}
+}
+
+// beginCut has a replica of each shard write its seal file.
+func (p *Planner) beginCut(after, through hlc.Timestamp, bytes int) {
+	c := &cut{after: after, through: through, born: p.birth(), bytes: bytes, seals: make([]string, len(p.collection.Shards))}
+	p.sealing.cuts = append(p.sealing.cuts, c)
+	for i := range c.seals {
+		e := &errand{
+			nodes: p.replicas(i), kind: protocol.KindSeal, patience: allow(2*replicaPatience, bytes),
+			request: func() any {
+				return protocol.Seal{Shard: p.shard(i), After: after, Through: through, File: p.job(c.born).Prefix + ".seal"}
+			},
+			done: func(request, _ any, err error) {
+				if err != nil {
+					p.sealAgain(c, "no replica of "+p.collection.ShardName(i)+" could seal", err)
+					return
+				}
+				c.seals[i] = request.(protocol.Seal).File
+			},
+		}
+		c.errands = append(c.errands, e)
+		p.send(e)
+	}
+}
+
+func (c *cut) written() bool { return !slices.Contains(c.seals, "") }
+
+// sealAgain forgets a cut and those after it. The logs still hold their writes,
+// so this mends anything that can go wrong before a view is published.
+func (p *Planner) sealAgain(from *cut, why string, err error) {
+	p.log.Warn("sealing again: "+why, "after", from.after, "error", err)
+	s := &p.sealing
+	first := slices.Index(s.cuts, from)
+	for _, c := range s.cuts[first:] {
+		for _, e := range c.errands {
+			p.abandon(e)
+		}
+	}
+	s.cuts, s.since, s.nextPoll = s.cuts[:first], time.Time{}, p.now.Add(retryPause)
+}
+
+// index has an index node turn the first cut's seal files into the next view's.
+func (p *Planner) index() {
+	if len(p.sealing.cuts) == 0 || len(p.indexers) == 0 {
+		return
+	}
+	c := p.sealing.cuts[0]
+	if !c.written() || c.indexing {
+		return
+	}
+	e := &errand{
+		nodes: p.idlest(), kind: protocol.KindSealJob, patience: allow(2*time.Second, 4*c.bytes),
+		request: func() any {
+			return protocol.SealJob{Job: p.job(c.born), After: c.after, Through: c.through, Seals: c.seals}
+		},
+		done: func(_, reply any, err error) {
+			if err != nil {
+				p.sealAgain(c, "no index node could use the seal files", err)
+				return
+			}
+			c.sealed = new(reply.(protocol.Sealed))
+		},
+	}
+	c.indexing, c.errands = true, append(c.errands, e)
+	p.send(e)
+}

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// fill seals n rows, and waits for compaction and placement to settle.
+func (w *world) fill(n int64) {
+	w.insert(0, n)
+	w.untilSealed(time.Minute)
+	w.run(30 * time.Second)
+}
+
+func TestASlowCopyHoldsTheFloorButNotTheFrontier(t *testing.T) {
+	w := newWorld(t, 1, "index-1", "query-1", "query-2")
+	w.fill(50)
+	before := w.view()
+
+	w.delay(protocol.KindPrepare, "query-2", 4*time.Second)
+	w.insert(50, 60)
+	w.untilSealed(2 * time.Second)
+	w.expect(w.view().Oldest == before.Number && w.view().Floor == before.Frontier, "query-2 still needs the view before")
+
+	w.until("the floor follows", 10*time.Second, func() bool { return w.view().Floor == w.view().Frontier })
+}
+
+func TestOneQueryNodeHoldsOneCopyUntilAnotherJoins(t *testing.T) {
+	w := newWorld(t, 1, "index-1", "query-1")
+	w.fill(50)
+	w.expect(len(w.view().Regions[0].Owners) == 1 && w.view().Oldest == w.view().Number, "one copy should be all")
+	w.join("query-2")
+	w.until("there are two", time.Second, w.replicated)
+}
+
+func TestADeadNodesCopiesAreRemadeWithoutStallingSeals(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(2000)
+	w.delay(protocol.KindPreload, "", 20*time.Second)
+	w.bury("query-1")
+	for key := int64(2000); key < 2005; key++ {
+		w.insert(key, key+1)
+		w.untilSealed(2 * time.Second)
+	}
+	w.expect(!w.replicated() && w.view().Oldest == w.view().Number, "the loads should be running, and hold nothing back")
+	w.until("every region has two copies", 5*time.Minute, w.replicated)
+}
+
+func TestANodeThatOnlyEtcdCanReachLosesItsRegions(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(500)
+	w.node("query-2").dead = true
+	w.insert(500, 501)
+	w.until("every region has two copies", 2*downAfter, w.replicated)
+}
+
+func TestRegionsThatLoseBothOwnersAreLoadedFromTheStore(t *testing.T) {
+	w := newWorld(t, 1, "index-1", "query-1", "query-2")
+	w.fill(500)
+	w.bury("query-1")
+	w.bury("query-2")
+	w.insert(500, 510)
+	w.run(10 * time.Second)
+	w.join("query-3")
+	w.join("query-4")
+	w.untilSealed(2 * time.Second)
+	w.expect(w.replicated(), "regions are still on the dead")
+}
+
+func TestAJoiningNodeTakesItsShareAndLoadsItFirst(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(8000)
+	before := w.view()
+
+	w.delay(protocol.KindPreload, "", 10*time.Second)
+	w.join("query-4")
+	w.run(9 * time.Second)
+	w.expect(w.view() == before, "a copy was dropped before its successor had loaded")
+
+	w.run(10 * time.Minute)
+	moved, total := 0, 0
+	for _, r := range w.view().Regions {
+		for _, owner := range r.Owners {
+			if total += r.Rows; !slices.Contains(before.Region(r.ID).Owners, owner) {
+				moved += r.Rows
+			}
+		}
+	}
+	share := w.loads()[transport.Addr("query-4")]
+	w.expect(share > total/6 && moved < total/3, "of %d rows, %d moved and the new node has %d", total, moved, share)
+}

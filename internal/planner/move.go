@@ -1,0 +1,127 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/placement"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// reviewEvery spaces out looks at a layout that was last found good.
+const reviewEvery = 5 * time.Second
+
+// moving is the state of changes to the regions' owners. A new owner loads its
+// copy before any view names it, so a move never holds up a seal, and never
+// costs a region a loaded copy.
+type moving struct {
+	batches   []*batch
+	stale     bool // the layout has changed since it was reviewed
+	notBefore time.Time
+}
+
+// batch is the moves that one node is loading.
+type batch struct {
+	to               transport.Addr
+	moves            []placement.Move
+	call             CallID
+	loaded, proposed bool
+}
+
+func (m *moving) review() { m.stale, m.notBefore = true, time.Time{} }
+
+// move starts a round of moves, if the last is over and the layout needs one.
+func (p *Planner) move() {
+	m := &p.moving
+	m.batches = slices.DeleteFunc(m.batches, func(b *batch) bool {
+		if p.down(b.to) {
+			p.cancel(b.call)
+		}
+		return p.down(b.to)
+	})
+	// While a node is in doubt, its copies are neither there nor lost.
+	doubt := slices.ContainsFunc(p.hosts.all, func(h *host) bool { return h.err != nil && !h.down })
+	if !m.stale || doubt || !p.hosts.settled || len(m.batches) > 0 || !p.due(m.notBefore) {
+		return
+	}
+	moves := p.layout(p.view.Regions).Moves(p.policy.regionRows())
+	if m.stale = len(moves) > 0; !m.stale {
+		m.notBefore = p.now.Add(reviewEvery)
+	}
+	for _, node := range p.healthy() {
+		b := &batch{to: node}
+		var regions []view.Region
+		for _, move := range moves {
+			if move.To == node {
+				b.moves, regions = append(b.moves, move), append(regions, *p.view.Region(move.Region))
+			}
+		}
+		if len(regions) > 0 {
+			b.call = p.preload(node, regions, func(err error) { p.batchLoaded(b, err) })
+			m.batches = append(m.batches, b)
+		}
+	}
+}
+
+func (p *Planner) batchLoaded(b *batch, err error) {
+	if b.loaded = err == nil; err != nil {
+		p.log.Warn("cannot move regions", "to", b.to, "error", err)
+		p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
+		p.moving.notBefore = p.now.Add(4 * retryPause)
+	}
+}
+
+func (p *Planner) layout(regions []view.Region) *placement.Layout {
+	busy := p.compactions.inputs()
+	placed := make([]placement.Region, len(regions))
+	for i, r := range regions {
+		placed[i] = p.placeable(r)
+		placed[i].Pinned = busy[r.ID]
+	}
+	return placement.New(p.healthy(), placed)
+}
+
+func (p *Planner) placeable(r view.Region) placement.Region {
+	return placement.Region{ID: r.ID, Rows: r.Rows, Copies: copies, Owners: r.Owners}
+}
+
+// movesReady reports whether the next view should have different owners.
+func (p *Planner) movesReady() bool {
+	return slices.ContainsFunc(p.moving.batches, func(b *batch) bool { return b.loaded }) ||
+		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return slices.ContainsFunc(r.Owners, p.down) })
+}
+
+func (p *Planner) applyMoves(next *view.View) {
+	for _, b := range p.moving.batches {
+		if b.proposed = b.loaded; !b.proposed {
+			continue
+		}
+		for _, move := range b.moves {
+			if r := next.Region(move.Region); r != nil && !slices.Contains(r.Owners, move.To) {
+				r.Owners = slices.DeleteFunc(append(slices.Clone(r.Owners), move.To), func(o transport.Addr) bool { return o == move.From })
+			}
+		}
+	}
+}
+
+// findOwners drops owners that are down, and places the regions that then have
+// none. A region with one left waits for a move to give it another.
+func (p *Planner) findOwners(next *view.View) {
+	var homeless []*view.Region
+	for i := range next.Regions {
+		r := &next.Regions[i]
+		if slices.ContainsFunc(r.Owners, p.down) {
+			r.Owners = slices.DeleteFunc(slices.Clone(r.Owners), p.down)
+		}
+		if len(r.Owners) == 0 {
+			homeless = append(homeless, r)
+		}
+	}
+	if len(homeless) > 0 {
+		layout := p.layout(next.Regions)
+		for _, r := range homeless {
+			r.Owners = layout.Place(p.placeable(*r))
+		}
+	}
+}

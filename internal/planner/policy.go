@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Policy says how large seals and regions grow.
+type Policy struct {
+	// A seal begins once SealRows changes wait, or one has waited for SealAge.
+	SealRows int
+	SealAge  time.Duration
+}
+
+// DefaultPolicy keeps the growing side to a few seconds of writes, which bounds
+// what a query must scan there, without publishing so often that views cost much.
+var DefaultPolicy = Policy{SealRows: 100_000, SealAge: 2 * time.Second}
+
+// ParsePolicy reads "rows,age", such as "200,150ms". Empty means DefaultPolicy.
+func ParsePolicy(text string) (Policy, error) {
+	if text == "" {
+		return DefaultPolicy, nil
+	}
+	rowsText, ageText, _ := strings.Cut(text, ",")
+	rows, rowsErr := strconv.Atoi(rowsText)
+	age, ageErr := time.ParseDuration(ageText)
+	if rowsErr != nil || ageErr != nil || rows <= 0 || age <= 0 {
+		return Policy{}, fmt.Errorf("%q is not a number of rows and an age, such as 200,150ms", text)
+	}
+	return Policy{rows, age}, nil
+}
+
+// sealBytes bounds one seal, which an index node must hold in memory. It is
+// several times the trigger, so that a backlog is cleared in larger steps.
+func (p Policy) sealBytes(dim int) int { return min(4*p.SealRows*(4*dim+10), 128<<20) }
+
+// regionRows is the most that compaction puts in one region.
+func (p Policy) regionRows() int { return 10 * p.SealRows }
+
+const (
+	// copies is how many query nodes hold each region.
+	copies = 2
+	// retryPause follows a failure, so that a lasting one is not a busy loop.
+	retryPause = 250 * time.Millisecond
+	// storeTimeout is the deadline of the planner's own work on the object store.
+	storeTimeout = 30 * time.Second
+)
+
+// allow returns a generous time for some bytes of work: base, and a second more
+// for each 20 MB, which is several times slower than one busy core.
+func allow(base time.Duration, bytes int) time.Duration {
+	return base + time.Duration(bytes/20_000)*time.Millisecond
+}

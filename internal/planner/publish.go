@@ -1,0 +1,200 @@
+package planner
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// secondCopyWait is how long a view that has one copy of everything waits for
+// the rest. Healthy nodes finish within it; a slow one costs each view no more.
+const secondCopyWait = 200 * time.Millisecond
+
+// publishing is the state of the step from one view to the next.
+type publishing struct {
+	next      *view.View // proposed and being prepared, or nil
+	covered   time.Time  // when next first had a loaded copy of every region
+	final     *view.View // next with its last touches, once it may be in the store
+	putting   bool
+	notBefore time.Time // of the next proposal or put
+
+	last    time.Time   // when a view was last published
+	changed view.Number // the last view that changed a region, an owner or the frontier
+	stamps  []uint64    // of the last few published views
+}
+
+// recentViews is how far behind a Prepare may finish and still count as progress.
+const recentViews = 64
+
+func (s *publishing) recent(v *view.View) bool { return slices.Contains(s.stamps, v.Stamp) }
+
+// propose drafts the next view, out of all the work that is ready.
+func (p *Planner) propose() {
+	s := &p.publishing
+	if s.next != nil || len(p.healthy()) == 0 || !p.due(s.notBefore) {
+		return
+	}
+	if !p.sealReady() && !p.compactionReady() && !p.movesReady() && !p.caughtUp() {
+		return
+	}
+	next := *p.view
+	next.Number, next.Stamp = next.Number+1, p.rand.Uint64()
+	next.Regions, next.Deltas = slices.Clone(next.Regions), slices.Clone(next.Deltas)
+	p.applyMoves(&next)
+	p.applyCompactions(&next)
+	p.applySeal(&next)
+	p.findOwners(&next)
+	base := next.Frontier
+	for _, r := range next.Regions {
+		base = min(base, r.Base)
+	}
+	next.Deltas = next.DeltasAfter(base)
+	s.next, s.covered = &next, time.Time{}
+}
+
+// caughtUp reports whether a view is needed just to say that older ones are not.
+// Under load the next seal says so, and this never fires.
+func (p *Planner) caughtUp() bool {
+	s := &p.publishing
+	if p.view.Oldest >= s.changed || !p.due(s.last.Add(2*p.policy.SealAge)) {
+		return false
+	}
+	slowest := p.slowest(p.view)
+	return slowest != nil && slowest.Number >= s.changed
+}
+
+func (p *Planner) sealReady() bool {
+	return len(p.sealing.cuts) > 0 && p.sealing.cuts[0].sealed != nil
+}
+
+func (p *Planner) applySeal(next *view.View) {
+	if p.sealReady() {
+		c := p.sealing.cuts[0]
+		c.proposed, next.Frontier = true, c.through
+		next.Deltas = append(next.Deltas, c.sealed.Delta)
+		admit(next, c.sealed.Regions)
+	}
+}
+
+// admit adds regions to a draft, under new IDs.
+func admit(next *view.View, regions []view.Region) {
+	for _, r := range regions {
+		next.LastRegion++
+		r.ID = next.LastRegion
+		next.Regions = append(next.Regions, r)
+	}
+}
+
+// publish puts the proposed view in the store, once it can be served.
+func (p *Planner) publish() {
+	s := &p.publishing
+	if s.next == nil || s.putting || s.final == nil && !p.finalise() || !p.due(s.notBefore) {
+		return
+	}
+	s.putting = true
+	p.call(Call{Request: Publish{p.view, s.final}, Timeout: storeTimeout}, func(_ any, err error) {
+		switch s.putting = false; {
+		case err == nil:
+			p.published()
+		case errors.Is(err, blob.ErrExists):
+			p.deposed = true
+		default: // it may be there or not, and only the same put can tell
+			p.log.Warn("cannot publish", "view", s.final.Number, "error", err)
+			s.notBefore = p.now.Add(retryPause)
+		}
+	})
+}
+
+// finalise sets final and reports true, if enough copies of next are loaded.
+func (p *Planner) finalise() bool {
+	s, next := &p.publishing, p.publishing.next
+	covered, waiting := true, false
+	for _, r := range next.Regions {
+		has, may := p.copiesOf(next, r)
+		if !has && !may {
+			p.withdraw(r)
+			return false
+		}
+		covered, waiting = covered && has, waiting || may
+	}
+	if !covered {
+		return false
+	}
+	if s.covered.IsZero() {
+		s.covered = p.now
+	}
+	if waiting && !p.due(s.covered.Add(secondCopyWait)) {
+		return false
+	}
+	final := *next
+	final.Cutoff = p.oldestWork(final.Number)
+	if slowest := p.slowest(next); slowest != nil && slowest.Number > final.Oldest {
+		final.Oldest, final.Floor = slowest.Number, slowest.Frontier
+	}
+	if err := final.Follows(p.view); err != nil {
+		panic(err)
+	}
+	s.final = &final
+	return true
+}
+
+// copiesOf reports whether an owner has loaded r, and whether one is still loading it.
+func (p *Planner) copiesOf(v *view.View, r view.Region) (loaded, loading bool) {
+	for _, owner := range r.Owners {
+		if h := p.hosts.byAddr[owner]; h.holds(v, r.ID) {
+			loaded = true
+		} else if h != nil && h.failed != v.Stamp {
+			loading = true
+		}
+	}
+	return loaded, loading
+}
+
+// withdraw gives up a proposal that no owner of r can serve. The fault may lie
+// in the new files, so they are made again.
+func (p *Planner) withdraw(r view.Region) {
+	var err error
+	for _, owner := range r.Owners {
+		if h := p.hosts.byAddr[owner]; h != nil {
+			err = errors.Join(err, h.err)
+		}
+	}
+	p.log.Warn("no owner could load a region", "view", p.publishing.next.Number, "file", r.File, "owners", r.Owners, "error", err)
+	if cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed {
+		p.sealAgain(cuts[0], "its view was withdrawn", err)
+	}
+	p.retire()
+	p.publishing.notBefore = p.now.Add(2 * retryPause)
+	p.due(p.publishing.notBefore)
+}
+
+func (p *Planner) published() {
+	s, prev, v := &p.publishing, p.view, p.publishing.final
+	p.view, s.last = v, p.now
+	s.stamps = append(s.stamps[max(0, len(s.stamps)-recentViews):], v.Stamp)
+	same := func(a, b view.Region) bool { return a.ID == b.ID && slices.Equal(a.Owners, b.Owners) }
+	if v.Frontier != prev.Frontier || !slices.EqualFunc(v.Regions, prev.Regions, same) {
+		s.changed = v.Number
+	}
+	for _, h := range p.hosts.all {
+		if h.has(v) {
+			h.serves = v
+		}
+	}
+	if cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed {
+		p.sealing.cuts = cuts[1:]
+	}
+	p.retire()
+	p.forgetStates()
+}
+
+// retire ends the proposal, and forgets the compactions and moves in it.
+func (p *Planner) retire() {
+	p.publishing.next, p.publishing.final = nil, nil
+	p.compactions.all = slices.DeleteFunc(p.compactions.all, func(c *compaction) bool { return c.proposed })
+	p.moving.batches = slices.DeleteFunc(p.moving.batches, func(b *batch) bool { return b.proposed })
+	p.moving.stale = true
+}

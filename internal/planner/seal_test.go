@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+func TestAnIdleCollectionPublishesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(time.Minute)
+	w.expect(w.view().Number == 0, "an empty collection published")
+
+	w.insert(0, 10)
+	w.untilSealed(2 * time.Second)
+	w.run(time.Minute)
+	w.expect(w.view().Number == 1 && w.view().Oldest == 1, "one write should need one view")
+}
+
+func TestSealsWaitForAgeUnlessLargeOrFlushed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner().policy.SealAge = time.Minute
+	w.insert(0, 10)
+	w.run(20 * time.Second)
+	w.expect(w.view().Number == 0, "ten young rows were sealed")
+
+	flush := protocol.Upkeep{Seal: w.clock}
+	w.expect(!w.planner().Upkeep(flush).Sealed, "a flush was done before it began")
+	w.think(w.planner())
+	w.until("the flush is done", time.Second, func() bool { return w.planner().Upkeep(flush).Sealed })
+
+	w.insert(10, 200)
+	w.untilSealed(31 * time.Second)
+}
+
+func TestABacklogIsClearedInBoundedStepsWithoutPause(t *testing.T) {
+	w := newWorld(t, 1)
+	w.insert(0, 3000)
+	w.untilSealed(3 * time.Second)
+	w.expect(len(w.started(protocol.KindSealJob)) >= 7, "3000 rows took under 7 seals of 400")
+}
+
+func TestAFlushOfTheFutureDoesNotDragTheLogs(t *testing.T) {
+	w := newWorld(t, 1)
+	w.insert(0, 10)
+	w.planner().Upkeep(protocol.Upkeep{Seal: hlc.Max, Compact: hlc.Max})
+	written := w.clock
+	w.run(time.Minute)
+	w.expect(w.clock == written && w.view().Number == 1, "the flush moved the clock, or kept the planner busy")
+}
+
+func TestPausedNodesAreWorkedAroundBeforeEtcdNotices(t *testing.T) {
+	w := newWorld(t, 1)
+	w.node("stream-1").paused, w.node("index-1").paused, w.node("query-1").paused = true, true, true
+	w.insert(0, 50)
+	w.untilSealed(5 * time.Second)
+
+	w.insert(50, 100) // by now they are asked last
+	w.untilSealed(2 * time.Second)
+}
+
+func TestASlowJobsFilesAreCollected(t *testing.T) {
+	w := newWorld(t, 1)
+	w.delay(protocol.KindSealJob, "index-1", 15*time.Second)
+	w.insert(0, 50)
+	w.untilSealed(5 * time.Second)
+	w.run(16 * time.Second)
+	w.untilTidy(0) // its inputs are gone, but a job that had read them would now write:
+	slow := w.started(protocol.KindSealJob)[0].Request.(protocol.SealJob)
+	w.expect(w.store.Put(t.Context(), slow.Prefix+".delta", []byte("late")) == nil, "cannot write it")
+	w.expect(len(w.files()) > len(w.view().Files()), "the slow job should have left orphans")
+	w.untilTidy(2 * sweepEvery)
+}
+
+func TestADamagedSealFileIsSealedAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	w.insert(0, 50)
+	w.until("the job is sent", 2*time.Second, func() bool { return len(w.started(protocol.KindSealJob)) > 0 })
+	file := w.started(protocol.KindSealJob)[0].Request.(protocol.SealJob).Seals[0]
+	w.expect(w.store.Delete(t.Context(), file) == nil && w.store.Put(t.Context(), file, []byte("rubbish")) == nil, "cannot spoil it")
+	w.untilSealed(time.Second)
+	w.untilTidy(3 * grace)
+}
+
+func TestADeposedCoordinatorIsFenced(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.planner()
+	w.insert(0, 50)
+	w.until("it is about to publish", 2*time.Second, func() bool { return old.publishing.putting })
+	old.paused = true
+
+	w.elect()
+	w.insert(50, 100)
+	w.untilSealed(2 * time.Second)
+	w.untilTidy(3 * grace) // the files of the old one's view are gone
+	newest := w.view()
+
+	old.paused = false
+	w.until("it learns", time.Second, old.Deposed)
+	w.expect(w.view() == newest, "it published")
+}

@@ -1,0 +1,100 @@
+package planner
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// StoreWork is a Call that the coordinator does itself. It has no reply.
+type StoreWork interface {
+	Do(ctx context.Context, store blob.Store, views *view.Ledger) error
+}
+
+// Publish makes Next the newest view.
+type Publish struct{ Prev, Next *view.View }
+
+// Do implements StoreWork.
+func (w Publish) Do(ctx context.Context, _ blob.Store, views *view.Ledger) error {
+	if err := failpoint.Hit("publish/before"); err != nil {
+		return err
+	}
+	if err := views.Publish(ctx, w.Prev, w.Next); err != nil {
+		return err
+	}
+	return failpoint.Hit("publish/after")
+}
+
+// Collect deletes the files that view Keep condemns, and the views before it.
+// Whenever it runs, and whoever runs it, Keep and every later view stay whole.
+type Collect struct {
+	Collection catalog.ID
+	Keep       view.Number
+}
+
+// Do implements StoreWork.
+func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
+	keep, err := views.Get(ctx, w.Keep)
+	if err != nil {
+		return err
+	}
+	objects, err := store.List(ctx, view.FileFolder(w.Collection))
+	if err != nil {
+		return err
+	}
+	files := make([]string, len(objects))
+	for i, object := range objects {
+		files[i] = object.Name
+	}
+	for _, file := range keep.Condemns(files) {
+		if err := failpoint.Hit("collect"); err != nil {
+			return err
+		}
+		if err := store.Delete(ctx, file); err != nil {
+			return err
+		}
+	}
+	return views.Prune(ctx, w.Keep)
+}
+
+const (
+	// grace is how long a view's files outlive the view that retired it. Other
+	// nodes allow theirs 3 s from when they hear of that.
+	grace = 5 * time.Second
+	// sweepEvery is how often a quiet collection is searched for late orphans.
+	sweepEvery = time.Minute
+)
+
+// collecting is the state of the deletion of files. It works in rounds, grace
+// apart, each of which acts on what the round before saw.
+type collecting struct {
+	seen, kept view.Number // the oldest view in use at the last round, and the one before
+	last       time.Time
+	running    bool
+}
+
+func (p *Planner) collect() {
+	s := &p.collecting
+	oldest, wait := max(p.oldestWork(p.view.Oldest+1), 1)-1, grace
+	if s.kept >= oldest {
+		wait = sweepEvery
+	}
+	if s.running || oldest == 0 || !p.due(s.last.Add(wait)) {
+		return
+	}
+	s.kept, s.seen, s.last = s.seen, oldest, p.now
+	if p.due(s.last.Add(grace)); s.kept == 0 {
+		return
+	}
+	s.running = true
+	p.call(Call{Request: Collect{p.collection.ID, s.kept}, Timeout: storeTimeout}, func(_ any, err error) {
+		if s.running = false; err != nil {
+			p.log.Warn("cannot delete old files", "error", err)
+			s.kept = 0 // so that the next round comes soon
+		}
+	})
+}
