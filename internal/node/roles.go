@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/coordinator"
+	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/stream"
 )
 
@@ -22,6 +24,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 		env.Dir, env.Log = filepath.Join(n.Dir, name), n.log.With("role", name)
 		switch name {
 		case cluster.Meta:
+			p.roles = append(p.roles, coordinator.New(env))
 
 		case cluster.Stream:
 			server := stream.New(env)
@@ -30,6 +33,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 		case cluster.Query:
 
 		case cluster.Index:
+			p.roles = append(p.roles, indexer.New(env))
 
 		case cluster.Gateway:
 		}

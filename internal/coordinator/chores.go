@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/planner"
+)
+
+// repairReplicas replaces the log replicas of dead stream nodes.
+func (s *Server) repairReplicas(ctx context.Context, catalogChanged signal) {
+	var replicas planner.Replicas
+	for {
+		membersChanged := s.node.Meta.Changed()
+		due, again := replicas.Review(time.Now(), s.node.State.Catalog(), s.node.Meta.Members())
+		if len(due) > 0 {
+			s.replace(ctx, due)
+		}
+		var soon <-chan time.Time
+		if again {
+			soon = time.After(retryPause)
+		}
+		select {
+		case <-membersChanged:
+		case <-catalogChanged:
+		case <-soon:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) replace(ctx context.Context, due []planner.Replacement) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	err := s.node.State.Update(ctx, func(c *catalog.Catalog) error {
+		for _, r := range due {
+			r.Apply(c)
+		}
+		return nil
+	})
+	if err != nil {
+		s.node.Log.Warn("cannot replace log replicas", "error", err)
+		return
+	}
+	s.metrics.replaced.Add(float64(len(due)))
+	s.node.Log.Info("replaced log replicas", "replacements", due)
+}
+
+const (
+	// sweepDelay lets the jobs and reads of a dropped collection end before its files go.
+	sweepDelay = 3 * time.Second
+	// sweepEvery is how often to look for files that a paused node wrote later still.
+	sweepEvery = 10 * time.Minute
+)
+
+// sweepDropped deletes what dropped collections have left in the object store.
+func (s *Server) sweepDropped(ctx context.Context, catalogChanged signal) {
+	for wait := sweepEvery; ; {
+		select {
+		case <-catalogChanged:
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return
+		}
+		c := s.node.State.Catalog()
+		select {
+		case <-time.After(sweepDelay):
+		case <-ctx.Done():
+			return
+		}
+		wait = sweepEvery
+		if err := sweep(ctx, s.node.Store, c); err != nil && ctx.Err() == nil {
+			s.node.Log.Warn("cannot delete a dropped collection's files", "error", err)
+			wait = retryPause
+		}
+	}
+}
+
+func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	for _, root := range []string{"collections/", "logs/"} {
+		objects, err := store.List(ctx, root)
+		if err != nil {
+			return err
+		}
+		for _, object := range objects {
+			var id catalog.ID // the next part of the name, under both roots
+			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) {
+				if err := store.Delete(ctx, object.Name); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/planner"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// driver runs one collection's planner against the real network, store and clock.
+type driver struct {
+	ctx        context.Context
+	stop       context.CancelFunc
+	node       cluster.Node
+	collection *catalog.Collection // as it was when the driver started
+	views      *view.Ledger
+	policy     planner.Policy
+	metrics    *metrics
+	log        *slog.Logger
+
+	changed signal // the collection's definition may have changed
+	upkeeps chan upkeep
+}
+
+type upkeep struct {
+	protocol.Upkeep
+	state chan<- protocol.UpkeepState
+}
+
+type result struct {
+	id    planner.CallID
+	reply any
+	err   error
+}
+
+func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, policy planner.Policy, m *metrics) *driver {
+	ctx, stop := context.WithCancel(ctx)
+	return &driver{
+		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
+		metrics: m, log: node.Log.With("collection", c.Name), changed: newSignal(), upkeeps: make(chan upkeep),
+	}
+}
+
+// run starts a planner from the newest view, and again whenever a rival wins one.
+func (d *driver) run() {
+	for d.ctx.Err() == nil {
+		if err := d.plan(); d.ctx.Err() == nil {
+			d.log.Warn("starting again from the newest view", "error", err)
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-d.ctx.Done():
+		}
+	}
+}
+
+func (d *driver) plan() error {
+	ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
+	defer cancel()
+	latest, err := d.views.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	d.node.State.Published(latest) // its publisher may have died before saying so
+	p := planner.New(time.Now(), planner.Config{
+		Collection: d.collection, View: latest, Policy: d.policy,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
+	})
+	d.drive(p)
+	return fmt.Errorf("another coordinator published view %d", p.View().Number+1)
+}
+
+// drive feeds events to p until it is deposed, or the driver is stopped.
+func (d *driver) drive(p *planner.Planner) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	open, results := map[planner.CallID]context.CancelFunc{}, make(chan result)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for members := d.brief(p); !p.Deposed(); {
+		actions := p.Step(time.Now())
+		for _, call := range actions.Start {
+			callCtx, cancel := context.WithTimeout(ctx, call.Timeout)
+			open[call.ID] = cancel
+			calls.Go(func() {
+				reply, err := d.perform(callCtx, call)
+				select {
+				case results <- result{call.ID, reply, err}:
+				case <-ctx.Done():
+				}
+			})
+		}
+		for _, id := range actions.Cancel {
+			open[id]()
+		}
+		timer.Reset(time.Until(actions.Wake))
+		select {
+		case r := <-results:
+			open[r.id]()
+			delete(open, r.id)
+			p.Done(time.Now(), r.id, r.reply, r.err)
+		case u := <-d.upkeeps:
+			u.state <- p.Upkeep(u.Upkeep)
+		case <-members:
+			members = d.brief(p)
+		case <-d.changed:
+			members = d.brief(p)
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// brief tells p how the cluster stands, and returns notice of new members.
+func (d *driver) brief(p *planner.Planner) <-chan struct{} {
+	changed := d.node.Meta.Changed()
+	p.SetMembers(d.node.Meta.Members())
+	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
+		p.SetCollection(c)
+	}
+	return changed
+}
+
+func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err error) {
+	defer func() { d.metrics.count(call, err) }()
+	if work, ok := call.Request.(planner.StoreWork); ok {
+		err := work.Do(ctx, d.node.Store, d.views)
+		if publish, ok := work.(planner.Publish); ok && err == nil {
+			d.node.State.Published(publish.Next)
+		}
+		return nil, err
+	}
+	net := d.node.Net
+	switch call.Kind {
+	case protocol.KindBacklog:
+		return protocol.Ask[protocol.Backlog](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindPrepare:
+		return protocol.Ask[protocol.Prepared](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindSealJob:
+		return protocol.Ask[protocol.Sealed](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindCompactJob:
+		return protocol.Ask[protocol.Compacted](ctx, net, call.To, call.Kind, call.Request)
+	}
+	return protocol.Ask[struct{}](ctx, net, call.To, call.Kind, call.Request)
+}
+
+func (d *driver) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.UpkeepState, error) {
+	state := make(chan protocol.UpkeepState, 1)
+	select {
+	case d.upkeeps <- upkeep{u, state}:
+		return <-state, nil
+	case <-d.ctx.Done():
+		return protocol.UpkeepState{}, failure.Unavailable.Errorf("%s no longer coordinates %s", d.node.Name, d.collection.Name)
+	case <-ctx.Done():
+		return protocol.UpkeepState{}, ctx.Err()
+	}
+}

@@ -1,0 +1,127 @@
+// Package coordinator is the role that publishes views. It owns the goroutines,
+// timers and calls; package planner makes the decisions.
+//
+// Invariant: being elected only saves wasted work. Any number of coordinators
+// may run at once, because each step of theirs is a put-if-absent.
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/planner"
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+const (
+	// maxUpkeeps bounds the Flush and Compact requests being answered at once.
+	maxUpkeeps = 256
+	// retryPause follows a failure of the object store, or the loss of a race.
+	retryPause = time.Second
+	// storeTimeout is the deadline of one piece of work on the object store.
+	storeTimeout = 30 * time.Second
+)
+
+// Server stands for election, and coordinates while it is elected.
+type Server struct {
+	node    cluster.Node
+	metrics *metrics
+	changed signal // the catalog may have changed
+
+	mu      sync.Mutex // guards drivers
+	drivers map[catalog.ID]*driver
+}
+
+// New registers the role's handlers.
+func New(node cluster.Node) *Server {
+	s := &Server{node: node, changed: newSignal(), drivers: map[catalog.ID]*driver{}}
+	s.metrics = newMetrics(node.Metrics, s.published)
+	node.State.Subscribe(func(context.Context) { s.changed.raise() })
+	protocol.Answer(node.Net, protocol.KindUpkeep, maxUpkeeps, s.upkeep)
+	return s
+}
+
+// Run campaigns until ctx ends. For tests, TIDEWATER_SEAL="rows,age" in the
+// environment shrinks seals, and regions in proportion.
+func (s *Server) Run(ctx context.Context) error {
+	policy, err := planner.ParsePolicy(os.Getenv("TIDEWATER_SEAL"))
+	if err != nil {
+		return fmt.Errorf("TIDEWATER_SEAL: %w", err)
+	}
+	s.node.Meta.Campaign(ctx, func(ctx context.Context) { s.coordinate(ctx, policy) })
+	return nil
+}
+
+// Ready reports whether some node, perhaps this one, coordinates.
+func (s *Server) Ready() bool { return s.node.Meta.Coordinator() != "" }
+
+// coordinate runs a driver for each collection, for one term of office.
+func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer s.follow(ctx, &catalog.Catalog{}, policy, &running)
+	repair, sweep := newSignal(), newSignal()
+	running.Go(func() { s.repairReplicas(ctx, repair) })
+	running.Go(func() { s.sweepDropped(ctx, sweep) })
+	for version := uint64(0); ; {
+		if c := s.node.State.Catalog(); c.Version != version {
+			version = c.Version
+			s.follow(ctx, c, policy, &running)
+			repair.raise()
+			sweep.raise()
+		}
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// follow starts and stops drivers to match a catalog.
+func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.Policy, running *sync.WaitGroup) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, d := range s.drivers {
+		if d.changed.raise(); c.Get(id) == nil {
+			d.stop()
+			delete(s.drivers, id)
+		}
+	}
+	for _, collection := range c.Collections {
+		if s.drivers[collection.ID] == nil {
+			d := newDriver(ctx, s.node, collection, policy, s.metrics)
+			s.drivers[collection.ID] = d
+			running.Go(d.run)
+		}
+	}
+}
+
+func (s *Server) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.UpkeepState, error) {
+	s.mu.Lock()
+	d := s.drivers[u.Collection]
+	s.mu.Unlock()
+	if d == nil {
+		s.node.State.Poll()
+		return protocol.UpkeepState{}, failure.Unavailable.Errorf("%s does not coordinate collection %d", s.node.Name, u.Collection)
+	}
+	return d.upkeep(ctx, u)
+}
+
+// signal wakes one goroutine, however many times it is raised meanwhile.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
