@@ -1,64 +1,170 @@
 package shardlog
 
 import (
-	"context"
+	"fmt"
+	"log/slog"
+	"math"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
+const (
+	// maxAppendBytes keeps an append short enough not to delay heartbeats.
+	maxAppendBytes = 1 << 20
+	// maxInflightBytes and maxInflightAppends bound what a follower has yet to
+	// acknowledge: enough for 100 MB/s, or 5,000 appends/s, across a 200 ms sync.
+	maxInflightBytes   = 24 << 20
+	maxInflightAppends = 1024
+	// maxApplyBytes bounds one Ready, so that a long replay lets ticks through.
+	maxApplyBytes = 8 << 20
+)
+
 // Replica is one replica of a shard's log.
-type Replica struct{}
+type Replica struct {
+	cfg    Config
+	logger *slog.Logger
 
-// Write is a batch of disk work.
-type Write struct{}
+	identity
+	spare    uint64 // the ID to take if this one is given up
+	log      *memLog
+	disk     disk
+	applied  position
+	applying int // bytes of entries in out
 
-// Do writes and syncs the batch, on any goroutine. Pass w to Written afterwards.
-func (w *Write) Do() {}
+	node      *raft.RawNode // nil while recovering
+	leader    uint64        // whom node follows, or its own ID
+	office    *office       // nil unless node leads
+	recovery  recovery
+	election  election
+	committed position // an entry said to be committed, which may be yet to arrive
+	wanted    []transport.Addr
+	seen      map[transport.Addr]uint64 // who last spoke from each address
 
-// Open reads the replica's folder. After an error, try again later.
-func Open(ctx context.Context, cfg Config) (*Replica, error) { return &Replica{}, nil }
+	out, handed Ready // the one being filled, and the one that the owner holds
+	status      Status
+}
 
-// Close releases the files. No Write may be running.
-func (r *Replica) Close() error { return nil }
+// adopt takes up a log, and starts the owner again from its snapshot.
+func (r *Replica) adopt(log *memLog) {
+	if log.base.through != origin || r.applied.index > origin.index {
+		r.out.Snapshot = &Snapshot{Index: log.base.through.index, Data: log.base.data}
+	}
+	r.out.Committed = r.out.Committed[:0]
+	r.applied, r.disk.commit = log.base.through, log.hard.commit
+	if r.log == nil {
+		r.log = log
+	}
+	*r.log = *log // Raft keeps the pointer.
+}
+
+// reset replaces the log with a snapshot.
+func (r *Replica) reset(base snapshot) {
+	r.adopt(newMemLog(base))
+	r.disk.replaced()
+}
+
+// startRaft begins, as a follower, from the log and what has been applied.
+func (r *Replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.id,
+		Storage:                   raftStorage{r.log, r.log.rosterAt(r.applied.index).confState(r.id)},
+		Applied:                   r.applied.index,
+		HeartbeatTick:             int(heartbeatEvery / TickEvery),
+		ElectionTick:              int(electionTimeout / TickEvery),
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: math.MaxUint64, // Propose has the limit.
+		CheckQuorum:               true,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    quietRaft,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("shardlog: starting Raft: %v", err))
+	}
+	r.node, r.leader, r.office = node, raft.None, nil
+	r.election = election{timeout: TickEvery + r.stagger()}
+}
 
 // Tick tells the replica how much time has passed since the last Tick.
-func (r *Replica) Tick(elapsed time.Duration) {}
+func (r *Replica) Tick(elapsed time.Duration) {
+	// Time in which this process did not run says nothing about its peers.
+	elapsed = min(elapsed, 2*TickEvery)
+	r.disk.tick(elapsed, r.log)
+	r.tickRecovery(elapsed)
+	switch {
+	case r.office != nil:
+		r.tickOffice(elapsed)
+	case r.node != nil && r.known.has(r.id):
+		r.tickElection(elapsed)
+	}
+}
 
 // Receive takes a peer's message, and keeps references into data.
-func (r *Replica) Receive(from transport.Addr, data []byte) error { return nil }
+func (r *Replica) Receive(from transport.Addr, data []byte) error {
+	var e envelope
+	in := codec.NewReader(data)
+	e.Decode(in)
+	if err := in.Finish(); err != nil {
+		return fmt.Errorf("message for shard %s from %s: %w", r.cfg.Shard, from, err)
+	}
+	switch {
+	case e.epoch < r.known.epoch:
+		r.greet(from, 0, 0) // Tell it that it has been fenced.
+	case e.hello != nil:
+		r.receiveHello(from, e.hello)
+	case e.epoch > r.known.epoch || r.node == nil:
+	case e.raft == nil:
+		if r.committed.index < e.committed.index {
+			r.committed = e.committed
+		}
+	case e.raft.GetTo() == r.id && r.admits(e.raft):
+		r.seen[from] = e.raft.GetFrom()
+		r.heard(from, e.raft)
+		_ = r.node.Step(e.raft) // It fails only for a reply from a former member.
+	}
+	return nil
+}
 
-// Propose appends data, which is not empty. It has committed if the entry later
-// handed out at index has the Term of the present Status.
-func (r *Replica) Propose(data []byte) (index uint64, err error) { return 0, ErrNotLeader }
+// route delivers one of Raft's messages.
+func (r *Replica) route(m *pb.Message) {
+	if m.GetTo() == r.id {
+		_ = r.node.Step(m) // As in Receive.
+	} else if to, ok := r.address(m.GetTo()); ok {
+		r.send(to, envelope{raft: m})
+	}
+}
 
-// ReadIndex asks a majority to confirm that this replica still leads. All the
-// calls before one Ready share one round.
-func (r *Replica) ReadIndex(token uint64) error { return ErrNotLeader }
+// address finds a member, or a replica whose admission this one has yet to learn of.
+func (r *Replica) address(id uint64) (to transport.Addr, ok bool) {
+	if m, ok := r.known.byID(id); ok {
+		return m.Addr, true
+	}
+	for addr, seen := range r.seen {
+		if seen == id && (!ok || addr < to) {
+			to, ok = addr, true
+		}
+	}
+	return to, ok
+}
 
-// ShareCommit tells followers now of commits that they would otherwise learn
-// from the next append, read or Tick. It costs one message each, and no reply.
-func (r *Replica) ShareCommit() {}
-
-// Trim replaces this replica's entries up to index, which it has handed out,
-// with the state that they produced. An index already trimmed is ignored.
-func (r *Replica) Trim(index uint64, snapshot []byte) {}
-
-// SetMembers names the nodes that should hold the shard. Tell every replica:
-// whichever leads moves the membership there, a step at a time.
-func (r *Replica) SetMembers(wanted []transport.Addr) {}
-
-// StepDown hands the lead to the best-placed follower.
-func (r *Replica) StepDown() {}
-
-// Force makes this replica the shard's only member, and fences the others.
-func (r *Replica) Force() (Loss, error) { return Loss{}, nil }
-
-// Written takes back a Write whose Do has returned.
-func (r *Replica) Written(w *Write) {}
-
-// Ready returns the work that events have caused since the last Ready.
-func (r *Replica) Ready() Ready { return Ready{} }
-
-// Status describes the replica. It does not allocate.
-func (r *Replica) Status() Status { return Status{} }
+func (r *Replica) send(to transport.Addr, e envelope) {
+	e.epoch = r.known.epoch
+	size := 64 // enough for a message without entries
+	for _, entry := range e.raft.GetEntries() {
+		size += len(entry.Data) + 16
+	}
+	w := codec.Writer{Buf: make([]byte, 0, size)}
+	e.Encode(&w)
+	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf})
+}

@@ -117,7 +117,7 @@ type Ready struct {
 type Phase uint8
 
 const (
-	// Recovering replicas wait for a majority of the others to answer.
+	// Recovering replicas wait for the other voters to say where they stand.
 	Recovering Phase = iota
 	// Joining replicas have a new identity, and wait for the leader to add it.
 	Joining
@@ -140,7 +140,7 @@ type Member struct {
 	Voter bool
 }
 
-// Status describes a replica as of the last Ready.
+// Status describes a replica.
 type Status struct {
 	Phase Phase
 	Term  uint64

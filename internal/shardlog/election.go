@@ -1,0 +1,173 @@
+package shardlog
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// Raft's own election timer draws from a source that cannot be seeded, so only
+// a leader ever ticks Raft. Followers keep the time here.
+const (
+	heartbeatEvery = 100 * time.Millisecond
+	// loyalty is how long after a leader's last word a follower refuses to help
+	// replace it. It ends two ticks before the first peer can campaign.
+	loyalty = 400 * time.Millisecond
+	// electionTimeout is the silence after which the first follower campaigns.
+	electionTimeout = 500 * time.Millisecond
+	// turn is how much longer each further follower waits, so that votes are
+	// not split. It covers a tick and two syncs.
+	turn = 100 * time.Millisecond
+	// A campaign is repeated after between one and two times retryCampaign,
+	// doubled for each term spent in vain in case the voters' disks are slow.
+	retryCampaign = 150 * time.Millisecond
+	maxDoublings  = 5
+)
+
+// election is a follower's timer.
+type election struct {
+	quiet, timeout time.Duration
+	leader         uint64 // the last one heard
+	candidacies    int    // since then
+}
+
+// stagger returns this replica's extra wait before it campaigns. Founders go in
+// their order, which spreads the leaders of many shards.
+func (r *Replica) stagger() (wait time.Duration) {
+	for _, m := range r.known.members {
+		if m.ID == r.id {
+			break
+		}
+		if m.Voter && m.ID != r.election.leader {
+			wait += turn
+		}
+	}
+	return wait
+}
+
+func (r *Replica) tickElection(elapsed time.Duration) {
+	e := &r.election
+	if r.leader == raft.None && len(r.disk.held) > 0 && r.disk.err == nil {
+		return // The election is waiting for this replica's own disk.
+	}
+	e.quiet += elapsed
+	if e.quiet >= loyalty && r.leader != raft.None {
+		_ = r.node.ForgetLeader() // It cannot fail.
+	}
+	if e.quiet >= e.timeout {
+		r.campaign()
+		r.inquire() // It may have been removed, or its floor may be out of date.
+	}
+}
+
+func (r *Replica) campaign() {
+	if r.fitToLead() {
+		_ = r.node.Campaign() // It cannot fail.
+	}
+	r.awaitVotes()
+}
+
+func (r *Replica) awaitVotes() {
+	e := &r.election
+	wait := retryCampaign + time.Duration(r.cfg.Rand.Int64N(int64(retryCampaign)))
+	e.quiet, e.timeout = 0, wait<<min(max(e.candidacies-1, 0), maxDoublings)
+	if r.opensTheShard() {
+		e.timeout = 0 // The other founders will be up at any moment.
+	}
+}
+
+// opensTheShard reports whether this is the first founder of a shard that has
+// yet to hold an election.
+func (r *Replica) opensTheShard() bool { return r.id == 1 && r.log.hard.term == origin.term }
+
+func (r *Replica) fitToLead() bool {
+	return r.disk.err == nil && !r.log.last().behind(r.recovery.floor)
+}
+
+// voted gives a candidate, which may be this replica, time to win.
+func (r *Replica) voted(vote *pb.Message) {
+	switch {
+	case vote.GetTo() == r.id:
+		r.election.candidacies++
+		r.awaitVotes()
+	case !vote.GetReject():
+		r.election.quiet, r.election.timeout = 0, electionTimeout+r.stagger()
+	}
+}
+
+// heard notes a sign of life in one of Raft's messages.
+func (r *Replica) heard(from transport.Addr, m *pb.Message) {
+	switch {
+	case m.GetTerm() < r.log.hard.term:
+	case fromLeader(m):
+		r.election = election{leader: m.GetFrom()}
+		r.election.timeout = electionTimeout + r.stagger()
+		r.recovery.inquiry = nil
+		if r.recovery.target == 0 {
+			r.recovery.target = m.GetCommit()
+		}
+		if m.GetType() == pb.MsgHeartbeat {
+			*m.Commit = min(m.GetCommit(), m.GetIndex()) // See prepareForFollower.
+		}
+	case r.office != nil && (m.GetType() == pb.MsgAppResp || m.GetType() == pb.MsgHeartbeatResp):
+		if f := r.office.follower(from); f.id == m.GetFrom() {
+			f.quiet, f.answered, f.offer = 0, true, 0
+		}
+	}
+}
+
+func fromLeader(m *pb.Message) bool {
+	return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgSnap
+}
+
+// noteResignation brings the election forward if the leader says that it no
+// longer leads, because it has restarted or cannot hear a majority.
+func (r *Replica) noteResignation(h *hello) {
+	if r.leader != raft.None && h.id == r.leader && !h.leads && h.term >= r.log.hard.term {
+		_ = r.node.ForgetLeader() // It cannot fail.
+		r.election.quiet = max(r.election.quiet, loyalty)
+	}
+}
+
+// noteRole opens or closes the leader's office as Raft's state changes.
+func (r *Replica) noteRole(state *raft.SoftState) {
+	if state != nil {
+		r.leader = state.Lead
+	}
+	if o := r.office; o != nil && (r.leader != r.id || o.term != r.log.hard.term) {
+		r.office = nil
+		r.election = election{timeout: electionTimeout + r.stagger()}
+		if o.term == r.log.hard.term {
+			for _, m := range r.known.members {
+				r.greet(m.Addr, 0, 0)
+			}
+		}
+	}
+	if r.office == nil && r.leader == r.id {
+		r.office, r.recovery.inquiry = &office{term: r.log.hard.term}, nil
+	}
+}
+
+// follow is a follower's work before each Ready.
+func (r *Replica) follow() {
+	news := func(p position) bool { return p.index > r.log.hard.commit && r.log.holds(p) }
+	switch {
+	case r.leader != raft.None && news(r.committed):
+		// Raft learns of commits only from its leader. Speak for it, and ask
+		// dispatch to drop the reply.
+		r.route(&pb.Message{
+			Type: pb.MsgHeartbeat.Enum(), From: new(r.leader), To: new(r.id),
+			Term: new(r.log.hard.term), Commit: new(r.committed.index), Context: noReply,
+		})
+	case r.leader == raft.None && news(r.known.since) && !r.node.HasReady():
+		// The election may depend on that roster, and no leader is left to tell of it.
+		r.log.hard.commit = r.known.since.index
+		r.startRaft()
+	}
+}
+
+// noReply marks a heartbeat that no leader sent.
+var noReply = []byte{0}

@@ -1,0 +1,156 @@
+package shardlog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// retryWrite is the pause before a failed write is tried again.
+	retryWrite = 200 * time.Millisecond
+	// settleAfter is how long a commit index waits for a write to ride on. Its
+	// own frame then proves that the one before was synced, so that rot there
+	// is not mistaken for a torn tail.
+	settleAfter = time.Second
+	// maxHeld bounds the replies that wait for a stuck disk. Raft repeats itself.
+	maxHeld = 1024
+)
+
+// Write is a batch of disk work.
+type Write struct {
+	wal   *wal
+	batch batch
+	whole bool
+	err   error
+}
+
+// Do writes and syncs the batch, on any goroutine. Pass w to Written afterwards.
+func (w *Write) Do() { w.err = w.wal.write(&w.batch, w.whole) }
+
+// disk tracks how far the wal lags the memLog, and what is waiting for it.
+// Writes are numbered from 1.
+type disk struct {
+	wal *wal
+
+	due        bool   // something should be written now
+	checkpoint bool   // the identity or the snapshot has changed
+	unwritten  uint64 // the first index that differs; 0 if the whole log does
+	commit     uint64 // the commit index last written
+
+	issued, synced uint64
+	failed         *Write // to be retried
+	err            error
+	idle           time.Duration // since the last write came back
+	held           []heldMessage
+}
+
+// heldMessage is a promise that becomes true when a write is synced.
+type heldMessage struct {
+	*pb.Message
+	write uint64
+}
+
+// replaced notes that nothing on disk is of use any more.
+func (d *disk) replaced() { d.checkpoint, d.unwritten = true, 0 }
+
+// covering returns the number of the write that covers every change so far.
+func (d *disk) covering() uint64 {
+	if d.due {
+		return d.issued + 1
+	}
+	return d.issued
+}
+
+// hold keeps m back until every change so far is synced.
+func (d *disk) hold(m *pb.Message) {
+	next := heldMessage{m, d.covering()}
+	if n := len(d.held) - 1; n >= 0 && next.subsumes(d.held[n]) {
+		d.held[n] = next
+	} else if len(d.held) < maxHeld || m.GetTo() == m.GetFrom() {
+		d.held = append(d.held, next)
+	}
+}
+
+// subsumes reports whether m acknowledges all that an earlier message does.
+func (m heldMessage) subsumes(earlier heldMessage) bool {
+	isAck := func(m heldMessage) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
+	return isAck(m) && isAck(earlier) && m.write == earlier.write && m.GetTo() == earlier.GetTo() &&
+		m.GetTerm() == earlier.GetTerm() && m.GetIndex() >= earlier.GetIndex()
+}
+
+// release hands over the messages whose writes are synced.
+func (d *disk) release(send func(*pb.Message)) {
+	n := 0
+	for ; n < len(d.held) && d.held[n].write <= d.synced; n++ {
+		send(d.held[n].Message)
+	}
+	d.held = slices.Delete(d.held, 0, n)
+}
+
+func (d *disk) tick(elapsed time.Duration, log *memLog) {
+	d.idle += elapsed
+	if d.idle >= settleAfter && log.hard.commit > d.commit {
+		d.due = true
+	}
+}
+
+// next returns the write to start now, if any.
+func (d *disk) next(who identity, log *memLog) *Write {
+	if w := d.failed; w != nil && d.idle >= retryWrite {
+		d.failed = nil
+		return w
+	}
+	if !d.due || d.synced < d.issued {
+		return nil
+	}
+	// A replica may apply and trim entries that its own disk has yet to see.
+	w := &Write{wal: d.wal, batch: batch{hard: log.hard}, whole: d.unwritten <= log.base.through.index}
+	if d.checkpoint {
+		w.batch.checkpoint = &checkpoint{identity: who, base: log.base}
+	}
+	if w.whole {
+		w.batch.entries = log.entries
+	} else if d.unwritten <= log.last().index {
+		w.batch.entries = log.entries[log.offset(d.unwritten-1):]
+	}
+	d.due, d.checkpoint, d.unwritten, d.commit = false, false, math.MaxUint64, log.hard.commit
+	d.issued++
+	return w
+}
+
+// Written takes back a Write whose Do has returned. If it failed, nothing in it
+// is acknowledged, and Ready offers it again until the disk works.
+func (r *Replica) Written(w *Write) {
+	d := &r.disk
+	switch {
+	case w.err != nil && d.err == nil:
+		r.logger.Error("cannot write the log; this replica acknowledges nothing until it can", "error", w.err)
+	case w.err == nil && d.err != nil:
+		r.logger.Info("the log can be written again")
+	}
+	d.err, d.idle = w.err, 0
+	if w.err != nil {
+		d.failed = w
+		return
+	}
+	d.synced++
+	d.release(r.route)
+}
+
+// append adds entries to the log, for the next Write.
+func (r *Replica) append(entries []*pb.Entry) {
+	r.log.append(entries)
+	r.disk.due, r.disk.unwritten = true, min(r.disk.unwritten, entries[0].GetIndex())
+}
+
+// Trim replaces this replica's entries up to index with the state that they
+// produced. It ignores an index that is already trimmed or not yet handed out.
+func (r *Replica) Trim(index uint64, snapshot []byte) {
+	if index > r.log.base.through.index && index <= r.applied.index {
+		r.log.trim(index, snapshot)
+		r.disk.due, r.disk.checkpoint = true, true
+	}
+}
