@@ -27,7 +27,7 @@ type driver struct {
 	metrics    *metrics
 	log        *slog.Logger
 
-	changed signal // the collection's definition may have changed
+	changed signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
 }
 
@@ -129,6 +129,9 @@ func (d *driver) brief(p *planner.Planner) <-chan struct{} {
 	p.SetMembers(d.node.Meta.Members())
 	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
 		p.SetCollection(c)
+	}
+	if v := d.node.State.View(d.collection.ID); v != nil {
+		p.Notice(v)
 	}
 	return changed
 }

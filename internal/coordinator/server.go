@@ -32,7 +32,7 @@ const (
 type Server struct {
 	node    cluster.Node
 	metrics *metrics
-	changed signal // the catalog may have changed
+	changed signal // the catalog or a view may have changed
 
 	mu      sync.Mutex // guards drivers
 	drivers map[catalog.ID]*driver
@@ -70,9 +70,9 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	running.Go(func() { s.repairReplicas(ctx, repair) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
 	for version := uint64(0); ; {
-		if c := s.node.State.Catalog(); c.Version != version {
+		c := s.node.State.Catalog()
+		if s.follow(ctx, c, policy, &running); c.Version != version {
 			version = c.Version
-			s.follow(ctx, c, policy, &running)
 			repair.raise()
 			sweep.raise()
 		}
@@ -84,7 +84,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	}
 }
 
-// follow starts and stops drivers to match a catalog.
+// follow starts and stops drivers to match a catalog, and has the rest look for news.
 func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.Policy, running *sync.WaitGroup) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/indexer"
@@ -62,6 +63,9 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	if c.Kind == protocol.KindPreload {
 		_, err := w.replay(v, v.Regions)
 		return struct{}{}, err
+	}
+	if newest := w.view(); v.Number <= newest.Number && v.Stamp != newest.Stamp {
+		return nil, failure.NotServed
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, n.addr) })
 	holdings, err := w.replay(v, mine)

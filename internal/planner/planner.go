@@ -81,6 +81,15 @@ func (p *Planner) SetMembers(members []meta.Member) {
 	p.listHosts(members)
 }
 
+// Notice tells the planner of a published view, its own or not. Query nodes
+// refuse to prepare a number that is taken, so without this a planner that a
+// rival had overtaken would never get as far as the put that deposes it.
+func (p *Planner) Notice(v *view.View) {
+	if own := p.publishing.final; v.Number > p.view.Number && (own == nil || own.Stamp != v.Stamp) {
+		p.deposed = true
+	}
+}
+
 // Upkeep asks for a seal or a compaction, and says whether it has happened.
 func (p *Planner) Upkeep(u protocol.Upkeep) protocol.UpkeepState {
 	p.sealing.want(max(u.Seal, u.Compact), p.view.Frontier)

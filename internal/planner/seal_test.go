@@ -101,3 +101,16 @@ func TestADeposedCoordinatorIsFenced(t *testing.T) {
 	w.until("it learns", time.Second, old.Deposed)
 	w.expect(w.view() == newest, "it published")
 }
+
+func TestACoordinatorCarriesOnAfterItsPredecessorsLatePut(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.planner()
+	w.insert(0, 50)
+	w.until("it is about to publish", 2*time.Second, func() bool { return old.publishing.putting })
+	w.elect() // from view 0
+	w.until("the put lands", time.Second, func() bool { return w.view().Number == 1 })
+	old.paused = true
+
+	w.insert(50, 100)
+	w.untilSealed(2 * time.Second)
+}

@@ -236,6 +236,10 @@ func (w *world) doStoreWork(work StoreWork) error {
 	if publish, ok := work.(Publish); ok && err == nil && publish.Next.Number > w.view().Number {
 		w.published = append(w.published, publish.Next)
 		w.checkRows(publish.Next)
+		if p := w.planner(); !p.paused {
+			p.Notice(publish.Next)
+			p.wake = w.now
+		}
 	}
 	if _, ok := work.(Collect); ok {
 		files := w.files()
