@@ -80,3 +80,17 @@ func (n *node) allKeys() keySet {
 	all.list = slices.Compact(all.list)
 	return all
 }
+
+// After returns a filter for the rows that pass e and have a key above the one
+// given, with which a scan can go on from where it stopped.
+func (e *Expr) After(s *schema.Schema, key schema.Key) *Expr {
+	last, field := literal(integer(key.Int)).node, node{op: opIntKey}
+	if s.Key.Type == schema.String {
+		last, field = literal(text(key.Str)).node, node{op: opStringKey}
+	}
+	above := node{op: opLess, args: []node{last, field}}
+	if e == nil {
+		return newExpr(above)
+	}
+	return newExpr(node{op: opAnd, args: []node{above, e.root}})
+}
