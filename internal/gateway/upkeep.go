@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -44,4 +45,21 @@ func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
 		return nil, err
 	}
 	return view.Latest(ctx, g.Store, id)
+}
+
+// Backlog returns how many rows were written or deleted above the frontier.
+func (g *Gateway) Backlog(ctx context.Context, id catalog.ID) (int, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Eventually})
+	backlog, frontier := 0, c.views()[0].Frontier
+	for _, shard := range at.Shards {
+		changes, _ := shard.Changes(frontier, max(frontier, at.Time)) // none if a newer view has sealed them
+		for _, change := range changes {
+			backlog += change.Rows.Len() + len(change.Deletes)
+		}
+	}
+	return backlog, g.explain(id, err)
 }

@@ -2,11 +2,16 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/coordinator"
+	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/indexer"
+	"github.com/parcelbright/tidewater/internal/milvus"
 	"github.com/parcelbright/tidewater/internal/stream"
 )
 
@@ -36,7 +41,27 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 			p.roles = append(p.roles, indexer.New(env))
 
 		case cluster.Gateway:
+			g := gateway.New(env, n.LogReplicas)
+			p.roles = append(p.roles, g, &api{addr: n.API, gateway: g})
 		}
 	}
 	return nil
 }
+
+// api is the door by which clients reach a gateway.
+type api struct {
+	addr    string
+	gateway *gateway.Gateway
+	open    atomic.Bool
+}
+
+func (a *api) Run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", a.addr)
+	if err != nil {
+		return fmt.Errorf("listening for clients: %w", err)
+	}
+	a.open.Store(true)
+	return milvus.Serve(ctx, listener, a.gateway, a.gateway.Log, a.gateway.Metrics)
+}
+
+func (a *api) Ready() bool { return a.open.Load() }

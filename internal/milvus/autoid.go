@@ -1,0 +1,91 @@
+package milvus
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+const (
+	// A process takes 2^32 IDs at a time from the catalog, so in practice once.
+	// The first two million blocks stay exact as JavaScript numbers.
+	blockBits = 32
+	// autoIDLength is the number of digits in such an ID.
+	autoIDLength = 16
+)
+
+// autoIDs hands out keys that no other process will. A repeated key would
+// silently replace a row, so neither clocks nor chance are relied on.
+type autoIDs struct {
+	mu   sync.Mutex // guards free
+	free map[catalog.ID]idRange
+}
+
+type idRange struct{ next, end int64 }
+
+func (a *autoIDs) take(id catalog.ID, n int64) (first int64, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	free := a.free[id]
+	if free.end-free.next < n {
+		return 0, false
+	}
+	a.free[id] = idRange{free.next + n, free.end}
+	return free.next, true
+}
+
+func (a *autoIDs) give(id catalog.ID, block int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.free == nil || len(a.free) == memoSize {
+		a.free = make(map[catalog.ID]idRange)
+	}
+	a.free[id] = idRange{block << blockBits, (block + 1) << blockBits}
+}
+
+func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Key, retry snapshot.Retry) error {
+	if retry.Expiry != 0 {
+		return unsupported("a retry ID with auto IDs, which would differ on each attempt,")
+	}
+	first, ok := s.autoIDs.take(c.ID, int64(len(keys)))
+	for ; !ok; first, ok = s.autoIDs.take(c.ID, int64(len(keys))) {
+		if err := s.reserveBlock(ctx, c); err != nil {
+			return failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
+		}
+	}
+	for i := range keys {
+		if id := first + int64(i); c.key.Type == schema.String {
+			keys[i].Str = strconv.FormatInt(id, 10)
+		} else {
+			keys[i].Int = id
+		}
+	}
+	return nil
+}
+
+func (s *server) reserveBlock(ctx context.Context, c *collection) error {
+	var block int64
+	err := s.alter(ctx, c.Name, func(newest *collection) error {
+		if newest.ID != c.ID {
+			return failure.NotFound.Errorf("collection %q was dropped", c.Name)
+		}
+		last, _, _ := strings.Cut(newest.Notes[noteAutoIDs], " ")
+		block, _ = strconv.ParseInt(last, 10, 64) // 0 if there is none yet
+		block++
+		// Two processes that published identical catalogs would both succeed.
+		newest.Notes[noteAutoIDs] = fmt.Sprint(block, " ", rand.Text())
+		return nil
+	})
+	if err == nil {
+		s.autoIDs.give(c.ID, block)
+	}
+	return err
+}

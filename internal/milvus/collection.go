@@ -1,0 +1,156 @@
+package milvus
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// The keys of a collection's Notes.
+const (
+	noteSchema   = "schema"      // as the client declared it
+	noteLevel    = "consistency" // the default level's name
+	noteCreated  = "created"     // a timestamp
+	noteReleased = "released"    // present between a release and the next load
+	noteAutoIDs  = "auto_ids"    // the last block given out, and to whom
+	noteIndex    = "index/"      // and then the index's name
+)
+
+// collection is a definition with its notes decoded. It is immutable.
+type collection struct {
+	*catalog.Collection
+	declared *schemapb.CollectionSchema
+	level    commonpb.ConsistencyLevel
+	created  hlc.Timestamp
+	released bool
+	indexes  map[string]index
+	exact    bool // the vector's index is FLAT, which promises full recall
+
+	fields      []field // as declared, and then the dynamic field
+	key, vector *field
+}
+
+// field says where one of a client's fields is in a row.
+type field struct {
+	schema.Field // only its name is set for the vector
+	id           int64
+	dataType     schemapb.DataType
+	attr         int          // its position in Schema.Attrs, or -1
+	fallback     schema.Value // its default value, or null
+}
+
+func (f *field) dynamic() bool { return f.Name == schema.DynamicField }
+
+func (s *server) collection(ctx context.Context, name string) (*collection, error) {
+	if err := schema.CheckName("collection", name); err != nil {
+		return nil, err
+	}
+	def, err := s.gateway.Collection(ctx, name)
+	if errors.Is(err, failure.NotFound) {
+		// Older clients go by these words.
+		return nil, failure.NotFound.With(fmt.Sprintf("can't find collection: collection not found[collection=%s]", name))
+	} else if err != nil {
+		return nil, err
+	}
+	return s.collections.get(def, newCollection)
+}
+
+func (s *server) collectionByID(ctx context.Context, id int64) (*collection, error) {
+	def := s.gateway.Catalog(ctx).Get(catalog.ID(id))
+	if def == nil {
+		return nil, failure.NotFound.Errorf("no collection has the ID %d", id)
+	}
+	return s.collections.get(def, newCollection)
+}
+
+// readable returns a collection that has not been released.
+func (s *server) readable(ctx context.Context, name string) (*collection, error) {
+	c, err := s.collection(ctx, name)
+	if err == nil && c.released {
+		return nil, coded{invalid("collection not loaded[collection=%s]", name), notLoaded}
+	}
+	return c, err
+}
+
+func newCollection(def *catalog.Collection) (*collection, error) {
+	created, _ := strconv.ParseUint(def.Notes[noteCreated], 10, 64)
+	c := &collection{
+		Collection: def, declared: &schemapb.CollectionSchema{}, indexes: make(map[string]index),
+		level:   commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[def.Notes[noteLevel]]),
+		created: hlc.Timestamp(created), released: def.Notes[noteReleased] != "",
+	}
+	err := protojson.Unmarshal([]byte(def.Notes[noteSchema]), c.declared)
+	for key, note := range def.Notes {
+		if name, ok := strings.CutPrefix(key, noteIndex); ok {
+			var x index
+			err = errors.Join(err, json.Unmarshal([]byte(note), &x))
+			c.indexes[name] = x
+			c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
+		}
+	}
+	if err = errors.Join(err, c.placeFields()); err != nil {
+		return nil, failure.Unavailable.Errorf("the catalog's notes on collection %q are damaged: %v", def.Name, err)
+	}
+	return c, nil
+}
+
+func (c *collection) placeFields() error {
+	s := &c.Schema
+	for _, declared := range c.declared.Fields {
+		f := field{Field: schema.Field{Name: declared.Name}, id: declared.FieldID, dataType: declared.DataType, attr: s.Attr(declared.Name)}
+		if f.attr >= 0 {
+			f.Field = s.Attrs[f.attr]
+			f.fallback, _ = defaultOf(declared, f.Field) // checked at creation
+		} else if declared.IsPrimaryKey {
+			f.Field = s.Key
+		}
+		c.fields = append(c.fields, f)
+	}
+	if last := len(s.Attrs) - 1; s.Dynamic {
+		c.fields = append(c.fields, field{Field: s.Attrs[last], id: int64(firstFieldID + len(c.fields)), dataType: schemapb.DataType_JSON, attr: last})
+	}
+	if c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector); c.key == nil || c.vector == nil {
+		return errors.New("the key or the vector is missing")
+	}
+	return nil
+}
+
+// field returns the field with that name, or nil.
+func (c *collection) field(name string) *field {
+	for i := range c.fields {
+		if c.fields[i].Name == name {
+			return &c.fields[i]
+		}
+	}
+	return nil
+}
+
+func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().UnixMilli()) }
+
+// alter edits the newest definition of a collection, whose notes edit may change in place.
+func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
+	if _, err := s.collection(ctx, name); err != nil {
+		return err
+	}
+	return s.gateway.Alter(ctx, name, func(def *catalog.Collection) error {
+		def.Notes = maps.Clone(def.Notes)
+		c, err := newCollection(def)
+		if err != nil {
+			return err
+		}
+		return edit(c)
+	})
+}

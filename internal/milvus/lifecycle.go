@@ -1,0 +1,212 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// maxDefinition bounds a schema or an index's parameters, since every node
+// reads the whole catalog.
+const maxDefinition = 64 << 10
+
+func (s *server) createCollection(ctx context.Context, r *milvuspb.CreateCollectionRequest) (*commonpb.Status, error) {
+	declared, err := declaredSchema(r)
+	if err != nil {
+		return nil, err
+	}
+	def := catalog.Collection{Name: r.CollectionName}
+	if def.Schema, err = define(declared); err != nil {
+		return nil, err
+	}
+	note, err := protojson.Marshal(declared)
+	if err != nil {
+		return nil, invalid("the schema: %v", err)
+	}
+	def.Notes = map[string]string{
+		noteSchema: string(note), noteLevel: r.ConsistencyLevel.String(),
+		noteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10),
+	}
+	if err := s.gateway.Create(ctx, def, int(r.ShardsNum)); !errors.Is(err, failure.Exists) {
+		return success, err
+	}
+	// Creating the same collection twice succeeds, so that it is safe to retry.
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	wanted := &schemapb.CollectionSchema{}
+	if protojson.Unmarshal(note, wanted) != nil || !proto.Equal(c.declared, wanted) ||
+		c.level != r.ConsistencyLevel || r.ShardsNum != 0 && int(r.ShardsNum) != len(c.Shards) {
+		return nil, failure.Exists.Errorf("collection %q was created with different parameters", c.Name)
+	}
+	return success, nil
+}
+
+func declaredSchema(r *milvuspb.CreateCollectionRequest) (*schemapb.CollectionSchema, error) {
+	switch {
+	case r.ShardsNum < 0:
+		return nil, invalid("shards_num is %d; 0 asks for the default", r.ShardsNum)
+	case r.NumPartitions > 1:
+		return nil, unsupported("num_partitions")
+	case commonpb.ConsistencyLevel_name[int32(r.ConsistencyLevel)] == "":
+		return nil, invalid("there is no consistency level %d", r.ConsistencyLevel)
+	case proto.Size(r) > maxDefinition:
+		return nil, invalid("the schema is over the limit of %d bytes", maxDefinition)
+	}
+	if err := schema.CheckName("collection", r.CollectionName); err != nil {
+		return nil, err
+	}
+	declared := &schemapb.CollectionSchema{}
+	if err := decode(r.Schema, declared); err != nil {
+		return nil, err
+	}
+	declared.Name, declared.Properties = r.CollectionName, append(declared.Properties, r.Properties...)
+	return declared, nil
+}
+
+// dropCollection succeeds if there is no such collection, as in Milvus.
+func (s *server) dropCollection(ctx context.Context, r *milvuspb.DropCollectionRequest) (*commonpb.Status, error) {
+	err := schema.CheckName("collection", r.CollectionName)
+	if err == nil {
+		err = s.gateway.Drop(ctx, r.CollectionName)
+	}
+	if errors.Is(err, failure.NotFound) {
+		err = nil
+	}
+	return success, err
+}
+
+func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCollectionRequest) (*milvuspb.DescribeCollectionResponse, error) {
+	c, err := s.collectionNamedOrNumbered(ctx, r.CollectionName, r.CollectionID)
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.DescribeCollectionResponse{
+		Status: success, Schema: c.declared, CollectionID: int64(c.ID), CollectionName: c.Name, DbName: defaultDatabase,
+		ShardsNum: int32(len(c.Shards)), NumPartitions: 1, ConsistencyLevel: c.level, Properties: c.declared.Properties,
+		CreatedTimestamp: uint64(c.created), CreatedUtcTimestamp: c.createdMillis(), UpdateTimestamp: uint64(c.created),
+		UpdateTimestampStr: strconv.FormatUint(uint64(c.created), 10),
+	}, nil
+}
+
+func (s *server) collectionNamedOrNumbered(ctx context.Context, name string, id int64) (*collection, error) {
+	if name == "" && id != 0 {
+		return s.collectionByID(ctx, id)
+	}
+	return s.collection(ctx, name)
+}
+
+func (s *server) hasCollection(ctx context.Context, r *milvuspb.HasCollectionRequest) (*milvuspb.BoolResponse, error) {
+	_, err := s.collection(ctx, r.CollectionName)
+	if errors.Is(err, failure.NotFound) {
+		return &milvuspb.BoolResponse{Status: success}, nil
+	}
+	return &milvuspb.BoolResponse{Status: success, Value: true}, err
+}
+
+func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
+	reply := &milvuspb.ShowCollectionsResponse{Status: success}
+	//lint:ignore SA1019 the Node SDK still asks for loading progress by these fields
+	names, onlyLoaded := r.CollectionNames, r.Type == milvuspb.ShowType_InMemory
+	for _, def := range s.gateway.Catalog(ctx).Collections {
+		c, err := s.collections.get(def, newCollection)
+		if err != nil {
+			return nil, err
+		}
+		if len(names) > 0 && !slices.Contains(names, c.Name) || onlyLoaded && c.released {
+			continue
+		}
+		reply.CollectionNames = append(reply.CollectionNames, c.Name)
+		reply.CollectionIds = append(reply.CollectionIds, int64(c.ID))
+		reply.CreatedTimestamps = append(reply.CreatedTimestamps, uint64(c.created))
+		reply.CreatedUtcTimestamps = append(reply.CreatedUtcTimestamps, c.createdMillis())
+		reply.ShardsNum = append(reply.ShardsNum, int32(len(c.Shards)))
+		if onlyLoaded {
+			//lint:ignore SA1019 as above
+			reply.InMemoryPercentages = append(reply.InMemoryPercentages, 100)
+			reply.QueryServiceAvailable = append(reply.QueryServiceAvailable, true)
+		}
+	}
+	return reply, nil
+}
+
+// loadCollection undoes a release. Otherwise a collection is always loaded, all
+// of it, in two copies.
+func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionRequest) (*commonpb.Status, error) {
+	if r.ReplicaNumber > 2 {
+		return nil, unsupported("a replica_number over 2")
+	}
+	if slices.ContainsFunc(r.ResourceGroups, func(name string) bool { return name != "__default_resource_group" }) {
+		return nil, unsupported("a resource group")
+	}
+	if c, err := s.collection(ctx, r.CollectionName); err != nil || !c.released {
+		return success, err
+	}
+	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
+		delete(c.Notes, noteReleased)
+		return nil
+	})
+}
+
+// releaseCollection stops searches and queries until the next load. It frees no memory.
+func (s *server) releaseCollection(ctx context.Context, r *milvuspb.ReleaseCollectionRequest) (*commonpb.Status, error) {
+	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
+		c.Notes[noteReleased] = "true"
+		return nil
+	})
+}
+
+func (s *server) loadingProgress(ctx context.Context, r *milvuspb.GetLoadingProgressRequest) (*milvuspb.GetLoadingProgressResponse, error) {
+	if _, err := s.readable(ctx, r.CollectionName); err != nil {
+		return nil, err
+	}
+	return &milvuspb.GetLoadingProgressResponse{Status: success, Progress: 100, RefreshProgress: 100}, checkScope("", r.PartitionNames...)
+}
+
+func (s *server) loadState(ctx context.Context, r *milvuspb.GetLoadStateRequest) (*milvuspb.GetLoadStateResponse, error) {
+	reply := &milvuspb.GetLoadStateResponse{Status: success, State: commonpb.LoadState_LoadStateLoaded}
+	switch c, err := s.collection(ctx, r.CollectionName); {
+	case errors.Is(err, failure.NotFound):
+		reply.State = commonpb.LoadState_LoadStateNotExist
+	case err != nil:
+		return nil, err
+	case c.released:
+		reply.State = commonpb.LoadState_LoadStateNotLoad
+	}
+	return reply, checkScope("", r.PartitionNames...)
+}
+
+func (s *server) statistics(ctx context.Context, r *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := s.liveRows(ctx, c)
+	stats := []*commonpb.KeyValuePair{{Key: "row_count", Value: strconv.FormatInt(rows, 10)}}
+	return &milvuspb.GetCollectionStatisticsResponse{Status: success, Stats: stats}, err
+}
+
+// liveRows counts at the Strong level.
+func (s *server) liveRows(ctx context.Context, c *collection) (int64, error) {
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Count}}})
+	if err != nil {
+		return 0, err
+	}
+	return answer.Results[0].Count, nil
+}

@@ -1,0 +1,142 @@
+package milvus
+
+import (
+	"context"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+)
+
+const serviceName = "milvus.proto.milvus.MilvusService"
+
+// handler is one RPC. It returns a reply, Status and all, or else an error.
+type handler struct {
+	lane    *lane
+	changes bool // a failure may leave its outcome unknown
+	run     func(ctx context.Context, request []byte) (proto.Message, error)
+}
+
+// handlers lists every RPC that is supported.
+func (s *server) handlers() map[string]handler {
+	return map[string]handler{
+		"Search": asks(&s.reads, s.search),
+		"Query":  asks(&s.reads, s.query),
+		"Insert": changes(&s.inserts, s.insert),
+		"Upsert": changes(&s.inserts, s.upsert),
+		"Delete": changes(&s.deletes, s.delete),
+
+		"CreateCollection":        changes(&s.others, s.createCollection),
+		"DropCollection":          changes(&s.others, s.dropCollection),
+		"LoadCollection":          changes(&s.others, s.loadCollection),
+		"ReleaseCollection":       changes(&s.others, s.releaseCollection),
+		"DescribeCollection":      asks(&s.others, s.describeCollection),
+		"HasCollection":           asks(&s.others, s.hasCollection),
+		"ShowCollections":         asks(&s.others, s.showCollections),
+		"GetLoadingProgress":      asks(&s.others, s.loadingProgress),
+		"GetLoadState":            asks(&s.others, s.loadState),
+		"GetCollectionStatistics": asks(&s.reads, s.statistics),
+
+		"CreateIndex":           changes(&s.others, s.createIndex),
+		"DropIndex":             changes(&s.others, s.dropIndex),
+		"DescribeIndex":         asks(&s.reads, s.describeIndex),
+		"GetIndexState":         asks(&s.reads, s.indexState),
+		"GetIndexBuildProgress": asks(&s.reads, s.indexProgress),
+
+		"Flush":                       asks(&s.others, s.flush),
+		"GetFlushState":               asks(&s.others, s.flushState),
+		"ManualCompaction":            asks(&s.others, s.compact),
+		"GetCompactionState":          asks(&s.others, s.compactionState),
+		"GetCompactionStateWithPlans": asks(&s.others, s.compactionPlans),
+		"GetPersistentSegmentInfo":    asks(&s.others, s.persistentSegments),
+		"GetQuerySegmentInfo":         asks(&s.others, s.querySegments),
+
+		"Connect":        asks(&s.others, connect),
+		"GetVersion":     asks(&s.others, getVersion),
+		"AllocTimestamp": asks(&s.others, allocTimestamp),
+		"ListDatabases":  asks(&s.others, listDatabases),
+		"CheckHealth":    asks(&s.others, s.checkHealth),
+		"ListAliases":    asks(&s.others, listAliases),
+		"ShowPartitions": asks(&s.others, s.showPartitions),
+		"HasPartition":   asks(&s.others, s.hasPartition),
+	}
+}
+
+type message[T any] interface {
+	*T
+	proto.Message
+}
+
+func asks[T any, Request message[T], Reply proto.Message](lane *lane, f func(context.Context, Request) (Reply, error)) handler {
+	return handler{lane: lane, run: func(ctx context.Context, body []byte) (proto.Message, error) {
+		request := Request(new(T))
+		if err := decode(body, request); err != nil {
+			return nil, err
+		}
+		if err := checkDatabase(ctx, request); err != nil {
+			return nil, err
+		}
+		return f(ctx, request)
+	}}
+}
+
+func changes[T any, Request message[T], Reply proto.Message](lane *lane, f func(context.Context, Request) (Reply, error)) handler {
+	h := asks(lane, f)
+	h.changes = true
+	return h
+}
+
+// service describes every RPC whose reply can carry a Status, supported or not,
+// because the Node SDK takes gRPC's UNIMPLEMENTED for an empty success.
+//
+// Each is declared as a client stream, of which one message is read. A unary
+// handler waits for the client to close its side, which Node's retries never do.
+func (s *server) service() *grpc.ServiceDesc {
+	service := &grpc.ServiceDesc{ServiceName: serviceName}
+	handlers := s.handlers()
+	methods := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods()
+	for i := range methods.Len() {
+		method := methods.Get(i)
+		name := string(method.Name())
+		reply, err := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
+		if err != nil || method.IsStreamingServer() || !carriesStatus(reply) {
+			continue
+		}
+		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name]}
+		if e.run == nil {
+			e.handler = handler{lane: &s.others, run: func(context.Context, []byte) (proto.Message, error) {
+				return nil, unsupported("%s", name)
+			}}
+		}
+		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: name, ClientStreams: true, Handler: e.serve})
+	}
+	return service
+}
+
+func carriesStatus(reply protoreflect.MessageType) bool {
+	return reply.Descriptor().Name() == "Status" || reply.Descriptor().Fields().ByName("status") != nil
+}
+
+// refuseUnknown answers a call for which no Status can be built, such as one
+// from a newer Milvus, with a code that every SDK raises and none retries.
+func refuseUnknown(_ any, stream grpc.ServerStream) error {
+	name, _ := grpc.MethodFromServerStream(stream)
+	code := codes.Unimplemented // on which clients give up their telemetry
+	if strings.Contains(name, serviceName) {
+		code = codes.InvalidArgument
+	}
+	return status.Error(code, "refused: "+unsupported("%s", name).Error())
+}
+
+func unsupported(format string, args ...any) error {
+	return failure.Unsupported.Errorf(format+" is not supported by Tidewater", args...)
+}
+
+func invalid(format string, args ...any) error { return failure.Invalid.Errorf(format, args...) }

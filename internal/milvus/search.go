@@ -1,0 +1,156 @@
+package milvus
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// maxVectors is the most that one search may hold, as in Milvus.
+const maxVectors = 16384
+
+func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
+	c, err := s.readable(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.options(r.SearchParams)
+	if err != nil {
+		return nil, err
+	}
+	out, err := c.output(r.OutputFields)
+	if err != nil {
+		return nil, err
+	}
+	query, err := out.searchQuery(r, o)
+	if err != nil {
+		return nil, err
+	}
+
+	size := out.size(int64(len(query.Requests)) * (o.limit + o.offset))
+	if size > maxResult {
+		return nil, invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", len(query.Requests), o.limit)
+	}
+	if err := s.results.enter(size); err != nil {
+		return nil, err
+	}
+	defer s.results.leave(size)
+
+	answer, err := s.gateway.Read(ctx, c.ID, query)
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.SearchResults{
+		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot),
+		Results: out.searchResult(answer.Results, o),
+	}, nil
+}
+
+func (out *output) searchQuery(r *milvuspb.SearchRequest, o options) (q gateway.Query, err error) {
+	if err := out.checkSearch(r, o); err != nil {
+		return q, err
+	}
+	request := read.Request{Metric: out.Metric, Limit: int(o.limit + o.offset), WantAttrs: out.wantAttrs, WantVector: out.wantVector}
+	if q.Recall = float32(o.recall); o.exact || out.exact || o.recall == 1 {
+		request.Mode = read.Exact
+	}
+	if q.Freshness, err = out.freshness(r, o); err != nil {
+		return q, err
+	}
+	if request.Filter, err = out.filter(r.Dsl, r.ExprTemplateValues); err != nil {
+		return q, err
+	}
+	q.Requests, err = out.forEachVector(r, request)
+	return q, err
+}
+
+func (c *collection) checkSearch(r *milvuspb.SearchRequest, o options) error {
+	switch {
+	case r.GetIds() != nil:
+		return unsupported("search by IDs")
+	case len(r.SubReqs) > 0 || len(r.FunctionScore.GetFunctions()) > 0 || r.Highlighter != nil:
+		return unsupported("hybrid search, reranking or highlighting")
+	case o.iterator:
+		return unsupported("a search iterator")
+	case o.limit == unset:
+		return invalid("a search needs a limit (topk) from 1 to %d", read.MaxLimit)
+	case o.vectorField != "" && o.vectorField != c.Schema.Vector:
+		return invalid("anns_field is %.80q, but the vector field is %q", o.vectorField, c.Schema.Vector)
+	case o.metric != "" && !strings.EqualFold(o.metric, c.Metric.String()):
+		return invalid("metric type not match: the search asks for %.40s and the collection uses %v, which its index sets", o.metric, c.Metric)
+	}
+	return checkScope(r.GetNamespace(), r.PartitionNames...)
+}
+
+// forEachVector returns a copy of request for each of a search's vectors.
+func (c *collection) forEachVector(r *milvuspb.SearchRequest, request read.Request) ([]read.Request, error) {
+	var group commonpb.PlaceholderGroup
+	if err := decode(r.GetPlaceholderGroup(), &group); err != nil {
+		return nil, err
+	}
+	if len(group.Placeholders) != 1 {
+		return nil, invalid("a search needs one placeholder with its vectors, and has %d", len(group.Placeholders))
+	}
+	vectors, dim := group.Placeholders[0].Values, c.Schema.Dim
+	switch kind := group.Placeholders[0].Type; {
+	case kind != commonpb.PlaceholderType_FloatVector:
+		return nil, unsupported("searching with a %v", kind)
+	case len(vectors) < 1 || len(vectors) > maxVectors:
+		return nil, invalid("the search has %d vectors (nq); it must have 1 to %d", len(vectors), maxVectors)
+	case r.Nq != 0 && r.Nq != int64(len(vectors)):
+		return nil, invalid("nq is %d, but there are %d vectors", r.Nq, len(vectors))
+	}
+	requests := make([]read.Request, len(vectors))
+	for i, encoded := range vectors {
+		if len(encoded) != 4*dim {
+			return nil, invalid("search vector %d has dimension %g, but field %q has dimension %d", i, float64(len(encoded))/4, c.Schema.Vector, dim)
+		}
+		request.Vector = make([]float32, dim)
+		copy(codec.FloatBytes(request.Vector), encoded)
+		if err := schema.CheckVector(request.Vector); err != nil {
+			return nil, invalid("search vector %d: %v", i, err)
+		}
+		requests[i] = request
+	}
+	return requests, nil
+}
+
+func (out *output) searchResult(results []read.Result, o options) *schemapb.SearchResultData {
+	data := &schemapb.SearchResultData{
+		NumQueries: int64(len(results)), Topks: make([]int64, len(results)),
+		PrimaryFieldName: out.key.Name, OutputFields: out.names(),
+	}
+	var all []read.Hit
+	for i, result := range results {
+		hits := skip(result.Hits, o.offset)
+		data.Topks[i], data.TopK = int64(len(hits)), max(data.TopK, int64(len(hits)))
+		if i == 0 {
+			all = slices.Clip(hits)
+		} else {
+			all = append(all, hits...)
+		}
+	}
+	data.Ids, data.FieldsData = idsOf(out.key.Type, all, keyOf), out.data(all)
+	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals) })
+	return data
+}
+
+func skip(hits []read.Hit, offset int64) []read.Hit { return hits[min(int(offset), len(hits)):] }
+
+func round(score float32, decimals int64) float32 {
+	if decimals == unset {
+		return score
+	}
+	scale := math.Pow10(int(decimals))
+	return float32(math.Round(float64(score)*scale) / scale)
+}
