@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // Number counts a collection's views. View 0 is empty, has frontier 0, and is
@@ -66,6 +67,9 @@ type Delta struct {
 	File           string
 	After, Through hlc.Timestamp
 }
+
+// Suits reports whether the region's cells were drawn for a metric.
+func (r *Region) Suits(metric vector.Metric) bool { return r.Normalized == (metric == vector.Cosine) }
 
 // Region returns the region with that ID, or nil.
 func (v *View) Region(id RegionID) *Region {

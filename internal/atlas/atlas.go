@@ -1,0 +1,128 @@
+// Package atlas turns a view into a map of its cells, for the gateways that
+// route queries and the index nodes that route rows.
+//
+// Invariant: every region of the view is either in the table or a stray, so a
+// search that visits its routed cells and all strays overlooks no region.
+package atlas
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Atlas is the cells of some regions. It is immutable.
+type Atlas struct {
+	Table *router.Table
+	// Regions holds the ID that each router.Probe's Region stands for. They rise.
+	Regions []view.RegionID
+	// Strays are the regions whose cells were drawn for another metric. Nothing
+	// is routed to them, and a search must visit each of them whole.
+	Strays []view.RegionID
+
+	pieces []*router.Piece
+}
+
+// Tag names the cell that a probe of the table found.
+func (a *Atlas) Tag(p router.Probe) schema.Tag {
+	return schema.Tag{Region: uint32(a.Regions[p.Region]), Cell: p.Cell}
+}
+
+// Find is the inverse of Tag. It reports false if the cell is not in the table.
+func (a *Atlas) Find(tag schema.Tag) (router.Probe, bool) {
+	i, ok := slices.BinarySearch(a.Regions, view.RegionID(tag.Region))
+	return router.Probe{Region: i, Cell: tag.Cell}, ok && int(tag.Cell) < a.pieces[i].Cells()
+}
+
+const (
+	// keepFor is how many calls to Open a piece outlasts without being used.
+	// Callers go back a few views, and between collections.
+	keepFor = 64
+	// readers is how many base files are read at once.
+	readers = 8
+)
+
+// Cache makes atlases, reading a region's centres only once. It is safe for
+// concurrent use, and one serves any number of collections.
+type Cache struct {
+	store blob.Store
+
+	mu     sync.Mutex // guards opens and pieces
+	opens  int
+	pieces map[string]*entry // by base file
+}
+
+type entry struct {
+	piece *router.Piece
+	used  int // the value of opens
+}
+
+// NewCache returns an empty cache.
+func NewCache(store blob.Store) *Cache { return &Cache{store: store, pieces: map[string]*entry{}} }
+
+// Open returns the atlas of regions, which are a view's or some of them. It reads
+// the store only for regions that are new to the cache, and is otherwise cheap.
+func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric vector.Metric) (*Atlas, error) {
+	a := &Atlas{}
+	var files []string
+	for _, r := range regions {
+		if r.Suits(metric) {
+			a.Regions, files = append(a.Regions, r.ID), append(files, r.File)
+		} else {
+			a.Strays = append(a.Strays, r.ID)
+		}
+	}
+	a.pieces = c.lookUp(files)
+	var group errgroup.Group
+	group.SetLimit(readers)
+	for i, file := range files {
+		if a.pieces[i] == nil {
+			group.Go(func() (err error) {
+				a.pieces[i], err = c.read(ctx, file, dim)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	a.Table = router.NewTable(metric, a.pieces)
+	return a, nil
+}
+
+// lookUp returns each file's piece, or nil where it has none.
+func (c *Cache) lookUp(files []string) []*router.Piece {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.opens++
+	pieces := make([]*router.Piece, len(files))
+	for i, file := range files {
+		if e := c.pieces[file]; e != nil {
+			pieces[i], e.used = e.piece, c.opens
+		}
+	}
+	maps.DeleteFunc(c.pieces, func(_ string, e *entry) bool { return c.opens-e.used > keepFor })
+	return pieces
+}
+
+func (c *Cache) read(ctx context.Context, file string, dim int) (*router.Piece, error) {
+	base, err := segment.OpenBase(ctx, c.store, file)
+	if err != nil {
+		return nil, err
+	}
+	piece := router.NewPiece(dim, base.Centres)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pieces[file] = &entry{piece, c.opens}
+	return piece, nil
+}
