@@ -74,7 +74,8 @@ func (m *Machine) advance(now time.Duration) {
 		h.time, h.leased = min(h.time, l.have()), min(h.leased, l.leased)
 	}
 	for len(m.barriers) > 0 && m.barriers[0].time <= h.time {
-		m.began, m.barriers = m.barriers[0].began, slices.Delete(m.barriers, 0, 1)
+		m.began = m.barriers[0].began
+		m.barriers = slices.Delete(m.barriers, 0, 1)
 	}
 	if h.began = m.began; h.began == 0 {
 		return
