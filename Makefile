@@ -1,0 +1,52 @@
+# Needs Go, Python 3 and npm; the race detector needs a C compiler too.
+# Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
+
+TOOLS := $(CURDIR)/.tools
+PACKAGES ?= ./...
+
+# Many tests start a whole cluster, so small machines test one package at a time.
+PARALLEL := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+GO_TEST := go test -p $(PARALLEL) -timeout 20m
+
+.PHONY: build test race lint tools clean
+.DELETE_ON_ERROR:
+
+build: ## the one binary, in bin/
+	CGO_ENABLED=0 go build -o bin/tidewater ./cmd/tidewater
+
+test: tools ## every test, with real stock clients and a real S3 server
+	$(GO_TEST) $(PACKAGES)
+
+race: tools ## the tests again under the race detector, less the long ones
+	$(GO_TEST) -race -short $(PACKAGES)
+
+lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other machines
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
+		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet $(PACKAGES)
+	$(TOOLS)/staticcheck $(PACKAGES)
+	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
+
+tools: $(TOOLS)/weed $(TOOLS)/venv/installed test/sdk/node_modules/installed
+
+clean:
+	rm -rf bin $(TOOLS) test/sdk/node_modules
+
+# Each Go tool has a module of its own, which keeps its requirements out of ours.
+$(TOOLS)/weed: tools/seaweedfs/go.mod
+	CGO_ENABLED=0 go -C tools/seaweedfs build -ldflags='-s -w' -o $@ github.com/seaweedfs/seaweedfs/weed
+	@touch $@
+
+$(TOOLS)/staticcheck: tools/staticcheck/go.mod
+	go -C tools/staticcheck build -o $@ honnef.co/go/tools/cmd/staticcheck
+	@touch $@
+
+$(TOOLS)/venv/installed: test/sdk/requirements.txt
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
+	@touch $@
+
+test/sdk/node_modules/installed: test/sdk/package.json
+	cd test/sdk && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
+	@touch $@
