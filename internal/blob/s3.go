@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/url"
 	"os"
 	"slices"
@@ -68,7 +69,7 @@ func dialS3(endpoint, region string) (*minio.Client, error) {
 
 // do makes a request, and repeats it while the failure may be the endpoint's.
 func (s *s3Store) do(ctx context.Context, name string, request func(minio.Core) error) (err error) {
-	first := rand.IntN(len(s.endpoints))
+	first, delivered := rand.IntN(len(s.endpoints)), false
 	for attempt := range s3Attempts {
 		if err = request(s.endpoints[(first+attempt)%len(s.endpoints)]); err == nil {
 			return nil
@@ -76,12 +77,15 @@ func (s *s3Store) do(ctx context.Context, name string, request func(minio.Core) 
 		switch reply := minio.ToErrorResponse(err); {
 		case reply.Code == minio.NoSuchKey || reply.Code == minio.NoSuchBucket:
 			return notFound(name)
-		case reply.Code == minio.PreconditionFailed && attempt == 0:
+		case reply.Code == minio.PreconditionFailed && !delivered:
 			return exists(name)
 		case reply.Code == minio.PreconditionFailed:
 			return fmt.Errorf("%s exists, perhaps from an attempt whose reply was lost", name)
 		case reply.StatusCode/100 == 4 && reply.StatusCode != 409 && reply.StatusCode != 429:
 			return fmt.Errorf("%s: %w", name, err)
+		}
+		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
+			delivered = true
 		}
 		select {
 		case <-ctx.Done():
@@ -148,6 +152,9 @@ func (s *s3Store) Get(ctx context.Context, name string) (data []byte, err error)
 
 func (s *s3Store) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	var options minio.GetObjectOptions
+	if offset < 0 { // S3 would count it from the end
+		return fmt.Errorf("read at %d of %s: negative offset", offset, name)
+	}
 	if len(p) > 0 {
 		if err := options.SetRange(offset, offset+int64(len(p))-1); err != nil {
 			return err
