@@ -33,3 +33,13 @@ func (t *Top) Hits() []Hit {
 	t.hits = t.hits[:min(len(t.hits), t.limit)]
 	return t.hits
 }
+
+// Reset empties t and gives it a new limit. It keeps t's memory, unless that is
+// far more than the limit needs.
+func (t *Top) Reset(limit int) {
+	if cap(t.hits) > 16*limit {
+		t.hits = nil
+	}
+	clear(t.hits[:cap(t.hits)])
+	*t = Top{limit: limit, hits: t.hits[:0]}
+}

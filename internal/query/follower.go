@@ -1,0 +1,145 @@
+package query
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// maxPrepared is how many unpublished views are worked on: the coordinator's, and
+	// a deposed rival's.
+	maxPrepared = 2
+	// preloadKeep is how long a preloaded region waits for a view that names it.
+	preloadKeep = time.Minute
+)
+
+// follower keeps one collection's regions at the views that matter. Callers state
+// what they want, in this file, and the follower's goroutine makes it so.
+type follower struct {
+	id          catalog.ID
+	name        string
+	node        cluster.Node
+	log         *slog.Logger
+	metrics     *metrics
+	shelf       *sealed.Shelf
+	parallelism int
+	views       views
+	wake        signal
+	chores      sync.WaitGroup // loading and closing regions
+
+	mu        sync.Mutex   // guards the fields below
+	published *view.View   // the newest known
+	prepared  []*view.View // numbered above published, in order of arrival
+	preloads  map[string]preload
+	regions   map[string]*sealed.Region // by file; only the follower's goroutine advances them
+	loading   map[string]bool           // by file
+	loads     int                       // under way
+	progress  chan struct{}             // closed and replaced after each step
+
+	discarded []*sealed.Region // to be closed when no view has them; the goroutine's own
+}
+
+type preload struct {
+	region  view.Region
+	expires time.Time
+}
+
+func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m *metrics) *follower {
+	return &follower{
+		id: c.ID, name: c.Name, node: node, log: node.Log.With("collection", c.Name), metrics: m,
+		shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
+		views: views{byStamp: map[uint64]*servedView{}}, wake: newSignal(),
+		published: &view.View{Collection: c.ID}, preloads: map[string]preload{},
+		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, progress: make(chan struct{}),
+	}
+}
+
+// owned returns the regions that v gives this node.
+func (f *follower) owned(v *view.View) (regions []view.Region) {
+	self := f.node.Net.Self()
+	for _, r := range v.Regions {
+		if slices.Contains(r.Owners, self) {
+			regions = append(regions, r)
+		}
+	}
+	return regions
+}
+
+func (f *follower) serves(v *view.View) bool { return f.views.serves(v.Stamp, f.owned(v)) }
+
+// notice takes the newest published view, which may be nil or no news.
+func (f *follower) notice(v *view.View) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if v != nil && v.Number > f.published.Number {
+		f.published = v
+		f.prepared = slices.DeleteFunc(f.prepared, func(p *view.View) bool { return p.Number <= v.Number })
+		f.wake.raise()
+	}
+}
+
+// prepare takes a view that the coordinator hopes to publish.
+func (f *follower) prepare(v *view.View) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case v.Stamp == f.published.Stamp || slices.ContainsFunc(f.prepared, func(p *view.View) bool { return p.Stamp == v.Stamp }):
+		return nil
+	case v.Number <= f.published.Number:
+		return failure.NotServed.Errorf("asked to prepare view %d, but view %d is published", v.Number, f.published.Number)
+	case v.Number > f.published.Number+1:
+		f.node.State.Poll()
+	}
+	f.prepared = append(slices.Delete(f.prepared, 0, max(0, len(f.prepared)+1-maxPrepared)), v)
+	f.wake.raise()
+	return nil
+}
+
+// preload takes regions that some later view is likely to give this node.
+func (f *follower) preload(regions []view.Region) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range regions {
+		f.preloads[r.File] = preload{r, time.Now().Add(preloadKeep)}
+	}
+	f.wake.raise()
+}
+
+func (f *follower) holds(regions []view.Region) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !slices.ContainsFunc(regions, func(r view.Region) bool { return f.regions[r.File] == nil })
+}
+
+// await reports whether done became true before ctx ended.
+func (f *follower) await(ctx context.Context, done func() bool) bool {
+	for {
+		f.mu.Lock()
+		progress := f.progress
+		f.mu.Unlock()
+		if done() {
+			return true
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (f *follower) announceProgress() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.progress)
+	f.progress = make(chan struct{})
+}

@@ -1,0 +1,63 @@
+package query
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	readSeconds                           *prometheus.HistogramVec
+	waitSeconds, refused, failures        *prometheus.CounterVec
+	loadedRows, loadSeconds, applySeconds prometheus.Counter
+	rows, regions, memory, view           *prometheus.GaugeVec
+}
+
+func newMetrics(reg prometheus.Registerer) *metrics {
+	const prefix = "tidewater_query_"
+	factory := promauto.With(reg)
+	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+	}
+	gauges := func(name, help string, labels ...string) *prometheus.GaugeVec {
+		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + name, Help: help}, append([]string{"collection"}, labels...))
+	}
+	return &metrics{
+		readSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: prefix + "read_seconds", Help: "Time taken to answer a read, after its wait.",
+			Buckets: prometheus.ExponentialBuckets(50e-6, 3, 12),
+		}, []string{"queue"}),
+		waitSeconds:  counters("read_wait_seconds_total", "Time that answered reads spent waiting.", "queue"),
+		refused:      counters("refused_total", "Reads that were not answered.", "reason"),
+		failures:     counters("failures_total", "Failures to load a region, apply a delta or read the local disk.", "at"),
+		loadedRows:   counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
+		loadSeconds:  counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
+		applySeconds: counters("apply_seconds_total", "Time spent applying deltas.").WithLabelValues(),
+		rows:         gauges("rows", "Rows held, by their state at the newest published view.", "state"),
+		regions:      gauges("regions", "Regions that the newest published view gives this node.", "state"),
+		memory:       gauges("memory_bytes", "Memory held by codes, keys, attributes and the key index."),
+		view:         gauges("view", "Number of the newest published view that this node has acted on."),
+	}
+}
+
+func (m *metrics) forget(collection string) {
+	for _, g := range []*prometheus.GaugeVec{m.rows, m.regions, m.memory, m.view} {
+		g.DeletePartialMatch(prometheus.Labels{"collection": collection})
+	}
+}
+
+// meter is one queue's share of the metrics, looked up once.
+type meter struct {
+	wait prometheus.Counter
+	work prometheus.Observer
+}
+
+func (m *metrics) meter(queue string) meter {
+	return meter{m.waitSeconds.WithLabelValues(queue), m.readSeconds.WithLabelValues(queue)}
+}
+
+func (m meter) observe(wait, work time.Duration) {
+	m.wait.Add(wait.Seconds())
+	m.work.Observe(work.Seconds())
+}

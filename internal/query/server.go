@@ -1,0 +1,177 @@
+// Package query is the role that serves sealed rows. It follows the published views
+// and those that the coordinator prepares, loads the regions that they give this
+// node, and answers reads.
+//
+// Invariant: a read is answered from exactly the view whose stamp it names, or
+// refused. A query node never follows a log, so a slow one is behind, not wrong.
+package query
+
+import (
+	"context"
+	"maps"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// preparePatience is how long a Prepare waits for the last of its regions before
+	// it reports the others, so that one long load does not hold up every seal.
+	preparePatience = 500 * time.Millisecond
+	// maxWaiters bounds the calls of each kind that wait for regions to load.
+	maxWaiters = 256
+)
+
+// Server is a query node.
+type Server struct {
+	node    cluster.Node
+	host    *sealed.Host
+	metrics *metrics
+	reads   *reads
+	// followers is replaced, never changed, and only by State's subscriber. It is nil
+	// until the first catalog.
+	followers atomic.Pointer[map[catalog.ID]*follower]
+	wake      signal
+}
+
+// New returns a query node, whose calls wait or fail until it runs.
+func New(node cluster.Node) *Server {
+	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: newSignal()}
+	s.reads = newReads(s.follower, s.metrics)
+	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
+	protocol.Answer(node.Net, protocol.KindPrepare, maxWaiters, s.prepare)
+	protocol.Answer(node.Net, protocol.KindPreload, maxWaiters, s.preload)
+	node.State.Subscribe(s.notice)
+	return s
+}
+
+// Run serves until ctx ends. It begins by emptying the node's folder: everything
+// there is a cache, so an old or damaged disk is as good as a new one.
+func (s *Server) Run(ctx context.Context) error {
+	if err := os.RemoveAll(s.node.Dir); err != nil {
+		s.node.Log.Warn("cannot empty the query node's folder", "err", err)
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.reads.run(ctx) })
+	running := map[*follower]context.CancelFunc{}
+	for {
+		current := s.allFollowers()
+		for _, f := range current {
+			if running[f] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				running[f] = stop
+				group.Go(func() { f.run(ctx) })
+			}
+		}
+		for f, stop := range running {
+			if current[f.id] == nil {
+				stop()
+				delete(running, f)
+			}
+		}
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Ready reports whether the node serves all that the newest published views give it.
+func (s *Server) Ready() bool {
+	for _, c := range s.node.State.Catalog().Collections {
+		if f, v := s.follower(c.ID), s.node.State.View(c.ID); f == nil || v == nil || !f.serves(v) {
+			return false
+		}
+	}
+	return s.followers.Load() != nil
+}
+
+// notice keeps a follower for each collection, and tells them all to look again.
+func (s *Server) notice(context.Context) {
+	old, next := s.allFollowers(), map[catalog.ID]*follower{}
+	for _, c := range s.node.State.Catalog().Collections {
+		if next[c.ID] = old[c.ID]; next[c.ID] == nil {
+			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
+		}
+		next[c.ID].notice(s.node.State.View(c.ID))
+	}
+	if old == nil || !maps.Equal(old, next) {
+		s.followers.Store(&next)
+		s.wake.raise()
+	}
+}
+
+func (s *Server) allFollowers() map[catalog.ID]*follower {
+	if all := s.followers.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+func (s *Server) follower(id catalog.ID) *follower { return s.allFollowers()[id] }
+
+// followerFor is for the coordinator's calls, which may outrun news of a collection.
+func (s *Server) followerFor(ctx context.Context, id catalog.ID) (*follower, error) {
+	if s.follower(id) == nil {
+		if err := s.node.State.Refresh(ctx); err != nil {
+			return nil, failure.Unavailable.Errorf("reading the catalog: %w", err)
+		}
+	}
+	if f := s.follower(id); f != nil {
+		return f, nil
+	}
+	return nil, failure.NotFound.Errorf("collection %d", id)
+}
+
+func (s *Server) prepare(ctx context.Context, v view.View) (protocol.Prepared, error) {
+	if err := v.Validate(); err != nil {
+		return protocol.Prepared{}, failure.Invalid.Errorf("%w", err)
+	}
+	f, err := s.followerFor(ctx, v.Collection)
+	if err != nil {
+		return protocol.Prepared{}, err
+	}
+	if err := f.prepare(&v); err != nil {
+		return protocol.Prepared{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, preparePatience)
+	defer cancel()
+	f.await(ctx, func() bool { return f.serves(&v) })
+	return protocol.Prepared{Regions: f.views.states(v.Stamp)}, nil
+}
+
+func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error) {
+	f, err := s.followerFor(ctx, draft.Collection)
+	if err != nil {
+		return struct{}{}, err
+	}
+	f.preload(draft.Regions)
+	ctx, cancel := context.WithTimeout(ctx, preloadKeep)
+	defer cancel()
+	if !f.await(ctx, func() bool { return f.holds(draft.Regions) }) {
+		return struct{}{}, failure.Unavailable.Errorf("the regions are still loading")
+	}
+	return struct{}{}, nil
+}
+
+// signal wakes one goroutine, and remembers if it was not yet waiting.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,196 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// retryAfter spaces out attempts at what has failed, and looks at what will expire.
+	retryAfter = 500 * time.Millisecond
+	// applyPatience gives up on an object store that has stopped answering. Regions
+	// keep the deltas that they got, so a long catch-up still ends.
+	applyPatience = 30 * time.Second
+)
+
+// run steps whenever there is news, and otherwise only while work is left over.
+func (f *follower) run(ctx context.Context) {
+	defer f.close()
+	for {
+		var again <-chan time.Time
+		if f.step(ctx) {
+			again = time.After(retryAfter)
+		}
+		select {
+		case <-f.wake:
+		case <-again:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// plan is what one step works toward.
+type plan struct {
+	published *view.View
+	prepared  []*view.View
+	regions   map[string]*sealed.Region // loaded and wanted, by file
+	preloaded []*sealed.Region
+}
+
+// step does what can be done now, and reports whether anything is left for later.
+func (f *follower) step(ctx context.Context) (more bool) {
+	p := f.plan(ctx, time.Now())
+	for _, v := range append([]*view.View{p.published}, p.prepared...) {
+		if err := f.serve(ctx, p, v); err != nil && ctx.Err() == nil {
+			f.log.Warn("cannot apply deltas", "view", v.Number, "err", err)
+			f.metrics.failures.WithLabelValues("apply").Inc()
+			more = true
+		}
+		f.announceProgress()
+	}
+	// A preloaded region that falls behind only makes its Prepare slower.
+	_ = f.advance(ctx, p.preloaded, p.published, p.published)
+	expiring := f.views.expire(p.published, time.Now())
+	draining := f.closeUnused()
+	f.report(p)
+	return more || expiring || draining || len(p.preloaded) > 0
+}
+
+// plan settles which regions are wanted, discards the rest and loads the missing.
+func (f *follower) plan(ctx context.Context, now time.Time) plan {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := plan{published: f.published, prepared: slices.Clone(f.prepared)}
+	wanted := map[string]view.Region{}
+	for _, r := range f.owned(p.published) {
+		wanted[r.File] = r
+		delete(f.preloads, r.File)
+	}
+	for _, v := range p.prepared {
+		for _, r := range f.owned(v) {
+			wanted[r.File] = r
+		}
+	}
+	maps.DeleteFunc(f.preloads, func(file string, pre preload) bool { return now.After(pre.expires) && !f.loading[file] })
+	for file, pre := range f.preloads {
+		wanted[file] = pre.region
+		if r := f.regions[file]; r != nil && !r.Damaged() {
+			p.preloaded = append(p.preloaded, r)
+		}
+	}
+	for file, r := range f.regions {
+		if _, ok := wanted[file]; !ok || r.Damaged() {
+			delete(f.regions, file)
+			f.discarded = append(f.discarded, r)
+		}
+	}
+	f.recall(wanted)
+	f.startLoad(ctx, wanted)
+	p.regions = maps.Clone(f.regions)
+	return p
+}
+
+// recall takes back discarded regions that are wanted again, as when a view is
+// prepared anew after its first attempt was abandoned.
+func (f *follower) recall(wanted map[string]view.Region) {
+	f.discarded = slices.DeleteFunc(f.discarded, func(r *sealed.Region) bool {
+		_, ok := wanted[r.File()]
+		if ok = ok && !r.Damaged() && f.regions[r.File()] == nil && !f.loading[r.File()]; ok {
+			f.regions[r.File()] = r
+		}
+		return ok
+	})
+}
+
+// serve brings this node's loaded regions to v, and serves those that get there.
+func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
+	var regions []*sealed.Region
+	owned := f.owned(v)
+	for _, spec := range owned {
+		if r := p.regions[spec.File]; r != nil {
+			regions = append(regions, r)
+		}
+	}
+	if v != p.published && f.views.serves(v.Stamp, owned) {
+		return nil // but a published view is advanced regardless, which settles its versions
+	}
+	err := f.advance(ctx, regions, v, p.published)
+	if !f.views.serves(v.Stamp, owned) {
+		f.views.install(v, f.shelf.Snapshot(regions, v))
+	}
+	return err
+}
+
+func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, published *view.View) error {
+	if len(regions) == 0 {
+		return nil
+	}
+	if err := failpoint.Hit("query/apply"); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, applyPatience)
+	defer cancel()
+	defer func(start time.Time) { f.metrics.applySeconds.Add(time.Since(start).Seconds()) }(time.Now())
+	return f.shelf.Advance(ctx, regions, v, published.Frontier)
+}
+
+// closeUnused frees the discarded regions that no read can reach, and reports
+// whether a read is holding anything up.
+func (f *follower) closeUnused() (draining bool) {
+	inUse, draining := f.views.inUse()
+	var unused []*sealed.Region
+	f.discarded = slices.DeleteFunc(f.discarded, func(r *sealed.Region) bool {
+		if !inUse[r] {
+			unused = append(unused, r)
+		}
+		return !inUse[r]
+	})
+	if len(unused) > 0 {
+		f.chores.Go(func() {
+			for _, r := range unused {
+				r.Close()
+			}
+			f.wake.raise()
+		})
+	}
+	return draining
+}
+
+func (f *follower) report(p plan) {
+	live, dead, bytes := 0, 0, f.shelf.Bytes()
+	states := f.views.states(p.published.Stamp)
+	for _, state := range states {
+		live, dead = live+state.Live, dead+state.Dead
+	}
+	for _, r := range slices.AppendSeq(slices.Clone(f.discarded), maps.Values(p.regions)) {
+		bytes += r.Bytes()
+	}
+	m := f.metrics
+	m.rows.WithLabelValues(f.name, "live").Set(float64(live))
+	m.rows.WithLabelValues(f.name, "dead").Set(float64(dead))
+	m.regions.WithLabelValues(f.name, "served").Set(float64(len(states)))
+	m.regions.WithLabelValues(f.name, "missing").Set(float64(len(f.owned(p.published)) - len(states)))
+	m.memory.WithLabelValues(f.name).Set(float64(bytes))
+	m.view.WithLabelValues(f.name).Set(float64(p.published.Number))
+}
+
+// close frees everything, once the last read has ended.
+func (f *follower) close() {
+	f.views.retireAll()
+	f.chores.Wait()
+	for _, draining := f.views.inUse(); draining; _, draining = f.views.inUse() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shelf.Close(slices.AppendSeq(f.discarded, maps.Values(f.regions)))
+	clear(f.regions)
+	f.metrics.forget(f.name)
+}

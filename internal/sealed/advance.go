@@ -1,0 +1,163 @@
+package sealed
+
+import (
+	"context"
+	"errors"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Advance applies to the regions whichever of v's deltas they lack. The view must
+// be the one whose frontier is published, or have a higher number than that one.
+// A region that v does not list yet takes only the deletes.
+//
+// An error stops only the regions that need the delta at fault, and they keep what
+// they have gained. Calls for different regions may run at once.
+func (s *Shelf) Advance(ctx context.Context, regions []*Region, v *view.View, published hlc.Timestamp) (err error) {
+	ids := regionIDs(v)
+	var climbers []*climber
+	for _, r := range regions {
+		if at := r.ancestor(v); at != nil {
+			r.keep(at, published)
+			id, listed := ids[r.file]
+			climbers = append(climbers, &climber{Region: r, id: id, listed: listed, at: at})
+		}
+	}
+	a := appender{pacer: s.host.newPacer()}
+	for _, delta := range v.Deltas {
+		if c := s.newClimb(delta, climbers); len(c.bySlot) > 0 {
+			err = errors.Join(err, c.apply(ctx, &a, published))
+		}
+	}
+	return err
+}
+
+func regionIDs(v *view.View) map[string]view.RegionID {
+	ids := make(map[string]view.RegionID, len(v.Regions))
+	for _, r := range v.Regions {
+		ids[r.File] = r.ID
+	}
+	return ids
+}
+
+// climber is a region on its way to a view.
+type climber struct {
+	*Region
+	id     view.RegionID
+	listed bool     // in the view, so that id means something
+	at     *version // kept
+	draft  *version // after the delta in hand; nil when there is none
+}
+
+// climb is the application of one delta to the regions that are ready for it.
+type climb struct {
+	shelf  *Shelf
+	delta  view.Delta
+	bySlot []*climber
+	byID   map[view.RegionID]*climber
+	places []place
+}
+
+func (s *Shelf) newClimb(delta view.Delta, climbers []*climber) *climb {
+	c := &climb{shelf: s, delta: delta, byID: map[view.RegionID]*climber{}}
+	for _, r := range climbers {
+		if r.at.through < delta.After || r.at.through >= delta.Through {
+			continue
+		}
+		r.draft = r.at.next(delta)
+		c.bySlot = setSlot(c.bySlot, r.slot, r)
+		if r.listed {
+			c.byID[r.id] = r
+		}
+	}
+	return c
+}
+
+// setSlot sets table[i], growing the table if it must.
+func setSlot[T any](table []*T, i slot, v *T) []*T {
+	table = append(table, make([]*T, max(0, int(i)+1-len(table)))...)
+	table[i] = v
+	return table
+}
+
+// inSlot returns table[i], or nil if the table is shorter.
+func inSlot[T any](table []*T, i slot) *T {
+	if int(i) < len(table) {
+		return table[i]
+	}
+	return nil
+}
+
+// apply kills rows, and then adds each region's section. A region keeps its new
+// version as soon as it has its section, so a retry never appends one twice.
+func (c *climb) apply(ctx context.Context, a *appender, published hlc.Timestamp) error {
+	file, err := segment.OpenDelta(ctx, c.shelf.host.store, c.delta.File)
+	if err != nil {
+		return err
+	}
+	err = file.Changed(ctx, func(batch []segment.Changed) {
+		for _, changed := range batch {
+			c.kill(changed)
+			a.step()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	wanted := func(id view.RegionID) bool { return c.byID[id] != nil }
+	err = file.Sections(ctx, wanted, func(id view.RegionID, section *segment.Block) error {
+		return c.add(ctx, a, c.byID[id], section, published)
+	})
+	if err != nil {
+		return err
+	}
+	for _, r := range c.bySlot {
+		if r != nil && r.draft != nil {
+			r.arrive(published)
+		}
+	}
+	return nil
+}
+
+// kill hides the key's rows in every region that has yet to see the change.
+func (c *climb) kill(changed segment.Changed) {
+	c.places = c.shelf.keys.find(changed.Key, c.places[:0])
+	for _, p := range c.places {
+		if r := inSlot(c.bySlot, p.slot()); r != nil && changed.Time > r.at.through && r.draft.holds(p.row(), changed.Key) {
+			r.draft.hide(p.row())
+		}
+	}
+}
+
+func (c *climb) add(ctx context.Context, a *appender, r *climber, section *segment.Block, published hlc.Timestamp) error {
+	if r.at.through > c.delta.After {
+		// The delta is a merged one, and the region has had some of its parts. A row
+		// of those that kill has spared is the very row that the section repeats.
+		section.Retain(func(i int) bool { a.step(); return !c.has(r, section.Keys[i]) })
+	}
+	first := r.columns.rows
+	if err := a.append(ctx, r.Region, section); err != nil {
+		return err
+	}
+	r.draft.show(first, r.columns)
+	r.arrive(published)
+	return nil
+}
+
+func (c *climb) has(r *climber, key schema.Key) bool {
+	c.places = c.shelf.keys.find(key, c.places[:0])
+	for _, p := range c.places {
+		if p.slot() == r.slot && r.draft.holds(p.row(), key) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *climber) arrive(published hlc.Timestamp) {
+	r.at, r.draft = r.draft, nil
+	r.keep(r.at, published)
+}

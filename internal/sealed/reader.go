@@ -1,0 +1,220 @@
+package sealed
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/cell"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+var (
+	// ErrSlow is how a quick Reader turns down a read that would hold it for long.
+	ErrSlow = errors.New("the read needs a patient reader")
+	// ErrBadDisk means that a read has just found a region Damaged.
+	ErrBadDisk = errors.New("the local copy of a region is damaged")
+)
+
+// quickKeys is how many keys a quick Reader will look up, or rows it will fetch
+// from disk: about a millisecond's worth, when the disk is not slow.
+const quickKeys = 1024
+
+// Reader answers reads, one at a time, and reuses its memory. The zero value is a
+// quick one.
+type Reader struct {
+	// Patient says that the Reader takes reads of any length, and makes way for
+	// other goroutines as it goes.
+	Patient bool
+
+	shelf   *Shelf
+	q       *read.Request
+	pacer   pacer
+	sources []*source // the first asked of them are the regions of the read in hand
+	asked   int
+	bySlot  []*source
+	top     read.Top
+	count   int64
+
+	searcher cell.Searcher
+	scanned  []*source // in the order that the searcher was given them
+	original cell.ReadOriginal
+	probing  probing
+	places   []place
+	rows     []uint32
+	floats   []float32
+}
+
+// source is a region as one read sees it.
+type source struct {
+	*part
+	visible bitmap // the live rows, less those excluded
+	private bool   // visible is a copy
+	accept  func(row uint32) bool
+}
+
+// Read answers m from a snapshot of the view that m names. The result is valid
+// until the next Read, and only while the snapshot is.
+func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
+	q := &m.Request
+	r.shelf, r.q, r.count = snap.shelf, q, 0
+	r.top.Reset(max(q.Limit, 1))
+	if r.Patient {
+		r.pacer = r.shelf.host.newPacer()
+	} else {
+		r.shelf.host.noteSearch()
+	}
+	defer r.forget()
+	if err := r.open(snap, m.Regions); err != nil {
+		return read.Result{}, err
+	}
+	switch {
+	case r.ranked() && len(q.Vector) != r.shelf.schema.Dim:
+		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
+	case q.Mode != read.Count && q.Limit == 0:
+		return read.Result{}, nil
+	case !r.Patient && len(q.Exclude) > 8*quickKeys:
+		return read.Result{}, ErrSlow
+	}
+	if err := r.gather(ctx, m); err != nil {
+		return read.Result{}, err
+	}
+	hits := r.top.Hits()
+	if err := r.fillVectors(hits); err != nil {
+		return read.Result{}, err
+	}
+	return read.Result{Hits: hits, Count: r.count}, nil
+}
+
+func (r *Reader) ranked() bool { return r.q.Mode == read.Nearest || r.q.Mode == read.Exact }
+
+func (r *Reader) open(snap *Snapshot, ids []view.RegionID) error {
+	for _, id := range ids {
+		p := snap.byID[id]
+		if p == nil || p.region.Damaged() {
+			return failure.NotServed.Errorf("region %d is not loaded", id)
+		}
+		if inSlot(r.bySlot, p.region.slot) != nil {
+			return failure.Invalid.Errorf("region %d is asked for twice", id)
+		}
+		if r.asked == len(r.sources) {
+			s := &source{}
+			s.accept = func(row uint32) bool { return s.visible.has(row) && r.passes(s, row) }
+			r.sources = append(r.sources, s)
+		}
+		s := r.sources[r.asked]
+		s.part, s.visible, s.private = p, p.live, false
+		r.bySlot = setSlot(r.bySlot, p.region.slot, s)
+		r.asked++
+	}
+	return nil
+}
+
+func (r *Reader) forget() {
+	for _, s := range r.sources[:r.asked] {
+		r.bySlot[s.region.slot], s.part, s.visible = nil, nil, nil
+	}
+	r.asked, r.q = 0, nil
+}
+
+func (r *Reader) step() {
+	if r.Patient {
+		r.pacer.step()
+	}
+}
+
+// gather takes the cheapest way to the answer.
+func (r *Reader) gather(ctx context.Context, m *protocol.ReadSealed) error {
+	if r.q.Mode == read.Count && r.q.Filter == nil {
+		r.countAll()
+		return nil
+	}
+	r.exclude()
+	if keys, limited, _ := r.q.Filter.Keys(); limited {
+		return r.lookUp(keys)
+	}
+	if r.q.Mode == read.Nearest {
+		return r.nearest(ctx, m)
+	}
+	for _, s := range r.sources[:r.asked] {
+		if err := r.scan(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// locate returns the visible row with that key, or a nil source.
+func (r *Reader) locate(key schema.Key) (*source, uint32) {
+	r.step()
+	r.places = r.shelf.keys.find(key, r.places[:0])
+	for _, p := range r.places {
+		if s := inSlot(r.bySlot, p.slot()); s != nil && s.visible.has(p.row()) && s.columns.key(p.row()) == key {
+			return s, p.row()
+		}
+	}
+	return nil, 0
+}
+
+func (r *Reader) countAll() {
+	for _, s := range r.sources[:r.asked] {
+		r.count += int64(s.count)
+	}
+	for _, key := range r.q.Exclude {
+		if s, _ := r.locate(key); s != nil {
+			r.count--
+		}
+	}
+}
+
+func (r *Reader) exclude() {
+	for _, key := range r.q.Exclude {
+		if s, row := r.locate(key); s != nil {
+			if !s.private {
+				s.visible, s.private = slices.Clone(s.visible), true
+			}
+			s.visible.remove(row)
+		}
+	}
+}
+
+func (r *Reader) passes(s *source, row uint32) bool {
+	r.step()
+	return r.q.Filter == nil || r.q.Filter.Match(s.columns.row(row))
+}
+
+// offer takes a row that is visible and passes the filter.
+func (r *Reader) offer(s *source, row uint32, distance float32) {
+	if r.q.Mode == read.Count {
+		r.count++
+	} else if r.top.Admits(distance) {
+		hit := read.Hit{Distance: distance}
+		if r.q.WantAttrs {
+			hit.Key, hit.Attrs = s.columns.row(row)
+		} else {
+			hit.Key = s.columns.key(row)
+		}
+		r.top.Offer(hit)
+	}
+}
+
+func (r *Reader) fillVectors(hits []read.Hit) error {
+	if !r.q.WantVector {
+		return nil
+	}
+	if !r.Patient && len(hits) > quickKeys {
+		return ErrSlow
+	}
+	for i := range hits {
+		vec, err := r.vector(r.locate(hits[i].Key))
+		if err != nil {
+			return err
+		}
+		hits[i].Vector = slices.Clone(vec)
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package sealed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/parcelbright/tidewater/internal/cell"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Region is a loaded base file, with the rows that deltas have added since. It is
+// known by its file, because rival views may give one ID to different regions.
+// One goroutine at a time may advance it, while any number read its snapshots.
+type Region struct {
+	shelf      *Shelf
+	slot       slot
+	file       string
+	normalized bool
+	cells      *cell.Index
+	tables     tables
+	originals  *originals
+	probes     atomic.Uint64
+	damaged    atomic.Bool
+
+	columns columns
+	// settled is the newest version that every view to come descends from.
+	settled *version
+	// tentative are later versions, oldest first, for views that may never be published.
+	tentative []*version
+}
+
+// Load reads a region's base file. The region is then at its Base, and the caller
+// must close it.
+func (s *Shelf) Load(ctx context.Context, spec *view.Region) (*Region, error) {
+	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.newRegion(spec, base.Centres)
+	if err != nil {
+		return nil, err
+	}
+	a := appender{pacer: s.host.newPacer()}
+	err = base.Blocks(ctx, func(b *segment.Block) error {
+		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
+		defer func() { <-s.host.loaders }()
+		return a.append(ctx, r, b)
+	})
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	r.settled = &version{through: spec.Base}
+	r.settled.show(0, r.columns)
+	return r, nil
+}
+
+func (s *Shelf) newRegion(spec *view.Region, centres []float32) (*Region, error) {
+	dim := s.schema.Dim
+	if len(centres)%dim != 0 {
+		return nil, fmt.Errorf("%w: the centres in %s are not of dimension %d", segment.ErrDamaged, spec.File, dim)
+	}
+	slot, err := s.takeSlot()
+	if err != nil {
+		return nil, err
+	}
+	originals, err := createOriginals(s.host.newPath(), dim)
+	if err != nil {
+		s.returnSlot(slot)
+		return nil, err
+	}
+	geometry := vector.L2
+	if spec.Normalized {
+		geometry = vector.Cosine
+	}
+	return &Region{
+		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, originals: originals,
+		cells: cell.New(geometry, dim, centres), tables: newTables(dim, centres), columns: newColumns(s.schema),
+	}, nil
+}
+
+// File returns the name of the region's base file.
+func (r *Region) File() string { return r.file }
+
+// Damaged reports whether a read has found the region's local file bad. Such a
+// region refuses every read, and must be loaded afresh.
+func (r *Region) Damaged() bool { return r.damaged.Load() }
+
+func (r *Region) damage(err error) error {
+	r.damaged.Store(true)
+	return failure.NotServed.Errorf("%w: %w", ErrBadDisk, err)
+}
+
+// Bytes returns the memory that the region holds. It must not race with Advance.
+func (r *Region) Bytes() int64 { return r.cells.Bytes() + r.columns.bytes() }
+
+// Close frees the region at once, so no snapshot that has it may still be read.
+func (r *Region) Close() {
+	pacer := r.shelf.host.newPacer()
+	for row := range r.columns.rows {
+		r.shelf.keys.remove(r.columns.key(row), placeOf(r.slot, row))
+		pacer.step()
+	}
+	r.free()
+	r.shelf.returnSlot(r.slot)
+}
+
+func (r *Region) free() {
+	r.cells.Close()
+	r.columns.free()
+	r.originals.remove()
+}
+
+// appender adds rows to regions, where no version shows them yet.
+type appender struct {
+	pacer
+	buf []float32
+}
+
+// floatsPerWrite keeps one write to the local disk well inside a slice of work.
+const floatsPerWrite = 1 << 16
+
+// append adds all of b, or none of it.
+func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err error) {
+	dim, first := r.originals.dim, r.columns.rows
+	switch {
+	case ctx.Err() != nil || b.Len() == 0:
+		return ctx.Err()
+	case b.Dim() != dim || int(slices.Max(b.Cells)) >= r.cells.Cells():
+		return fmt.Errorf("%w: rows for %s do not fit its cells", segment.ErrDamaged, r.file)
+	case int(first)+b.Len() > maxRows:
+		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
+	}
+	next := first
+	for vectors := range slices.Chunk(b.Vectors, floatsPerWrite/dim*dim) {
+		if a.buf, err = r.originals.write(next, vectors, a.buf); err != nil {
+			return err
+		}
+		next += uint32(len(vectors) / dim)
+		a.pause()
+	}
+	for i, key := range b.Keys {
+		row := first + uint32(i)
+		r.columns.append(key, b.Attrs[i])
+		r.cells.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
+		r.shelf.keys.add(key, placeOf(r.slot, row))
+		a.step()
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package sealed
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// A scan reads the originals in runs of at most runFloats. It starts a new run
+// rather than read gapFloats that it does not want, which cost about one more call.
+const (
+	runFloats = 1 << 15
+	gapFloats = 1 << 11
+)
+
+// lookUp offers the rows with those keys.
+func (r *Reader) lookUp(keys []schema.Key) error {
+	if !r.Patient && len(keys) > quickKeys {
+		return ErrSlow
+	}
+	for _, key := range keys {
+		if s, row := r.locate(key); s != nil && r.passes(s, row) {
+			if r.rows = append(r.rows[:0], row); !r.ranked() {
+				r.offer(s, row, 0)
+			} else if err := r.score(s, r.rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// scan offers every row of a region, at its exact distance if the read ranks them.
+func (r *Reader) scan(ctx context.Context, s *source) error {
+	if !r.Patient {
+		return ErrSlow
+	}
+	stride := s.region.originals.stride()
+	run := r.rows[:0]
+	for row := range s.visible.all() {
+		if !r.passes(s, row) {
+			continue
+		}
+		if !r.ranked() {
+			r.offer(s, row, 0)
+			continue
+		}
+		if len(run) > 0 && (int(row-run[0])*stride >= runFloats || int(row-run[len(run)-1]-1)*stride > gapFloats) {
+			if err := r.score(s, run); err != nil {
+				return err
+			}
+			run = run[:0]
+		}
+		run = append(run, row)
+	}
+	if r.rows = run; len(run) > 0 {
+		if err := r.score(s, run); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// score offers some rows, which are near each other and rising, at their exact distances.
+func (r *Reader) score(s *source, run []uint32) error {
+	if err := r.fetch(s, run[0], run[len(run)-1]); err != nil {
+		return err
+	}
+	for _, row := range run {
+		vec, err := s.region.originals.verify(run[0], row, r.floats)
+		if err != nil {
+			return s.region.damage(err)
+		}
+		r.offer(s, row, r.q.Metric.Distance(r.q.Vector, vec))
+	}
+	return nil
+}
+
+// vector returns a row's original vector, which is valid until the next fetch.
+func (r *Reader) vector(s *source, row uint32) ([]float32, error) {
+	if err := r.fetch(s, row, row); err != nil {
+		return nil, err
+	}
+	vec, err := s.region.originals.verify(row, row, r.floats)
+	if err != nil {
+		return nil, s.region.damage(err)
+	}
+	return vec, nil
+}
+
+func (r *Reader) fetch(s *source, first, last uint32) error {
+	n := int(last-first+1) * s.region.originals.stride()
+	r.floats = slices.Grow(r.floats[:0], n)[:n]
+	if err := s.region.originals.read(first, r.floats); err != nil {
+		return s.region.damage(err)
+	}
+	return nil
+}
