@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/milvus"
+	"github.com/parcelbright/tidewater/internal/query"
 	"github.com/parcelbright/tidewater/internal/stream"
 )
 
@@ -36,7 +37,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 			p.roles, p.stream = append(p.roles, server), server
 
 		case cluster.Query:
-
+			p.roles = append(p.roles, query.New(env))
 		case cluster.Index:
 			p.roles = append(p.roles, indexer.New(env))
 

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -36,11 +37,13 @@ type follower struct {
 	wake        signal
 	chores      sync.WaitGroup // loading and closing regions
 
-	mu        sync.Mutex   // guards the fields below
+	mu        sync.Mutex // guards the fields below
+	metric    vector.Metric
 	published *view.View   // the newest known
 	prepared  []*view.View // numbered above published, in order of arrival
 	preloads  map[string]preload
-	regions   map[string]*sealed.Region // by file; only the follower's goroutine advances them
+	loaded    []*sealed.Region          // and yet to join regions
+	regions   map[string]*sealed.Region // by file; only the follower's goroutine changes it, or them
 	loading   map[string]bool           // by file
 	loads     int                       // under way
 	progress  chan struct{}             // closed and replaced after each step
@@ -76,10 +79,14 @@ func (f *follower) owned(v *view.View) (regions []view.Region) {
 
 func (f *follower) serves(v *view.View) bool { return f.views.serves(v.Stamp, f.owned(v)) }
 
-// notice takes the newest published view, which may be nil or no news.
-func (f *follower) notice(v *view.View) {
+// notice takes the metric and the newest published view, which may be nil or no news.
+func (f *follower) notice(metric vector.Metric, v *view.View) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if metric != f.metric {
+		f.metric = metric
+		f.wake.raise()
+	}
 	if v != nil && v.Number > f.published.Number {
 		f.published = v
 		f.prepared = slices.DeleteFunc(f.prepared, func(p *view.View) bool { return p.Number <= v.Number })

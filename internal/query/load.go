@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -20,33 +21,34 @@ const (
 	loadPatience = 5 * time.Minute
 )
 
-// startLoad loads the wanted regions that are missing, as one batch, so that they
-// share one pass over the deltas. The caller holds f.mu.
+// startLoad loads the wanted regions that are missing, or encoded for an earlier
+// metric, as one batch that shares a pass over the deltas. The caller holds f.mu.
 func (f *follower) startLoad(ctx context.Context, wanted map[string]view.Region) {
 	if f.loads == maxLoads {
 		return
 	}
 	var batch []view.Region
 	for file, r := range wanted {
-		if f.regions[file] == nil && !f.loading[file] {
+		if have := f.regions[file]; (have == nil || !have.Suits(f.metric)) && !f.loading[file] {
 			f.loading[file], batch = true, append(batch, r)
 		}
 	}
 	if len(batch) > 0 {
 		f.loads++
-		f.chores.Go(func() { f.load(ctx, batch) })
+		metric := f.metric
+		f.chores.Go(func() { f.load(ctx, batch, metric) })
 	}
 }
 
 // load runs beside the follower's goroutine, and hands it regions that are nearly
 // current, so that the regions already in service never wait for new ones.
-func (f *follower) load(ctx context.Context, batch []view.Region) {
+func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.Metric) {
 	regions := make([]*sealed.Region, len(batch))
 	var group errgroup.Group
 	group.SetLimit(f.parallelism)
 	for i := range batch {
 		group.Go(func() (err error) {
-			regions[i], err = f.loadBase(ctx, &batch[i])
+			regions[i], err = f.loadBase(ctx, &batch[i], metric)
 			return err
 		})
 	}
@@ -56,7 +58,10 @@ func (f *follower) load(ctx context.Context, batch []view.Region) {
 	published := f.published
 	f.mu.Unlock()
 	_ = f.advance(ctx, regions, published, published) // the next step tries again, and reports
-	f.adopt(regions)
+	f.mu.Lock()
+	f.loaded = append(f.loaded, regions...)
+	f.mu.Unlock()
+	f.wake.raise()
 	if err != nil && ctx.Err() == nil {
 		f.log.Warn("cannot load a region", "err", err)
 		f.metrics.failures.WithLabelValues("load").Inc()
@@ -74,14 +79,14 @@ func (f *follower) load(ctx context.Context, batch []view.Region) {
 	f.wake.raise()
 }
 
-func (f *follower) loadBase(ctx context.Context, spec *view.Region) (*sealed.Region, error) {
+func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
 	if err := failpoint.Hit("query/load"); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadPatience)
 	defer cancel()
 	start := time.Now()
-	r, err := f.shelf.Load(ctx, spec)
+	r, err := f.shelf.Load(ctx, spec, metric)
 	if err == nil {
 		f.metrics.loadSeconds.Add(time.Since(start).Seconds())
 		f.metrics.loadedRows.Add(float64(spec.Rows))
@@ -89,14 +94,16 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region) (*sealed.Reg
 	return r, err
 }
 
-func (f *follower) adopt(regions []*sealed.Region) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, r := range regions {
+// adopt takes in the regions that have been loaded. The caller holds f.mu.
+func (f *follower) adopt(now time.Time) {
+	for _, r := range f.loaded {
+		if old := f.regions[r.File()]; old != nil {
+			f.discarded = append(f.discarded, old)
+		}
 		f.regions[r.File()] = r
 		if pre, ok := f.preloads[r.File()]; ok {
-			f.preloads[r.File()] = preload{pre.region, time.Now().Add(preloadKeep)}
+			f.preloads[r.File()] = preload{pre.region, now.Add(preloadKeep)}
 		}
 	}
-	f.wake.raise()
+	f.loaded = nil
 }

@@ -103,7 +103,7 @@ func (s *Server) notice(context.Context) {
 		if next[c.ID] = old[c.ID]; next[c.ID] == nil {
 			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
 		}
-		next[c.ID].notice(s.node.State.View(c.ID))
+		next[c.ID].notice(c.Metric, s.node.State.View(c.ID))
 	}
 	if old == nil || !maps.Equal(old, next) {
 		s.followers.Store(&next)

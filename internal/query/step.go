@@ -67,6 +67,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 func (f *follower) plan(ctx context.Context, now time.Time) plan {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.adopt(now)
 	p := plan{published: f.published, prepared: slices.Clone(f.prepared)}
 	wanted := map[string]view.Region{}
 	for _, r := range f.owned(p.published) {
@@ -112,17 +113,17 @@ func (f *follower) recall(wanted map[string]view.Region) {
 // serve brings this node's loaded regions to v, and serves those that get there.
 func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	var regions []*sealed.Region
-	owned := f.owned(v)
-	for _, spec := range owned {
+	for _, spec := range f.owned(v) {
 		if r := p.regions[spec.File]; r != nil {
 			regions = append(regions, r)
 		}
 	}
-	if v != p.published && f.views.serves(v.Stamp, owned) {
+	served := f.views.has(v.Stamp, regions)
+	if served && v != p.published {
 		return nil // but a published view is advanced regardless, which settles its versions
 	}
 	err := f.advance(ctx, regions, v, p.published)
-	if !f.views.serves(v.Stamp, owned) {
+	if !served {
 		f.views.install(v, f.shelf.Snapshot(regions, v))
 	}
 	return err
@@ -190,7 +191,7 @@ func (f *follower) close() {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.shelf.Close(slices.AppendSeq(f.discarded, maps.Values(f.regions)))
+	f.shelf.Close(slices.AppendSeq(append(f.discarded, f.loaded...), maps.Values(f.regions)))
 	clear(f.regions)
 	f.metrics.forget(f.name)
 }

@@ -59,6 +59,14 @@ func (s *views) serves(stamp uint64, regions []view.Region) bool {
 	return !slices.ContainsFunc(regions, func(r view.Region) bool { return v == nil || !v.Serves(r.ID) })
 }
 
+// has reports whether a view is being served, from just these regions, by rising ID.
+func (s *views) has(stamp uint64, regions []*sealed.Region) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	v := s.byStamp[stamp]
+	return v != nil && slices.Equal(slices.Collect(v.Regions()), regions)
+}
+
 func (s *views) states(stamp uint64) []protocol.RegionState {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

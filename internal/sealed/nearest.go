@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // quickCells is how many cells a quick Reader will search: some milliseconds' worth.
@@ -14,7 +13,7 @@ const quickCells = 4096
 func (r *Reader) nearest(ctx context.Context, m *protocol.ReadSealed) error {
 	r.scanned = r.scanned[:0]
 	for _, s := range r.sources[:r.asked] {
-		if s.region.normalized == (r.q.Metric == vector.Cosine) {
+		if s.region.metric == r.q.Metric {
 			r.scanned = append(r.scanned, s)
 		} else if err := r.scan(ctx, s); err != nil { // its codes were made for another metric
 			return err

@@ -7,15 +7,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
-// tables finds a region's cells near a query, under each metric.
-type tables [vector.Cosine + 1]*router.Table
-
-func newTables(dim int, centres []float32) (t tables) {
-	pieces := []*router.Piece{router.NewPiece(dim, centres)}
-	for metric := range t {
-		t[metric] = router.NewTable(vector.Metric(metric), pieces)
-	}
-	return t
+func newTable(metric vector.Metric, dim int, centres []float32) *router.Table {
+	return router.NewTable(metric, []*router.Piece{router.NewPiece(dim, centres)})
 }
 
 // probing is the memory in which a Reader chooses cells.
@@ -61,9 +54,12 @@ func (r *Reader) selectivity() float64 {
 	return float64(passed) / float64(tried)
 }
 
-// effort returns how many of a region's cells to search.
-func effort(cells int, width float64) float64 {
-	return math.Ceil(width * 4 * math.Pow(float64(cells), 0.36))
+// effort returns how many of a region's cells to search, when the collection has
+// that many rows. The more there are, the nearer a region's share of the answer lies.
+// It is fitted to a recall of 0.96 on the synthetic workload, at 1M and 10M rows in
+// regions of 10 to 4,000 cells: see journal/query-node.md.
+func effort(cells, rows int, width float64) float64 {
+	return math.Round(1 + width*1.22*math.Pow(float64(max(rows, 1))/1e6, -0.235)*math.Sqrt(float64(cells)))
 }
 
 // probe starts a search of the nearest cells of each region. It returns how many
@@ -73,9 +69,9 @@ func (r *Reader) probe(width float64) (n int, all bool) {
 	p := &r.probing
 	p.cells, all = p.cells[:0], true
 	for _, s := range r.scanned {
-		table, start := s.region.tables[r.q.Metric], len(p.cells)
+		table, start := s.region.table, len(p.cells)
 		if table.Cells() > 0 {
-			p.probes = table.Route(r.q.Vector, effort(table.Cells(), width), p.probes[:0])
+			p.probes = table.Route(r.q.Vector, effort(table.Cells(), r.viewRows, width), p.probes[:0])
 			for _, probe := range p.probes {
 				p.cells = append(p.cells, probe.Cell)
 			}

@@ -31,14 +31,15 @@ type Reader struct {
 	// other goroutines as it goes.
 	Patient bool
 
-	shelf   *Shelf
-	q       *read.Request
-	pacer   pacer
-	sources []*source // the first asked of them are the regions of the read in hand
-	asked   int
-	bySlot  []*source
-	top     read.Top
-	count   int64
+	shelf    *Shelf
+	viewRows int
+	q        *read.Request
+	pacer    pacer
+	sources  []*source // the first asked of them are the regions of the read in hand
+	asked    int
+	bySlot   []*source
+	top      read.Top
+	count    int64
 
 	searcher cell.Searcher
 	scanned  []*source // in the order that the searcher was given them
@@ -61,7 +62,7 @@ type source struct {
 // until the next Read, and only while the snapshot is.
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
-	r.shelf, r.q, r.count = snap.shelf, q, 0
+	r.shelf, r.viewRows, r.q, r.count = snap.shelf, snap.rows, q, 0
 	r.top.Reset(max(q.Limit, 1))
 	if r.Patient {
 		r.pacer = r.shelf.host.newPacer()

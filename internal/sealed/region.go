@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -21,8 +22,9 @@ type Region struct {
 	slot       slot
 	file       string
 	normalized bool
+	metric     vector.Metric // of the codes
 	cells      *cell.Index
-	tables     tables
+	table      *router.Table
 	originals  *originals
 	probes     atomic.Uint64
 	damaged    atomic.Bool
@@ -34,14 +36,14 @@ type Region struct {
 	tentative []*version
 }
 
-// Load reads a region's base file. The region is then at its Base, and the caller
-// must close it.
-func (s *Shelf) Load(ctx context.Context, spec *view.Region) (*Region, error) {
+// Load reads a region's base file, and encodes it for the collection's metric. The
+// region is then at its Base, and the caller must close it.
+func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
 	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.newRegion(spec, base.Centres)
+	r, err := s.newRegion(spec, base.Centres, encoding(spec.Normalized, metric))
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +62,7 @@ func (s *Shelf) Load(ctx context.Context, spec *view.Region) (*Region, error) {
 	return r, nil
 }
 
-func (s *Shelf) newRegion(spec *view.Region, centres []float32) (*Region, error) {
+func (s *Shelf) newRegion(spec *view.Region, centres []float32, metric vector.Metric) (*Region, error) {
 	dim := s.schema.Dim
 	if len(centres)%dim != 0 {
 		return nil, fmt.Errorf("%w: the centres in %s are not of dimension %d", segment.ErrDamaged, spec.File, dim)
@@ -74,15 +76,26 @@ func (s *Shelf) newRegion(spec *view.Region, centres []float32) (*Region, error)
 		s.returnSlot(slot)
 		return nil, err
 	}
-	geometry := vector.L2
-	if spec.Normalized {
-		geometry = vector.Cosine
-	}
 	return &Region{
-		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, originals: originals,
-		cells: cell.New(geometry, dim, centres), tables: newTables(dim, centres), columns: newColumns(s.schema),
+		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: metric, originals: originals,
+		cells: cell.New(metric, dim, centres), table: newTable(metric, dim, centres), columns: newColumns(s.schema),
 	}, nil
 }
+
+// encoding returns the metric for a region's codes. That is the collection's own,
+// unless the cells were drawn for another: then searches are exact until compaction.
+func encoding(normalized bool, metric vector.Metric) vector.Metric {
+	switch {
+	case normalized:
+		return vector.Cosine
+	case metric == vector.Cosine:
+		return vector.L2
+	}
+	return metric
+}
+
+// Suits reports whether loading the region again for that metric would gain nothing.
+func (r *Region) Suits(metric vector.Metric) bool { return r.metric == encoding(r.normalized, metric) }
 
 // File returns the name of the region's base file.
 func (r *Region) File() string { return r.file }

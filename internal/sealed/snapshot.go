@@ -11,6 +11,7 @@ import (
 // be read until one of its regions is closed.
 type Snapshot struct {
 	shelf *Shelf
+	rows  int    // in the base files of the whole view
 	parts []part // by rising ID
 	byID  map[view.RegionID]*part
 }
@@ -30,6 +31,7 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	}
 	snap := &Snapshot{shelf: s, byID: make(map[view.RegionID]*part, len(regions))}
 	for _, spec := range v.Regions {
+		snap.rows += spec.Rows
 		if r := byFile[spec.File]; r != nil {
 			if at := r.ancestor(v); at != nil && at.through == v.Frontier {
 				snap.parts = append(snap.parts, part{spec.ID, r, at})
@@ -42,7 +44,7 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	return snap
 }
 
-// Regions yields every region that the snapshot needs kept open.
+// Regions yields every region that the snapshot needs kept open, by rising ID.
 func (s *Snapshot) Regions() iter.Seq[*Region] {
 	return func(yield func(*Region) bool) {
 		for _, p := range s.parts {

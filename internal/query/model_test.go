@@ -1,0 +1,154 @@
+package query
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// TestModel takes a node through seals, compactions, merges and moves. Some views are
+// abandoned for rivals, and the node hears of some late, or never. At every view that
+// it was told of, every kind of read must agree with a map.
+func TestModel(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			h := start(t, seed, []schema.Type{schema.Int64, schema.String}[seed%2], vector.Metric(seed%3))
+			h.publish(h.seal(h.draft()))
+			var served []*world
+			for range 100 {
+				if h.rand.IntN(4) == 0 {
+					rival := h.change()
+					h.prepare(rival)
+					h.check(rival)
+				}
+				next := h.change()
+				switch h.rand.IntN(6) {
+				case 0, 1: // the node is cut off
+					h.now = next
+					continue
+				case 2: // it misses the Prepare
+					h.publish(next)
+				case 3: // it misses the notice
+					h.prepare(next)
+					h.now = next
+				default:
+					h.preload(next)
+					h.prepare(next)
+					h.publish(next)
+				}
+				served = append(served, next)
+				h.check(next)
+				h.check(served[h.rand.IntN(len(served))])
+			}
+		})
+	}
+}
+
+func (h *harness) change() *world {
+	w := h.draft()
+	for _, change := range []func(*world) *world{h.compact, h.merge, h.move} {
+		if h.rand.IntN(4) == 0 {
+			change(w)
+		}
+	}
+	if h.rand.IntN(8) > 0 {
+		h.seal(w)
+	}
+	return w
+}
+
+func (h *harness) preload(w *world) {
+	draft := view.View{Collection: w.Collection, Regions: []view.Region{w.Regions[h.rand.IntN(len(w.Regions))]}}
+	draft.Regions[0].ID = 1 // which means nothing
+	_, err := protocol.Ask[struct{}](h.Context(), h.node.Net, h.node.Net.Self(), protocol.KindPreload, draft)
+	h.must(err)
+}
+
+func (h *harness) randomRequest(mode read.Mode) read.Request {
+	q := read.Request{Mode: mode, Metric: h.def.Metric, Vector: h.floats(dim), Limit: 1 + h.rand.IntN(keySpace)>>h.rand.IntN(7)}
+	q.WantAttrs, q.WantVector = h.rand.IntN(2) == 0, h.rand.IntN(2) == 0
+	for _, n := range h.rand.Perm(keySpace)[:h.rand.IntN(2)*50] {
+		q.Exclude = append(q.Exclude, h.key(n))
+	}
+	keys := `""`
+	if h.def.Schema.Key.Type == schema.Int64 {
+		keys = "0"
+	}
+	for range 20 {
+		keys += ", " + h.key(1+h.rand.IntN(keySpace)).String()
+	}
+	if filters := []string{"price < 50", "price == 7", "id in [" + keys + "]", "price > 30 and id in [" + keys + "]"}; h.rand.IntN(2) == 0 {
+		var err error
+		q.Filter, err = filter.Parse(filters[h.rand.IntN(len(filters))], &h.def.Schema, nil)
+		h.must(err)
+	}
+	return q
+}
+
+// matching returns every row that q could return, best first.
+func (w *world) matching(regions []view.RegionID, q *read.Request) (hits []read.Hit) {
+	for key, row := range w.rows {
+		if slices.Contains(regions, row.region) && !slices.Contains(q.Exclude, key) && q.Filter.Match(key, row.Attrs) {
+			hit := read.Hit{Row: row.Row}
+			if q.Mode <= read.Exact {
+				hit.Distance = q.Metric.Distance(q.Vector, row.Vector)
+			}
+			hits = append(hits, hit)
+		}
+	}
+	slices.SortFunc(hits, read.Compare)
+	return hits
+}
+
+func (h *harness) check(w *world) {
+	for mode := range read.Count + 1 {
+		regions := slices.DeleteFunc(w.owned(), func(view.RegionID) bool { return h.rand.IntN(5) == 0 })
+		q := h.randomRequest(mode)
+		got, err := h.read(w, regions, q)
+		h.must(err)
+		if err := compare(&q, got, w.matching(regions, &q)); err != nil {
+			h.Fatalf("view %d, mode %d, limit %d: %v", w.Number, mode, q.Limit, err)
+		}
+	}
+}
+
+func compare(q *read.Request, got read.Result, all []read.Hit) error {
+	if q.Mode == read.Count {
+		if int(got.Count) != len(all) {
+			return fmt.Errorf("counted %d rows of %d", got.Count, len(all))
+		}
+		return nil
+	}
+	if len(got.Hits) != min(q.Limit, len(all)) || !slices.IsSortedFunc(got.Hits, read.Compare) {
+		return fmt.Errorf("%d hits, perhaps out of order, when %d rows match", len(got.Hits), len(all))
+	}
+	for _, hit := range got.Hits {
+		i := slices.IndexFunc(all, func(want read.Hit) bool { return want.Key == hit.Key })
+		if i < 0 || i > 0 && q.Mode != read.Nearest {
+			return fmt.Errorf("%v is dead, repeated or out of place", hit.Key)
+		}
+		want := all[i]
+		all = slices.Delete(all, i, i+1)
+		if !q.WantAttrs {
+			want.Attrs = nil
+		}
+		if !q.WantVector {
+			want.Vector = nil
+		}
+		near := math.Abs(float64(hit.Distance-want.Distance)) <= 0.01*math.Abs(float64(want.Distance))+1e-6
+		if !near || !bytes.Equal(hit.Attrs, want.Attrs) || !slices.Equal(hit.Vector, want.Vector) {
+			return fmt.Errorf("got %v, want %v", hit, want)
+		}
+	}
+	return nil
+}
