@@ -1,0 +1,159 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Key is the type of a collection's keys.
+type Key interface{ int64 | string }
+
+// Timestamp orders a collection's writes and snapshots. It is Unix milliseconds
+// shifted left by 18 bits, plus a counter.
+type Timestamp uint64
+
+// Metric is a way to compare vectors.
+type Metric string
+
+// The metrics. L2 scores are squared distances, and the others similarities.
+const (
+	L2     Metric = "L2"
+	IP     Metric = "IP"
+	Cosine Metric = "COSINE"
+)
+
+// Spec describes a collection whose rows have a key "id", a vector "vector",
+// and whatever other fields they are written with.
+type Spec struct {
+	Name   string
+	Dim    int
+	Metric Metric // L2 if empty
+	Shards int    // the cluster's default if zero
+}
+
+// Collection is one session with one collection. It is safe for concurrent use.
+type Collection[K Key] struct {
+	client *Client
+	name   string
+	// key, vector and scalars are the fields that the schema declares.
+	key, vector *schemapb.FieldSchema
+	scalars     []*schemapb.FieldSchema
+	dynamic     bool
+
+	token atomic.Uint64 // the latest write or snapshot that the session has seen
+}
+
+// Create makes a collection, unless the same one exists, and opens it.
+func Create[K Key](ctx context.Context, c *Client, spec Spec) (*Collection[K], error) {
+	key := &schemapb.FieldSchema{Name: "id", IsPrimaryKey: true, DataType: keyType[K]()}
+	if key.DataType == schemapb.DataType_VarChar {
+		key.TypeParams = pairs("max_length", "512")
+	}
+	schema, err := proto.Marshal(&schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{
+		key, {Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: pairs("dim", strconv.Itoa(spec.Dim))},
+	}})
+	if err == nil {
+		err = c.call(ctx, "CreateCollection", repeatable, &milvuspb.CreateCollectionRequest{
+			CollectionName: spec.Name, Schema: schema, ShardsNum: int32(spec.Shards), ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
+		}, &commonpb.Status{})
+	}
+	if err == nil {
+		err = c.call(ctx, "CreateIndex", repeatable, &milvuspb.CreateIndexRequest{
+			CollectionName: spec.Name, FieldName: "vector", ExtraParams: pairs("metric_type", string(cmp.Or(spec.Metric, L2))),
+		}, &commonpb.Status{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Open[K](ctx, c, spec.Name)
+}
+
+// Open starts a session with a collection, however it was created.
+func Open[K Key](ctx context.Context, c *Client, name string) (*Collection[K], error) {
+	var reply milvuspb.DescribeCollectionResponse
+	if err := c.call(ctx, "DescribeCollection", reads, &milvuspb.DescribeCollectionRequest{CollectionName: name}, &reply); err != nil {
+		return nil, err
+	}
+	collection := &Collection[K]{client: c, name: name, dynamic: reply.Schema.GetEnableDynamicField()}
+	for _, f := range reply.Schema.GetFields() {
+		switch {
+		case f.IsPrimaryKey:
+			collection.key = f
+		case f.DataType == schemapb.DataType_FloatVector:
+			collection.vector = f
+		default:
+			collection.scalars = append(collection.scalars, f)
+		}
+	}
+	if have := collection.key.GetDataType(); have != keyType[K]() {
+		return nil, refuse("collection %q has keys of type %v, not %v", name, have, keyType[K]())
+	}
+	return collection, nil
+}
+
+// Drop removes a collection, if it exists, and everything in it.
+func (c *Client) Drop(ctx context.Context, name string) error {
+	return c.call(ctx, "DropCollection", once, &milvuspb.DropCollectionRequest{CollectionName: name}, &commonpb.Status{})
+}
+
+// Token returns what the session has seen, so that another can Observe it.
+func (c *Collection[K]) Token() Timestamp { return Timestamp(c.token.Load()) }
+
+// Observe makes every later read at the Session level reflect t.
+func (c *Collection[K]) Observe(t Timestamp) {
+	for old := c.token.Load(); old < uint64(t) && !c.token.CompareAndSwap(old, uint64(t)); {
+		old = c.token.Load()
+	}
+}
+
+// Flush waits until every earlier write is sealed. Writes are durable and
+// visible without it.
+func (c *Collection[K]) Flush(ctx context.Context) error {
+	var started milvuspb.FlushResponse
+	var state milvuspb.GetFlushStateResponse
+	err := c.client.call(ctx, "Flush", reads, &milvuspb.FlushRequest{CollectionNames: []string{c.name}}, &started)
+	for err == nil && !state.Flushed {
+		err = c.poll(ctx, "GetFlushState", &milvuspb.GetFlushStateRequest{CollectionName: c.name, FlushTs: started.CollFlushTs[c.name]}, &state)
+	}
+	return err
+}
+
+// Compact waits until rows deleted earlier are dropped from the sealed files.
+func (c *Collection[K]) Compact(ctx context.Context) error {
+	var started milvuspb.ManualCompactionResponse
+	var state milvuspb.GetCompactionStateResponse
+	err := c.client.call(ctx, "ManualCompaction", reads, &milvuspb.ManualCompactionRequest{CollectionName: c.name}, &started)
+	for err == nil && state.State != commonpb.CompactionState_Completed {
+		err = c.poll(ctx, "GetCompactionState", &milvuspb.GetCompactionStateRequest{CompactionID: started.CompactionID}, &state)
+	}
+	return err
+}
+
+func (c *Collection[K]) poll(ctx context.Context, method string, request, reply proto.Message) error {
+	if err := sleep(ctx, 50*time.Millisecond); err != nil {
+		return err
+	}
+	return c.client.call(ctx, method, reads, request, reply)
+}
+
+func keyType[K Key]() schemapb.DataType {
+	if _, ok := any(*new(K)).(string); ok {
+		return schemapb.DataType_VarChar
+	}
+	return schemapb.DataType_Int64
+}
+
+func pairs(keysAndValues ...string) (list []*commonpb.KeyValuePair) {
+	for i := 0; i < len(keysAndValues); i += 2 {
+		list = append(list, &commonpb.KeyValuePair{Key: keysAndValues[i], Value: keysAndValues[i+1]})
+	}
+	return list
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+)
+
+// Level is how fresh a read must be.
+type Level uint8
+
+// The levels.
+const (
+	Session    Level = iota // reflects all that this session has written or read
+	Strong                  // reflects every write acknowledged before it was sent
+	Bounded                 // is at most MaxStaleness old
+	Eventually              // is whatever the gateway has
+)
+
+var levels = map[Level]commonpb.ConsistencyLevel{
+	Session: commonpb.ConsistencyLevel_Session, Strong: commonpb.ConsistencyLevel_Strong,
+	Bounded: commonpb.ConsistencyLevel_Bounded, Eventually: commonpb.ConsistencyLevel_Eventually,
+}
+
+// Options shape a read. The zero value is a good default.
+type Options struct {
+	Level        Level
+	MaxStaleness time.Duration // for Bounded; 2 s if zero
+	Filter       string        // a Milvus expression, such as `price < 10 and colour == "red"`
+	Fields       []string      // what to return beside the key; "*" for everything
+	Exact        bool          // makes a search compare with every row
+	Recall       float64       // that a search aims for; at least 0.95 if zero
+}
+
+// Hit is a row that a read found.
+type Hit[K Key] struct {
+	Row[K]
+	Score float32 // in a search
+}
+
+// Result is the answer to a read.
+type Result[K Key] struct {
+	Hits     []Hit[K]  // best first, or by rising key
+	Count    int64     // in the answer to Count
+	Snapshot Timestamp // the answer reflects every write at or before it
+}
+
+// Search returns the k rows nearest a vector.
+func (c *Collection[K]) Search(ctx context.Context, vector []float32, k int, o Options) (Result[K], error) {
+	vectors, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{codec.FloatBytes(vector)}},
+	}})
+	if err != nil {
+		return Result[K]{}, err
+	}
+	request := &milvuspb.SearchRequest{
+		CollectionName: c.name, Dsl: o.Filter, OutputFields: o.Fields, SearchParams: o.params("topk", strconv.Itoa(k)),
+		ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
+		SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: vectors},
+	}
+	var reply milvuspb.SearchResults
+	if err := c.read(ctx, "Search", request, &reply); err != nil {
+		return Result[K]{}, err
+	}
+	found := reply.GetResults()
+	hits, err := c.hits(keysIn[K](found.GetIds().GetIntId(), found.GetIds().GetStrId()), found.GetFieldsData())
+	for i := range hits {
+		hits[i].Score = found.Scores[i]
+	}
+	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
+}
+
+// Get returns those of the rows that exist. It takes no Filter.
+func (c *Collection[K]) Get(ctx context.Context, keys []K, o Options) (Result[K], error) {
+	if o.Filter != "" {
+		return Result[K]{}, refuse("Get takes no filter")
+	}
+	request := c.queryRequest(o)
+	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
+	return c.query(ctx, request)
+}
+
+// Query returns the rows with the lowest keys, or all of them if limit is 0.
+func (c *Collection[K]) Query(ctx context.Context, limit int, o Options) (Result[K], error) {
+	return c.query(ctx, c.queryRequest(o, "limit", strconv.Itoa(cmp.Or(limit, -1))))
+}
+
+// Count counts rows.
+func (c *Collection[K]) Count(ctx context.Context, o Options) (Result[K], error) {
+	o.Fields = []string{"count(*)"}
+	var reply milvuspb.QueryResults
+	if err := c.read(ctx, "Query", c.queryRequest(o), &reply); err != nil {
+		return Result[K]{}, err
+	}
+	return Result[K]{Count: reply.FieldsData[0].GetScalars().GetLongData().Data[0], Snapshot: Timestamp(reply.SessionTs)}, nil
+}
+
+func (c *Collection[K]) queryRequest(o Options, params ...string) *milvuspb.QueryRequest {
+	return &milvuspb.QueryRequest{
+		CollectionName: c.name, Expr: o.Filter, OutputFields: o.Fields, QueryParams: o.params(params...),
+		ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
+	}
+}
+
+func (c *Collection[K]) query(ctx context.Context, request *milvuspb.QueryRequest) (Result[K], error) {
+	var reply milvuspb.QueryResults
+	if err := c.read(ctx, "Query", request, &reply); err != nil {
+		return Result[K]{}, err
+	}
+	var keys []K
+	for _, column := range reply.FieldsData {
+		if column.FieldName == c.key.Name {
+			keys = keysIn[K](column.GetScalars().GetLongData(), column.GetScalars().GetStringData())
+		}
+	}
+	hits, err := c.hits(keys, reply.FieldsData)
+	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
+}
+
+func (c *Collection[K]) read(ctx context.Context, method string, request, reply proto.Message) error {
+	if err := c.client.call(ctx, method, reads, request, reply); err != nil {
+		return err
+	}
+	token, err := strconv.ParseUint(statusIn(reply).GetExtraInfo()["session_token"], 10, 64)
+	if err != nil {
+		return refuse("the reply has no session token, so the server is not Tidewater")
+	}
+	c.Observe(Timestamp(token))
+	return nil
+}
+
+func (c *Collection[K]) guarantee(level Level) uint64 {
+	if level == Session {
+		return max(c.token.Load(), 1) // 0 would ask for Strong
+	}
+	return 0
+}
+
+func (o Options) params(params ...string) []*commonpb.KeyValuePair {
+	if o.Level == Session {
+		params = append(params, "tracks_reads", "true")
+	}
+	if o.MaxStaleness != 0 {
+		params = append(params, "max_staleness_ms", strconv.FormatInt(o.MaxStaleness.Milliseconds(), 10))
+	}
+	if o.Exact {
+		params = append(params, "exact", "true")
+	}
+	if o.Recall != 0 {
+		params = append(params, "recall", strconv.FormatFloat(o.Recall, 'g', -1, 64))
+	}
+	return pairs(params...)
+}

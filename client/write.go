@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+)
+
+// writeLife is how long, by the cluster's clock, any attempt at a write may
+// apply. Shards remember the write's ID for that long. It allows for the last
+// attempt, and for a clock here that is some seconds slow.
+const writeLife = 3 * retryFor
+
+// Row is one row. Fields holds everything but its key and its vector.
+type Row[K Key] struct {
+	Key    K
+	Vector []float32
+	Fields map[string]any
+}
+
+// Insert writes rows, each replacing any with its key, and returns the write's
+// timestamp. It is atomic on each shard.
+func (c *Collection[K]) Insert(ctx context.Context, rows ...Row[K]) (Timestamp, error) {
+	columns, err := c.columns(rows)
+	if err != nil {
+		return 0, err
+	}
+	request := &milvuspb.UpsertRequest{CollectionName: c.name, FieldsData: columns, NumRows: uint32(len(rows))}
+	return c.write(identified(ctx), "Upsert", repeatable, request)
+}
+
+// Delete removes rows. Once it has succeeded no later read returns them, through
+// any gateway, unless that read opts for more staleness than the default.
+func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error) {
+	request := &milvuspb.DeleteRequest{CollectionName: c.name}
+	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
+	return c.write(identified(ctx), "Delete", repeatable, request)
+}
+
+// DeleteWhere removes the rows that pass a filter. It is not retried once an
+// attempt may have applied, since the next would also match newer rows.
+func (c *Collection[K]) DeleteWhere(ctx context.Context, filter string) (Timestamp, error) {
+	return c.write(ctx, "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, Expr: filter})
+}
+
+func (c *Collection[K]) write(ctx context.Context, method string, effect effect, request proto.Message) (Timestamp, error) {
+	var reply milvuspb.MutationResult
+	if err := c.client.call(ctx, method, effect, request, &reply); err != nil {
+		return 0, err
+	}
+	c.Observe(Timestamp(reply.Timestamp))
+	return Timestamp(reply.Timestamp), nil
+}
+
+// identified gives all attempts at one write the same ID, so that a late one
+// cannot undo whatever came after the first.
+func identified(ctx context.Context) context.Context {
+	var id [16]byte
+	rand.Read(id[:])
+	return metadata.AppendToOutgoingContext(ctx,
+		"tidewater-retry-id", hex.EncodeToString(id[:]),
+		"tidewater-retry-expiry", strconv.FormatInt(time.Now().Add(writeLife).UnixMilli(), 10))
+}
+
+// keyFilter passes the keys beside the filter's text, where they need no escaping.
+func (c *Collection[K]) keyFilter(keys []K) (string, map[string]*schemapb.TemplateValue) {
+	list := &schemapb.TemplateArrayValue{}
+	switch keys := any(keys).(type) {
+	case []int64:
+		list.Data = &schemapb.TemplateArrayValue_LongData{LongData: &schemapb.LongArray{Data: keys}}
+	case []string:
+		list.Data = &schemapb.TemplateArrayValue_StringData{StringData: &schemapb.StringArray{Data: keys}}
+	}
+	return c.key.Name + " in {keys}", map[string]*schemapb.TemplateValue{"keys": {Val: &schemapb.TemplateValue_ArrayVal{ArrayVal: list}}}
+}
