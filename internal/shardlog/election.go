@@ -103,8 +103,7 @@ func (r *Replica) heard(from transport.Addr, m *pb.Message) {
 	switch {
 	case m.GetTerm() < r.log.hard.term:
 	case fromLeader(m):
-		r.election = election{leader: m.GetFrom()}
-		r.election.timeout = electionTimeout + r.stagger()
+		r.awaitLeader(m.GetFrom())
 		r.recovery.inquiry = nil
 		if r.recovery.target == 0 {
 			r.recovery.target = m.GetCommit()
@@ -119,14 +118,36 @@ func (r *Replica) heard(from transport.Addr, m *pb.Message) {
 	}
 }
 
+// awaitLeader gives a leader a whole timeout to speak again.
+func (r *Replica) awaitLeader(id uint64) {
+	r.election = election{leader: id}
+	r.election.timeout = electionTimeout + r.stagger()
+}
+
 func fromLeader(m *pb.Message) bool {
 	return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgSnap
+}
+
+// abdicate ends the term of a leader that cannot hear a majority. Its followers
+// may still hear it, and Raft's own check can take two timeouts.
+func (r *Replica) abdicate() {
+	r.startRaft()
+	r.awaitLeader(raft.None)
+	r.announceResignation()
+}
+
+func (r *Replica) announceResignation() {
+	for _, m := range r.known.members {
+		r.greet(m.Addr, 0, 0)
+	}
 }
 
 // noteResignation brings the election forward if the leader says that it no
 // longer leads, because it has restarted or cannot hear a majority.
 func (r *Replica) noteResignation(h *hello) {
-	if r.leader != raft.None && h.id == r.leader && !h.leads && h.term >= r.log.hard.term {
+	// A hello from its days as a candidate would show no entry of this term.
+	if r.leader != raft.None && h.id == r.leader && !h.leads && h.last.term == r.log.hard.term {
+		r.recovery.resigned = h.last.term
 		_ = r.node.ForgetLeader() // It cannot fail.
 		r.election.quiet = max(r.election.quiet, loyalty)
 	}
@@ -139,11 +160,9 @@ func (r *Replica) noteRole(state *raft.SoftState) {
 	}
 	if o := r.office; o != nil && (r.leader != r.id || o.term != r.log.hard.term) {
 		r.office = nil
-		r.election = election{timeout: electionTimeout + r.stagger()}
+		r.awaitLeader(raft.None)
 		if o.term == r.log.hard.term {
-			for _, m := range r.known.members {
-				r.greet(m.Addr, 0, 0)
-			}
+			r.announceResignation()
 		}
 	}
 	if r.office == nil && r.leader == r.id {
@@ -156,17 +175,21 @@ func (r *Replica) follow() {
 	news := func(p position) bool { return p.index > r.log.hard.commit && r.log.holds(p) }
 	switch {
 	case r.leader != raft.None && news(r.committed):
-		// Raft learns of commits only from its leader. Speak for it, and ask
-		// dispatch to drop the reply.
-		r.route(&pb.Message{
-			Type: pb.MsgHeartbeat.Enum(), From: new(r.leader), To: new(r.id),
-			Term: new(r.log.hard.term), Commit: new(r.committed.index), Context: noReply,
-		})
+		r.speakFor(r.leader, r.committed.index)
 	case r.leader == raft.None && news(r.known.since) && !r.node.HasReady():
 		// The election may depend on that roster, and no leader is left to tell of it.
 		r.log.hard.commit = r.known.since.index
 		r.startRaft()
 	}
+}
+
+// speakFor gives Raft a heartbeat from the present term's leader, which is the
+// only way to tell it who leads or what has committed.
+func (r *Replica) speakFor(leader, commit uint64) {
+	r.route(&pb.Message{
+		Type: pb.MsgHeartbeat.Enum(), From: &leader, To: new(r.id),
+		Term: new(r.log.hard.term), Commit: &commit, Context: noReply,
+	})
 }
 
 // noReply marks a heartbeat that no leader sent.

@@ -93,6 +93,7 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 			r.greet(f.addr, poll, 0)
 		}
 	}
+	o.forsaken = !r.known.majority(func(m Member) bool { return o.follower(m.Addr).quiet <= electionTimeout })
 }
 
 // watch restarts replication that has stuck because a message was lost.

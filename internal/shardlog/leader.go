@@ -29,6 +29,7 @@ type office struct {
 	share    bool // followers are owed the commit index
 	review   bool // the membership is due a look
 	resign   bool // the owner has asked it to step down
+	forsaken bool // it has not heard from a majority for an election timeout
 	yielding bool // Raft is handing over, and takes no proposals
 
 	untold time.Duration // elapsed time that Raft has yet to be told of
@@ -82,6 +83,11 @@ func (r *Replica) StepDown() {
 // govern gives Raft what the leader has queued since the last Ready.
 func (r *Replica) govern() {
 	o := r.office
+	if o.forsaken {
+		r.abdicate()
+		return
+	}
+	r.listFollowers()
 	if n := o.answered + uint64(len(o.reads)); n > o.asked {
 		o.asked = n
 		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, n))

@@ -21,42 +21,32 @@ func (r *Replica) wants(addr transport.Addr) bool {
 // nextMembers returns the leader's next step toward the wanted members, or nil.
 // A step changes one voter at most.
 //
-// Dead members go first, because every restart waits for every voter. Live ones
-// go last, when their successors can vote.
+// A voter leaves only when its successor can vote, even if it seems dead: were
+// three to pass through two, one lost disk could strand the shard for good.
 func (r *Replica) nextMembers() []Member {
-	now, followers := r.known, r.office.followers
-	for _, f := range followers {
+	now := r.known
+	for _, f := range r.office.followers {
 		m, isMember := now.byAddr(f.addr)
+		reborn := f.offer != 0 && f.offer != m.ID
 		switch {
-		case !isMember || !r.canSpare(m):
-		case !r.wants(m.Addr) && (!m.Voter || f.quiet >= 2*electionTimeout):
-			return now.without(m)
-		case f.silent() && f.offer != 0 && f.offer != m.ID:
-			return now.with(Member{ID: f.offer, Addr: m.Addr})
-		}
-	}
-	settled := true
-	for _, f := range followers {
-		m, isMember := now.byAddr(f.addr)
-		switch {
-		case m.Voter || !r.wants(f.addr):
-		case !isMember && f.offer != 0:
+		case !r.wants(f.addr):
+			if isMember && !m.Voter {
+				return now.without(m)
+			}
+		case reborn && (!isMember || f.silent() && r.canSpare(m)):
 			return now.with(Member{ID: f.offer, Addr: f.addr})
-		case isMember && r.keepsPace(f):
+		case isMember && !m.Voter && r.keepsPace(f):
 			return now.with(Member{ID: m.ID, Addr: m.Addr, Voter: true})
-		default:
-			settled = false
 		}
 	}
-	if !settled {
+	if now.voters() <= len(r.wanted) {
 		return nil
+	}
+	if m, ok := now.find(func(m Member) bool { return !r.wants(m.Addr) && m.ID != r.id && r.canSpare(m) }); ok {
+		return now.without(m)
 	}
 	if !r.wants(r.cfg.Self) {
 		r.office.resign = true // Its heir will remove it.
-		return nil
-	}
-	if m, ok := now.find(func(m Member) bool { return !r.wants(m.Addr) && r.canSpare(m) }); ok {
-		return now.without(m)
 	}
 	return nil
 }

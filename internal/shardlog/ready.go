@@ -22,7 +22,6 @@ func (r *Replica) Ready() Ready {
 	if r.node != nil {
 		r.drain()
 		if r.office != nil {
-			r.listFollowers()
 			r.govern()
 		} else {
 			r.follow()

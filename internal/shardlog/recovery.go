@@ -33,6 +33,7 @@ type recovery struct {
 	inquiry   *inquiry
 	floor     position
 	disowned  uint64 // a term whose leader credits this replica with entries that it lacks
+	resigned  uint64 // a term whose leader has resigned; its late messages would delay the election
 	target    uint64 // the first commit index heard from a leader
 	caughtUp  bool
 	muteUntil uint64 // no hellos until this write is synced
@@ -122,8 +123,10 @@ func (r *Replica) greet(to transport.Addr, ask, answer uint64) {
 	switch {
 	case !r.known.has(r.id):
 		h.offer = r.id
-	case r.recovery.disowned >= h.term, r.node == nil && r.recovery.inquiry.age >= patience:
+	case r.recovery.disowned >= h.term:
 		h.offer = r.spare
+	case r.node == nil && r.recovery.inquiry.age >= patience && r.known.voters() > 3:
+		h.offer = r.spare // In a smaller shard its log is too precious to drop.
 	}
 	r.send(to, envelope{hello: h})
 }
@@ -195,7 +198,7 @@ func (r *Replica) conclude() {
 	if q == nil || slices.ContainsFunc(r.witnesses(), func(addr transport.Addr) bool { return !q.answered(addr) }) {
 		return
 	}
-	var best position
+	best := r.log.last() // A leader's tail may be nowhere else, and yet known to be committed.
 	term, intact := r.log.hard.term, []uint64{r.id}
 	for _, a := range q.answers {
 		term, intact = max(term, a.term), append(intact, a.id)
@@ -208,11 +211,23 @@ func (r *Replica) conclude() {
 	}
 	r.recovery.inquiry = nil
 	if r.node == nil {
-		r.log.hard.term, r.log.hard.vote, r.recovery.floor = term, nobody, best
-		r.startRaft()
+		r.recovery.floor = best
+		r.resume(term, q.answers)
 	} else if best.behind(r.recovery.floor) {
 		// The floor was a tail that its holder never synced and has since lost.
 		r.recovery.floor = best
+	}
+}
+
+// resume enters Raft in a term that may already have had this replica's vote.
+func (r *Replica) resume(term uint64, answers []answer) {
+	r.log.hard.term, r.log.hard.vote = term, nobody
+	r.startRaft()
+	for _, a := range answers {
+		if a.leads && a.term == term { // Do not help to unseat it before its first heartbeat.
+			r.awaitLeader(a.id)
+			r.speakFor(a.id, 0)
+		}
 	}
 }
 
@@ -233,5 +248,5 @@ func (r *Replica) admits(m *pb.Message) bool {
 		}
 		return false
 	}
-	return !fromLeader(m) || m.GetTerm() != r.recovery.disowned
+	return !fromLeader(m) || m.GetTerm() != r.recovery.disowned && m.GetTerm() != r.recovery.resigned
 }

@@ -78,18 +78,19 @@ func (ro roster) find(match func(Member) bool) (Member, bool) {
 	return Member{}, false
 }
 
-// majority reports whether most of the voters match.
-func (ro roster) majority(match func(Member) bool) bool {
-	margin := 0
+// count returns the number of voters that match.
+func (ro roster) count(match func(Member) bool) (n int) {
 	for _, m := range ro.members {
 		if m.Voter && match(m) {
-			margin++
-		} else if m.Voter {
-			margin--
+			n++
 		}
 	}
-	return margin > 0
+	return n
 }
+
+func (ro roster) voters() int { return ro.count(func(Member) bool { return true }) }
+
+func (ro roster) majority(match func(Member) bool) bool { return 2*ro.count(match) > ro.voters() }
 
 // with returns the members with m in place of whoever had its address.
 func (ro roster) with(m Member) []Member {
@@ -179,7 +180,7 @@ func (ro *roster) Decode(r *codec.Reader) {
 	for i := range ro.members {
 		ro.members[i] = Member{ID: r.Uint(), Addr: transport.Addr(r.Text()), Voter: r.Bool()}
 	}
-	if _, ok := ro.find(func(m Member) bool { return m.Voter }); !ok {
+	if ro.voters() == 0 {
 		r.Fail("a roster without voters")
 	}
 }

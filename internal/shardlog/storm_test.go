@@ -26,6 +26,16 @@ func TestStorm(t *testing.T) {
 	}
 }
 
+// TestStormsOnceFailed keeps the seeds that found bugs.
+func TestStormsOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{
+		1930,                   // shrank to two voters, one of which had lost its disk
+		2103, 2358, 4294, 4552, // served before catching up with its own log
+	} {
+		runStorm(t, seed)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
 		if first, second := runStorm(t, seed), runStorm(t, seed); first != second {
@@ -116,7 +126,11 @@ func (s *storm) faults() []fault {
 		{"cut links", func(*node) { s.cutLinks() }},
 		{"bad network", func(*node) { s.chaos = s.rand.Float64() / 4; s.soon(func() { s.chaos = 0 }) }},
 		{"slow disk", func(n *node) { n.slowDisk = s.upTo(time.Second); s.soon(func() { n.slowDisk = 0 }) }},
-		{"full disk", func(n *node) { fs := n.fs; fs.FailAfter(s.rand.IntN(8)); s.soon(func() { fs.FailAfter(-1); s.start(n) }) }},
+		{"full disk", func(n *node) {
+			fs := n.fs
+			fs.FailAfter(s.rand.IntN(8))
+			s.soon(func() { fs.FailAfter(-1); s.start(n) })
+		}},
 		{"step down", func(n *node) { s.tell(n, n.Replica, func() { n.StepDown() }) }},
 		{"move", s.move},
 		{"lose disks", s.loseDisks},
