@@ -17,7 +17,7 @@ import (
 )
 
 // cluster is three members in this process. Close stops one as abruptly as a
-// crash does; real signals are left to the tests that run real processes.
+// crash does.
 type cluster struct {
 	*testing.T
 	store   blob.Store
@@ -238,7 +238,7 @@ func TestEtcdIsRebuilt(t *testing.T) {
 }
 
 func TestDecide(t *testing.T) {
-	seeking, follower, leader := standing{}, standing{Generation: 5}, standing{"l", 5, true}
+	seeking, follower, leader := standing{}, standing{Generation: 5}, standing{Generation: 5, Leads: true}
 	for name, test := range map[string]struct {
 		others      []standing
 		latest      uint64

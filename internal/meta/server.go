@@ -197,9 +197,11 @@ func (s *Server) found(ctx context.Context, generation uint64) (*etcd, error) {
 
 // serve watches over a voter, and returns when it is of no more use.
 func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) error {
-	ticks := time.NewTicker(heartbeat / 2)
+	const tick = heartbeat / 2
+	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
-	for led := time.Now(); time.Since(led) < leaderlessLimit; {
+	// Counting ticks leaves out any time for which this process was paused.
+	for leaderless := time.Duration(0); leaderless < leaderlessLimit; leaderless += tick {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -208,7 +210,7 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 		case <-ticks.C:
 		}
 		if member.Server.Leader() != 0 {
-			led = time.Now()
+			leaderless = 0
 		}
 		// A cluster that lacks members can keep a quorum while a majority founds another.
 		if member.voters() < len(s.Members) && s.superseded(ctx, generation) {
