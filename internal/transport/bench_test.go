@@ -11,22 +11,15 @@ import (
 
 // BenchmarkEcho reports the CPU of a round trip, both ends together.
 func BenchmarkEcho(b *testing.B) {
-	benchmarkRates(b, func(b *testing.B) caller {
-		from, to := listen(b, "127.0.0.1:0", "test"), listen(b, "127.0.0.1:0", "test")
-		awaitEcho(b, from, to, Fast)
-		return func(body []byte, done func([]byte, error)) { from.Go(to.Self(), Fast, echo, body, done) }
-	})
-}
-
-type caller func(body []byte, done func([]byte, error))
-
-func benchmarkRates(b *testing.B, connect func(*testing.B) caller) {
-	for _, rate := range []int{500, 5000, 20000, 80000} {
+	for _, rate := range []int{500, 1500, 5000, 20000, 80000} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
-			call := connect(b)
+			from, to := listen(b, "127.0.0.1:0", "test"), listen(b, "127.0.0.1:0", "test")
+			awaitEcho(b, from, to, Fast)
 			// The CPU includes the pacing, so the same loop is also run with no call in it.
 			idle, _ := paced(b, rate, func(_ []byte, done func([]byte, error)) { done(nil, nil) })
-			busy, took := paced(b, rate, call)
+			busy, took := paced(b, rate, func(body []byte, done func([]byte, error)) {
+				from.Go(to.Self(), Fast, echo, body, done)
+			})
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(busy.Seconds()*1e6/float64(b.N), "cpu-µs/call")
 			b.ReportMetric(idle.Seconds()*1e6/float64(b.N), "pacing-µs/call")
@@ -38,7 +31,7 @@ func benchmarkRates(b *testing.B, connect func(*testing.B) caller) {
 
 // paced makes b.N calls of 600 bytes, open loop, and returns the CPU that the
 // process used and the sorted round-trip times.
-func paced(b *testing.B, rate int, call caller) (time.Duration, []time.Duration) {
+func paced(b *testing.B, rate int, call func(body []byte, done func([]byte, error))) (time.Duration, []time.Duration) {
 	body, took := make([]byte, 600), make([]time.Duration, b.N)
 	var open sync.WaitGroup
 	open.Add(b.N)

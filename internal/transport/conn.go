@@ -17,7 +17,7 @@ const (
 	// linger is the least time between two small writes. An idle connection
 	// sends at once; a busy one pays for a system call and two wake-ups per
 	// batch, not per message. journal/transport.md has the measurements.
-	linger = 500 * time.Microsecond
+	linger = time.Millisecond
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
