@@ -25,7 +25,7 @@ var layers = []string{
 	"read view",
 	"growing",
 	"placement protocol segment",
-	"atlas cluster planner shard snapshot",
+	"atlas cluster planner sealed shard snapshot",
 	"coordinator gateway indexer query stream",
 	"console milvus",
 	"client local node",
