@@ -71,6 +71,9 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if err := load.validate(); err != nil {
 		return nil, err
 	}
+	if err := b.discardState(); err != nil {
+		return nil, err
+	}
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
 	r := &run{Bench: b, load: load, tally: newTally(), began: time.Now()}

@@ -16,8 +16,7 @@ type state struct {
 	Rows       []row
 }
 
-// restore reads the state file, if there is one, and removes it: after a crash
-// it would describe rows that have since changed.
+// restore reads the state file, if there is one.
 func (b *Bench) restore() error {
 	path := b.config.StateFile
 	file, err := os.Open(path)
@@ -33,7 +32,16 @@ func (b *Bench) restore() error {
 	}
 	b.config.Collection, b.config.Catalogue = s.Collection, s.Catalogue
 	b.queries, b.ledger = s.Queries, ledgerOf(s.Rows)
-	return os.Remove(path)
+	return nil
+}
+
+// discardState removes the state file before the rows change, so that a crash
+// leaves no false record.
+func (b *Bench) discardState() error {
+	if err := os.Remove(b.config.StateFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (b *Bench) save() error {
