@@ -21,7 +21,7 @@ type probing struct {
 // recall of 0.95.
 func (r *Reader) width(recall float32) float64 {
 	if recall <= 0 {
-		recall = 0.95
+		recall = 0.96 // Under churn at 10M rows, aiming at 0.95 gave no more than that.
 	}
 	miss := max(1-float64(recall), 1e-4)
 	rank := float64(max(r.q.Limit, 10)) / 10 / r.selectivity() // of the last hit, among all rows
