@@ -63,10 +63,10 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	}
 
 	sealed := scatter{s.g, protocol.KindReadSealed, pace, func(w *codec.Writer, parts []part) {
-		m := protocol.ReadSealed{Collection: def.ID, Stamp: s.view.Stamp, Recall: s.recall, Request: request}
+		m := protocol.ReadSealed{Collection: def.ID, Stamp: s.view.Stamp, Request: request}
 		m.Request.Exclude = excludeSealed
 		for _, p := range parts {
-			m.Regions = append(m.Regions, view.RegionID(p.id))
+			m.Regions = append(m.Regions, protocol.RegionCells{ID: view.RegionID(p.id)})
 		}
 		m.Encode(w)
 	}}

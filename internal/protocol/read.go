@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -22,9 +24,16 @@ type ReadGrowing struct {
 type ReadSealed struct {
 	Collection catalog.ID
 	Stamp      uint64 // of the view
-	Regions    []view.RegionID
-	Recall     float32 // for read.Nearest: the recall to aim for
+	Regions    []RegionCells
 	Request    read.Request
+}
+
+// RegionCells names a region, and the cells of it that a read.Nearest is to search,
+// without repeats. No cells means all of them. The answer has only what those cells
+// hold, so it is for the asker to widen a search that finds too little.
+type RegionCells struct {
+	ID    view.RegionID
+	Cells []uint32
 }
 
 func encodeShard(w *codec.Writer, id catalog.ShardID) {
@@ -56,20 +65,27 @@ func (m *ReadSealed) Encode(w *codec.Writer) {
 	w.Uint(uint64(m.Collection))
 	w.Uint64(m.Stamp)
 	w.Count(len(m.Regions))
-	for _, id := range m.Regions {
-		w.Uint(uint64(id))
+	for _, region := range m.Regions {
+		w.Uint(uint64(region.ID))
+		w.Count(len(region.Cells))
+		for _, cell := range region.Cells {
+			w.Uint(uint64(cell))
+		}
 	}
-	w.Float32(m.Recall)
 	m.Request.Encode(w)
 }
 
-// Decode implements codec.Decoder.
+// Decode implements codec.Decoder. It reuses the memory of m.Regions.
 func (m *ReadSealed) Decode(r *codec.Reader) {
 	m.Collection, m.Stamp = catalog.ID(r.Uint()), r.Uint64()
-	m.Regions = make([]view.RegionID, r.Count(1))
+	n := r.Count(2)
+	m.Regions = slices.Grow(m.Regions[:0], n)[:n]
 	for i := range m.Regions {
-		m.Regions[i] = view.RegionID(r.Uint())
+		region := &m.Regions[i]
+		region.ID, region.Cells = view.RegionID(r.Uint()), region.Cells[:0]
+		for range r.Count(1) {
+			region.Cells = append(region.Cells, uint32(r.Uint()))
+		}
 	}
-	m.Recall = r.Float32()
 	m.Request.Decode(r)
 }

@@ -40,7 +40,8 @@ type harness struct {
 	server *Server
 	def    *catalog.Collection
 	files  int
-	now    *world // published
+	now    *world                     // published
+	cells  map[view.RegionID][]uint32 // that reads name
 }
 
 // world is a view, and the plain map that it should amount to.
@@ -52,6 +53,7 @@ type world struct {
 type placedRow struct {
 	schema.Row
 	region view.RegionID
+	cell   uint32
 }
 
 type silence struct{}
@@ -136,7 +138,7 @@ func (h *harness) addRegion(w *world, rows segment.Block) {
 	h.must(segment.WriteBase(h.Context(), h.node.Store, r.File, &segment.Region{Centres: h.floats(cellsPerRegion * dim), Block: rows}))
 	w.Regions = append(w.Regions, r)
 	for i, key := range rows.Keys {
-		w.rows[key] = placedRow{rows.Row(i), r.ID}
+		w.rows[key] = placedRow{rows.Row(i), r.ID, rows.Cells[i]}
 	}
 }
 
@@ -155,10 +157,10 @@ func (h *harness) seal(w *world) *world {
 			continue
 		}
 		row := schema.Row{Key: key, Vector: h.floats(dim), Attrs: schema.AppendAttrs(nil, []schema.Value{{Type: schema.Int64, Int: h.rand.Int64N(100)}})}
-		i := h.rand.IntN(choices)
-		if sections[i].Add(row, h.rand.Uint32N(cellsPerRegion)); i < len(w.Regions) {
+		i, cell := h.rand.IntN(choices), h.rand.Uint32N(cellsPerRegion)
+		if sections[i].Add(row, cell); i < len(w.Regions) {
 			sections[i].Region = w.Regions[i].ID
-			w.rows[key] = placedRow{row, w.Regions[i].ID}
+			w.rows[key] = placedRow{row, w.Regions[i].ID, cell}
 		}
 	}
 	h.must(segment.WriteDelta(h.Context(), h.node.Store, delta.File, changed, sections[:len(w.Regions)]))
@@ -239,7 +241,10 @@ func (h *harness) read(w *world, regions []view.RegionID, q read.Request) (resul
 	q.Metric = h.def.Metric
 	ctx, cancel := context.WithTimeout(h.Context(), time.Minute)
 	defer cancel()
-	m := protocol.ReadSealed{Collection: h.def.ID, Stamp: w.Stamp, Regions: regions, Request: q}
+	m := protocol.ReadSealed{Collection: h.def.ID, Stamp: w.Stamp, Request: q}
+	for _, id := range regions {
+		m.Regions = append(m.Regions, protocol.RegionCells{ID: id, Cells: h.cells[id]})
+	}
 	reply, err := h.node.Net.Call(ctx, h.node.Net.Self(), transport.Fast, protocol.KindReadSealed, codec.Marshal(&m))
 	if err == nil {
 		err = codec.Unmarshal(reply, &result)

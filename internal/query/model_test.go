@@ -96,8 +96,12 @@ func (h *harness) randomRequest(mode read.Mode) read.Request {
 }
 
 // matching returns every row that q could return, best first.
-func (w *world) matching(regions []view.RegionID, q *read.Request) (hits []read.Hit) {
+func (h *harness) matching(w *world, regions []view.RegionID, q *read.Request) (hits []read.Hit) {
+	_, byKey, _ := q.Filter.Keys()
 	for key, row := range w.rows {
+		if cells := h.cells[row.region]; q.Mode == read.Nearest && !byKey && cells != nil && !slices.Contains(cells, row.cell) {
+			continue
+		}
 		if slices.Contains(regions, row.region) && !slices.Contains(q.Exclude, key) && q.Filter.Match(key, row.Attrs) {
 			hit := read.Hit{Row: row.Row}
 			if q.Mode <= read.Exact {
@@ -111,12 +115,19 @@ func (w *world) matching(regions []view.RegionID, q *read.Request) (hits []read.
 }
 
 func (h *harness) check(w *world) {
+	defer func() { h.cells = nil }()
 	for mode := range read.Count + 1 {
 		regions := slices.DeleteFunc(w.owned(), func(view.RegionID) bool { return h.rand.IntN(5) == 0 })
 		q := h.randomRequest(mode)
+		h.cells = map[view.RegionID][]uint32{}
+		for _, id := range regions {
+			if w.Region(id).Normalized == (q.Metric == vector.Cosine) && h.rand.IntN(2) == 0 {
+				h.cells[id] = [][]uint32{{0}, {2}, {2, 1}}[h.rand.IntN(3)]
+			}
+		}
 		got, err := h.read(w, regions, q)
 		h.must(err)
-		if err := compare(&q, got, w.matching(regions, &q)); err != nil {
+		if err := compare(&q, got, h.matching(w, regions, &q)); err != nil {
 			h.Fatalf("view %d, mode %d, limit %d: %v", w.Number, mode, q.Limit, err)
 		}
 	}

@@ -54,6 +54,12 @@ func TestRefusesWhatItDoesNotHave(t *testing.T) {
 	if _, err := h.read(h.now, h.now.owned(), read.Request{Vector: []float32{1}, Limit: 1}); !errors.Is(err, failure.Invalid) {
 		t.Errorf("a query of the wrong dimension: %v", err)
 	}
+	for _, cells := range [][]uint32{{cellsPerRegion}, {1, 1}} {
+		h.cells = map[view.RegionID][]uint32{1: cells}
+		if _, err := h.read(h.now, h.now.owned(), read.Request{Vector: h.floats(dim), Limit: 1}); !errors.Is(err, failure.Invalid) {
+			t.Errorf("cells %v: %v", cells, err)
+		}
+	}
 	loser, winner := h.seal(h.draft()), h.seal(h.draft())
 	h.prepare(loser)
 	h.publish(winner)
@@ -141,7 +147,9 @@ func TestANewMetricIsServedAtOnceAndThenEncodedFor(t *testing.T) {
 		return nil
 	}))
 	h.await("the region to be loaded again", func() bool {
-		h.check(h.now)
+		q := read.Request{Metric: vector.IP, Vector: h.floats(dim), Limit: 5}
+		got, err := h.read(h.now, h.now.owned(), q)
+		h.must(errors.Join(err, compare(&q, got, h.matching(h.now, h.now.owned(), &q))))
 		return !slices.Contains(h.localFiles(), old)
 	})
 	h.check(h.now)

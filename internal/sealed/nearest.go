@@ -2,42 +2,88 @@ package sealed
 
 import (
 	"context"
+	"slices"
 
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/failure"
 )
 
-// quickCells is how many cells a quick Reader will search: some milliseconds' worth.
-const quickCells = 4096
+// These are how many cells make about a slice of work. A filter that few rows pass
+// is asked about every row, which costs more than scanning its code.
+const (
+	sliceCells         = 2048
+	sliceCellsFiltered = 512
+)
 
-// nearest searches the cells near the query, and more of them until it has enough.
-func (r *Reader) nearest(ctx context.Context, m *protocol.ReadSealed) error {
-	r.scanned = r.scanned[:0]
-	for _, s := range r.sources[:r.asked] {
-		if s.region.metric == r.q.Metric {
-			r.scanned = append(r.scanned, s)
-		} else if err := r.scan(ctx, s); err != nil { // its codes were made for another metric
-			return err
-		}
-	}
+// nearest searches the cells that the read names.
+func (r *Reader) nearest(ctx context.Context) error {
 	if r.original == nil {
 		r.original = r.readOriginal
 	}
-	for width := r.width(m.Recall); ; width *= 8 {
-		cells, all := r.probe(width)
-		if !r.Patient && cells > quickCells {
-			return ErrSlow
+	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
+	r.scanned = r.scanned[:0]
+	budget, pending := sliceCells, 0
+	if r.q.Filter != nil {
+		budget = sliceCellsFiltered
+	}
+	for _, s := range r.sources[:r.asked] {
+		if s.region.metric != r.q.Metric { // so its codes are of no use
+			if err := r.scan(ctx, s); err != nil {
+				return err
+			}
+			continue
 		}
-		hits, err := r.searcher.Finish(r.original)
+		cells, err := r.cellsOf(s)
 		if err != nil {
 			return err
 		}
-		if len(hits) == r.q.Limit || all {
-			for _, hit := range hits {
-				r.offer(r.scanned[hit.Source], hit.Row, hit.Distance)
+		r.searcher.Scan(s.region.cells, cells, s.accept)
+		r.scanned = append(r.scanned, s)
+		s.region.probes.Add(uint64(len(cells)))
+		if pending += len(cells); pending > budget {
+			if err := r.finishSlice(ctx); err != nil {
+				return err
 			}
-			return nil
+			pending = 0
 		}
 	}
+	hits, err := r.searcher.Finish(r.original)
+	for _, hit := range hits {
+		r.offer(r.scanned[hit.Source], hit.Row, hit.Distance)
+	}
+	return err
+}
+
+// finishSlice does the work that the searcher has put off so far.
+func (r *Reader) finishSlice(ctx context.Context) error {
+	if !r.Patient {
+		return ErrSlow
+	}
+	if _, err := r.searcher.Finish(r.original); err != nil {
+		return err
+	}
+	r.pacer.pause()
+	return ctx.Err()
+}
+
+// cellsOf returns the cells to search in a region, checked: they came over the
+// network, and one named twice would give its rows twice.
+func (r *Reader) cellsOf(s *source) ([]uint32, error) {
+	n := s.region.cells.Cells()
+	if len(s.cells) == 0 {
+		for len(r.cells) < n {
+			r.cells = append(r.cells, uint32(len(r.cells)))
+		}
+		return r.cells[:n], nil
+	}
+	r.named = slices.Grow(r.named[:0], n/64+1)[:n/64+1]
+	clear(r.named)
+	for _, c := range s.cells {
+		if int(c) >= n || r.named.has(c) {
+			return nil, failure.Invalid.Errorf("cell %d is repeated, or not one of region %d's %d", c, s.id, n)
+		}
+		r.named.add(c)
+	}
+	return s.cells, nil
 }
 
 func (r *Reader) readOriginal(source int, row uint32, dst []float32) error {

@@ -10,7 +10,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
-	"github.com/parcelbright/tidewater/internal/view"
 )
 
 var (
@@ -31,20 +30,20 @@ type Reader struct {
 	// other goroutines as it goes.
 	Patient bool
 
-	shelf    *Shelf
-	viewRows int
-	q        *read.Request
-	pacer    pacer
-	sources  []*source // the first asked of them are the regions of the read in hand
-	asked    int
-	bySlot   []*source
-	top      read.Top
-	count    int64
+	shelf   *Shelf
+	q       *read.Request
+	pacer   pacer
+	sources []*source // the first asked of them are the regions of the read in hand
+	asked   int
+	bySlot  []*source
+	top     read.Top
+	count   int64
 
 	searcher cell.Searcher
 	scanned  []*source // in the order that the searcher was given them
 	original cell.ReadOriginal
-	probing  probing
+	cells    []uint32 // 0, 1, 2 and so on
+	named    bitmap   // of cells
 	places   []place
 	rows     []uint32
 	floats   []float32
@@ -53,8 +52,9 @@ type Reader struct {
 // source is a region as one read sees it.
 type source struct {
 	*part
-	visible bitmap // the live rows, less those excluded
-	private bool   // visible is a copy
+	cells   []uint32 // to search; none means all
+	visible bitmap   // the live rows, less those excluded
+	private bool     // visible is a copy
 	accept  func(row uint32) bool
 }
 
@@ -62,7 +62,7 @@ type source struct {
 // until the next Read, and only while the snapshot is.
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
-	r.shelf, r.viewRows, r.q, r.count = snap.shelf, snap.rows, q, 0
+	r.shelf, r.q, r.count = snap.shelf, q, 0
 	r.top.Reset(max(q.Limit, 1))
 	if r.Patient {
 		r.pacer = r.shelf.host.newPacer()
@@ -81,7 +81,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	case !r.Patient && len(q.Exclude) > 8*quickKeys:
 		return read.Result{}, ErrSlow
 	}
-	if err := r.gather(ctx, m); err != nil {
+	if err := r.gather(ctx); err != nil {
 		return read.Result{}, err
 	}
 	hits := r.top.Hits()
@@ -93,8 +93,9 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 
 func (r *Reader) ranked() bool { return r.q.Mode == read.Nearest || r.q.Mode == read.Exact }
 
-func (r *Reader) open(snap *Snapshot, ids []view.RegionID) error {
-	for _, id := range ids {
+func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
+	for _, asked := range regions {
+		id := asked.ID
 		p := snap.byID[id]
 		if p == nil || p.region.Damaged() {
 			return failure.NotServed.Errorf("region %d is not loaded", id)
@@ -108,7 +109,7 @@ func (r *Reader) open(snap *Snapshot, ids []view.RegionID) error {
 			r.sources = append(r.sources, s)
 		}
 		s := r.sources[r.asked]
-		s.part, s.visible, s.private = p, p.live, false
+		s.part, s.cells, s.visible, s.private = p, asked.Cells, p.live, false
 		r.bySlot = setSlot(r.bySlot, p.region.slot, s)
 		r.asked++
 	}
@@ -129,7 +130,7 @@ func (r *Reader) step() {
 }
 
 // gather takes the cheapest way to the answer.
-func (r *Reader) gather(ctx context.Context, m *protocol.ReadSealed) error {
+func (r *Reader) gather(ctx context.Context) error {
 	if r.q.Mode == read.Count && r.q.Filter == nil {
 		r.countAll()
 		return nil
@@ -139,7 +140,7 @@ func (r *Reader) gather(ctx context.Context, m *protocol.ReadSealed) error {
 		return r.lookUp(keys)
 	}
 	if r.q.Mode == read.Nearest {
-		return r.nearest(ctx, m)
+		return r.nearest(ctx)
 	}
 	for _, s := range r.sources[:r.asked] {
 		if err := r.scan(ctx, s); err != nil {

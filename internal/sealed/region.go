@@ -8,7 +8,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -24,7 +23,6 @@ type Region struct {
 	normalized bool
 	metric     vector.Metric // of the codes
 	cells      *cell.Index
-	table      *router.Table
 	originals  *originals
 	probes     atomic.Uint64
 	damaged    atomic.Bool
@@ -78,7 +76,7 @@ func (s *Shelf) newRegion(spec *view.Region, centres []float32, metric vector.Me
 	}
 	return &Region{
 		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: metric, originals: originals,
-		cells: cell.New(metric, dim, centres), table: newTable(metric, dim, centres), columns: newColumns(s.schema),
+		cells: cell.New(metric, dim, centres), columns: newColumns(s.schema),
 	}, nil
 }
 

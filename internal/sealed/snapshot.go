@@ -11,7 +11,6 @@ import (
 // be read until one of its regions is closed.
 type Snapshot struct {
 	shelf *Shelf
-	rows  int    // in the base files of the whole view
 	parts []part // by rising ID
 	byID  map[view.RegionID]*part
 }
@@ -31,7 +30,6 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	}
 	snap := &Snapshot{shelf: s, byID: make(map[view.RegionID]*part, len(regions))}
 	for _, spec := range v.Regions {
-		snap.rows += spec.Rows
 		if r := byFile[spec.File]; r != nil {
 			if at := r.ancestor(v); at != nil && at.through == v.Frontier {
 				snap.parts = append(snap.parts, part{spec.ID, r, at})
