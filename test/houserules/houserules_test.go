@@ -19,7 +19,7 @@ const module = "github.com/parcelbright/tidewater/"
 // or at the top. A package may import only from earlier lines, and from its own
 // folder. The roles share a line, so they can meet only through messages.
 var layers = []string{
-	"codec failpoint failure hlc vector",
+	"codec failpoint failure hlc recall vector",
 	"blob cell router schema transport workload",
 	"catalog filter meta shardlog",
 	"read view",
