@@ -1,23 +1,29 @@
 package gateway
 
 import (
+	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
+
+// atlasPatience bounds one attempt to read centres. Those read so far are kept.
+const atlasPatience = 10 * time.Second
 
 // collection is what a gateway keeps for one collection.
 type collection struct {
 	g    *Gateway
 	logs *snapshot.Follower
 	def  atomic.Pointer[definition]
-
-	mu   sync.Mutex // serialises changes to held
-	held atomic.Pointer[[]*heldView]
+	held atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
+	// gauges measure recall, for limits of 1, 2 to 3, 4 to 7 and so on.
+	gauges [16]gauge
 }
 
 // definition is a catalog entry with its addresses resolved.
@@ -29,8 +35,12 @@ type definition struct {
 // heldView is a view with what a gateway derives from it.
 type heldView struct {
 	*view.View
-	regions []part
-	readers atomic.Int32
+	metric vector.Metric
+	atlas  *atlas.Atlas
+	// regions holds every region. Those that are routed to are also in routed,
+	// in the atlas's order, and the others in strays.
+	regions, routed, strays []part
+	readers                 atomic.Int32
 }
 
 // views returns the views that a read may use, newest first.
@@ -53,29 +63,44 @@ func (c *collection) define(def *catalog.Collection) {
 	c.logs.SetMembers(def.Shards)
 }
 
-// adopt makes v the view that reads try first, if it is the newest so far.
-func (c *collection) adopt(v *view.View) {
-	if held := c.views(); len(held) > 0 && held[0].Number >= v.Number {
-		return
+// adopt makes v the view that reads try first, unless it already is.
+func (c *collection) adopt(ctx context.Context, v *view.View) error {
+	def, held := c.def.Load(), c.views()
+	if v == nil || len(held) > 0 && held[0].View == v && held[0].metric == def.Metric {
+		return nil
 	}
-	h := &heldView{View: v}
-	for _, region := range v.Regions {
-		h.regions = append(h.regions, part{id: uint32(region.ID), owners: c.g.peers.resolve(region.Owners)})
+	ctx, cancel := context.WithTimeout(ctx, atlasPatience)
+	defer cancel()
+	cells, err := c.g.atlases.Open(ctx, v.Regions, def.Schema.Dim, def.Metric)
+	if err != nil {
+		return err
 	}
-	c.mu.Lock()
-	held := append([]*heldView{h}, c.views()...)
+	held = append([]*heldView{c.hold(v, def.Metric, cells)}, held...)
 	c.held.Store(&held)
-	c.mu.Unlock()
-	c.release()
+	return nil
+}
+
+func (c *collection) hold(v *view.View, metric vector.Metric, cells *atlas.Atlas) *heldView {
+	h := &heldView{View: v, metric: metric, atlas: cells}
+	for _, region := range v.Regions {
+		whole := part{id: uint32(region.ID), owners: c.g.peers.resolve(region.Owners)}
+		if h.regions = append(h.regions, whole); slices.Contains(cells.Strays, region.ID) {
+			h.strays = append(h.strays, whole)
+		} else {
+			h.routed = append(h.routed, whole)
+		}
+	}
+	return h
 }
 
 // release lets go of the views that no read is using or could fall back on, and
 // of the changes that only they needed. A read that loses the race to pin one
 // finds its mask no longer intact, and starts again.
 func (c *collection) release() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	held := slices.Clone(c.views())
+	if len(held) == 0 {
+		return
+	}
 	oldest := held[0].Oldest
 	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.readers.Load() == 0 })
 	c.held.Store(&held)

@@ -11,6 +11,7 @@ import (
 type part struct {
 	id     uint32
 	owners []*peer
+	cells  []uint32 // of a region, to search; none means all
 	// favourite, if set, is the owner to ask first whatever its load.
 	favourite transport.Addr
 }

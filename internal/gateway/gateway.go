@@ -10,9 +10,11 @@ package gateway
 import (
 	"context"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -24,6 +26,9 @@ type Gateway struct {
 	cluster.Node
 	logReplicas int
 	hub         *snapshot.Hub
+	atlases     *atlas.Cache
+	wake        chan struct{} // tells Run that the catalog or a view has changed
+	samples     chan func(context.Context)
 	peers       peers
 	hedges      hedgeBudget
 	metrics     *metrics
@@ -33,8 +38,10 @@ type Gateway struct {
 
 // New returns a gateway whose new collections get logReplicas copies of each log.
 func New(node cluster.Node, logReplicas int) *Gateway {
-	g := &Gateway{Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics)}
-	g.hub = snapshot.NewHub(node.Net)
+	g := &Gateway{
+		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
+		atlases: atlas.NewCache(node.Store), wake: make(chan struct{}, 1), samples: make(chan func(context.Context)),
+	}
 	g.open.Store(&map[catalog.ID]*collection{})
 	node.State.Subscribe(g.follow)
 	return g
@@ -42,19 +49,26 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 
 // Run serves until ctx ends, and then gives up the gateway's leases.
 func (g *Gateway) Run(ctx context.Context) error {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	sampler.Go(func() { g.takeSamples(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
 		select {
+		case <-g.wake:
 		case <-ticker.C:
-			for _, c := range *g.open.Load() {
-				c.release()
-			}
 		case <-ctx.Done():
 			for _, c := range *g.open.Load() {
 				c.logs.Close()
 			}
 			return nil
+		}
+		for id, c := range *g.open.Load() {
+			if err := c.adopt(ctx, g.State.View(id)); err != nil && ctx.Err() == nil {
+				g.Log.Warn("cannot open a view", "collection", id, "err", err)
+			}
+			c.release()
 		}
 	}
 }
@@ -63,14 +77,15 @@ func (g *Gateway) Run(ctx context.Context) error {
 func (g *Gateway) Ready() bool {
 	open := *g.open.Load()
 	for _, def := range g.State.Catalog().Collections {
-		if c := open[def.ID]; c == nil || !c.logs.Ready() {
+		if c := open[def.ID]; c == nil || len(c.views()) == 0 || !c.logs.Ready() {
 			return false
 		}
 	}
 	return true
 }
 
-// follow brings the open collections into line with the catalog and the views.
+// follow brings the open collections into line with the catalog. It leaves their
+// views to Run, since opening one reads the object store.
 func (g *Gateway) follow(context.Context) {
 	current, open := g.State.Catalog(), maps.Clone(*g.open.Load())
 	for _, def := range current.Collections {
@@ -82,7 +97,6 @@ func (g *Gateway) follow(context.Context) {
 			open[def.ID] = &collection{g: g, logs: g.hub.Open(def, v.Floor)}
 		}
 		open[def.ID].define(def)
-		open[def.ID].adopt(v)
 	}
 	for id, c := range open {
 		if current.Dropped(id) {
@@ -91,12 +105,16 @@ func (g *Gateway) follow(context.Context) {
 		}
 	}
 	g.open.Store(&open)
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
 }
 
 // collection waits, if need be, for the first view of a collection that is new here.
 func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, error) {
 	for waited := time.Duration(0); ; waited += firstPause {
-		if c := (*g.open.Load())[id]; c != nil {
+		if c := (*g.open.Load())[id]; c != nil && len(c.views()) > 0 {
 			return c, nil
 		}
 		if g.State.Catalog().Dropped(id) || waited > readPatience {

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
 // mask hides the rows that a read at one snapshot over one frontier must not
@@ -16,6 +17,11 @@ type mask struct {
 	frontier, snapshot hlc.Timestamp
 	// token is the snapshot, or the latest delete after it that hid a row.
 	token hlc.Timestamp
+}
+
+func newMask(v *heldView, at snapshot.Snapshot) mask {
+	// A view that has overtaken the snapshot is a fresher snapshot by itself.
+	return mask{shards: at.Shards, frontier: v.Frontier, snapshot: max(at.Time, v.Frontier)}
 }
 
 func (m *mask) hides(key schema.Key, sealed bool) bool {

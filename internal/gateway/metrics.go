@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	calls, hedges, reasks, restarts, duplicates prometheus.Counter
+	effort, recall                              prometheus.Gauge
 	snapshotAge                                 prometheus.Histogram
 }
 
@@ -21,6 +22,8 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),
 		restarts:   counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
 		duplicates: counter("tidewater_merge_duplicates_total", "Rows that a merge found twice. Anything but zero is a bug."),
+		effort:     auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_search_effort", Help: "Cells probed by a search like the last one sampled."}),
+		recall:     auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_search_recall", Help: "A lower bound on the recall of such searches."}),
 		snapshotAge: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_snapshot_age_seconds", Help: "Age of each read's snapshot when the read arrived.",
 			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},

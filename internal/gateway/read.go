@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
@@ -100,13 +102,14 @@ func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query) 
 func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Snapshot, q Query) (Answer, error) {
 	v.readers.Add(1)
 	defer v.readers.Add(-1)
-	// A view that has overtaken the snapshot is a fresher snapshot by itself.
-	shared := mask{shards: at.Shards, frontier: v.Frontier, snapshot: max(at.Time, v.Frontier)}
+	shared := newMask(v, at)
 	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
 	searches := make([]search, len(q.Requests))
 	run := func(ctx context.Context, i int) (err error) {
-		searches[i] = search{collection: c, view: v, mask: shared, recall: q.Recall, request: q.Requests[i]}
-		answer.Results[i], err = searches[i].run(ctx)
+		s := &searches[i]
+		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i]}
+		s.tune(cmp.Or(float64(q.Recall), recall.Default))
+		answer.Results[i], err = s.run(ctx)
 		return err
 	}
 	if err := each(ctx, len(searches), run); err != nil {

@@ -16,8 +16,9 @@ type search struct {
 	*collection
 	view    *heldView
 	mask    mask
-	recall  float32
 	request read.Request
+	// effort is about how many cells to probe. Zero means every region, whole.
+	effort float64
 }
 
 // run asks both sides, and asks again while the mask takes too much of what they
@@ -42,11 +43,13 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 			s.g.metrics.duplicates.Add(float64(best.duplicates))
 			s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", s.mask.snapshot)
 		}
-		if best.complete {
+		if best.complete && (len(best.hits) == limit || s.effort == 0) {
 			return read.Result{Hits: best.hits}, nil
 		}
 		s.g.metrics.reasks.Inc()
-		if ask = min(4*ask, 2*read.MaxLimit); round > 0 {
+		if best.complete { // The cells probed hold too few rows.
+			s.setEffort(8 * s.effort)
+		} else if ask = min(4*ask, 2*read.MaxLimit); round > 0 {
 			sealed, grown = s.mask.all()
 		}
 	}
@@ -58,7 +61,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	request := s.request
 	request.Limit = limit
 	pace := slow
-	if _, byKey, _ := request.Filter.Keys(); request.Mode == read.Nearest || byKey {
+	if _, byKey, _ := request.Filter.Keys(); s.effort > 0 || byKey || request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection {
 		pace = quick
 	}
 
@@ -66,7 +69,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 		m := protocol.ReadSealed{Collection: def.ID, Stamp: s.view.Stamp, Request: request}
 		m.Request.Exclude = excludeSealed
 		for _, p := range parts {
-			m.Regions = append(m.Regions, protocol.RegionCells{ID: view.RegionID(p.id)})
+			m.Regions = append(m.Regions, protocol.RegionCells{ID: view.RegionID(p.id), Cells: p.cells})
 		}
 		m.Encode(w)
 	}}
@@ -83,7 +86,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	}
 	err := each(ctx, 1+len(found.grown), func(ctx context.Context, i int) (err error) {
 		if i == 0 {
-			found.sealed, err = sealed.ask(ctx, s.view.regions, nil)
+			found.sealed, err = sealed.ask(ctx, s.route(), nil)
 			return err
 		}
 		shard := def.shards[i-1]
