@@ -6,8 +6,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// cost ranks the nodes for a region, by rendezvous hashing.
-func cost(r *region, n *node) float64 {
+// byHash ranks the nodes for a region, by rendezvous hashing.
+func byHash(r *region, n *node) float64 {
 	digest := xxhash.NewWithSeed(uint64(r.ID))
 	_, _ = digest.WriteString(string(n.addr)) // it cannot fail
 	return float64(digest.Sum64()) / math.MaxUint64

@@ -1,4 +1,5 @@
-// Package placement decides which query nodes hold each region.
+// Package placement decides which query nodes hold each region. It keeps
+// neighbouring regions together, so that a query's cells have few owners.
 //
 // Invariant: it starts from where the copies are, and moves one only for a
 // reason, so a change in the cluster costs a proportionate share of the data.
@@ -20,7 +21,8 @@ const slack = 0.15
 type Region struct {
 	ID     view.RegionID
 	Rows   int
-	Copies int // how many it should have
+	Sketch []byte // of its centre
+	Copies int    // how many it should have
 	Owners []transport.Addr
 	Pinned bool // it is about to be replaced, so moving it would be waste
 }
@@ -31,21 +33,26 @@ type Layout struct {
 	nodes   []*node
 	regions []*region
 	total   int // rows on all nodes
+	// cost says how badly a region suits a node.
+	cost func(*region, *node) float64
 }
 
 type node struct {
 	addr transport.Addr
-	load int // rows
+	load int       // rows
+	sum  []float32 // of its regions' centres, each times its rows
+	home []float32 // their mean, or nil if that is yet to be worked out
 }
 
 type region struct {
 	Region
+	centre  []float32
 	holders []*node
 }
 
 // New returns the layout of regions on nodes. Copies elsewhere do not count.
 func New(nodes []transport.Addr, regions []Region) *Layout {
-	l := &Layout{}
+	l := &Layout{cost: byVector}
 	for _, addr := range nodes {
 		l.nodes = append(l.nodes, &node{addr: addr})
 	}
@@ -55,12 +62,21 @@ func New(nodes []transport.Addr, regions []Region) *Layout {
 	return l
 }
 
-// Place adds a region, and returns its owners: those it has among the layout's
-// nodes, and as many more as it should have.
+// Place adds a region that nobody has loaded, and returns its owners. It keeps
+// those of r.Owners, such as a parent's, that have room and are nearly the best.
 func (l *Layout) Place(r Region) (owners []transport.Addr) {
+	heirs := r.Owners
+	r.Owners = nil
 	placed := l.insert(r)
 	for l.short(placed) {
-		l.add(placed, l.best(placed))
+		to := l.best(placed)
+		for _, n := range l.nodes {
+			if slices.Contains(heirs, n.addr) && !placed.on(n) && l.fits(placed, n) && !l.better(placed, to, n) {
+				to = n
+				break
+			}
+		}
+		l.add(placed, to)
 	}
 	for _, n := range placed.holders {
 		owners = append(owners, n.addr)
@@ -70,7 +86,7 @@ func (l *Layout) Place(r Region) (owners []transport.Addr) {
 
 func (l *Layout) insert(r Region) *region {
 	r.Rows = max(r.Rows, 1)
-	inserted := &region{Region: r}
+	inserted := &region{Region: r, centre: unsketch(r.Sketch)}
 	l.regions = append(l.regions, inserted)
 	for _, owner := range r.Owners {
 		if i := slices.IndexFunc(l.nodes, func(n *node) bool { return n.addr == owner }); i >= 0 {
@@ -82,13 +98,13 @@ func (l *Layout) insert(r Region) *region {
 
 func (l *Layout) add(r *region, n *node) {
 	r.holders = append(r.holders, n)
-	n.load += r.Rows
+	n.weigh(r, r.Rows)
 	l.total += r.Rows
 }
 
 func (l *Layout) remove(r *region, n *node) {
 	r.holders = slices.DeleteFunc(r.holders, func(h *node) bool { return h == n })
-	n.load -= r.Rows
+	n.weigh(r, -r.Rows)
 	l.total -= r.Rows
 }
 
@@ -111,7 +127,7 @@ func (l *Layout) best(r *region) *node {
 		if emptiest == nil || n.load < emptiest.load {
 			emptiest = n
 		}
-		if l.fits(r, n) && (cheapest == nil || cost(r, n) < cost(r, cheapest)) {
+		if l.fits(r, n) && (cheapest == nil || l.cost(r, n) < l.cost(r, cheapest)) {
 			cheapest = n
 		}
 	}

@@ -9,10 +9,24 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// Move gives To a copy of a region, in place of the one on From if that is set.
+// Move gives To a copy of a region in place of the one on From. If From is empty
+// the region gains a copy, and if To is empty it loses one.
 type Move struct {
 	Region   view.RegionID
 	From, To transport.Addr
+}
+
+// Apply returns a region's owners after the move. It leaves them as they are if
+// events have overtaken it, so that it never takes a copy that is still needed.
+func (m Move) Apply(owners []transport.Addr) []transport.Addr {
+	next := slices.DeleteFunc(slices.Clone(owners), func(o transport.Addr) bool { return o == m.From })
+	if m.To != "" && !slices.Contains(owners, m.To) {
+		return append(next, m.To)
+	}
+	if m.To == "" && len(next) > 1 {
+		return next
+	}
+	return owners
 }
 
 // Moves returns the next steps towards a good layout, or none if it is one.
@@ -24,8 +38,10 @@ func (l *Layout) Moves(budget int) []Move {
 	}
 	s := &round{Layout: l, budget: budget, gained: map[*node]int{}}
 	if s.repair() {
+		s.shed()
 		for s.balance() {
 		}
+		s.gather()
 	}
 	return s.moves
 }
@@ -39,13 +55,16 @@ type round struct {
 }
 
 func (s *round) move(r *region, from, to *node) {
-	m := Move{Region: r.ID, To: to.addr}
+	m := Move{Region: r.ID}
 	if from != nil {
 		m.From = from.addr
 		s.remove(r, from)
 	}
-	s.add(r, to)
-	s.gained[to] += r.Rows
+	if to != nil {
+		m.To = to.addr
+		s.add(r, to)
+		s.gained[to] += r.Rows
+	}
 	s.moves, r.Pinned = append(s.moves, m), true
 }
 
@@ -62,6 +81,58 @@ func (s *round) repair() (whole bool) {
 		}
 	}
 	return whole
+}
+
+// worst returns the holder that r suits least.
+func (l *Layout) worst(r *region) *node {
+	return slices.MaxFunc(r.holders, func(a, b *node) int { return cmp.Compare(l.cost(r, a), l.cost(r, b)) })
+}
+
+// shed drops the spare copies of regions that have cooled.
+func (s *round) shed() {
+	for _, r := range s.regions {
+		if !r.Pinned && len(r.holders) > r.Copies {
+			s.move(r, s.worst(r), nil)
+		}
+	}
+}
+
+// worthGathering is the share of the layout's cost that gathering must save.
+// Without it, one node's arrival ripples through the whole cluster.
+const worthGathering = 0.04
+
+// gather moves regions to nodes that suit them clearly better, within the bounds
+// on load. Over several rounds this is k-means, with the nodes as clusters.
+func (s *round) gather() {
+	total, saving := 0.0, 0.0
+	for _, r := range s.regions {
+		for _, n := range r.holders {
+			total += float64(r.Rows) * s.cost(r, n)
+		}
+		if from, to := s.improvement(r); to != nil {
+			saving += float64(r.Rows) * (s.cost(r, from) - s.cost(r, to))
+		}
+	}
+	if saving < worthGathering*total {
+		return
+	}
+	for _, r := range s.regions {
+		if from, to := s.improvement(r); to != nil && s.gained[to] < s.budget {
+			s.move(r, from, to)
+		}
+	}
+}
+
+// improvement returns a better node for one of r's copies, or nil.
+func (l *Layout) improvement(r *region) (from, to *node) {
+	if r.Pinned || len(r.holders) == len(l.nodes) {
+		return nil, nil
+	}
+	from, to = l.worst(r), l.best(r)
+	if float64(from.load-r.Rows) < l.mean()*(1-slack) || !l.fits(r, to) || !l.better(r, to, from) {
+		return nil, nil
+	}
+	return from, to
 }
 
 // balance makes one move off the fullest node or on to the emptiest, if either
@@ -94,7 +165,7 @@ func (s *round) shift(targets []*node, source func(*node) bool) bool {
 				if r.on(to) || to.load+r.Rows >= from.load || s.gained[to] >= s.budget {
 					continue
 				}
-				if extra := cost(r, to) - cost(r, from); extra < lowest {
+				if extra := s.cost(r, to) - s.cost(r, from); extra < lowest {
 					lowest, best.r, best.from, best.to = extra, r, from, to
 				}
 			}

@@ -26,7 +26,7 @@ func settle(t *testing.T, nodes []transport.Addr, regions []Region) (made int) {
 		}
 		for _, m := range moves {
 			r := &regions[m.Region]
-			r.Owners = slices.DeleteFunc(append(r.Owners, m.To), func(o transport.Addr) bool { return o == m.From || !slices.Contains(nodes, o) })
+			r.Owners = slices.DeleteFunc(m.Apply(r.Owners), func(o transport.Addr) bool { return !slices.Contains(nodes, o) })
 		}
 		made += len(moves)
 	}
@@ -49,11 +49,18 @@ func checkBalance(t *testing.T, nodes []transport.Addr, regions []Region) {
 	}
 }
 
-func TestAChangeOfNodesMovesAProportionateShare(t *testing.T) {
-	random, regions := rand.New(rand.NewPCG(1, 2)), make([]Region, 400)
+// scatter returns regions spread over a square, which is not at the origin.
+func scatter(n int) []Region {
+	random, regions := rand.New(rand.NewPCG(1, 2)), make([]Region, n)
 	for i := range regions {
-		regions[i] = Region{ID: view.RegionID(i), Rows: 500 + random.IntN(500), Copies: 2}
+		centre := []float32{5 + random.Float32(), 5 + random.Float32()}
+		regions[i] = Region{ID: view.RegionID(i), Rows: 500 + random.IntN(500), Sketch: Sketch(centre), Copies: 2}
 	}
+	return regions
+}
+
+func TestAChangeOfNodesMovesAProportionateShare(t *testing.T) {
+	regions := scatter(400)
 	settle(t, addrs(10), regions)
 	for _, nodes := range [][]transport.Addr{addrs(11), addrs(11)[1:]} {
 		if moved, share := settle(t, nodes, regions), 2*len(regions)/10; moved == 0 || moved > share*3/2 {
@@ -63,12 +70,49 @@ func TestAChangeOfNodesMovesAProportionateShare(t *testing.T) {
 	}
 }
 
-func TestPlaceKeepsOwnersAndNeverDoublesUp(t *testing.T) {
-	if got := New(addrs(1), nil).Place(Region{Copies: 2}); len(got) != 1 {
-		t.Fatalf("one node, but owners %v", got)
+func TestNeighboursShareNodes(t *testing.T) {
+	regions, nodes := scatter(400), addrs(16)
+	settle(t, nodes, regions)
+	l, total := New(nodes, regions), 0.0
+	for _, r := range l.regions {
+		total += byVector(r, l.worst(r))
 	}
-	got := New(addrs(3), nil).Place(Region{Copies: 2, Owners: []transport.Addr{"gone", "node-2"}})
-	if len(got) != 2 || got[0] != "node-2" || got[1] == "node-2" {
-		t.Fatalf("owners %v", got)
+	// At random it would be 1/6, and with perfect squares of an eighth each, 1/48.
+	if mean := total / float64(len(regions)); mean > 1.0/24 {
+		t.Fatalf("regions lie %.3f from their nodes' middles", mean)
+	}
+}
+
+func TestTheHalvesOfASplitStayWithTheirParentsOwners(t *testing.T) {
+	regions, nodes := scatter(400), addrs(10)
+	settle(t, nodes, regions)
+	stayed := 0
+	for i, half := range regions {
+		half.Rows /= 2
+		for _, owner := range New(nodes, slices.Delete(slices.Clone(regions), i, i+1)).Place(half) {
+			if slices.Contains(half.Owners, owner) {
+				stayed++
+			}
+		}
+	}
+	if stayed < 2*len(regions)*9/10 {
+		t.Fatalf("only %d of %d copies stayed", stayed, 2*len(regions))
+	}
+}
+
+func TestPlaceUsesEachLiveNodeOnce(t *testing.T) {
+	for nodes, want := range []int{0, 1, 2, 2} {
+		got := New(addrs(nodes), nil).Place(Region{Copies: 2, Owners: []transport.Addr{"gone", "node-0"}})
+		if slices.Contains(got, "gone") || len(slices.Compact(got)) != want {
+			t.Fatalf("of %d nodes, owners %v", nodes, got)
+		}
+	}
+}
+
+func TestAStaleMoveNeverCostsACopy(t *testing.T) {
+	for _, m := range []Move{{From: "a"}, {From: "a", To: "b"}} {
+		if got := m.Apply([]transport.Addr{"a", "b"}); len(got) != 2 {
+			t.Fatalf("%+v left %v", m, got)
+		}
 	}
 }

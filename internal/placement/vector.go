@@ -1,0 +1,74 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+const (
+	// sketchDim bounds a sketch, of which every view carries one for each region.
+	sketchDim = 128
+	// loyalty is how much nearer another node must be to win a region. It stops
+	// regions on a border from going to and fro as the homes drift.
+	loyalty = 0.9
+)
+
+// Sketch returns a short form of a region's centre, which keeps distances roughly:
+// a scale, and a signed byte for each dimension. Dimensions beyond sketchDim are
+// folded on to the first, with scrambled signs.
+func Sketch(centre []float32) []byte {
+	folded, peak := make([]float64, min(len(centre), sketchDim)), 0.0
+	for i, x := range centre {
+		sign := float64(uint32(i)*0x9e3779b1*uint32(i)>>31)*2 - 1
+		folded[i%sketchDim] += sign * float64(x)
+	}
+	for _, x := range folded {
+		peak = max(peak, math.Abs(x))
+	}
+	var w codec.Writer
+	w.Float32(float32(peak / math.MaxInt8))
+	for _, x := range folded {
+		w.Byte(byte(int8(math.Round(x / max(peak, math.SmallestNonzeroFloat64) * math.MaxInt8))))
+	}
+	return w.Buf
+}
+
+func unsketch(sketch []byte) []float32 {
+	r, centre := codec.NewReader(sketch), make([]float32, sketchDim)
+	scale := r.Float32()
+	for i := range min(r.Len(), sketchDim) {
+		centre[i] = scale * float32(int8(r.Byte()))
+	}
+	return centre
+}
+
+// weigh adds some rows at r's centre to the node, or takes them away.
+func (n *node) weigh(r *region, rows int) {
+	if n.sum == nil {
+		n.sum = make([]float32, sketchDim)
+	}
+	for i, x := range r.centre {
+		n.sum[i] += float32(rows) * x
+	}
+	n.load, n.home = n.load+rows, nil
+}
+
+// byVector is the squared distance from a region to the mean of a node's rows.
+// An empty node suits any region.
+func byVector(r *region, n *node) float64 {
+	if n.load == 0 {
+		return 0
+	}
+	if n.home == nil {
+		n.home = make([]float32, sketchDim)
+		for i, x := range n.sum {
+			n.home[i] = x / float32(n.load)
+		}
+	}
+	return float64(vector.SquaredL2(r.centre, n.home))
+}
+
+// better reports whether r suits a by enough more than b to be worth a move.
+func (l *Layout) better(r *region, a, b *node) bool { return l.cost(r, a) < loyalty*l.cost(r, b) }
