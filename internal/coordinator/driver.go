@@ -155,6 +155,8 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 		return protocol.Ask[protocol.Sealed](ctx, net, call.To, call.Kind, call.Request)
 	case protocol.KindCompactJob:
 		return protocol.Ask[protocol.Compacted](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindMergeJob:
+		return protocol.Ask[view.Delta](ctx, net, call.To, call.Kind, call.Request)
 	}
 	return protocol.Ask[struct{}](ctx, net, call.To, call.Kind, call.Request)
 }

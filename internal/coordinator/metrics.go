@@ -33,7 +33,8 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 
 var stepNames = map[transport.Kind]string{
 	protocol.KindBacklog: "backlog", protocol.KindSeal: "seal", protocol.KindSealJob: "index",
-	protocol.KindCompactJob: "compact", protocol.KindPrepare: "prepare", protocol.KindPreload: "preload",
+	protocol.KindCompactJob: "compact", protocol.KindMergeJob: "merge",
+	protocol.KindPrepare: "prepare", protocol.KindPreload: "preload",
 }
 
 func (m *metrics) count(call planner.Call, err error) {

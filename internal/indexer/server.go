@@ -1,8 +1,8 @@
-// Package indexer is the index role. It turns the shards' seal files into
-// regions and deltas, and compacts regions.
+// Package indexer is the index role. It routes the shards' sealed rows to their
+// regions, compacts regions, and merges deltas.
 //
 // Invariant: a job's files depend on nothing but the job and the files that it
-// names. An index node keeps no state, so any node may run any job, twice too.
+// names. An index node keeps only caches, so any node may run any job, twice too.
 package indexer
 
 import (
@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -29,18 +28,19 @@ const (
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
-	store   blob.Store
 	seconds *prometheus.HistogramVec
 }
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{store: node.Store, seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+	s := &Server{seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
-	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", Seal))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0), maxCompactions), timed(s, "compact", Compact))
+	w := NewWorker(node.Store)
+	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0), maxCompactions), timed(s, "compact", w.Compact))
+	protocol.Answer(node.Net, protocol.KindMergeJob, 1, timed(s, "merge", w.Merge))
 	return s
 }
 
@@ -53,11 +53,11 @@ func (s *Server) Run(ctx context.Context) error {
 // Ready is always true: there is nothing to catch up on.
 func (s *Server) Ready() bool { return true }
 
-func timed[Job, Result any](s *Server, name string, run func(context.Context, blob.Store, Job) (Result, error)) func(context.Context, Job) (Result, error) {
+func timed[Job, Result any](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
 	return func(ctx context.Context, job Job) (result Result, err error) {
 		start, outcome := time.Now(), "done"
 		if err = failpoint.Hit("index/job"); err == nil {
-			result, err = run(ctx, s.store, job)
+			result, err = run(ctx, job)
 		}
 		if err != nil {
 			outcome = "failed"

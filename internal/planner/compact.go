@@ -15,126 +15,161 @@ import (
 )
 
 const (
-	// jobsPerIndexer bounds the compactions in progress. A node with fewer
-	// cores than this refuses the excess.
+	// jobsPerIndexer bounds the compaction jobs running. A node with fewer cores
+	// than this refuses the excess.
 	jobsPerIndexer = 4
+	// waitingPerJob bounds the finished ones that wait for a seal, whose outputs
+	// take memory on query nodes beside their inputs.
+	waitingPerJob = 3
 	// secondLoadWait is how long a compaction's output, once one owner has loaded
-	// it, waits for the others. Its inputs serve meanwhile, so it can be patient.
+	// it, waits for the others. Its input serves meanwhile, so it can be patient.
 	secondLoadWait = 3 * time.Second
 )
 
 // compactions is the state of the rewriting of regions.
 type compactions struct {
 	all       []*compaction
-	states    map[string]protocol.RegionState // by file, as the owners last reported
-	wanted    hlc.Timestamp                   // by Upkeep: no region's base may be older
+	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore time.Time
 }
 
-// compaction goes from its job, to the loading of its outputs, to a view. Seals
-// carry on meanwhile: the outputs take their deltas like any other region.
+// compaction goes from its job, to the loading of its outputs, to a seal job
+// that finds places for its remnant, to a view. Seals carry on meanwhile.
 type compaction struct {
-	born     view.Number
-	inputs   []view.Region
-	outputs  []view.Region
+	born  view.Number
+	at    hlc.Timestamp // the frontier of the view that it works from
+	input view.Region
+	live  int // the input's rows then, as an owner counted them, or -1
+
 	finished bool
-	loading  int       // owners that have yet to answer
-	loaded   time.Time // when the first had
-	proposed bool
+	outputs  []view.Region
+	remnant  view.Region
+	loading  []transport.Addr // owners that have yet to answer
+	loaded   []transport.Addr
+	since    time.Time // when each output had a loaded copy
+	ready    bool
+	cut      *cut // that commits it
 }
 
 func (s *compactions) inputs() map[view.RegionID]bool {
 	busy := map[view.RegionID]bool{}
 	for _, c := range s.all {
-		for _, r := range c.inputs {
-			busy[r.ID] = true
-		}
+		busy[c.input.ID] = true
 	}
 	return busy
 }
 
-func (p *Planner) observe(v *view.View, prepared protocol.Prepared) {
-	for _, state := range prepared.Regions {
-		if r := v.Region(state.ID); r != nil && state.Dead >= p.compactions.states[r.File].Dead {
-			p.compactions.states[r.File] = state
-		}
-	}
+func (p *Planner) forgetCompactions(of *cut) {
+	p.compactions.all = slices.DeleteFunc(p.compactions.all, func(c *compaction) bool { return c.cut == of })
 }
 
-func (p *Planner) forgetStates() {
-	files := p.view.Files()
-	maps.DeleteFunc(p.compactions.states, func(file string, _ protocol.RegionState) bool { return !files[file] })
-}
-
-// compact starts as many compactions as are worth it and there is room for.
+// compact moves compactions along, and starts the most urgent if there is room.
 func (p *Planner) compact() {
-	s := &p.compactions
-	for len(s.all) < jobsPerIndexer*len(p.indexers) && p.due(s.notBefore) {
-		inputs := p.chooseInputs()
-		if inputs == nil {
-			return
+	s, slots := &p.compactions, jobsPerIndexer*len(p.indexers)
+	room := slots
+	for _, c := range s.all {
+		if !c.finished {
+			room--
+		} else if !c.ready && !c.since.IsZero() && (len(c.loading) == 0 || p.due(c.since.Add(secondLoadWait))) {
+			c.ready, p.sealing.nextPoll = true, p.now
 		}
-		p.beginCompaction(inputs)
+	}
+	if room = min(room, (1+waitingPerJob)*slots-len(s.all)); room <= 0 || len(p.healthy()) == 0 || !p.due(s.notBefore) {
+		return
+	}
+	due := p.dueRegions()
+	for _, r := range due[:min(room, len(due))] {
+		p.beginCompaction(r)
 	}
 }
 
-func (p *Planner) beginCompaction(inputs []view.Region) {
-	v, c := p.view, &compaction{born: p.birth(), inputs: inputs}
+func (p *Planner) beginCompaction(input view.Region) {
+	v := p.view
+	c := &compaction{born: p.birth(), at: v.Frontier, input: input, live: -1}
+	if known := p.regions.of(input); known.stamp == v.Stamp {
+		c.live = known.live
+	}
 	p.compactions.all = append(p.compactions.all, c)
 	p.send(&errand{
 		nodes: p.idlest(), kind: protocol.KindCompactJob,
-		patience: allow(10*time.Second, 16*rowsIn(inputs)*p.collection.Schema.Dim),
-		request: func() any {
-			return protocol.CompactJob{Job: p.job(c.born), Frontier: v.Frontier, Inputs: inputs, Deltas: v.Deltas}
-		},
+		patience: allow(10*time.Second, 16*(input.Rows+input.Added)*p.collection.Schema.Dim),
+		request:  func() any { return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID} },
 		done: func(_, reply any, err error) {
 			if err == nil {
-				err = p.loadOutputs(c, reply.(protocol.Compacted))
+				err = c.finish(reply.(protocol.Compacted))
 			}
 			if err != nil {
 				p.dropCompaction(c, err)
+				return
 			}
+			p.loadOutputs(c)
 		},
 	})
 }
 
-func rowsIn(regions []view.Region) (rows int) {
-	for _, r := range regions {
-		rows += r.Rows
+// finish takes a job's result, if it accounts for every row.
+func (c *compaction) finish(result protocol.Compacted) error {
+	out := result.Remnant.Rows
+	for _, r := range result.Regions {
+		out += r.Rows
 	}
-	return rows
+	// Merging deltas drops dead rows too, so the job may not meet all of Added.
+	if in := out + result.Dropped; in < c.input.Rows || in > c.input.Rows+c.input.Added {
+		return fmt.Errorf("%d+%d rows went in, but %d came out and %d were dropped", c.input.Rows, c.input.Added, out, result.Dropped)
+	}
+	if c.live >= 0 && out != c.live {
+		return fmt.Errorf("a query node serves %d rows, but %d came out", c.live, out)
+	}
+	c.finished, c.outputs, c.remnant = true, result.Regions, result.Remnant
+	return nil
 }
 
 // loadOutputs places a finished job's outputs, and has their owners load them.
-func (p *Planner) loadOutputs(c *compaction, result protocol.Compacted) error {
-	if in, out := rowsIn(c.inputs), rowsIn(result.Regions); in != out+result.Dropped {
-		return fmt.Errorf("%d rows went in, but %d came out and %d were dropped", in, out, result.Dropped)
+// They must be loaded somewhere in any case, so here a change of owner is free.
+func (p *Planner) loadOutputs(c *compaction) {
+	layout := p.layout(p.regionsToBe())
+	wanted := p.copiesFor(*p.view.Region(c.input.ID), p.regions.totalHeat(p.view))
+	for i := range c.outputs {
+		r := &c.outputs[i]
+		r.Owners = p.view.Region(c.input.ID).Owners
+		r.Owners = layout.Place(placeable(*r, max(copies, wanted/len(c.outputs))))
 	}
-	if len(p.healthy()) == 0 {
-		return failure.Unavailable.Errorf("there is no query node")
-	}
-	busy := p.compactions.inputs()
-	layout := p.layout(slices.DeleteFunc(slices.Clone(p.view.Regions), func(r view.Region) bool { return busy[r.ID] }))
-	shares := map[transport.Addr][]view.Region{}
-	for i, r := range result.Regions {
-		r.ID = c.inputs[0].ID + view.RegionID(i) // until a view admits it
-		r.Owners = layout.Place(p.placeable(r))
-		c.outputs = append(c.outputs, r)
-		for _, owner := range r.Owners {
-			shares[owner] = append(shares[owner], r)
-		}
-	}
-	c.finished, c.loading = true, len(shares)
-	for _, owner := range slices.Sorted(maps.Keys(shares)) {
+	shares := byOwner(c.outputs)
+	c.loading = slices.Sorted(maps.Keys(shares))
+	for _, owner := range c.loading {
 		p.preload(owner, shares[owner], func(err error) {
-			if c.loading--; err == nil && c.loaded.IsZero() {
-				c.loaded = p.now
-			} else if c.loading == 0 && c.loaded.IsZero() {
-				p.dropCompaction(c, err)
+			c.loading = slices.DeleteFunc(c.loading, func(o transport.Addr) bool { return o == owner })
+			if err == nil {
+				c.loaded = append(c.loaded, owner)
 			}
+			p.checkLoaded(c, err)
 		})
 	}
-	return nil
+	p.checkLoaded(c, failure.Unavailable.Errorf("there is no query node"))
+}
+
+// checkLoaded notes when every output has a loaded copy, or never will.
+func (p *Planner) checkLoaded(c *compaction, why error) {
+	lacking := slices.ContainsFunc(c.outputs, func(r view.Region) bool {
+		return !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return slices.Contains(c.loaded, o) })
+	})
+	if !lacking && c.since.IsZero() {
+		c.since = p.now
+	} else if lacking && len(c.loading) == 0 {
+		p.dropCompaction(c, why)
+	}
+}
+
+// regionsToBe returns the regions as they will be after the finished compactions.
+func (p *Planner) regionsToBe() []view.Region {
+	regions := slices.Clone(p.view.Regions)
+	for _, c := range p.compactions.all {
+		if c.finished {
+			regions = slices.DeleteFunc(regions, func(r view.Region) bool { return r.ID == c.input.ID })
+			regions = append(regions, c.outputs...)
+		}
+	}
+	return regions
 }
 
 func (p *Planner) dropCompaction(c *compaction, err error) {
@@ -142,24 +177,7 @@ func (p *Planner) dropCompaction(c *compaction, err error) {
 	s.all = slices.DeleteFunc(s.all, func(other *compaction) bool { return other == c })
 	s.notBefore = p.now.Add(retryPause)
 	if !errors.Is(err, failure.Overloaded) {
-		p.log.Warn("compaction failed", "region", c.inputs[0].ID, "error", err)
-		s.notBefore = p.now.Add(4 * retryPause)
-	}
-}
-
-func (p *Planner) ready(c *compaction) bool {
-	return c.finished && (c.loading == 0 || !c.loaded.IsZero() && p.due(c.loaded.Add(secondLoadWait)))
-}
-
-func (p *Planner) compactionReady() bool { return slices.ContainsFunc(p.compactions.all, p.ready) }
-
-func (p *Planner) applyCompactions(next *view.View) {
-	for _, c := range p.compactions.all {
-		if c.proposed = p.ready(c); c.proposed {
-			next.Regions = slices.DeleteFunc(next.Regions, func(r view.Region) bool {
-				return slices.ContainsFunc(c.inputs, func(input view.Region) bool { return input.ID == r.ID })
-			})
-			admit(next, c.outputs)
-		}
+		p.log.Warn("compaction failed", "region", c.input.ID, "error", err)
+		p.regions.of(c.input).notBefore = p.now.Add(shunTime) // others get their turn
 	}
 }

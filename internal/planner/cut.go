@@ -28,6 +28,7 @@ type sealing struct {
 	nextPoll time.Time
 	since    time.Time     // no write above the last cut is older than this
 	wanted   hlc.Timestamp // by Upkeep
+	written  time.Time     // when a backlog was last seen
 }
 
 // cut is an interval of all the shards' logs, on its way to the sealed side.
@@ -38,6 +39,7 @@ type cut struct {
 	seals          []string  // each shard's file, once it is written
 	errands        []*errand // all that were sent for it
 	indexing       bool
+	commits        []*compaction // that its delta completes
 	sealed         *protocol.Sealed
 	proposed       bool
 }
@@ -124,9 +126,13 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	}
 	full := changes >= p.policy.SealRows || limit != hlc.Max
 	old := changes > 0 && p.now.Sub(s.since) >= p.policy.SealAge
+	if changes > 0 {
+		s.written = p.now
+	}
 	switch {
-	case full || old || after < s.wanted && s.wanted <= newest:
-		p.beginCut(after, min(newest, limit), min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)))
+	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && p.needsCut():
+		// No delta spans an empty interval, so an idle log is made to tick.
+		p.beginCut(after, max(after+1, min(newest, limit)), min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)))
 		s.since = p.now
 		if full || s.wanted > newest {
 			s.nextPoll = p.now
@@ -173,32 +179,7 @@ func (p *Planner) sealAgain(from *cut, why string, err error) {
 		for _, e := range c.errands {
 			p.abandon(e)
 		}
+		p.forgetCompactions(c)
 	}
 	s.cuts, s.since, s.nextPoll = s.cuts[:first], time.Time{}, p.now.Add(retryPause)
-}
-
-// index has an index node turn the first cut's seal files into the next view's.
-func (p *Planner) index() {
-	if len(p.sealing.cuts) == 0 || len(p.indexers) == 0 {
-		return
-	}
-	c := p.sealing.cuts[0]
-	if !c.written() || c.indexing {
-		return
-	}
-	e := &errand{
-		nodes: p.idlest(), kind: protocol.KindSealJob, patience: allow(2*time.Second, 4*c.bytes),
-		request: func() any {
-			return protocol.SealJob{Job: p.job(c.born), After: c.after, Through: c.through, Seals: c.seals}
-		},
-		done: func(_, reply any, err error) {
-			if err != nil {
-				p.sealAgain(c, "no index node could use the seal files", err)
-				return
-			}
-			c.sealed = new(reply.(protocol.Sealed))
-		},
-	}
-	c.indexing, c.errands = true, append(c.errands, e)
-	p.send(e)
 }

@@ -9,8 +9,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// reviewEvery spaces out looks at a layout that was last found good.
-const reviewEvery = 5 * time.Second
+const (
+	// reviewEvery spaces out looks at a layout that was last found good.
+	reviewEvery = 5 * time.Second
+	// moveRegions is about how many full regions a node loads in one round of
+	// moves. They share one pass over the deltas, and each round takes a view.
+	moveRegions = 16
+)
 
 // moving is the state of changes to the regions' owners. A new owner loads its
 // copy before any view names it, so a move never holds up a seal, and never
@@ -45,9 +50,12 @@ func (p *Planner) move() {
 	if !m.stale || doubt || !p.hosts.settled || len(m.batches) > 0 || !p.due(m.notBefore) {
 		return
 	}
-	moves := p.layout(p.view.Regions).Moves(p.policy.regionRows())
+	moves := p.layout(p.view.Regions).Moves(moveRegions * p.policy.regionRows())
 	if m.stale = len(moves) > 0; !m.stale {
 		m.notBefore = p.now.Add(reviewEvery)
+	}
+	if drops := slices.DeleteFunc(slices.Clone(moves), func(m placement.Move) bool { return m.To != "" }); len(drops) > 0 {
+		m.batches = append(m.batches, &batch{to: drops[0].From, moves: drops, loaded: true})
 	}
 	for _, node := range p.healthy() {
 		b := &batch{to: node}
@@ -73,17 +81,17 @@ func (p *Planner) batchLoaded(b *batch, err error) {
 }
 
 func (p *Planner) layout(regions []view.Region) *placement.Layout {
-	busy := p.compactions.inputs()
+	busy, heat := p.compactions.inputs(), p.regions.totalHeat(p.view)
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
-		placed[i] = p.placeable(r)
+		placed[i] = placeable(r, p.copiesFor(r, heat))
 		placed[i].Pinned = busy[r.ID]
 	}
 	return placement.New(p.healthy(), placed)
 }
 
-func (p *Planner) placeable(r view.Region) placement.Region {
-	return placement.Region{ID: r.ID, Rows: r.Rows, Copies: copies, Owners: r.Owners}
+func placeable(r view.Region, copies int) placement.Region {
+	return placement.Region{ID: r.ID, Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
 }
 
 // movesReady reports whether the next view should have different owners.
@@ -98,8 +106,8 @@ func (p *Planner) applyMoves(next *view.View) {
 			continue
 		}
 		for _, move := range b.moves {
-			if r := next.Region(move.Region); r != nil && !slices.Contains(r.Owners, move.To) {
-				r.Owners = slices.DeleteFunc(append(slices.Clone(r.Owners), move.To), func(o transport.Addr) bool { return o == move.From })
+			if r := next.Region(move.Region); r != nil {
+				r.Owners = move.Apply(r.Owners)
 			}
 		}
 	}
@@ -121,7 +129,7 @@ func (p *Planner) findOwners(next *view.View) {
 	if len(homeless) > 0 {
 		layout := p.layout(next.Regions)
 		for _, r := range homeless {
-			r.Owners = layout.Place(p.placeable(*r))
+			r.Owners = layout.Place(placeable(*r, copies))
 		}
 	}
 }

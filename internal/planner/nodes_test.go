@@ -6,7 +6,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -55,9 +54,11 @@ func (w *world) serve(n *node, c Call) (any, error) {
 		w.clock = max(w.clock, request.Through) // a tick
 		return struct{}{}, segment.WriteSeal(ctx, w.store, request.File, w.changes(request.Shard.Index, request.After, request.Through))
 	case protocol.SealJob:
-		return indexer.Seal(ctx, w.store, request)
+		return w.worker.Seal(ctx, request)
 	case protocol.CompactJob:
-		return indexer.Compact(ctx, w.store, request)
+		return w.worker.Compact(ctx, request)
+	case protocol.MergeJob:
+		return w.worker.Merge(ctx, request)
 	}
 	v := c.Request.(*view.View)
 	if c.Kind == protocol.KindPreload {
@@ -71,7 +72,7 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	holdings, err := w.replay(v, mine)
 	var prepared protocol.Prepared
 	for i, h := range holdings {
-		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped})
+		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Probes: w.probes(mine[i])})
 	}
 	return prepared, err
 }
@@ -99,7 +100,7 @@ func (w *world) loads() map[transport.Addr]int {
 	loads := map[transport.Addr]int{}
 	for _, r := range w.view().Regions {
 		for _, owner := range r.Owners {
-			loads[owner] += r.Rows
+			loads[owner] += r.Rows + r.Added
 		}
 	}
 	return loads

@@ -49,6 +49,8 @@ type Planner struct {
 	calls       calls
 	sealing     sealing
 	compactions compactions
+	merging     merging
+	regions     regions
 	hosts       hosts
 	moving      moving
 	publishing  publishing
@@ -60,10 +62,10 @@ func New(now time.Time, c Config) *Planner {
 	return &Planner{
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
 		started: now, now: now,
-		calls:       calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
-		sealing:     sealing{since: now, leaders: make([]transport.Addr, len(c.Collection.Shards))},
-		compactions: compactions{states: map[string]protocol.RegionState{}},
-		publishing:  publishing{changed: c.View.Number},
+		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
+		sealing:    sealing{since: now, written: now, leaders: make([]transport.Addr, len(c.Collection.Shards))},
+		regions:    regions{},
+		publishing: publishing{changed: c.View.Number},
 	}
 }
 
@@ -107,9 +109,10 @@ func (p *Planner) Step(now time.Time) Actions {
 	p.now, p.calls.actions.Wake = now, now.Add(time.Hour)
 	if !p.deposed {
 		p.watchHosts()
+		p.compact()
 		p.cut()
 		p.index()
-		p.compact()
+		p.merge()
 		p.move()
 		p.propose()
 		p.prepare()
@@ -143,6 +146,7 @@ func (p *Planner) due(t time.Time) bool {
 func (p *Planner) job(born view.Number) protocol.Job {
 	return protocol.Job{
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
+		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
 	}
 }
@@ -161,9 +165,12 @@ func (p *Planner) oldestWork(limit view.Number) view.Number {
 		}
 	}
 	for _, c := range p.compactions.all {
-		if !c.proposed {
+		if c.cut == nil || !c.cut.proposed {
 			limit = min(limit, c.born)
 		}
+	}
+	if m := &p.merging; m.running && !m.proposed {
+		limit = min(limit, m.born)
 	}
 	return limit
 }

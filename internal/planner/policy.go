@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/router"
 )
 
 // Policy says how large seals and regions grow.
@@ -36,11 +38,14 @@ func ParsePolicy(text string) (Policy, error) {
 // several times the trigger, so that a backlog is cleared in larger steps.
 func (p Policy) sealBytes(dim int) int { return min(4*p.SealRows*(4*dim+10), 128<<20) }
 
-// regionRows is the most that compaction puts in one region.
-func (p Policy) regionRows() int { return 10 * p.SealRows }
+// regionRows is the most that compaction puts in one region: 250 cells by default.
+func (p Policy) regionRows() int { return max(16, p.SealRows*64/100) }
+
+// cellRows shrinks only when regions would otherwise have too few cells.
+func (p Policy) cellRows() int { return min(max(4, p.regionRows()/8), router.RowsPerCell) }
 
 const (
-	// copies is how many query nodes hold each region.
+	// copies is how many query nodes hold each region, unless it is hot.
 	copies = 2
 	// retryPause follows a failure, so that a lasting one is not a busy loop.
 	retryPause = 250 * time.Millisecond

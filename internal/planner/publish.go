@@ -37,14 +37,14 @@ func (p *Planner) propose() {
 	if s.next != nil || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
 	}
-	if !p.sealReady() && !p.compactionReady() && !p.movesReady() && !p.caughtUp() {
+	if !p.sealReady() && p.merging.merged == nil && !p.movesReady() && !p.caughtUp() {
 		return
 	}
 	next := *p.view
 	next.Number, next.Stamp = next.Number+1, p.rand.Uint64()
 	next.Regions, next.Deltas = slices.Clone(next.Regions), slices.Clone(next.Deltas)
 	p.applyMoves(&next)
-	p.applyCompactions(&next)
+	p.applyMerge(&next)
 	p.applySeal(&next)
 	p.findOwners(&next)
 	base := next.Frontier
@@ -64,28 +64,6 @@ func (p *Planner) caughtUp() bool {
 	}
 	slowest := p.slowest(p.view)
 	return slowest != nil && slowest.Number >= s.changed
-}
-
-func (p *Planner) sealReady() bool {
-	return len(p.sealing.cuts) > 0 && p.sealing.cuts[0].sealed != nil
-}
-
-func (p *Planner) applySeal(next *view.View) {
-	if p.sealReady() {
-		c := p.sealing.cuts[0]
-		c.proposed, next.Frontier = true, c.through
-		next.Deltas = append(next.Deltas, c.sealed.Delta)
-		admit(next, c.sealed.Regions)
-	}
-}
-
-// admit adds regions to a draft, under new IDs.
-func admit(next *view.View, regions []view.Region) {
-	for _, r := range regions {
-		next.LastRegion++
-		r.ID = next.LastRegion
-		next.Regions = append(next.Regions, r)
-	}
 }
 
 // publish puts the proposed view in the store, once it can be served.
@@ -186,15 +164,19 @@ func (p *Planner) published() {
 	}
 	if cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed {
 		p.sealing.cuts = cuts[1:]
+		p.noteSeal(cuts[0])
+		p.forgetCompactions(cuts[0])
 	}
 	p.retire()
-	p.forgetStates()
+	p.regions.keep(v)
 }
 
-// retire ends the proposal, and forgets the compactions and moves in it.
+// retire ends the proposal, and forgets the merge and moves in it.
 func (p *Planner) retire() {
 	p.publishing.next, p.publishing.final = nil, nil
-	p.compactions.all = slices.DeleteFunc(p.compactions.all, func(c *compaction) bool { return c.proposed })
+	if p.merging.proposed {
+		p.merging = merging{}
+	}
 	p.moving.batches = slices.DeleteFunc(p.moving.batches, func(b *batch) bool { return b.proposed })
 	p.moving.stale = true
 }

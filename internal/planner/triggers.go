@@ -1,58 +1,105 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
-	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
+// What makes a region worth rewriting. A rewrite at share s writes 1/s rows for
+// each one changed, so these trade bytes written against memory and cell quality.
+// Where there is a range each region draws its own figure, or else regions that
+// fill at the same rate would all come due together.
 const (
-	// fanIn is how many regions of one size are merged, and the ratio between sizes.
-	fanIn = 4
-	// deadShare of a region's rows is the point at which it is rewritten alone.
-	deadShare = 0.2
-	// maxDeltas is how many deltas one region may keep in the view.
-	maxDeltas = 256
+	// Dead rows for each live one. The mean of 0.2 costs five rows written a
+	// delete, and leaves 0.1 dead on average.
+	deadLow, deadHigh = 0.14, 0.26
+	// deadCeiling bounds the same ratio over the whole collection, which sets
+	// memory: at 185 bytes a stored row it is 213 a live one.
+	deadCeiling = 0.15
+	// Rows added for each in the base. Growth is geometric, so however large a
+	// collection gets, each row is rewritten about twice on the way.
+	addedLow, addedHigh = 0.6, 1.2
+	// addedWhenQuiet is the share at which cells are redrawn once writes have
+	// stopped for quietSeals, as after a bulk load.
+	addedWhenQuiet, quietSeals = 0.3, 3
+	// A cell that has gained crowdedCell times the usual size, from near-duplicates
+	// or a new category, has its region redrawn at addedWhenCrowded.
+	crowdedCell, addedWhenCrowded = 4, 0.15
 )
 
-// chooseInputs returns regions of one shard that should be rewritten as one, or nil.
-func (p *Planner) chooseInputs() []view.Region {
-	type class struct{ shard, tier int }
-	busy, peers := p.compactions.inputs(), map[class][]view.Region{}
+// dueRegions returns the regions that should be rewritten, most urgent first.
+func (p *Planner) dueRegions() (due []view.Region) {
+	busy := p.compactions.inputs()
+	live, dead := 0, 0
 	for _, r := range p.view.Regions {
-		if busy[r.ID] {
+		if live += p.regions.of(r).live; !busy[r.ID] {
+			dead += p.regions.of(r).dead
+		}
+	}
+	oldest := p.oldestBase()
+	urgency := map[view.RegionID]float64{}
+	var deadest *view.Region
+	for i, r := range p.view.Regions {
+		known := p.regions.of(r)
+		if busy[r.ID] || !p.due(known.notBefore) {
 			continue
 		}
-		live := r.Rows - p.compactions.states[r.File].Dead
-		switch {
-		case p.overdue(r), float64(live) < (1-deadShare)*float64(r.Rows):
-			return p.withSmaller(r, busy)
-		case live*fanIn <= p.policy.regionRows():
-			c := class{r.Shard, int(math.Log(float64(p.policy.regionRows())/float64(max(live, 1))) / math.Log(fanIn))}
-			if peers[c] = append(peers[c], r); len(peers[c]) == fanIn {
-				return peers[c]
-			}
+		if urgency[r.ID] = p.urgency(r, oldest); urgency[r.ID] >= 1 {
+			due, dead = append(due, r), dead-known.dead
+		} else if deadest == nil || known.deadShare() > p.regions.of(*deadest).deadShare() {
+			deadest = &p.view.Regions[i]
 		}
 	}
-	return nil
+	if float64(dead) > deadCeiling*float64(live) && deadest != nil && p.regions.of(*deadest).deadShare() > deadCeiling {
+		due = append(due, *deadest)
+	}
+	slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(urgency[b.ID], urgency[a.ID]) })
+	return due
 }
 
-// overdue reports whether a region must be rewritten whatever it costs.
-func (p *Planner) overdue(r view.Region) bool {
-	wanted := p.compactions.wanted
-	return r.Normalized != (p.collection.Metric == vector.Cosine) ||
-		r.Base < wanted && wanted <= p.view.Frontier ||
-		len(p.view.DeltasAfter(r.Base)) > maxDeltas
+// urgency is 1 or more if a region is due.
+func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
+	if !r.Suits(p.collection.Metric) {
+		return math.Inf(1) // every query scans it whole
+	}
+	known, draw := p.regions.of(r), float64(xxhash.Sum64String(r.File))/math.MaxUint64
+	added := addedLow + draw*(addedHigh-addedLow)
+	if known.crowd >= crowdedCell*p.policy.cellRows() {
+		added = addedWhenCrowded
+	} else if p.now.Sub(p.sealing.written) > quietSeals*p.policy.SealAge {
+		added = addedWhenQuiet
+	}
+	urgency := max(
+		known.deadShare()/(deadLow+draw*(deadHigh-deadLow)),
+		float64(r.Added)/max(added*float64(r.Rows), float64(p.policy.cellRows())),
+	)
+	if r.Base < oldestBase {
+		return max(urgency, 1)
+	}
+	return urgency
 }
 
-// withSmaller returns r, and the smaller regions of its shard that fit in with it.
-func (p *Planner) withSmaller(r view.Region, busy map[view.RegionID]bool) []view.Region {
-	inputs, rows := []view.Region{r}, r.Rows
-	for _, other := range p.view.Regions {
-		if other.Shard == r.Shard && other.ID != r.ID && !busy[other.ID] && other.Rows <= r.Rows && rows+other.Rows <= p.policy.regionRows() {
-			inputs, rows = append(inputs, other), rows+other.Rows
+// oldestBase returns the time before which no region's base should lie. Every
+// region keeps all the deltas since its base, so one that nobody writes to would
+// keep them for ever. They may weigh as much as the base files, and no more.
+func (p *Planner) oldestBase() (oldest hlc.Timestamp) {
+	if wanted := p.compactions.wanted; wanted <= p.view.Frontier {
+		oldest = wanted
+	}
+	allowance := p.policy.sealBytes(p.collection.Schema.Dim)
+	for _, r := range p.view.Regions {
+		allowance += r.Bytes
+	}
+	for _, d := range slices.Backward(p.view.Deltas) {
+		if allowance -= d.Bytes; allowance < 0 {
+			return max(oldest, d.After+1)
 		}
 	}
-	return inputs
+	return oldest
 }

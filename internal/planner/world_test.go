@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -33,6 +34,7 @@ type world struct {
 	now        time.Time
 	rand       *rand.Rand
 	store      *blob.Memory
+	worker     *indexer.Worker
 	collection *catalog.Collection
 	policy     Policy
 
@@ -42,6 +44,8 @@ type world struct {
 	calls    []Call // all that were started
 	// slow returns extra time for a call to take.
 	slow func(Call) time.Duration
+	// probes returns how many of a region's cells each owner has scanned so far.
+	probes func(view.Region) uint64
 
 	clock     hlc.Timestamp
 	logs      [][]*growing.Change
@@ -66,9 +70,10 @@ func newWorld(t *testing.T, seed uint64, names ...string) *world {
 	w := &world{
 		t: t, now: time.Unix(1e9, 0), rand: rand.New(rand.NewPCG(seed, 0)), policy: Policy{100, time.Second},
 		logs: make([][]*growing.Change, 2), published: []*view.View{{Collection: 1}},
-		slow: func(Call) time.Duration { return 0 },
+		slow: func(Call) time.Duration { return 0 }, probes: func(view.Region) uint64 { return 0 },
 	}
 	w.store = blob.NewMemory(func() time.Time { return w.now })
+	w.worker = indexer.NewWorker(w.store)
 	members := []transport.Addr{"stream-1", "stream-2", "stream-3"}
 	w.collection = &catalog.Collection{ID: 1, Name: "c", Schema: schema.Schema{Dim: testDim}, Shards: []catalog.Shard{{Members: members}, {Members: members}}}
 	if names == nil {

@@ -9,36 +9,68 @@ import (
 // Job is what every job for an index node states. A job reads and writes only
 // the object store, and changes nothing until a view names its files.
 type Job struct {
-	Dim    int
-	Metric vector.Metric
+	Dim        int
+	Metric     vector.Metric
+	CellRows   int // the mean size of a new cell
+	RegionRows int // the greatest size of a new region
 	// Prefix begins the name of each file that this attempt writes.
 	Prefix string
 }
 
-// SealJob asks for the shards' seal files of (After, Through] to be indexed.
+// SealJob asks for the delta of (After, Through]. It routes to Regions both the
+// rows in the shards' seal files and those left behind by compactions.
 type SealJob struct {
 	Job
 	After, Through hlc.Timestamp
-	Seals          []string // one for each shard
-}
-
-// Sealed is what a SealJob adds to the view. Its regions lack IDs and owners.
-type Sealed struct {
-	Regions []view.Region
-	Delta   view.Delta
-}
-
-// CompactJob asks for the rows of Inputs that are live at Frontier to be
-// rewritten as one region.
-type CompactJob struct {
-	Job
-	Frontier hlc.Timestamp
-	Inputs   []view.Region
+	Seals          []string      // one for each shard
+	Regions        []view.Region // of the next view: with compactions' outputs, not their inputs
+	// Remnants are the compactions' Compacted.Remnant, and Deltas reach from
+	// their bases to After.
+	Remnants []view.Region
 	Deltas   []view.Delta
 }
 
-// Compacted is what replaces a CompactJob's inputs: no region, if no row lived.
-type Compacted struct {
+// Sealed is what a SealJob adds to the view.
+type Sealed struct {
+	Delta    view.Delta
+	Sections []Section
+	// Regions, which lack IDs and owners, take the rows if there was no region to
+	// route them to.
 	Regions []view.Region
+}
+
+// Section describes the rows that a delta adds to one region.
+type Section struct {
+	Region view.RegionID
+	Rows   int
+	// Busiest is the cell that got the most of them, and Crowd is how many.
+	Busiest uint32
+	Crowd   int
+}
+
+// CompactJob asks for one region to be rewritten as it is in View.
+type CompactJob struct {
+	Job
+	View  *view.View
+	Input view.RegionID
+}
+
+// Compacted is the result of a CompactJob. Each row in the input's files is in
+// one of Regions, or in Remnant, or was Dropped because it is dead.
+type Compacted struct {
+	// Regions lack IDs and owners. There are several after a split, and none if
+	// the input was dissolved.
+	Regions []view.Region
+	// Remnant is what a SealJob must still find a place for. It has the input's
+	// ID, but a base file of only the rows that belong elsewhere. Replayed like
+	// any region, it also gains the rows that reach the input during the job.
+	Remnant view.Region
 	Dropped int
+}
+
+// MergeJob asks for one delta that does to Regions what the consecutive Deltas do.
+type MergeJob struct {
+	Job
+	Regions []view.Region
+	Deltas  []view.Delta
 }

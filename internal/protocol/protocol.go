@@ -28,6 +28,7 @@ const (
 	// KindSeal is a call from the coordinator to a stream node: Seal, struct{}.
 	KindSeal transport.Kind = 31
 	// KindPrepare is a call from the coordinator to a query node: view.View, Prepared.
+	// The view lists only that node's regions.
 	KindPrepare transport.Kind = 32
 	// KindPreload is a call from the coordinator to a query node: view.View, struct{}.
 	// The view is a draft, never served, of regions that the node is about to own.
@@ -39,6 +40,8 @@ const (
 	KindSealJob transport.Kind = 40
 	// KindCompactJob is a call from the coordinator to an index node: CompactJob, Compacted.
 	KindCompactJob transport.Kind = 41
+	// KindMergeJob is a call from the coordinator to an index node: MergeJob, view.Delta.
+	KindMergeJob transport.Kind = 42
 
 	// KindUpkeep is a call from a gateway to the coordinator: Upkeep, UpkeepState.
 	KindUpkeep transport.Kind = 50

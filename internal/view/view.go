@@ -48,24 +48,31 @@ type View struct {
 	Deltas  []Delta  // consecutive, from the oldest region's base to Frontier
 }
 
-// Region is a sealed segment: the unit of placement, replication and compaction.
-// It holds the rows of its base file, less those whose keys a delta lists as
-// changed after Base.
+// Region is a neighbourhood of vector space: the unit of placement, replication
+// and compaction. It holds the rows of its base file and of its sections of the
+// deltas, less those whose keys a later delta lists as changed.
 type Region struct {
 	ID    RegionID
-	Shard int // whose rows it holds
 	File  string
 	Base  hlc.Timestamp // every row in File was live at this time
 	Rows  int           // in File
+	Bytes int           // of File, roughly
+	Added int           // rows that deltas have added since, live or not
 	// Normalized says that the cells were drawn around unit vectors, for COSINE.
 	Normalized bool
-	Owners     []transport.Addr
+	// Sketch is roughly where the region lies. Only placement reads it.
+	Sketch []byte
+	Owners []transport.Addr
 }
 
-// Delta is a file that lists every key changed in (After, Through], on any shard.
+// Delta is a file that lists every key changed in (After, Through], on any shard,
+// and has a section of new rows for each region that gained any. Most of those
+// rows were written in the interval; the rest are moving from another region.
 type Delta struct {
 	File           string
 	After, Through hlc.Timestamp
+	Bytes          int // roughly
+	Tier           int // how many merges deep it is
 }
 
 // Suits reports whether the region's cells were drawn for a metric.

@@ -1,0 +1,152 @@
+package indexer
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/atlas"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// arrival is a row in search of a region.
+type arrival struct {
+	schema.Row
+	tag schema.Tag // the writer's hint; the zero tag names no region
+}
+
+// Seal writes the delta that takes the sealed side to the next frontier.
+func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protocol.Sealed, err error) {
+	changed, rows, err := w.readSeals(ctx, job.Seals)
+	if err != nil {
+		return result, err
+	}
+	if rows, err = w.appendRemnants(ctx, rows, job, changed); err != nil {
+		return result, err
+	}
+	a, err := w.atlases.Open(ctx, job.Regions, job.Dim, job.Metric)
+	if err != nil {
+		return result, err
+	}
+	var sections []segment.Section
+	if len(a.Regions) > 0 {
+		sections = route(a, rows, job.Dim)
+		result.Sections = describe(sections)
+	} else if result.Regions, err = w.writeFirstRegions(ctx, job, rows); err != nil {
+		return result, err
+	}
+	result.Delta, err = w.writeDelta(ctx, job.Job, view.Delta{After: job.After, Through: job.Through}, job.Regions, changed, sections)
+	return result, err
+}
+
+func (w *Worker) readSeals(ctx context.Context, files []string) (changed []segment.Changed, rows []arrival, err error) {
+	seals := make([]*segment.Seal, len(files))
+	var group errgroup.Group
+	for i, file := range files {
+		group.Go(func() (err error) {
+			seals[i], err = segment.ReadSeal(ctx, w.store, file)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for _, seal := range seals {
+		changed, rows = append(changed, seal.Changed...), slices.Grow(rows, len(seal.Tags))
+		for i, tag := range seal.Tags {
+			rows = append(rows, arrival{seal.Rows.Row(i), tag})
+		}
+	}
+	return changed, rows, nil
+}
+
+// appendRemnants adds the rows that compactions left behind and that are still
+// live. A delta kills before it adds, so its own changes must be applied here.
+func (w *Worker) appendRemnants(ctx context.Context, rows []arrival, job protocol.SealJob, changed []segment.Changed) ([]arrival, error) {
+	if len(job.Remnants) == 0 {
+		return rows, nil
+	}
+	holdings, err := segment.Replay(ctx, w.store, job.Remnants, job.Deltas)
+	if err != nil {
+		return nil, err
+	}
+	dead := make(map[schema.Key]bool, len(changed))
+	for _, c := range changed {
+		dead[c.Key] = true
+	}
+	for _, h := range holdings {
+		for i, key := range h.Keys {
+			if !dead[key] {
+				rows = append(rows, arrival{Row: h.Row(i)})
+			}
+		}
+	}
+	return rows, nil
+}
+
+// rowsPerRouter is the fewest rows that are worth another goroutine.
+const rowsPerRouter = 8192
+
+// route returns a section for each region of the atlas.
+func route(a *atlas.Atlas, rows []arrival, dim int) []segment.Section {
+	cells := make([]router.Probe, len(rows))
+	share := max(rowsPerRouter, len(rows)/runtime.GOMAXPROCS(0)+1)
+	var routers sync.WaitGroup
+	for from := 0; from < len(rows); from += share {
+		routers.Go(func() {
+			for i := from; i < min(from+share, len(rows)); i++ {
+				var tagged bool
+				if cells[i], tagged = a.Find(rows[i].tag); !tagged {
+					cells[i] = a.Table.Nearest(rows[i].Vector)
+				}
+			}
+		})
+	}
+	routers.Wait()
+
+	sections, sizes := make([]segment.Section, len(a.Regions)), make([]int, len(a.Regions))
+	for _, cell := range cells {
+		sizes[cell.Region]++
+	}
+	for i, id := range a.Regions {
+		sections[i] = segment.Section{Region: id, Block: newBlock(sizes[i], dim)}
+	}
+	for i, cell := range cells {
+		sections[cell.Region].Add(rows[i].Row, cell.Cell)
+	}
+	return sections
+}
+
+func describe(sections []segment.Section) (described []protocol.Section) {
+	for _, s := range sections {
+		if s.Len() == 0 {
+			continue
+		}
+		d, counts := protocol.Section{Region: s.Region, Rows: s.Len()}, make([]int, slices.Max(s.Cells)+1)
+		for _, cell := range s.Cells {
+			if counts[cell]++; counts[cell] > d.Crowd {
+				d.Busiest, d.Crowd = cell, counts[cell]
+			}
+		}
+		described = append(described, d)
+	}
+	return described
+}
+
+// writeFirstRegions is all the training that a collection gets: however few
+// rows there are, their cells are the table until compaction draws better ones.
+func (w *Worker) writeFirstRegions(ctx context.Context, job protocol.SealJob, rows []arrival) ([]view.Region, error) {
+	region := segment.Region{Block: newBlock(len(rows), job.Dim)}
+	for _, row := range rows {
+		region.Add(row.Row, 0)
+	}
+	drawCells(job.Job, &region)
+	return w.writeRegions(ctx, job.Job, job.Through, &region)
+}

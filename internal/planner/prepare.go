@@ -1,0 +1,100 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// prepare brings each node to the newest view, proposed or published. A node
+// has one Prepare at a time, so a slow one skips views and builds no queue.
+func (p *Planner) prepare() {
+	v := cmp.Or(p.publishing.next, p.view)
+	for _, h := range p.hosts.all {
+		if v.Number == 0 || h.call != 0 || h.has(v) && !p.wantsHeat(h) || !p.due(h.retry) {
+			continue
+		}
+		share := p.hosts.shareOf(v, h.addr)
+		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
+			if err == nil {
+				p.observe(h, v, reply.(protocol.Prepared))
+				err = h.note(p.now, share, reply.(protocol.Prepared))
+			}
+			if h.err == nil {
+				h.since = p.now
+			}
+			h.call, h.err = 0, err
+			switch {
+			case err != nil:
+				h.failed, h.retry = v.Stamp, p.now.Add(retryPause)
+			case !h.has(v):
+				h.retry = p.now.Add(askAgain)
+			case p.publishing.recent(v) || v.Stamp == p.view.Stamp:
+				h.serves = v
+			}
+		})
+	}
+}
+
+// note records which regions of its share, v, the node can serve. It fails if the node has
+// long made no headway with the rest.
+func (h *host) note(now time.Time, v *view.View, prepared protocol.Prepared) error {
+	h.prepared, h.loaded = v, map[view.RegionID]bool{}
+	for _, state := range prepared.Regions {
+		h.loaded[state.ID] = true
+	}
+	var missing []view.RegionID
+	for _, r := range v.Regions {
+		if !h.loaded[r.ID] {
+			missing = append(missing, r.ID)
+		}
+	}
+	if len(h.missing) == 0 || slices.ContainsFunc(h.missing, func(id view.RegionID) bool { return !slices.Contains(missing, id) }) {
+		h.headway = now
+	}
+	if h.missing = missing; now.Sub(h.headway) > loadTimeout {
+		return fmt.Errorf("it has not loaded regions %v in %v", missing, loadTimeout)
+	}
+	return nil
+}
+
+// holds reports whether the node can serve one region of v.
+func (h *host) holds(v *view.View, id view.RegionID) bool {
+	return h.answered(v) && h.loaded[id]
+}
+
+// has reports whether the node can serve all its regions of v.
+func (h *host) has(v *view.View) bool { return h.answered(v) && len(h.missing) == 0 }
+
+func (h *host) answered(v *view.View) bool {
+	return h != nil && h.err == nil && h.prepared != nil && h.prepared.Stamp == v.Stamp
+}
+
+// slowest returns the oldest view on which an owner of v's regions relies: v if
+// they all have it, and nil if there is one of which nothing is known.
+func (p *Planner) slowest(v *view.View) *view.View {
+	oldest := v
+	for _, r := range v.Regions {
+		for _, owner := range r.Owners {
+			switch h := p.hosts.byAddr[owner]; {
+			case h.has(v):
+			case h == nil || h.serves == nil:
+				return nil
+			case h.serves.Number < oldest.Number:
+				oldest = h.serves
+			}
+		}
+	}
+	return oldest
+}
+
+// preload has a node load regions, which need not be in a view yet.
+func (p *Planner) preload(node transport.Addr, regions []view.Region, done func(error)) CallID {
+	draft := &view.View{Collection: p.collection.ID, Regions: regions}
+	return p.call(Call{To: node, Kind: protocol.KindPreload, Request: draft, Timeout: loadTimeout}, func(_ any, err error) { done(err) })
+}
