@@ -20,16 +20,10 @@ const atlasPatience = 10 * time.Second
 type collection struct {
 	g    *Gateway
 	logs *snapshot.Follower
-	def  atomic.Pointer[definition]
+	def  atomic.Pointer[catalog.Collection]
 	held atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
 	// gauges measure recall, for limits of 1, 2 to 3, 4 to 7 and so on.
 	gauges [16]gauge
-}
-
-// definition is a catalog entry with its addresses resolved.
-type definition struct {
-	*catalog.Collection
-	shards []part
 }
 
 // heldView is a view with what a gateway derives from it.
@@ -52,15 +46,9 @@ func (c *collection) views() []*heldView {
 }
 
 func (c *collection) define(def *catalog.Collection) {
-	if old := c.def.Load(); old != nil && old.Collection == def {
-		return
+	if c.def.Swap(def) != def {
+		c.logs.SetMembers(def.Shards)
 	}
-	d := &definition{Collection: def}
-	for i, shard := range def.Shards {
-		d.shards = append(d.shards, part{id: uint32(i), owners: c.g.peers.resolve(shard.Members)})
-	}
-	c.def.Store(d)
-	c.logs.SetMembers(def.Shards)
 }
 
 // adopt makes v the view that reads try first, unless it already is.
@@ -83,7 +71,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 func (c *collection) hold(v *view.View, metric vector.Metric, cells *atlas.Atlas) *heldView {
 	h := &heldView{View: v, metric: metric, atlas: cells}
 	for _, region := range v.Regions {
-		whole := part{id: uint32(region.ID), owners: c.g.peers.resolve(region.Owners)}
+		whole := part{id: region.ID, owners: c.g.peers.resolve(region.Owners)}
 		if h.regions = append(h.regions, whole); slices.Contains(cells.Strays, region.ID) {
 			h.strays = append(h.strays, whole)
 		} else {

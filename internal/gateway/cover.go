@@ -4,16 +4,14 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// part is a piece of a read that any one of its owners can answer.
+// part is a region's piece of a read, which any one of its owners can answer.
 type part struct {
-	id     uint32
+	id     view.RegionID
 	owners []*peer
-	cells  []uint32 // of a region, to search; none means all
-	// favourite, if set, is the owner to ask first whatever its load.
-	favourite transport.Addr
+	cells  []uint32 // to search; none means all
 }
 
 // share is the parts that one node is asked about, in one call.
@@ -72,9 +70,6 @@ func bestOwner(parts []part, avoid []*peer) *peer {
 	now := elapsed()
 	for _, t := range tallies {
 		score := float32(t.parts) - (float32(t.peer.inFlight.Load())+rand.Float32())/callsPerPart
-		if t.peer.addr == parts[0].favourite {
-			score += 1e3
-		}
 		if now < t.peer.suspectUntil.Load() {
 			score -= 1e6
 		}

@@ -10,9 +10,12 @@ package gateway
 import (
 	"context"
 	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -29,6 +32,7 @@ type Gateway struct {
 	atlases     *atlas.Cache
 	wake        chan struct{} // tells Run that the catalog or a view has changed
 	samples     chan func(context.Context)
+	slowReads   *semaphore.Weighted
 	peers       peers
 	hedges      hedgeBudget
 	metrics     *metrics
@@ -41,6 +45,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: make(chan struct{}, 1), samples: make(chan func(context.Context)),
+		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
 	g.open.Store(&map[catalog.ID]*collection{})
 	node.State.Subscribe(g.follow)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -33,7 +34,6 @@ var (
 // first asked or by its stand-ins taken together, never by some of each.
 type scatter struct {
 	g      *Gateway
-	kind   transport.Kind
 	pace   pace
 	encode func(*codec.Writer, []part)
 }
@@ -90,7 +90,7 @@ func (f *flight) send(shares []share) {
 		w.Buf = w.Buf[:0]
 		f.encode(&w, share.parts)
 		share.peer.inFlight.Add(1)
-		call := f.g.Net.Go(share.peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
+		call := f.g.Net.Go(share.peer.addr, f.pace.lane, protocol.KindReadSealed, w.Buf, func(reply []byte, err error) {
 			outcomes <- outcome{leg: i, direct: true, reply: reply, err: err}
 		})
 		f.legs[i] = leg{share: share, call: call, waiting: 1}

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 func listen(t *testing.T) *transport.Network {
@@ -49,9 +50,9 @@ func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(
 	}
 	var parts []part
 	for i := range addrs {
-		parts = append(parts, part{id: uint32(i), owners: g.peers.resolve([]transport.Addr{addrs[i], addrs[(i+1)%3]})})
+		parts = append(parts, part{id: view.RegionID(i), owners: g.peers.resolve([]transport.Addr{addrs[i], addrs[(i+1)%3]})})
 	}
-	s := scatter{g, protocol.KindReadSealed, pace{transport.Fast, time.Millisecond, patience}, func(w *codec.Writer, parts []part) {
+	s := scatter{g, pace{transport.Fast, time.Millisecond, patience}, func(w *codec.Writer, parts []part) {
 		for _, p := range parts {
 			w.Byte(byte(p.id))
 		}

@@ -3,12 +3,10 @@ package gateway
 import (
 	"context"
 
-	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
-	"github.com/parcelbright/tidewater/internal/view"
 )
 
 // search answers one request from one view at one snapshot.
@@ -55,47 +53,53 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 	}
 }
 
-// ask has every region and every shard give its best limit rows, less those excluded.
-func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (findings, error) {
-	def, found := s.def.Load(), findings{asked: limit}
-	request := s.request
-	request.Limit = limit
-	pace := slow
-	if _, byKey, _ := request.Filter.Keys(); s.effort > 0 || byKey || request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection {
-		pace = quick
+// ask has each side give its best limit rows, less those excluded.
+func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (found findings, err error) {
+	request, parts, pace := s.request, s.route(), s.pace()
+	request.Limit, request.Exclude, found.asked = limit, excludeGrown, limit
+	if found.grown, err = s.askGrowing(ctx, &request, pace); err != nil {
+		return found, err
 	}
-
-	sealed := scatter{s.g, protocol.KindReadSealed, pace, func(w *codec.Writer, parts []part) {
-		m := protocol.ReadSealed{Collection: def.ID, Stamp: s.view.Stamp, Request: request}
-		m.Request.Exclude = excludeSealed
-		for _, p := range parts {
-			m.Regions = append(m.Regions, protocol.RegionCells{ID: view.RegionID(p.id), Cells: p.cells})
+	request.Exclude = excludeSealed
+	sealed := scatter{s.g, pace, func(w *codec.Writer, parts []part) {
+		m := protocol.ReadSealed{Collection: s.view.Collection, Stamp: s.view.Stamp, Request: request}
+		m.Regions = make([]protocol.RegionCells, len(parts))
+		for i, p := range parts {
+			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells}
 		}
 		m.Encode(w)
 	}}
-	grown := scatter{s.g, protocol.KindReadGrowing, pace, func(w *codec.Writer, parts []part) {
-		m := protocol.ReadGrowing{
-			Shard: catalog.ShardID{Collection: def.ID, Index: int(parts[0].id)},
-			After: s.mask.frontier, Through: s.mask.snapshot, Request: request,
-		}
-		m.Request.Exclude = excludeGrown
-		m.Encode(w)
-	}}
-	if s.mask.snapshot > s.mask.frontier {
-		found.grown = make([]read.Result, len(def.shards))
-	}
-	err := each(ctx, 1+len(found.grown), func(ctx context.Context, i int) (err error) {
-		if i == 0 {
-			found.sealed, err = sealed.ask(ctx, s.route(), nil)
-			return err
-		}
-		shard := def.shards[i-1]
-		shard.favourite = s.logs.Leader(i - 1) // followers learn of commits late
-		results, err := grown.ask(ctx, []part{shard}, nil)
-		if err == nil {
-			found.grown[i-1] = results[0]
-		}
-		return err
-	})
+	found.sealed, err = sealed.ask(ctx, parts, nil)
 	return found, err
+}
+
+// pace says whether the search reads a few rows or all of them.
+func (s *search) pace() pace {
+	_, byKey, _ := s.request.Filter.Keys()
+	if s.effort > 0 || byKey || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection {
+		return quick
+	}
+	return slow
+}
+
+// askGrowing reads the gateway's own mirrors of the growing segments. Slow reads
+// take turns, so that they cannot starve the rest.
+func (s *search) askGrowing(ctx context.Context, request *read.Request, pace pace) ([]read.Result, error) {
+	if s.mask.snapshot == s.mask.frontier {
+		return nil, nil
+	}
+	if pace == slow {
+		if err := s.g.slowReads.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.g.slowReads.Release(1)
+	}
+	results := make([]read.Result, len(s.mask.shards))
+	for i, shard := range s.mask.shards {
+		var err error
+		if results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
 }

@@ -18,8 +18,6 @@ const (
 	// KindForce is a call from an operator to a stream node: Force, Forced.
 	KindForce transport.Kind = 13
 
-	// KindReadGrowing is a call from a gateway to a stream node: ReadGrowing, read.Result.
-	KindReadGrowing transport.Kind = 20
 	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
 	KindReadSealed transport.Kind = 21
 

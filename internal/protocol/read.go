@@ -5,19 +5,9 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
-	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/view"
 )
-
-// ReadGrowing asks any replica of a shard about the rows written in
-// (After, Through] and still live at Through. A replica that does not hold that
-// whole interval, after a short wait, fails with failure.NotServed.
-type ReadGrowing struct {
-	Shard          catalog.ShardID
-	After, Through hlc.Timestamp
-	Request        read.Request
-}
 
 // ReadSealed asks a query node about some regions, exactly as they are in one
 // view. A node that lacks any of them fails at once with failure.NotServed.
@@ -34,30 +24,6 @@ type ReadSealed struct {
 type RegionCells struct {
 	ID    view.RegionID
 	Cells []uint32
-}
-
-func encodeShard(w *codec.Writer, id catalog.ShardID) {
-	w.Uint(uint64(id.Collection))
-	w.Uint(uint64(id.Index))
-}
-
-func decodeShard(r *codec.Reader) catalog.ShardID {
-	return catalog.ShardID{Collection: catalog.ID(r.Uint()), Index: int(r.Uint())}
-}
-
-// Encode implements codec.Encoder.
-func (m *ReadGrowing) Encode(w *codec.Writer) {
-	encodeShard(w, m.Shard)
-	w.Uint64(uint64(m.After))
-	w.Uint64(uint64(m.Through))
-	m.Request.Encode(w)
-}
-
-// Decode implements codec.Decoder.
-func (m *ReadGrowing) Decode(r *codec.Reader) {
-	m.Shard = decodeShard(r)
-	m.After, m.Through = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
-	m.Request.Decode(r)
 }
 
 // Encode implements codec.Encoder.

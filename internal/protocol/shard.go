@@ -175,3 +175,12 @@ func (m *Reply) Decode(r *codec.Reader) {
 		}
 	}
 }
+
+func encodeShard(w *codec.Writer, id catalog.ShardID) {
+	w.Uint(uint64(id.Collection))
+	w.Uint(uint64(id.Index))
+}
+
+func decodeShard(r *codec.Reader) catalog.ShardID {
+	return catalog.ShardID{Collection: catalog.ID(r.Uint()), Index: int(r.Uint())}
+}

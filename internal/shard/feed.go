@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -83,14 +81,7 @@ func (l *leader) nextPiece(after hlc.Timestamp) *protocol.Feed {
 			m.Through = changes[i-1].Time
 			break
 		}
-		c = mirrored(c)
 		m.Changes, size = append(m.Changes, c), size+c.Size()
 	}
 	return m
-}
-
-// mirrored returns as much of a change as gateways keep: its keys.
-func mirrored(c *growing.Change) *growing.Change {
-	rows := schema.Rows{Keys: c.Rows.Keys, Attrs: make([][]byte, c.Rows.Len())}
-	return &growing.Change{Time: c.Time, Write: schema.Write{Deletes: c.Deletes, Rows: rows}}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -51,7 +50,6 @@ func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)
 func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
 	f := &Follower{
 		hub: h, id: c.ID, origin: time.Now().Add(-time.Nanosecond),
-		leaders: make([]atomic.Pointer[transport.Addr], len(c.Shards)),
 		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Send), wake: never,
 	}
 	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
@@ -64,10 +62,9 @@ func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
 // of its own: callers, message handlers and a timer take turns. It is safe for
 // concurrent use.
 type Follower struct {
-	hub     *Hub
-	id      catalog.ID
-	origin  time.Time
-	leaders []atomic.Pointer[transport.Addr] // copied from the machine, for queries to read
+	hub    *Hub
+	id     catalog.ID
+	origin time.Time
 
 	mu      sync.Mutex // guards the fields below, except for machine.Peek
 	machine *Machine
@@ -87,11 +84,6 @@ func (f *Follower) do(event func(*Machine, time.Duration)) {
 		f.wake = wake
 		f.timer.Reset(wake - now)
 	}
-	for i := range f.leaders {
-		if known := f.leaders[i].Load(); known == nil || *known != f.machine.Leader(i) {
-			f.leaders[i].Store(new(f.machine.Leader(i)))
-		}
-	}
 }
 
 // SetMembers says where the catalog now puts the shards.
@@ -103,9 +95,6 @@ func (f *Follower) SetMembers(shards []catalog.Shard) {
 func (f *Follower) Trim(floor hlc.Timestamp) {
 	f.do(func(m *Machine, _ time.Duration) { m.Trim(floor) })
 }
-
-// Leader returns the replica of a shard that is likeliest to hold its newest writes.
-func (f *Follower) Leader(shard int) transport.Addr { return *f.leaders[shard].Load() }
 
 // Ready reports whether a bounded query would be answered without waiting.
 func (f *Follower) Ready() bool {

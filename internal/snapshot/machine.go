@@ -74,15 +74,6 @@ func (m *Machine) Trim(floor hlc.Timestamp) {
 	}
 }
 
-// Leader returns who last proved that it led a shard, or else one of its members.
-func (m *Machine) Leader(shard int) transport.Addr {
-	l := m.links[shard]
-	if l.leader == "" {
-		return l.members[0]
-	}
-	return l.leader
-}
-
 // Feed applies a piece of a shard's feed.
 func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
 	if l := m.link(feed.Shard); l != nil {

@@ -1,5 +1,5 @@
 // Package stream is the role that holds shards. It gives each replica its
-// goroutines, disk and sockets, and serves the growing segments.
+// goroutines, disk and sockets, and seals their growing segments.
 //
 // Invariant: a replica answers only once it has caught up, and only about an
 // interval that it holds whole.
@@ -11,7 +11,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,9 +30,6 @@ type Server struct {
 	metrics *metrics
 	origin  time.Time // of elapsed time
 	wake    chan struct{}
-	// reads and exactReads wait apart, so that exact mode starves nothing.
-	reads, exactReads chan *growingRead
-	postponed         atomic.Int32 // reads that wait for their replicas
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
@@ -41,15 +37,11 @@ type Server struct {
 
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{
-		Node: node, origin: time.Now(), wake: make(chan struct{}, 1),
-		reads: make(chan *growingRead, maxWaitingReads), exactReads: make(chan *growingRead, maxWaitingReads),
-	}
+	s := &Server{Node: node, origin: time.Now(), wake: make(chan struct{}, 1)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.metrics = newMetrics(node.Metrics, s.all)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
-	node.Net.Handle(protocol.KindReadGrowing, s.handleRead)
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
@@ -94,12 +86,6 @@ func (s *Server) handleRequest(req transport.Request) {
 func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for i := range runtime.GOMAXPROCS(0) {
-		workers.Go(func() { s.serveReads(ctx, s.reads, &workers) })
-		if i%2 == 0 {
-			workers.Go(func() { s.serveReads(ctx, s.exactReads, &workers) })
-		}
-	}
 	for seen := uint64(0); ; {
 		c := s.State.Catalog()
 		if c.Version != seen {

@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"os"
@@ -15,11 +16,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -134,23 +133,23 @@ func (r *rig) insert(ids ...int64) (hlc.Timestamp, error) {
 	return r.write(w)
 }
 
-// expect checks that a strong read from one node finds exactly these rows.
+// expect checks that one node holds exactly these rows at a strong snapshot.
 func (r *rig) expect(n *node, want ...int64) {
 	r.Helper()
 	at, err := r.logs.Acquire(r.Context(), snapshot.Freshness{Level: snapshot.Strong})
 	r.check(err)
-	ask := protocol.ReadGrowing{Shard: r.shard, Through: at.Time, Request: read.Request{Mode: read.Scan, Limit: 10}}
-	var body []byte
-	r.await("the node answers", func() bool {
-		body, err = r.net.Call(r.Context(), n.Net.Self(), transport.Fast, protocol.KindReadGrowing, codec.Marshal(&ask))
+	seal := protocol.Seal{Shard: r.shard, Through: at.Time, File: "expect/" + rand.Text()}
+	r.await("the node seals", func() bool {
+		_, err = protocol.Ask[struct{}](r.Context(), r.net, n.Net.Self(), protocol.KindSeal, seal)
 		return err == nil
 	})
-	var result read.Result
-	r.check(codec.Unmarshal(body, &result))
+	sealed, err := segment.ReadSeal(r.Context(), n.Store, seal.File)
+	r.check(err)
 	var got []int64
-	for _, hit := range result.Hits {
-		got = append(got, hit.Key.Int)
+	for _, key := range sealed.Rows.Keys {
+		got = append(got, key.Int)
 	}
+	slices.Sort(got)
 	if !slices.Equal(got, want) {
 		r.Fatalf("%s holds %v, want %v", n.Net.Self(), got, want)
 	}
@@ -223,7 +222,9 @@ func TestShardMovesAndIsDropped(t *testing.T) {
 	spare, old := r.start("127.0.0.1:0", t.TempDir()), r.nodes[0]
 	r.nodes = append(r.nodes, spare)
 	shards := []catalog.Shard{{Founders: r.members, Members: []transport.Addr{r.members[1], r.members[2], spare.Net.Self()}}}
-	r.edit(func(next *catalog.Catalog) { next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards} })
+	r.edit(func(next *catalog.Catalog) {
+		next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards}
+	})
 	r.logs.SetMembers(shards)
 	r.awaitReady()
 	r.expect(spare, 1)
