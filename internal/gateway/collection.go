@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -34,6 +35,7 @@ type heldView struct {
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
 	regions, routed, strays []part
+	grown                   []atomic.Pointer[growing.Cells] // by shard; made by the first search
 	readers                 atomic.Int32
 }
 
@@ -63,13 +65,13 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	if err != nil {
 		return err
 	}
-	held = append([]*heldView{c.hold(v, def.Metric, cells)}, held...)
+	held = append([]*heldView{c.hold(v, def, cells)}, held...)
 	c.held.Store(&held)
 	return nil
 }
 
-func (c *collection) hold(v *view.View, metric vector.Metric, cells *atlas.Atlas) *heldView {
-	h := &heldView{View: v, metric: metric, atlas: cells}
+func (c *collection) hold(v *view.View, def *catalog.Collection, cells *atlas.Atlas) *heldView {
+	h := &heldView{View: v, metric: def.Metric, atlas: cells, grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
 	for _, region := range v.Regions {
 		whole := part{id: region.ID, owners: c.g.peers.resolve(region.Owners)}
 		if h.regions = append(h.regions, whole); slices.Contains(cells.Strays, region.ID) {

@@ -3,7 +3,9 @@ package gateway
 import (
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 // smallCollection is the most cells that a node searches whole in a few milliseconds.
@@ -16,12 +18,49 @@ func (s *search) setEffort(effort float64) {
 	}
 }
 
-// route returns the parts of the sealed side that the search visits.
-func (s *search) route() []part {
+// route returns what the search visits on the sealed side and on the growing
+// side, where nil means everything.
+func (s *search) route() ([]part, []schema.Tag) {
 	if s.effort == 0 {
-		return s.view.regions
+		return s.view.regions, nil
 	}
-	return s.view.parts(s.view.atlas.Table.Route(s.request.Vector, s.effort, make([]router.Probe, 0, 256)))
+	probes := s.view.atlas.Table.Route(s.request.Vector, s.effort, make([]router.Probe, 0, 256))
+	cells := make([]schema.Tag, len(probes))
+	for i, probe := range probes {
+		cells[i] = s.view.atlas.Tag(probe)
+	}
+	return s.view.parts(probes), cells
+}
+
+// tag returns the cell for each of rows, or nil if the view has none. It is worked
+// out once, here, and travels with the write to the other gateways and the indexer.
+func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
+	if v.atlas.Table.Cells() == 0 || rows.Len() == 0 {
+		return nil
+	}
+	tags := make([]schema.Tag, rows.Len())
+	for i := range tags {
+		tags[i] = v.atlas.Tag(v.atlas.Table.Nearest(rows.Row(i).Vector))
+	}
+	return tags
+}
+
+// Retag implements growing.Tagger.
+func (v *heldView) Retag(hint schema.Tag, vec []float32) schema.Tag {
+	if _, ok := v.atlas.Find(hint); ok {
+		return hint
+	}
+	return v.atlas.Tag(v.atlas.Table.Nearest(vec))
+}
+
+// filed returns the rows of shard i's mirror, filed under this view's cells.
+func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
+	cells := v.grown[i].Load()
+	if cells == nil || cells.Segment() != mirror {
+		cells = growing.NewCells(mirror, v.Frontier, v)
+		v.grown[i].Store(cells)
+	}
+	return cells
 }
 
 // parts groups probes by region, and adds the regions that no probe can name.

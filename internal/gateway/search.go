@@ -55,9 +55,10 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 
 // ask has each side give its best limit rows, less those excluded.
 func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (found findings, err error) {
-	request, parts, pace := s.request, s.route(), s.pace()
+	request, pace := s.request, s.pace()
+	parts, cells := s.route()
 	request.Limit, request.Exclude, found.asked = limit, excludeGrown, limit
-	if found.grown, err = s.askGrowing(ctx, &request, pace); err != nil {
+	if found.grown, err = s.askGrowing(ctx, &request, cells, pace); err != nil {
 		return found, err
 	}
 	request.Exclude = excludeSealed
@@ -82,9 +83,9 @@ func (s *search) pace() pace {
 	return slow
 }
 
-// askGrowing reads the gateway's own mirrors of the growing segments. Slow reads
-// take turns, so that they cannot starve the rest.
-func (s *search) askGrowing(ctx context.Context, request *read.Request, pace pace) ([]read.Result, error) {
+// askGrowing reads the gateway's own mirrors of the growing segments: all of them
+// if cells is nil. Slow reads take turns, so that they cannot starve the rest.
+func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []schema.Tag, pace pace) ([]read.Result, error) {
 	if s.mask.snapshot == s.mask.frontier {
 		return nil, nil
 	}
@@ -97,7 +98,12 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, pace pac
 	results := make([]read.Result, len(s.mask.shards))
 	for i, shard := range s.mask.shards {
 		var err error
-		if results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request); err != nil {
+		if cells == nil {
+			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
+		} else {
+			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, request)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -24,7 +24,11 @@ func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Tim
 	if err != nil {
 		return 0, err
 	}
-	at, err := c.logs.Write(ctx, snapshot.Write{Parts: split(m, len(c.def.Load().Shards)), Confirm: m.Confirm, Retry: m.Retry})
+	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
+	for i := range parts {
+		parts[i].Tags = newest.tag(&parts[i].Rows)
+	}
+	at, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Confirm: m.Confirm, Retry: m.Retry})
 	return at, g.explain(id, err)
 }
 

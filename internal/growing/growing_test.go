@@ -104,3 +104,31 @@ func TestRefusesAnIntervalThatItLacks(t *testing.T) {
 		}
 	}
 }
+
+// halves has a cell for the vectors below one half, and one for the rest.
+type halves struct{}
+
+func (halves) Retag(_ schema.Tag, vec []float32) schema.Tag {
+	return schema.Tag{Cell: uint32(2 * vec[0])}
+}
+
+func TestCellsHoldTheLiveRowsFiledThere(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 2))
+	const frontier = 20
+	s := New(0)
+	cells := NewCells(s, frontier, halves{})
+	var log []*Change
+	for now := hlc.Timestamp(1); now < 300; now++ {
+		log = append(log, randomChange(rng, now))
+		if s.Append(log[now-1]); now < frontier {
+			continue
+		}
+		through := frontier + hlc.Timestamp(rng.IntN(int(now-frontier)+1))
+		live, _ := replay(log, frontier, through)
+		want := slices.DeleteFunc(live, func(hit read.Hit) bool { return hit.Distance < 0.25 })
+		got, err := cells.Nearest(through, []schema.Tag{{Cell: 1}}, &read.Request{Vector: []float32{0}, Limit: testKeys})
+		if err != nil || !slices.EqualFunc(got.Hits, want, sameHit) {
+			t.Fatalf("at %v: got %v, %v; want %v", through, got.Hits, err, want)
+		}
+	}
+}
