@@ -23,6 +23,9 @@ const (
 	// truth. It misses about a thirtieth as much, and unlike an exact search it
 	// costs no more in a larger collection.
 	referenceFactor = 8
+	// leastEffort finds a row by its own vector even if its cell is no longer
+	// quite the nearest, however easy the sampled queries were.
+	leastEffort = 8
 )
 
 // gauge measures the recall of the searches with similar limits.
@@ -42,7 +45,7 @@ func (s *search) tune(target float64) {
 	}
 	g := &s.gauges[bits.Len(uint(s.request.Limit))]
 	curve := g.curve.Load()
-	s.setEffort(curve.Effort(target, cells))
+	s.setEffort(max(curve.Effort(target, cells), leastEffort))
 
 	now := elapsed()
 	if curve.Settled(cells) && g.searches.Add(1) < searchesPerSample && now < g.sampled.Load()+int64(sampleAtLeastEvery) {
@@ -83,7 +86,7 @@ func (c *collection) sample(ctx context.Context, g *gauge, request read.Request,
 	v.readers.Add(1)
 	defer v.readers.Add(-1)
 	s := search{collection: c, view: v, mask: newMask(v, at), request: request}
-	hardest := min(referenceFactor*max(g.curve.Load().Effort(target, cells), 16), float64(cells))
+	hardest := min(referenceFactor*max(g.curve.Load().Effort(target, cells), leastEffort), float64(cells))
 	truth, err := s.reference(ctx, hardest)
 	if err != nil {
 		return
