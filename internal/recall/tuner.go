@@ -24,9 +24,6 @@ const (
 	// margin is the share of the allowed misses that a Curve plans to use, so
 	// that somebody else's sample of queries also finds the target met.
 	margin = 0.9
-	// blindEffort serves until there are samples: several times what data as
-	// hard as SIFT needs at any size measured.
-	blindEffort = 1024
 	// outgrown is the growth in cells at which a sample says too little.
 	outgrown = 2
 )
@@ -118,7 +115,7 @@ func (c *Curve) Settled(cells int) bool {
 func (c *Curve) Effort(recall float64, cells int) float64 {
 	allowed := margin * (1 - recall)
 	if c == nil || c.samples < recent || float64(cells) > outgrown*c.cells {
-		return min(float64(cells), blindEffort*max(1, margin*(1-Default)/allowed))
+		return min(float64(cells), blindEffort(cells)*max(1, margin*(1-Default)/allowed))
 	}
 	rung := slices.IndexFunc(c.missed, func(missed float64) bool { return missed <= allowed })
 	if rung < 0 {
@@ -133,6 +130,11 @@ func (c *Curve) Effort(recall float64, cells int) float64 {
 	growth := max(1, math.Log(float64(cells)+1)/math.Log(c.cells+1))
 	return min(float64(cells), math.Exp2(position*growth))
 }
+
+// blindEffort serves until there are samples. It is at least twice what data as
+// hard as SIFT needs, and no more, since a gateway that restarts at peak load
+// must not swamp the query nodes that its samples wait for.
+func blindEffort(cells int) float64 { return max(200, 10*math.Cbrt(float64(cells))) }
 
 // Measured returns the bound on the recall that an effort gives, or 0 if unknown.
 func (c *Curve) Measured(effort float64) float64 {

@@ -87,7 +87,7 @@ func TestForgetsASmallerCollection(t *testing.T) {
 		t.Error("settled on samples from a tenth of the data")
 	}
 	w.cells = 10000
-	if got := w.feed(tuner, 1).Effort(Default, w.cells); got != blindEffort {
+	if got := w.feed(tuner, 1).Effort(Default, w.cells); got != blindEffort(w.cells) {
 		t.Errorf("effort is %v", got)
 	}
 }
