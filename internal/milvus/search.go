@@ -32,6 +32,9 @@ func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvus
 	if err != nil {
 		return nil, err
 	}
+	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
+		out.add(c.key) // that SDK reads only columns, and would show scores with no keys
+	}
 	query, err := out.searchQuery(r, o)
 	if err != nil {
 		return nil, err
