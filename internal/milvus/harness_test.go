@@ -1,0 +1,188 @@
+package milvus
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	snapshotTime hlc.Timestamp = 1_800_000_000_000<<18 + 7
+	tokenTime                  = snapshotTime + 5
+)
+
+// stub is a gateway with a catalog and no rows. It answers every read with the
+// same hits, and remembers what it was last asked.
+type stub struct {
+	catalog  catalog.Catalog
+	hits     []read.Hit
+	onWrite  func(gateway.Mutation) error
+	query    gateway.Query
+	upkeep   protocol.Upkeep
+	mutation *gateway.Mutation
+}
+
+func (g *stub) Catalog(context.Context) *catalog.Catalog               { return &g.catalog }
+func (g *stub) Drop(context.Context, string) error                     { return nil }
+func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error) { return snapshotTime, nil }
+func (g *stub) Backlog(context.Context, catalog.ID) (int, error)       { return 0, nil }
+func (g *stub) View(context.Context, catalog.ID) (*view.View, error)   { return &view.View{}, nil }
+
+func (g *stub) Collection(_ context.Context, name string) (*catalog.Collection, error) {
+	if def := g.catalog.Named(name); def != nil {
+		return def, nil
+	}
+	return nil, failure.NotFound
+}
+
+func (g *stub) Create(_ context.Context, def catalog.Collection, _ int) error {
+	if g.catalog.Named(def.Name) != nil {
+		return failure.Exists
+	}
+	def.ID = catalog.ID(len(g.catalog.Collections) + 1)
+	g.catalog.Collections = append(g.catalog.Collections, &def)
+	return nil
+}
+
+func (g *stub) Alter(_ context.Context, name string, edit func(*catalog.Collection) error) error {
+	def := *g.catalog.Named(name)
+	def.Notes = maps.Clone(def.Notes)
+	err := edit(&def)
+	if err == nil {
+		g.catalog.Collections[def.ID-1] = &def
+	}
+	return err
+}
+
+func (g *stub) Write(_ context.Context, _ catalog.ID, m gateway.Mutation) (hlc.Timestamp, error) {
+	if g.onWrite != nil {
+		return snapshotTime, g.onWrite(m)
+	}
+	g.mutation = &m
+	return snapshotTime, nil
+}
+
+func (g *stub) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gateway.Answer, error) {
+	g.query = q
+	return gateway.Answer{Results: slices.Repeat([]read.Result{{Hits: g.hits}}, len(q.Requests)), Snapshot: snapshotTime, Token: tokenTime}, nil
+}
+
+func (g *stub) Upkeep(_ context.Context, request protocol.Upkeep) (protocol.UpkeepState, error) {
+	g.upkeep = request
+	return protocol.UpkeepState{}, nil
+}
+
+// newStub returns a stub that has the collection of validCreate.
+func newStub(t testing.TB) (*stub, *server) {
+	g := &stub{}
+	s := newServer(g, slog.New(slog.DiscardHandler), nil)
+	if _, err := s.createCollection(context.Background(), validCreate("items", nil)); err != nil {
+		t.Fatal(err)
+	}
+	return g, s
+}
+
+// dial serves g on a real socket.
+func dial(t testing.TB, g Gateway) *grpc.ClientConn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	served := make(chan error)
+	go func() { served <- Serve(t.Context(), listener, g, slog.New(slog.DiscardHandler), nil) }()
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if conn.Close(); <-served != nil {
+			t.Error("Serve failed")
+		}
+	})
+	return conn
+}
+
+func marshal(m proto.Message) []byte {
+	encoded, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func pairs(keysAndValues ...string) (list []*commonpb.KeyValuePair) {
+	for pair := range slices.Chunk(keysAndValues, 2) {
+		list = append(list, &commonpb.KeyValuePair{Key: pair[0], Value: pair[1]})
+	}
+	return list
+}
+
+// edited returns v, after edit if there is one.
+func edited[T any](v T, edit func(T)) T {
+	if edit != nil {
+		edit(v)
+	}
+	return v
+}
+
+func validCreate(name string, edit func(*schemapb.CollectionSchema)) *milvuspb.CreateCollectionRequest {
+	return &milvuspb.CreateCollectionRequest{
+		CollectionName: name, ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
+		Schema: marshal(edited(&schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{
+			{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
+			{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: pairs("dim", "2")},
+			{Name: "title", DataType: schemapb.DataType_VarChar, TypeParams: pairs("max_length", "4"), Nullable: true},
+		}}, edit)),
+	}
+}
+
+func scalars(name string, dataType schemapb.DataType, values ...schema.Value) *schemapb.FieldData {
+	return &schemapb.FieldData{FieldName: name, Type: dataType, Field: &schemapb.FieldData_Scalars{Scalars: columnOf(values, fieldTypes[dataType])}}
+}
+
+func vectors(dim int64, floats ...float32) *schemapb.FieldData {
+	return &schemapb.FieldData{FieldName: "vector", Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
+		Vectors: &schemapb.VectorField{Dim: dim, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}},
+	}}
+}
+
+func validInsert(edit func(*milvuspb.InsertRequest)) *milvuspb.InsertRequest {
+	return edited(&milvuspb.InsertRequest{CollectionName: "items", NumRows: 2, FieldsData: []*schemapb.FieldData{
+		scalars("id", schemapb.DataType_Int64, intValue(int64(1)), intValue(int64(2))),
+		vectors(2, 1, 2, 3, 4),
+		scalars("title", schemapb.DataType_VarChar, stringValue("a"), stringValue("b")),
+		scalars("$meta", schemapb.DataType_JSON, jsonValue([]byte(`{}`)), jsonValue([]byte(`{"n":1}`))),
+	}}, edit)
+}
+
+func placeholders(vectors ...[]float32) *milvuspb.SearchRequest_PlaceholderGroup {
+	return &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: convert(vectors, codec.FloatBytes)},
+	}})}
+}
+
+func validSearch(edit func(*milvuspb.SearchRequest), params ...string) *milvuspb.SearchRequest {
+	return edited(&milvuspb.SearchRequest{
+		CollectionName: "items", SearchInput: placeholders([]float32{1, 2}), SearchParams: pairs(append([]string{"topk", "10"}, params...)...),
+	}, edit)
+}
