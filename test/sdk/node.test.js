@@ -1,0 +1,95 @@
+// The unmodified Node SDK against the gateways in TIDEWATER_GATEWAYS. sdk_test.go runs this.
+
+const assert = require('node:assert/strict');
+const { after, test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { DataType, MilvusClient } = require('@zilliz/milvus2-sdk-node');
+
+const gateways = process.env.TIDEWATER_GATEWAYS.split(',');
+const client = new MilvusClient({ address: gateways[0] });
+const other = new MilvusClient({ address: gateways.at(-1) });
+after(() => Promise.all([client.closeConnection(), other.closeConnection()]));
+
+// The SDK returns a failed Status rather than throwing it.
+async function ok(call) {
+  const reply = await call;
+  const status = reply.status ?? reply;
+  assert.equal(status.error_code, 'Success', status.reason);
+  return reply;
+}
+
+async function refused(words, call) {
+  const reply = await call;
+  assert.match((reply.status ?? reply).reason, new RegExp('^refused.*' + words));
+}
+
+async function create(t, collection_name, options) {
+  await ok(client.createCollection({ collection_name, ...options }));
+  t.after(() => ok(client.dropCollection({ collection_name })));
+  return { collection_name };
+}
+
+const ids = rows => rows.map(row => Number(row.id));
+
+test('a quick collection, from insert to compaction', async t => {
+  assert.equal((await client.hasCollection({ collection_name: 'node_quick' })).value, false);
+  const c = await create(t, 'node_quick', { dimension: 2, metric_type: 'L2' });
+  assert.equal((await other.hasCollection(c)).value, true);
+  assert.ok((await ok(other.showCollections())).data.some(({ name }) => name === c.collection_name));
+
+  const data = Array.from({ length: 100 }, (_, id) => ({ id, vector: [id, 0], parity: id % 2 }));
+  assert.equal(Number((await ok(client.insert({ ...c, data }))).insert_cnt), 100);
+  for (let pass = 0; pass < 2; pass++) {
+    const { results } = await ok(other.search({
+      ...c, data: [[0, 0], [99, 0]], limit: 2, filter: 'parity == 1', output_fields: ['parity'],
+      consistency_level: 'Session', params: { exact: true },
+    }));
+    assert.deepEqual(results[0], [{ score: 1, id: '1', parity: 1 }, { score: 9, id: '3', parity: 1 }]);
+    assert.deepEqual(ids(results[1]), [99, 97]);
+    assert.deepEqual(ids((await ok(other.search({ ...c, data: [50.1, 0], limit: 2, offset: 1 }))).results), [51, 49]);
+    assert.equal((await ok(client.flushSync({ collection_names: [c.collection_name] }))).flushed, true);
+  }
+
+  await ok(client.upsert({ ...c, data: [{ id: 5, vector: [-1, 0], parity: 7 }] }));
+  assert.deepEqual((await ok(other.get({ ...c, ids: [5], output_fields: ['vector', 'parity'] }))).data, [{ id: '5', vector: [-1, 0], $meta: { parity: 7 } }]);
+  await ok(client.delete({ ...c, ids: [0, 1] }));
+  await ok(client.delete({ ...c, filter: 'id >= {least}', exprValues: { least: 50 } }));
+  assert.deepEqual(ids((await ok(other.query({ ...c, filter: 'parity == 0', limit: 2, offset: 1 }))).data), [4, 6]);
+
+  const { compactionID } = await ok(client.compact(c));
+  while ((await ok(other.getCompactionState({ compactionID }))).state !== 'Completed') await sleep(50);
+  assert.equal((await ok(other.count(c))).data, 48);
+  assert.equal(Number((await ok(other.getCollectionStatistics(c))).data.row_count), 48);
+});
+
+test('a declared schema with string keys', async t => {
+  const c = await create(t, 'node_schema', {
+    fields: [
+      { name: 'pk', data_type: DataType.VarChar, is_primary_key: true, max_length: 16 },
+      { name: 'v', data_type: DataType.FloatVector, dim: 2 },
+      { name: 'sold', data_type: DataType.Bool },
+      { name: 'price', data_type: DataType.Double, default_value: 1.5 },
+      { name: 'size', data_type: DataType.Int16, nullable: true },
+      { name: 'doc', data_type: DataType.JSON },
+    ],
+    index_params: [{ field_name: 'v', index_type: 'IVF_FLAT', metric_type: 'IP', params: { nlist: 16 } }],
+  });
+  await ok(client.loadCollection(c));
+  const a = { pk: 'a', v: [1, 0], sold: true, price: 3, size: 4, doc: { k: [1] } };
+  const b = { pk: 'b', v: [0, 1], sold: false, doc: {} };
+  await ok(client.insert({ ...c, data: [b, a] }));
+  assert.deepEqual((await ok(other.get({ ...c, ids: ['a', 'b'], output_fields: ['*'] }))).data, [a, { ...b, price: 1.5, size: null }]);
+  const { results } = await ok(other.search({ ...c, data: [2, 0], limit: 1, consistency_level: 'Strong', params: { nprobe: 4 } }));
+  assert.deepEqual(results, [{ score: 2, ...a }]);
+  await ok(client.delete({ ...c, ids: ['a'] }));
+  assert.deepEqual((await ok(other.query({ ...c, filter: 'sold' }))).data, []);
+});
+
+test('what is unsupported is refused, and does not look like success', async t => {
+  const c = await create(t, 'node_refusals', { dimension: 2 });
+  await refused('CreatePartition', client.createPartition({ ...c, partition_name: 'p' }));
+  await refused('ListCredUsers', client.listUsers());
+  await refused('radius', client.search({ ...c, data: [1, 0], params: { radius: 1 } }));
+  await refused('expected', client.delete({ ...c, filter: 'id in [' }));
+  assert.equal((await ok(client.checkHealth())).isHealthy, true);
+});
