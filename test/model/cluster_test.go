@@ -1,0 +1,56 @@
+package model_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/local"
+)
+
+// open starts a session, on a connection of its own, creating the collection if need be.
+func open[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) *client.Collection[K] {
+	c, err := client.Dial(nodes.Gateways...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	collection, err := client.Create[K](t.Context(), c, spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return collection
+}
+
+func awaitReady(t *testing.T, nodes *local.Cluster) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := nodes.AwaitReady(ctx, nodes.Nodes...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// requireNoDuplicates checks that the merge's last guard never had to act.
+func requireNoDuplicates(t *testing.T, gateways ...*local.Node) {
+	for _, n := range gateways {
+		metrics, err := url.Parse(n.StatusURL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		metrics.Path = "/metrics"
+		response, err := http.Get(metrics.String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		text, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if !strings.Contains(string(text), "\ntidewater_merge_duplicates_total 0\n") {
+			t.Fatalf("%s does not report tidewater_merge_duplicates_total 0 (%v)", n.Name, err)
+		}
+	}
+}
