@@ -126,7 +126,6 @@ func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
 	if elapsed := now.Elapsed - r.ticked; elapsed >= shardlog.TickEvery {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)
-		r.tidy(now)
 		if r.leader != nil {
 			r.leader.tick(now)
 		}
@@ -142,6 +141,7 @@ func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
 		r.handle(now, &out)
 		more = out.More
 	}
+	r.tidy(now) // Not sooner: the log may have been about to replace all that was applied.
 	wake = r.ticked + shardlog.TickEvery
 	if r.leader != nil {
 		r.leader.flush(now)
