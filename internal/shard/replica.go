@@ -13,6 +13,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -86,6 +87,13 @@ func (r *Replica) Segment() *growing.Segment { return r.segment }
 
 // Holders returns how many gateways the log has registered.
 func (r *Replica) Holders() int { return len(r.holders) }
+
+// Dismissed reports that the log's members, as far as this replica knows them, do
+// not include it. Until then a majority may need it, whatever the catalog says.
+func (r *Replica) Dismissed() bool {
+	members := r.Log.Status().Members
+	return len(members) > 0 && !slices.ContainsFunc(members, func(m shardlog.Member) bool { return m.Addr == r.Self })
+}
 
 // Raft takes a message from another replica.
 func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +59,7 @@ type report struct {
 	segment                 *growing.Segment // nil until the log is open
 	leader                  transport.Addr
 	serving, leading, voter bool
-	dismissed               bool // the log has members, and this node is not one
+	dismissed               bool
 	holders, logBytes       int
 }
 
@@ -195,8 +194,7 @@ func (r *runner) publish(replica *shard.Replica) {
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: replica.Holders(), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
-		dismissed: len(status.Members) > 0 &&
-			!slices.ContainsFunc(status.Members, func(m shardlog.Member) bool { return m.Addr == replica.Self }),
+		dismissed: replica.Dismissed(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"maps"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+var strong = snapshot.Freshness{Level: snapshot.Strong}
+
+// gatewayNode runs a snapshot.Machine, and answers queries for every row.
+type gatewayNode struct {
+	*process
+	machine *snapshot.Machine
+	known   *view.View
+}
+
+// rows gives the time at which each live row was written.
+type rows map[schema.Key]hlc.Timestamp
+
+// answer is the reply to a query.
+type answer struct {
+	rows            rows
+	snapshot, token hlc.Timestamp
+}
+
+func newGatewayNode(w *world, number int) *gatewayNode {
+	g := &gatewayNode{}
+	g.process = w.newProcess(cluster.Gateway, number, g)
+	return g
+}
+
+func (g *gatewayNode) boot() {
+	g.known = g.view
+	g.machine = snapshot.NewMachine(g.collection(), g.known.Floor, protocol.Holder(g.rand.Uint64()), g.send)
+	g.wakeSoon()
+}
+
+func (g *gatewayNode) halt() { g.machine = nil }
+
+// stop ends the gateway cleanly.
+func (g *gatewayNode) stop() {
+	g.run(func() {
+		g.machine.Close()
+		g.kill()
+	})
+}
+
+func (g *gatewayNode) learn() {
+	g.known = g.view
+	g.machine.SetMembers(g.collection().Shards)
+	g.machine.Trim(g.known.Floor)
+}
+
+func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
+	if kind == protocol.KindFeed {
+		var feed protocol.Feed
+		if g.decode(body, &feed); feed.Sealed {
+			g.counts["feeds restarted at the floor"]++
+		}
+		g.machine.Feed(g.elapsed(), &feed)
+	} else {
+		var reply protocol.Reply
+		g.decode(body, &reply)
+		g.machine.Reply(g.elapsed(), from, &reply)
+	}
+	g.step()
+}
+
+func (g *gatewayNode) step() { g.wakeAt(g.machine.Step(g.elapsed())) }
+
+// write sends one attempt at x. If the gateway dies, done is never called.
+func (g *gatewayNode) write(x *write, done func(error)) {
+	x.open++
+	g.run(func() {
+		g.machine.Write(g.elapsed(), x.Write, func(t hlc.Timestamp, err error) {
+			g.note("%s: write %d: %v %v", g.addr, x.number, t, err)
+			g.model.checkWrite(x, t, err)
+			done(err)
+		})
+		g.step()
+	})
+}
+
+// query sends a query. If the gateway dies, done is never called.
+func (g *gatewayNode) query(want snapshot.Freshness, done func(answer, error)) {
+	sent := g.now
+	g.run(func() {
+		g.machine.Acquire(g.elapsed(), want, func(at snapshot.Snapshot, err error) {
+			if err != nil {
+				done(answer{}, err)
+				return
+			}
+			pinned := g.known
+			g.later(g.upTo(5*time.Millisecond), func() {
+				a, err := g.read(pinned, at)
+				if err == nil {
+					g.model.checkAnswer(want, sent, a)
+				}
+				done(a, err)
+			})
+		})
+		g.step()
+	})
+}
+
+// read works out the design's formula: the sealed rows, less the keys changed
+// since, with the growing rows, and less any row deleted after the snapshot.
+func (g *gatewayNode) read(v *view.View, at snapshot.Snapshot) (answer, error) {
+	t := max(at.Time, v.Frontier)
+	a := answer{maps.Clone(g.model.sealed[v.Number]), t, t}
+	for _, mirror := range at.Shards {
+		if floor, _ := mirror.Bounds(); floor > v.Frontier {
+			return answer{}, failure.NotServed.Errorf("the log has been trimmed past this gateway's view")
+		}
+		if t == v.Frontier {
+			continue
+		}
+		changes, err := mirror.Changes(v.Frontier, t)
+		if err != nil {
+			g.fail("%s was given a snapshot that its mirror does not hold: %v", g.addr, err)
+		}
+		for _, c := range changes {
+			for _, key := range c.Deletes {
+				delete(a.rows, key)
+			}
+			for _, key := range c.Rows.Keys {
+				a.rows[key] = c.Time
+			}
+		}
+	}
+	for key := range a.rows {
+		if fate := at.Shards[key.Shard(len(at.Shards))].Fate(key, v.Frontier, t); fate.Takedown != 0 {
+			a.token = max(a.token, fate.Takedown)
+			delete(a.rows, key)
+		}
+	}
+	return a, at.Check(g.elapsed())
+}

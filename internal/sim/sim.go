@@ -1,0 +1,92 @@
+// Package sim runs a whole cluster in one goroutine, from one seed, and checks
+// the promises against a model.
+//
+// The log, the shards, the gateways' snapshots and leases, the planner, the index
+// jobs and the files are the production code. Clocks, the network, disks, etcd,
+// the query nodes and the merging of an answer are stand-ins.
+//
+// Invariant: a seed decides everything, so a failure replays exactly.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// troubleTime is how long faults go on: enough for leases, views, replaced
+	// replicas and trimming to meet one another.
+	troubleTime = 25 * time.Second
+	// healTime is how long the cluster has to mend itself afterwards.
+	healTime = 60 * time.Second
+)
+
+// Result describes a run that kept every promise.
+type Result struct {
+	// Digest is a hash of every message and view, with its time.
+	Digest uint64
+	// Counts says how often notable things happened, by name.
+	Counts map[string]int
+	// Slowest gives, for a run with one fault at a time, the longest that each
+	// kind of call took through a healthy gateway.
+	Slowest map[string]time.Duration
+}
+
+// violation is a broken promise. It ends the run by a panic.
+type violation string
+
+// Run simulates one seed, and returns an error if a promise breaks. Every fourth
+// seed has one fault at a time and checks promise 9's limits too; the rest have
+// many at once. If trace is not nil, the run is narrated there.
+func Run(seed uint64, trace io.Writer) (result Result, err error) {
+	w := newWorld(seed, trace)
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("seed %d at %v: %s", seed, w.now, cause)
+		default:
+			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
+		}
+	}()
+	w.build(w.drawShape(seed%4 == 0))
+	w.runUntil("the cluster has started", 2*time.Second, w.whole)
+	load := w.startLoad()
+	if w.shape.gentle {
+		w.oneFaultAtATime()
+	} else {
+		w.storm()
+	}
+	w.runUntil("the cluster has healed", healTime, w.whole)
+	load.stop()
+	w.checkProgress()
+	return Result{w.digest.Sum64(), w.counts, load.slowest}, nil
+}
+
+// checkProgress requires a healed cluster to seal what it holds, to take writes
+// and answer through every gateway, and to let go of what it no longer needs.
+func (w *world) checkProgress() {
+	w.runFor(6 * time.Second) // Calls made during the faults end.
+	w.awaitSeal()
+	w.runFor(5 * time.Second) // The backlog is trimmed.
+	for _, g := range w.gateways {
+		ended := 0
+		succeed := func(err error) {
+			if ended++; err != nil {
+				w.fail("after healing, %s failed: %v", g.addr, err)
+			}
+		}
+		g.write(w.model.newWrite(w.someKeys(), w.someKeys()), succeed)
+		g.query(strong, func(_ answer, err error) { succeed(err) })
+		w.runUntil("a write and a query have ended", 3*time.Second, func() bool { return ended == 2 })
+	}
+	w.awaitSeal()
+	w.runUntil("every replica has let go of sealed writes and dead gateways", healTime, w.tidy)
+}
+
+func (w *world) awaitSeal() {
+	written := w.model.lastWrite()
+	w.runUntil("every write is sealed", healTime, func() bool { return w.view.Floor >= written })
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed to simulate")
+	seedCount = flag.Uint64("seeds", 200, "how many seeds to simulate; a single one is narrated")
+)
+
+// TestSeeds is the simulator. To replay a failure:
+//
+//	go test ./internal/sim -run Seeds -seed 1234 -seeds 1
+func TestSeeds(t *testing.T) {
+	var trace io.Writer
+	if *seedCount == 1 {
+		trace = os.Stdout
+	}
+	var (
+		runs    errgroup.Group
+		mu      sync.Mutex // guards counts and slowest
+		counts  = map[string]int{}
+		slowest = map[string]time.Duration{}
+	)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range *seedCount {
+		runs.Go(func() error {
+			result, err := Run(*firstSeed+i, trace)
+			if err != nil {
+				t.Error(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range result.Counts {
+				counts[name] += n
+			}
+			for kind, took := range result.Slowest {
+				slowest[kind] = max(slowest[kind], took)
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[name], name)
+	}
+	t.Log("slowest calls with one fault:", slowest)
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Run(seed, nil)
+			again, _ := Run(seed, io.Discard)
+			if first.Digest == 0 || first.Digest != again.Digest {
+				t.Errorf("two runs had digests %x and %x", first.Digest, again.Digest)
+			}
+		})
+	}
+}

@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// streamNode does for its replicas what package stream does.
+type streamNode struct {
+	*process
+	disks    []*shardlog.MemFS // by shard; nil if there is no folder
+	backup   []*shardlog.MemFS // an earlier copy of disks
+	slowness time.Duration     // added to each write
+	replicas []*replica        // by shard; nil if none is open
+}
+
+type replica struct {
+	*shard.Replica
+	writing *shardlog.Write // handed out and not yet done
+	// owes is the newest write acknowledged before it started.
+	owes hlc.Timestamp
+	// checked is how far the model has seen segment.
+	segment *growing.Segment
+	checked hlc.Timestamp
+}
+
+func newStreamNode(w *world, number int) *streamNode {
+	n := &streamNode{disks: make([]*shardlog.MemFS, w.shape.shards), replicas: make([]*replica, w.shape.shards)}
+	n.process, n.backup = w.newProcess(cluster.Stream, number, n), slices.Clone(n.disks)
+	return n
+}
+
+func (n *streamNode) clocks() shard.Now { return shard.Now{Elapsed: n.elapsed(), Wall: n.wall()} }
+
+func (n *streamNode) boot() {}
+
+// halt may leave a write half done.
+func (n *streamNode) halt() {
+	for i, r := range n.replicas {
+		if r != nil && r.writing != nil {
+			n.disks[i].FailAfter(n.rand.IntN(4))
+			r.writing.Do()
+			n.disks[i].FailAfter(-1)
+		}
+	}
+	clear(n.replicas)
+}
+
+func (n *streamNode) learn() {
+	for i, placed := range n.collection().Shards {
+		wanted := slices.Contains(placed.Members, n.addr)
+		if n.replicas[i] == nil && (wanted || n.disks[i] != nil) {
+			n.open(i, placed.Founders)
+		}
+		switch r := n.replicas[i]; {
+		case r == nil:
+		case !wanted && r.Dismissed():
+			n.replicas[i], n.disks[i] = nil, nil
+		default:
+			r.Log.SetMembers(placed.Members)
+			r.SetFloor(n.clocks(), n.view.Floor)
+		}
+	}
+}
+
+func (n *streamNode) open(i int, founders []transport.Addr) {
+	if n.disks[i] == nil {
+		n.disks[i] = shardlog.NewMemFS()
+	}
+	log, err := shardlog.Open(context.Background(), shardlog.Config{
+		Shard: fmt.Sprintf("%d/%d", collectionID, i), Self: n.addr, Founders: founders,
+		FS: n.disks[i], Store: n.store, Rand: n.newRand(), Logger: n.logger(n.addr),
+	})
+	if err != nil {
+		return
+	}
+	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
+		ID: catalog.ShardID{Collection: collectionID, Index: i}, Self: n.addr, Log: log, Send: n.send,
+		MaxBacklog: n.shape.maxBacklog, Observer: n,
+	}, n.clocks())}
+	n.wakeSoon()
+}
+
+func (n *streamNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
+	if kind == protocol.KindRaft {
+		var m protocol.Raft
+		if n.decode(body, &m); n.replicas[m.Shard.Index] != nil {
+			if err := n.replicas[m.Shard.Index].Raft(n.clocks(), from, &m); err != nil {
+				n.fail("%s: %v", n.addr, err)
+			}
+		}
+	} else {
+		var m protocol.Request
+		if n.decode(body, &m); n.replicas[m.Shard.Index] != nil {
+			n.replicas[m.Shard.Index].Request(n.clocks(), from, &m)
+		}
+	}
+	n.wakeSoon()
+}
+
+func (n *streamNode) step() {
+	next := noAlarm
+	for _, r := range n.replicas {
+		if r == nil {
+			continue
+		}
+		write, wake := r.Step(n.clocks())
+		if next = min(next, wake); write != nil {
+			n.write(r, write)
+		}
+		n.model.observe(n.addr, r)
+	}
+	n.wakeAt(next)
+}
+
+func (n *streamNode) write(r *replica, write *shardlog.Write) {
+	r.writing = write
+	n.later(n.upTo(n.shape.sync)+n.slowness, func() {
+		write.Do()
+		r.writing = nil
+		r.Log.Written(write)
+		n.wakeSoon()
+	})
+}
+
+// Elected implements shard.Observer.
+func (n *streamNode) Elected(uint64) { n.counts["elections"]++ }
+
+// TakedownHeld implements shard.Observer.
+func (n *streamNode) TakedownHeld(d time.Duration) {
+	if d > time.Second {
+		n.counts["deletes that outwaited a lease"]++
+	}
+}
+
+// Trimming implements shard.Observer.
+func (n *streamNode) Trimming(uint64) { n.counts["trims"]++ }
+
+func (r *replica) serving() bool { return r != nil && r.Log.Status().Phase == shardlog.Serving }
+
+// leader returns the node that leads a shard in the highest term, or nil.
+func (w *world) leader(shard int) (leader *streamNode) {
+	var term uint64
+	for _, n := range w.streams {
+		if r := n.replicas[shard]; r != nil && r.Log.Status().Leading && r.Log.Status().Term > term {
+			leader, term = n, r.Log.Status().Term
+		}
+	}
+	return leader
+}
+
+// whole reports whether every shard has a leader and just the members that the
+// catalog wants, each of which serves, votes and has lately heard from it.
+func (w *world) whole() bool {
+	for i, placed := range w.collection().Shards {
+		leader := w.leader(i)
+		if leader == nil {
+			return false
+		}
+		lead := leader.replicas[i].Log.Status()
+		for _, n := range w.streams {
+			r := n.replicas[i]
+			if slices.Contains(placed.Members, n.addr) && !(r.serving() && r.Log.Status().Voter &&
+				r.Log.Status().Term == lead.Term && slices.Equal(r.Log.Status().Members, lead.Members)) {
+				return false
+			}
+		}
+		if len(lead.Members) != replicas {
+			return false
+		}
+	}
+	return true
+}
+
+// tidy reports whether every member holds no writes and little log, and has
+// registered only the gateways that are running.
+func (w *world) tidy() bool {
+	for i, placed := range w.collection().Shards {
+		for _, n := range w.streams {
+			r := n.replicas[i]
+			if slices.Contains(placed.Members, n.addr) &&
+				(r == nil || r.Segment().Size() > 0 || r.Holders() != len(w.gateways) || r.Log.Status().RetainedBytes > 64<<10) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (w *world) describeReplicas() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "view %d has frontier %v and floor %v\n", w.view.Number, w.view.Frontier, w.view.Floor)
+	for i, placed := range w.collection().Shards {
+		fmt.Fprintf(&text, "shard %d should be on %v\n", i, placed.Members)
+		for _, n := range w.streams {
+			if r := n.replicas[i]; r != nil {
+				fmt.Fprintf(&text, "  %s: %+v, %d holders\n", n.addr, r.Log.Status(), r.Holders())
+			}
+		}
+	}
+	return text.String()
+}
