@@ -45,7 +45,9 @@ func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 	l.queue, l.queueBytes = append(l.queue, s), l.queueBytes+s.size
 }
 
-// admit moves submissions into an entry and stamps them, or refuses them.
+// admit judges submissions, and stamps those that are to apply into an entry.
+// Repeats and refusals wait for the entry too, since the original, or the delete
+// that supersedes an insert, may itself be uncommitted.
 func (l *leader) admit(now Now, e *entry, p *proposal) {
 	wall, n, size := l.wall(now), 0, 0
 	// The limit here is above the one that gateways are told, so that calls already
@@ -55,19 +57,15 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 	for ; n < len(l.queue) && size < maxEntryBytes; n++ {
 		s := l.queue[n]
 		size += s.size
-		// A repeat, too, waits for this entry: the original may be uncommitted, or
-		// still be waiting for some gateway.
-		t, repeat := l.ids[s.ID]
-		if !repeat {
-			t = e.time.Next(wall)
-			if verdict := l.judge(s.Attempt, t, overfull); verdict != protocol.Applied {
-				l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: verdict})
-				continue
+		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
+		if outcome.Time == 0 {
+			t := e.time.Next(wall)
+			if outcome.Verdict = l.judge(s.Attempt, t, overfull); outcome.Verdict == protocol.Applied {
+				outcome.Time, e.time, l.ids[s.ID] = t, t, t
+				e.writes = append(e.writes, write{growing.Change{Time: t, Write: s.Write}, s.ID, s.Expiry, s.Sent})
 			}
-			e.time, l.ids[s.ID] = t, t
-			e.writes = append(e.writes, write{growing.Change{Time: t, Write: s.Write}, s.ID, s.Expiry, s.Sent})
 		}
-		p.waiters = append(p.waiters, waiter{s.gateway, s.Number, t, s.Takedown})
+		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && outcome.Verdict == protocol.Applied})
 	}
 	l.queue, l.queueBytes = slices.Delete(l.queue, 0, n), l.queueBytes-size
 }

@@ -54,11 +54,10 @@ type proposal struct {
 	probes  []probe
 }
 
-// waiter is an attempt that will have been applied when its entry commits.
+// waiter is an attempt whose outcome will be true when its entry commits.
 type waiter struct {
 	gateway  *gateway
-	number   uint64
-	time     hlc.Timestamp
+	outcome  protocol.Outcome
 	takedown bool
 }
 
@@ -182,7 +181,7 @@ func (l *leader) withdraw(e *entry, p *proposal, why error) {
 		delete(l.ids, e.writes[i].id)
 	}
 	for _, w := range p.waiters {
-		l.tell(w.gateway, protocol.Outcome{Number: w.number, Verdict: verdict})
+		l.tell(w.gateway, protocol.Outcome{Number: w.outcome.Number, Verdict: verdict})
 	}
 }
 
@@ -198,7 +197,7 @@ func (l *leader) committed(now Now, index uint64) {
 		if w.takedown {
 			held = append(held, w)
 		} else {
-			l.tell(w.gateway, w.applied())
+			l.tell(w.gateway, w.outcome)
 		}
 	}
 	if len(held) > 0 {
@@ -210,10 +209,6 @@ func (l *leader) committed(now Now, index uint64) {
 		}
 	}
 	l.grant(p.probes)
-}
-
-func (w waiter) applied() protocol.Outcome {
-	return protocol.Outcome{Number: w.number, Verdict: protocol.Applied, Time: w.time}
 }
 
 // confirmed answers the probes that arrived before a majority was asked.
@@ -239,7 +234,11 @@ func (l *leader) resign(now Now) {
 		doubtful = append(doubtful, p.waiters...)
 	}
 	for _, w := range doubtful {
-		l.tell(w.gateway, protocol.Outcome{Number: w.number, Verdict: protocol.InDoubt})
+		outcome := protocol.Outcome{Number: w.outcome.Number, Verdict: protocol.NotLeader}
+		if w.outcome.Verdict == protocol.Applied {
+			outcome.Verdict = protocol.InDoubt
+		}
+		l.tell(w.gateway, outcome)
 	}
 	for _, g := range l.gateways {
 		if g.addr != "" {

@@ -126,7 +126,7 @@ func (l *leader) release(now Now) {
 			return
 		}
 		for _, w := range t.waiters {
-			l.tell(w.gateway, w.applied())
+			l.tell(w.gateway, w.outcome)
 			l.Observer.TakedownHeld(now.Elapsed - t.applied)
 		}
 		l.takedowns[0], l.takedowns = takedown{}, l.takedowns[1:]

@@ -86,7 +86,8 @@ func (w *world) drawShape(gentle bool) shape {
 
 // build makes the cluster and starts it.
 func (w *world) build(s shape) {
-	w.shape, w.store, w.model, w.view = s, newStore(w), newModel(w), &view.View{Collection: collectionID}
+	w.shape = s
+	w.store, w.model, w.view = newStore(w), newModel(w), &view.View{Collection: collectionID}
 	for i := range s.streams {
 		w.streams = append(w.streams, newStreamNode(w, i+1))
 	}
