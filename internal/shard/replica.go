@@ -13,7 +13,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -24,6 +23,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
+
+// dismissAfter is many times the pause between the calls of a peer that needs this replica.
+const dismissAfter = 2 * time.Second
 
 // Now is a moment on this node's two clocks. It must be read after the events
 // that it accompanies arrived. Safety rests on the rate of Elapsed alone.
@@ -66,6 +68,7 @@ type Replica struct {
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
 
+	called  time.Duration // when a peer last sent a message
 	ticked  time.Duration // when the log was last told the time
 	tidied  time.Duration // when old state was last looked for
 	floors  []floor       // learned, and still in their grace
@@ -77,7 +80,7 @@ type Replica struct {
 func New(cfg Config, now Now) *Replica {
 	return &Replica{
 		Config: cfg, state: state{segment: growing.New(0)},
-		ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
+		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
 	}
 }
 
@@ -88,15 +91,17 @@ func (r *Replica) Segment() *growing.Segment { return r.segment }
 // Holders returns how many gateways the log has registered.
 func (r *Replica) Holders() int { return len(r.holders) }
 
-// Dismissed reports that the log's members, as far as this replica knows them, do
-// not include it. Until then a majority may need it, whatever the catalog says.
-func (r *Replica) Dismissed() bool {
-	members := r.Log.Status().Members
-	return len(members) > 0 && !slices.ContainsFunc(members, func(m shardlog.Member) bool { return m.Addr == r.Self })
+// Dismissed reports that the log has no more use for this replica: it holds no
+// member's promises, and its peers have stopped calling. Until then it must run,
+// whatever the catalog says. So must a new one, on any node that a peer calls:
+// a restarted voter waits to hear from every other, even one with an empty disk.
+func (r *Replica) Dismissed(now Now) bool {
+	return r.Log.Status().Phase == shardlog.Joining && now.Elapsed > r.called+dismissAfter
 }
 
 // Raft takes a message from another replica.
 func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
+	r.called = now.Elapsed
 	r.clock.sample(now, from, m.Wall)
 	return r.Log.Receive(from, m.Data)
 }

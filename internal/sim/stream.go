@@ -66,7 +66,7 @@ func (n *streamNode) learn() {
 		}
 		switch r := n.replicas[i]; {
 		case r == nil:
-		case !wanted && r.Dismissed():
+		case !wanted && r.Dismissed(n.clocks()):
 			n.replicas[i], n.disks[i] = nil, nil
 		default:
 			r.Log.SetMembers(placed.Members)
@@ -96,10 +96,10 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 func (n *streamNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
 	if kind == protocol.KindRaft {
 		var m protocol.Raft
-		if n.decode(body, &m); n.replicas[m.Shard.Index] != nil {
-			if err := n.replicas[m.Shard.Index].Raft(n.clocks(), from, &m); err != nil {
-				n.fail("%s: %v", n.addr, err)
-			}
+		if n.decode(body, &m); n.replicas[m.Shard.Index] == nil {
+			n.open(m.Shard.Index, n.collection().Shards[m.Shard.Index].Founders)
+		} else if err := n.replicas[m.Shard.Index].Raft(n.clocks(), from, &m); err != nil {
+			n.fail("%s: %v", n.addr, err)
 		}
 	} else {
 		var m protocol.Request

@@ -148,7 +148,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 		if write != nil {
 			writes <- write
 		}
-		r.publish(replica)
+		r.publish(replica, now)
 		if wake != due {
 			due = wake
 			timer.Reset(wake - now.Elapsed)
@@ -189,12 +189,12 @@ func (r *runner) collect(spent []event) (events []event) {
 	return events
 }
 
-func (r *runner) publish(replica *shard.Replica) {
+func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	status := replica.Log.Status()
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: replica.Holders(), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
-		dismissed: replica.Dismissed(),
+		dismissed: replica.Dismissed(now),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -30,6 +30,7 @@ type Server struct {
 	metrics *metrics
 	origin  time.Time // of elapsed time
 	wake    chan struct{}
+	summons chan catalog.ShardID // shards that a peer expects to find here
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
@@ -37,7 +38,7 @@ type Server struct {
 
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{Node: node, origin: time.Now(), wake: make(chan struct{}, 1)}
+	s := &Server{Node: node, origin: time.Now(), wake: make(chan struct{}, 1), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.metrics = newMetrics(node.Metrics, s.all)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
@@ -69,6 +70,11 @@ func (s *Server) handleRaft(req transport.Request) {
 				r.log.Warn("dropped a log message", "from", req.From, "err", err)
 			}
 		})
+		return
+	}
+	select {
+	case s.summons <- m.Shard:
+	default: // The peer will call again.
 	}
 }
 
@@ -90,43 +96,60 @@ func (s *Server) Run(ctx context.Context) error {
 		c := s.State.Catalog()
 		if c.Version != seen {
 			seen = c.Version
-			s.start(ctx, c, &workers)
+			s.follow(ctx, c, &workers)
 		}
 		s.update(c)
 		select {
 		case <-s.wake:
+		case id := <-s.summons:
+			s.start(ctx, c, id, &workers)
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-// start runs a replica of each shard that the catalog gives this node, and of
-// each that has a folder here: until the log has let it go, it may be needed for
-// a majority. It removes the folders of dropped collections.
-func (s *Server) start(ctx context.Context, c *catalog.Catalog, workers *sync.WaitGroup) {
-	runners := maps.Clone(s.all())
-	for id, r := range runners {
+// follow runs a replica of each shard that the catalog gives this node, and of
+// each that has a folder here. It discards those of dropped collections.
+func (s *Server) follow(ctx context.Context, c *catalog.Catalog, workers *sync.WaitGroup) {
+	for _, id := range slices.AppendSeq(s.folders(), maps.Keys(s.all())) {
 		if c.Dropped(id.Collection) {
-			r.stop()
-			delete(runners, id)
-		}
-	}
-	folders := s.folders()
-	for _, id := range folders {
-		if c.Dropped(id.Collection) {
-			s.removeFolder(id)
+			s.discard(id)
+		} else {
+			s.start(ctx, c, id, workers)
 		}
 	}
 	for _, collection := range c.Collections {
 		for i, placed := range collection.Shards {
-			id := catalog.ShardID{Collection: collection.ID, Index: i}
-			if runners[id] == nil && (slices.Contains(placed.Members, s.Net.Self()) || slices.Contains(folders, id)) {
-				runners[id] = startRunner(ctx, s, collection, i, workers)
+			if slices.Contains(placed.Members, s.Net.Self()) {
+				s.start(ctx, c, catalog.ShardID{Collection: collection.ID, Index: i}, workers)
 			}
 		}
 	}
+}
+
+// start runs a replica of a shard, if the shard exists and has none here.
+func (s *Server) start(ctx context.Context, c *catalog.Catalog, id catalog.ShardID, workers *sync.WaitGroup) {
+	collection := c.Get(id.Collection)
+	if collection == nil || id.Index < 0 || id.Index >= len(collection.Shards) || s.all()[id] != nil {
+		return
+	}
+	runners := maps.Clone(s.all())
+	runners[id] = startRunner(ctx, s, collection, id.Index, workers)
 	s.runners.Store(&runners)
+}
+
+// discard stops a replica and removes its folder.
+func (s *Server) discard(id catalog.ShardID) {
+	if r := s.all()[id]; r != nil {
+		r.stop()
+		runners := maps.Clone(s.all())
+		delete(runners, id)
+		s.runners.Store(&runners)
+	}
+	if err := os.RemoveAll(s.folder(id)); err != nil {
+		s.Log.Warn("cannot remove a shard's log", "err", err)
+	}
 }
 
 // update tells the replicas their members and floors, and discards those that
@@ -135,11 +158,7 @@ func (s *Server) update(c *catalog.Catalog) {
 	for id, r := range s.all() {
 		members := c.Get(id.Collection).Shards[id.Index].Members
 		if !slices.Contains(members, s.Net.Self()) && r.report().dismissed {
-			r.stop()
-			runners := maps.Clone(s.all())
-			delete(runners, id)
-			s.runners.Store(&runners)
-			s.removeFolder(id)
+			s.discard(id)
 			continue
 		}
 		next := placement{members: members}
@@ -165,12 +184,6 @@ func (s *Server) folders() (ids []catalog.ShardID) {
 		}
 	}
 	return ids
-}
-
-func (s *Server) removeFolder(id catalog.ShardID) {
-	if err := os.RemoveAll(s.folder(id)); err != nil {
-		s.Log.Warn("cannot remove a shard's log", "err", err)
-	}
 }
 
 // Ready reports whether every shard that the catalog gives this node has caught
