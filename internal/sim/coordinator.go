@@ -37,7 +37,7 @@ func (w *world) buildSealedSide() {
 		c := &coordinatorNode{etcd: e}
 		c.process = w.newProcess(cluster.Meta, i+1, c)
 		w.coordinators = append(w.coordinators, c)
-		w.newProcess(cluster.Index, i+1, idle{})
+		w.newProcess(cluster.Index, i+1, &indexNode{store: w.store})
 	}
 	for i := range 3 {
 		w.newProcess(cluster.Query, i+1, idle{})

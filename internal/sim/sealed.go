@@ -15,6 +15,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
+// indexNode runs the production jobs, with a cache that a restart empties.
+type indexNode struct {
+	idle
+	*indexer.Worker
+	store *store
+}
+
+func (n *indexNode) boot() { n.Worker = indexer.NewWorker(n.store) }
+
 // serve answers one of the coordinator's calls.
 func (p *process) serve(call planner.Call) (any, error) {
 	ctx := context.Background()
@@ -24,10 +33,13 @@ func (p *process) serve(call planner.Call) (any, error) {
 	case protocol.Seal:
 		return struct{}{}, p.program.(*streamNode).seal(request)
 	case protocol.SealJob:
-		return indexer.Seal(ctx, p.store, request)
+		return p.program.(*indexNode).Seal(ctx, request)
 	case protocol.CompactJob:
 		p.counts["compactions"]++
-		return indexer.Compact(ctx, p.store, request)
+		return p.program.(*indexNode).Compact(ctx, request)
+	case protocol.MergeJob:
+		p.counts["merges of deltas"]++
+		return p.program.(*indexNode).Merge(ctx, request)
 	case *view.View:
 		if call.Kind == protocol.KindPreload {
 			return struct{}{}, nil
