@@ -26,6 +26,18 @@ type write struct {
 	sent   hlc.Timestamp
 }
 
+// follows reports whether the entry's times rise from t.
+func (e *entry) follows(t hlc.Timestamp) bool {
+	last := t
+	for i := range e.writes {
+		if e.writes[i].Time <= last {
+			return false
+		}
+		last = e.writes[i].Time
+	}
+	return e.time > t && e.time >= last
+}
+
 // Encode implements codec.Encoder.
 func (e *entry) Encode(w *codec.Writer) {
 	w.Byte(format)

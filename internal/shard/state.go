@@ -66,8 +66,8 @@ func (s *state) apply(committed shardlog.Entry) error {
 		if err := codec.Unmarshal(committed.Data, &e); err != nil {
 			return err
 		}
-		if e.time <= s.newest {
-			return fmt.Errorf("an entry at %v follows one at %v", e.time, s.newest)
+		if !e.follows(s.newest) {
+			return fmt.Errorf("the entry at %v is out of order after %v", e.time, s.newest)
 		}
 		s.applyEntry(&e)
 	}

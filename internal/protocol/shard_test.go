@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+var sampleWrite = schema.Write{
+	Deletes: []schema.Key{{Int: -1}, {Str: "a"}},
+	Rows:    schema.Rows{Keys: []schema.Key{{Int: 2}}, Vectors: []float32{1, 2}, Attrs: [][]byte{{3}}},
+	Tags:    []schema.Tag{{Region: 4, Cell: 5}},
+}
+
+// fuzzMessage checks that the samples decode, that no input panics, and that
+// whatever decodes survives another round trip.
+func fuzzMessage[M any, P interface {
+	*M
+	codec.Encoder
+	codec.Decoder
+}](f *testing.F, samples ...P) {
+	for _, sample := range samples {
+		data := codec.Marshal(sample)
+		if got := P(new(M)); codec.Unmarshal(data, got) != nil || !bytes.Equal(codec.Marshal(got), data) {
+			f.Fatalf("%+v came back as %+v", sample, got)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		first, second := P(new(M)), P(new(M))
+		if codec.Unmarshal(data, first) != nil {
+			return
+		}
+		data = codec.Marshal(first)
+		if err := codec.Unmarshal(data, second); err != nil || !bytes.Equal(codec.Marshal(second), data) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}
+
+func FuzzRequest(f *testing.F) {
+	fuzzMessage(f, &Request{Attempts: []Attempt{{}, {}}}, &Request{
+		Holder: 1, Have: 2, Probe: 3, TickTo: 4, Leaving: true,
+		Attempts: []Attempt{{Number: 5, ID: [16]byte{6}, Expiry: 7, Sent: 8, Takedown: true, Write: sampleWrite}},
+	})
+}
+
+func FuzzReply(f *testing.F) {
+	fuzzMessage(f, &Reply{Outcomes: []Outcome{{}, {}}}, &Reply{
+		Holder: 1, Leader: "a:1", Term: 2, Clock: 3, Full: true, Grant: Grant{4, 5, true}, Outcomes: []Outcome{{6, Busy, 7}},
+	})
+}
+
+func FuzzFeed(f *testing.F) {
+	fuzzMessage(f, &Feed{
+		After: 1, Through: 4, Sealed: true, Urgent: true, Changes: []*growing.Change{{Time: 2}, {Time: 3, Write: sampleWrite}},
+	}, &Feed{Through: 2, Changes: []*growing.Change{{Time: 1}, {Time: 2}}})
+}
+
+func FuzzRaft(f *testing.F) { fuzzMessage(f, &Raft{Wall: 1, Data: []byte{2}}) }
+
+func TestPacerAllowsABurstAndThenItsPace(t *testing.T) {
+	var p Pacer
+	rounds := 0
+	for now := time.Hour; now < time.Hour+100*pace; now += pace / 10 {
+		for p.Take(now) {
+			rounds++
+		}
+	}
+	if rounds != 100+burst-1 {
+		t.Errorf("%d rounds in 100 paces", rounds)
+	}
+}
