@@ -11,7 +11,6 @@
 package cell
 
 import (
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -44,18 +43,12 @@ type cell struct {
 	runs atomic.Pointer[[]run]
 }
 
-var rotations sync.Map // width → *vector.Rotation, shared by all indexes
-
 // New returns an empty index with one cell for each of the centres, which lie
 // end to end. It does not keep the slice.
 func New(metric vector.Metric, dim int, centres []float32) *Index {
 	l, n := newLayout(dim), len(centres)/dim
-	rotation, ok := rotations.Load(l.width)
-	if !ok {
-		rotation, _ = rotations.LoadOrStore(l.width, vector.NewRotation(l.width))
-	}
 	x := &Index{
-		layout: l, metric: metric, rotation: rotation.(*vector.Rotation),
+		layout: l, metric: metric, rotation: vector.RotationOf(l.width),
 		origin: make([]float32, l.width), centres: make([]float32, n*l.width), cells: make([]cell, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}

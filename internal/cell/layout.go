@@ -4,6 +4,7 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
@@ -16,8 +17,7 @@ type layout struct {
 }
 
 func newLayout(dim int) layout {
-	// Below 64 bits a short code rules out too little to be worth scanning.
-	width := max(64, (dim+31)/32*32)
+	width := vector.CodeWidth(dim)
 	return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width}
 }
 

@@ -1,27 +1,27 @@
 package cell
 
 import (
-	"slices"
-
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
-// lookAhead is how many blocks the prefetches run ahead of the scan.
+// lookAhead is how many blocks the prefetches run ahead of the scan. Anything
+// from 6 to 48 measured the same.
 const lookAhead = 12
 
 // plan is the order of a scan. A scan waits on memory more than it computes,
 // and knowing every block in advance lets it prefetch across cells and indexes.
 type plan struct {
-	order  []uint64 // sort keys of the probes, the nearest centre first
-	blocks []*byte  // of those probes in that order, and lookAhead more
+	distances []float32 // to each probe's centre
+	order     []uint32  // of the probes, the nearest first
+	blocks    []*byte   // of those probes in that order, and lookAhead more
 }
 
 // makePlan puts near cells first because they tighten the limit soonest, and a
 // tight limit saves reranks.
 func (s *Searcher) makePlan() {
 	p := &s.plan
-	p.order, p.blocks = p.order[:0], p.blocks[:0]
+	p.distances, p.blocks = p.distances[:0], p.blocks[:0]
 	for i := range s.probes {
 		probe := &s.probes[i]
 		if probe.rows = int(probe.cell.rows.Load()); probe.rows > 0 {
@@ -32,14 +32,16 @@ func (s *Searcher) makePlan() {
 		if next := i + 4; next < len(s.probes) {
 			kernel.Prefetch(s.probes[next].centre)
 		}
-		if probe := &s.probes[i]; probe.rows > 0 {
+		probe := &s.probes[i]
+		if probe.rows > 0 {
 			kernel.Prefetch(probe.runs)
-			p.order = append(p.order, kernel.SortKey(s.centreDistance(probe), uint32(i)))
 		}
+		p.distances = append(p.distances, s.centreDistance(probe))
 	}
-	slices.Sort(p.order)
-	for _, key := range p.order {
-		p.blocks = s.appendBlocks(p.blocks, &s.probes[uint32(key)])
+	p.distances = kernel.PadLanes(p.distances)
+	p.order = kernel.Order(p.order, p.distances, len(s.probes))
+	for _, i := range p.order {
+		p.blocks = s.appendBlocks(p.blocks, &s.probes[i])
 	}
 	if n := len(p.blocks); n > 0 {
 		for range lookAhead {

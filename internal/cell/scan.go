@@ -7,26 +7,19 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
-const (
-	// batchRows is the most rows scanned before the limit is looked at again.
-	batchRows = 32 * kernel.Lanes
+// batchRows is the most rows scanned before the limit is looked at again.
+const batchRows = 32 * kernel.Lanes
 
-	// A Gaussian vector makes an angle with its signs whose cosine is
-	// sqrt(2/π). The signs' estimate of an inner product u·r then errs by
-	// the tangent of that angle times |u||r|/sqrt(width).
-	signCosine  = 0.7979
-	signTangent = 0.7555
-)
-
-// scanSigmas is how many of those errors lie between an estimate and its bound.
-const scanSigmas = 1.6
+// scanSigmas is how many standard errors a short code's bound lies below its
+// estimate. On a million rows 1.2, 1.6 and 3 rerank 100, 140 and 400 rows, and
+// lose 0.8%, 0.3% and none of the neighbours; 2 loses 0.1%.
+const scanSigmas = 2
 
 var infinity = float32(math.Inf(1))
 
 // scanner is the working memory of a scan.
 type scanner struct {
-	code   []int8
-	tables []byte
+	signs  vector.SignScanner
 	bounds [batchRows]float32
 	passed [batchRows]uint32
 	// Rows that passed wait here for one batch, while their records arrive.
@@ -43,15 +36,14 @@ type suspect struct {
 func (s *Searcher) scanProbes() {
 	s.makePlan()
 	sc, blocks := &s.scanner, s.plan.blocks
-	sc.code, sc.tables = resize(sc.code, s.width), resize(sc.tables, kernel.TableBytes(s.width))
-	for _, key := range s.plan.order {
-		p := &s.probes[uint32(key)]
-		estimate, querySum := s.prepare(p)
+	for _, i := range s.plan.order {
+		p := &s.probes[i]
+		s.aim(p)
 		for first := 0; first < p.rows; first += batchRows {
 			rows := min(batchRows, p.rows-first)
 			bounds := sc.bounds[:kernel.WholeLanes(rows)]
 			n := len(bounds) / kernel.Lanes
-			kernel.ScanBlocks(bounds, blocks[:n], blocks[lookAhead:], sc.tables, querySum, estimate)
+			sc.signs.Scan(bounds, blocks[:n], blocks[lookAhead:])
 			blocks = blocks[n:]
 			s.rerankWaiting()
 			s.sift(p, first, rows)
@@ -63,42 +55,20 @@ func (s *Searcher) scanProbes() {
 	s.probes = s.probes[:0]
 }
 
-// prepare builds the tables for a cell, and returns the function that turns
-// their sums into lower bounds. With r a row's residual and c its centre,
-//
-//	|q-c-r|² = |u|² + |r|² - 2 u·r     where u = q - c
-//	-q·(c+r) = -q·c - a c·r - u·r      where u = q - a c, at right angles to c
-//
-// The middle term is the row's bias, so that only u·r is estimated.
-func (s *Searcher) prepare(p *probe) (e kernel.Estimate, querySum float32) {
-	query, along, weight := s.queryIn(p.source), float32(1), float32(2)
-	if s.metric == vector.IP {
-		dot, square := kernel.Dot(query, p.centre), kernel.Dot(p.centre, p.centre)
-		along, weight = dot/max(square, 1e-30), 1
-		e.Base, e.BiasWeight = -dot, -along
-		p.noise = roundoff * sqrt(square)
+func (s *Searcher) aim(p *probe) {
+	if query := s.queryIn(p.source); s.metric == vector.IP {
+		s.scanner.signs.AimIP(query, p.centre, scanSigmas)
+		p.noise = roundoff * sqrt(kernel.Dot(p.centre, p.centre))
 	} else {
+		s.scanner.signs.AimL2(query, p.centre, scanSigmas)
 		p.noise = roundoff * s.sources[p.source].length / sqrt(float32(s.width))
 	}
-	kernel.AddScaled(s.scratch, query, p.centre, -along)
-	u := kernel.Encode(s.scanner.code, s.scratch, kernel.TablePeak)
-	kernel.BuildTables(s.scanner.tables, s.scanner.code)
-	if s.metric != vector.IP {
-		e.Base, e.BiasWeight = u.Exact, 1-1.0/256 // less the rounding of the bias
-	}
-	weight /= sqrt(float32(s.width))
-	e.Slope = -weight * u.Step / signCosine
-	e.Intercept = -weight * scanSigmas * signTangent * sqrt(u.Exact)
-	return e, u.Sum
 }
 
 // sift picks the suspects out of a batch of rows that begins at first.
 func (s *Searcher) sift(p *probe, first, rows int) {
 	sc := &s.scanner
-	bounds := sc.bounds[:kernel.WholeLanes(rows)]
-	for i := rows; i < len(bounds); i++ {
-		bounds[i] = infinity
-	}
+	bounds := kernel.PadLanes(sc.bounds[:rows])
 	if s.best.limit == infinity {
 		// With no limit yet every row would pass, so set one from the likeliest.
 		likeliest := s.suspect(p, first, bounds, kernel.Cutoff(bounds, 2*s.best.k, s.best.k))

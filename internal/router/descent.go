@@ -9,35 +9,56 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
+// These were measured on ten million rows; see journal/routing-table.md.
+const (
+	// A new row's cell is sought among the signs of about homeBreadth centres,
+	// of which the best homeReranks or more are reranked. Each region costs a
+	// set of tables however few its cells, hence maxHomeRegions.
+	homeBreadth    = 2500
+	homeReranks    = 16
+	maxHomeRegions = 32
+	// A query scans routeBreadth more centres for each unit of effort. That
+	// costs 0.25% of recall against scanning them all, in a quarter of the time.
+	routeBreadth = 35
+	// A bound lies one standard error below its estimate. More gains nothing,
+	// since the cells that it would save are the farthest, which matter least.
+	routeSigmas = 1
+	// fetchAhead is how many blocks the prefetches run ahead of the scan.
+	fetchAhead = 12
+)
+
 // descent is the working memory of one vector's way down a Table.
+//
+// Inner products are found through distances, since 2 q·c = |q|² + |c|² - |q-c|².
+// The query is first scaled to the length of a typical centre, which changes no
+// ranking and keeps |q-c|, and with it the codes' error, small.
 type descent struct {
-	table  *Table
-	query  []float32 // placed and padded
-	length float32
-	whole  offset // the query from zero, which is what IP scores with
+	table     *Table
+	query     []float32 // placed, padded and rotated
+	byProduct bool      // scores are distances less |c|²
+	scale     float32   // by which the query was multiplied, if byProduct
 
-	regions, bunches, cells level
-	offsets                 []offset // the query from the origin of each chosen region
-	zero                    []float32
-	keys                    []uint64
+	regions []float32 // each region's score, or infinity once it is opened
+	blocks  []*byte   // of the opened regions
+	firsts  []Probe   // the first cell in each of blocks
+	bounds  []float32 // on the score of each cell in blocks, or infinity once it is reranked
+	found   []Probe   // the cells reranked
+	scores  []float32 // theirs, in whole lanes
+
+	from          offset
+	signs         vector.SignScanner
+	scratch       []float32
+	chosen, order []uint32
 }
-
-// level holds the scores of some panels.
-type level struct {
-	scores []float32
-	panels []panelOf // where each kernel.Lanes of the scores came from
-	chosen []uint32  // positions in scores
-}
-
-// panelOf names a panel within one of the chosen regions.
-type panelOf struct{ chosen, panel int32 }
 
 var descents = sync.Pool{New: func() any { return new(descent) }}
 
 func (t *Table) beginDescent(vec []float32) *descent {
 	d := descents.Get().(*descent)
-	d.table, d.query = t, resize(d.query, len(t.origin))
+	d.table, d.byProduct = t, false
+	d.query, d.scratch = resize(d.query, len(t.origin)), resize(d.scratch, len(t.origin))
 	t.metric.Place(d.query, vec)
+	t.rotation.Apply(d.query, d.scratch)
 	return d
 }
 
@@ -48,121 +69,154 @@ func (d *descent) end() {
 
 // home finds the cell in which the vector belongs.
 func (d *descent) home() Probe {
-	d.descend(homeBeam, false)
-	d.cells.chosen = resize(d.cells.chosen, len(d.cells.scores))
-	return d.probe(uint32(argMin(d.cells.scores, d.cells.chosen)))
+	d.scoreRegions()
+	d.open(min(d.table.regionsHolding(homeBreadth), maxHomeRegions))
+	d.rerank(kernel.Cutoff(d.bounds, homeReranks, homeReranks/4))
+	d.rerank(kernel.Min(d.scores))
+	d.chosen = resize(d.chosen, len(d.scores))
+	return d.probe(argMin(d.scores, d.chosen))
 }
 
-// descend scores the cells within a beam, by distance or by inner product.
-func (d *descent) descend(b beam, byProduct bool) {
-	t := d.table
-	if byProduct {
-		d.zero = resize(d.zero, len(d.query))
-		d.whole.encode(d.query, d.zero, kernel.QueryPeak)
-		d.length = float32(math.Sqrt(float64(d.whole.Exact)))
+// appendProbes carries on from home, and appends about n cells.
+func (d *descent) appendProbes(buf []Probe, n int) []Probe {
+	breadth := routeBreadth * n
+	if d.table.metric == vector.IP {
+		d.turnToProducts()
+		breadth += homeBreadth
 	}
-	d.scoreRegions(byProduct)
-	d.regions.choose(b.regions)
-
-	d.bunches.clear()
-	d.offsets = resize(d.offsets, len(d.regions.chosen))
-	for i, r := range d.regions.chosen {
-		p := t.pieces[r]
-		if !byProduct {
-			d.offsets[i].encode(d.query, p.origin, kernel.QueryPeak)
-		}
-		out := d.bunches.extend(i, 0, len(p.radii))
-		d.score(out, &p.bunches, 0, p.origin, &d.offsets[i], byProduct)
-		d.allowForSpread(out, p.radii, byProduct)
+	d.open(d.table.regionsHolding(breadth))
+	d.rerank(kernel.Cutoff(d.bounds, n, n/8))
+	limit := d.limit(n)
+	if d.rerank(limit) {
+		limit = d.limit(n)
 	}
-	d.bunches.choose(b.bunches)
-
-	d.cells.clear()
-	for _, position := range d.bunches.chosen {
-		i, bunch := d.bunches.locate(position)
-		p := t.pieces[d.regions.chosen[i]]
-		d.score(d.cells.extend(i, bunch, kernel.Lanes), &p.centres, bunch, p.origin, &d.offsets[i], byProduct)
+	// The chosen go to the front, to be put in order.
+	chosen := d.below(d.scores, limit)
+	for to, from := range chosen {
+		d.scores[to], d.found[to] = d.scores[from], d.found[from]
 	}
-}
-
-func (d *descent) scoreRegions(byProduct bool) {
-	t := d.table
-	d.regions.clear()
-	out := d.regions.extend(0, 0, len(t.radii))
-	d.offsets = resize(d.offsets, 1)
-	from := &d.offsets[0]
-	from.encode(d.query, t.origin, kernel.QueryPeak)
-	d.score(out, &t.regions, 0, t.origin, from, byProduct)
-	// Rounding moves a point by about 1% of its distance from the origin. If
-	// the data lies in far-flung clumps, that can blur a whole clump's regions.
-	if !byProduct && kernel.Min(out) < from.Exact/100 {
-		for r, p := range t.pieces {
-			if p.cells > 0 {
-				out[r] = kernel.SquaredL2(d.query, p.origin)
-			}
-		}
-	}
-	d.allowForSpread(out, t.radii, byProduct)
-}
-
-func (d *descent) score(out []float32, p *panels, first int, origin []float32, from *offset, byProduct bool) {
-	if byProduct {
-		p.products(out, first, &d.whole, kernel.Dot(d.query, origin))
-	} else {
-		p.distances(out, first, from)
-	}
-}
-
-// allowForSpread favours wide groups, whose best member can be far from their middle.
-func (d *descent) allowForSpread(scores, radii []float32, byProduct bool) {
-	if byProduct {
-		kernel.AddScaled(scores, scores, radii, -0.3*d.length)
-	}
-}
-
-// appendNearest appends the n best cells that descend scored, in order.
-func (d *descent) appendNearest(buf []Probe, n int) []Probe {
-	d.cells.choose(n)
-	d.keys = d.keys[:0]
-	for _, position := range d.cells.chosen {
-		d.keys = append(d.keys, kernel.SortKey(d.cells.scores[position], position))
-	}
-	slices.Sort(d.keys)
-	for _, key := range d.keys[:min(n, len(d.keys))] {
-		buf = append(buf, d.probe(uint32(key)))
+	d.scores = kernel.PadLanes(d.scores[:len(chosen)])
+	d.order = kernel.Order(d.order, d.scores, len(chosen))
+	for _, i := range d.order {
+		buf = append(buf, d.probe(int(i)))
 	}
 	return buf
 }
 
-func (d *descent) probe(position uint32) Probe {
-	i, lane := d.cells.locate(position)
-	region, distance := int(d.regions.chosen[i]), d.cells.scores[position]
-	if d.table.metric == vector.Cosine {
-		distance = distance/2 - 1
+// limit returns the score below which cells are worth probing, at an effort of n.
+func (d *descent) limit(n int) float32 {
+	switch {
+	case n >= d.table.cells:
+		return infinity
+	case d.byProduct: // whose scores have no zero to take ratios from
+		return kernel.Cutoff(d.scores, n, 0)
 	}
-	return Probe{region, d.table.pieces[region].numbers[lane], distance}
+	return taper(d.scores, n, min(2*n, len(d.found)-1))
 }
 
-func (l *level) clear() { l.scores, l.panels = l.scores[:0], l.panels[:0] }
-
-// extend returns room for n more scores, of a chosen region's panels from first on.
-func (l *level) extend(chosen, first, n int) []float32 {
-	for panel := range n / kernel.Lanes {
-		l.panels = append(l.panels, panelOf{int32(chosen), int32(first + panel)})
+func (d *descent) turnToProducts() {
+	d.byProduct, d.scale = true, 1
+	if length := float32(math.Sqrt(float64(kernel.Dot(d.query, d.query)))); length > 0 && d.table.length > 0 {
+		d.scale = d.table.length / length
 	}
-	start := len(l.scores)
-	l.scores = slices.Grow(l.scores, n)[:start+n]
-	return l.scores[start:]
+	for i := range d.query {
+		d.query[i] *= d.scale
+	}
+	d.scoreRegions()
+	kernel.AddScaled(d.regions, d.regions, d.table.squares, -1)
 }
 
-// locate returns the chosen region that a score is for, and the point's number there.
-func (l *level) locate(position uint32) (chosen, point int) {
-	p := l.panels[position/kernel.Lanes]
-	return int(p.chosen), int(p.panel)*kernel.Lanes + int(position%kernel.Lanes)
+// scoreRegions starts afresh, with no region opened.
+func (d *descent) scoreRegions() {
+	t := d.table
+	d.blocks, d.firsts, d.bounds, d.found, d.scores = d.blocks[:0], d.firsts[:0], d.bounds[:0], d.found[:0], d.scores[:0]
+	d.regions = resize(d.regions, len(t.squares))
+	d.from.encode(d.query, t.origin, kernel.QueryPeak)
+	t.regions.distances(d.regions, &d.from)
+	// Rounding moves a point by about 1% of its distance from the origin. If
+	// the data lies in far-flung clumps, that can blur a whole clump's regions.
+	if kernel.Min(d.regions) < d.from.Exact/100 {
+		for r, p := range t.pieces {
+			if p.cells > 0 {
+				d.regions[r] = kernel.SquaredL2(d.query, p.origin)
+			}
+		}
+	}
 }
 
-// choose picks the n best scores, or a few more.
-func (l *level) choose(n int) {
-	l.chosen = resize(l.chosen, len(l.scores))
-	l.chosen = l.chosen[:kernel.Below(l.chosen, l.scores, kernel.Cutoff(l.scores, n, n/16))]
+// open scans the n best regions not yet opened.
+func (d *descent) open(n int) {
+	t, width := d.table, len(d.query)
+	chosen, block := d.below(d.regions, kernel.Cutoff(d.regions, n, n/16)), len(d.blocks)
+	if len(chosen) == 0 {
+		return
+	}
+	for _, r := range chosen {
+		p := t.pieces[r]
+		kernel.Prefetch(p.origin)
+		for first := 0; first < p.cells; first += kernel.Lanes {
+			d.blocks = append(d.blocks, &p.blocks[first/kernel.Lanes*kernel.BlockBytes(width)])
+			d.firsts = append(d.firsts, Probe{Region: int(r), Cell: uint32(first)})
+		}
+		d.regions[r] = infinity
+	}
+	d.bounds = slices.Grow(d.bounds, kernel.Lanes*(len(d.blocks)-block))[:kernel.Lanes*len(d.blocks)]
+	ahead := d.blocks
+	for range fetchAhead {
+		ahead = append(ahead, ahead[len(ahead)-1])
+	}
+	d.blocks = ahead[:len(d.blocks)]
+	for _, r := range chosen {
+		p := t.pieces[r]
+		out := d.bounds[kernel.Lanes*block:][:len(p.squares)]
+		d.signs.AimL2(d.query, p.origin, routeSigmas)
+		d.signs.Scan(out, d.blocks[block:][:len(out)/kernel.Lanes], ahead[block+fetchAhead:])
+		if d.byProduct {
+			kernel.AddScaled(out, out, p.squares, -1)
+		}
+		kernel.PadLanes(out[:p.cells])
+		block += len(out) / kernel.Lanes
+	}
+}
+
+// rerank scores the cells whose bound is below limit, and reports whether there were any.
+func (d *descent) rerank(limit float32) bool {
+	start := len(d.found)
+	for _, position := range d.below(d.bounds, limit) {
+		cell := d.firsts[position/kernel.Lanes]
+		cell.Cell += position % kernel.Lanes
+		p := d.table.pieces[cell.Region]
+		kernel.Prefetch(p.code(int(cell.Cell)))
+		kernel.Prefetch(p.steps[cell.Cell:][:1])
+		d.found, d.bounds[position] = append(d.found, cell), infinity
+	}
+	d.scores = d.scores[:start]
+	for _, cell := range d.found[start:] {
+		p := d.table.pieces[cell.Region]
+		score := kernel.CodeL2(d.query, p.origin, p.code(int(cell.Cell)), p.steps[cell.Cell])
+		if d.byProduct {
+			score -= p.squares[cell.Cell]
+		}
+		d.scores = append(d.scores, score)
+	}
+	d.scores = kernel.PadLanes(d.scores)
+	return len(d.found) > start
+}
+
+// below returns the positions in v that are below limit, valid until the next call.
+func (d *descent) below(v []float32, limit float32) []uint32 {
+	d.chosen = resize(d.chosen, len(v))
+	return d.chosen[:kernel.Below(d.chosen, v, limit)]
+}
+
+// probe returns the ith cell found, with its score as a Metric.Distance.
+func (d *descent) probe(i int) Probe {
+	p := d.found[i]
+	switch p.Distance = d.scores[i]; {
+	case d.byProduct:
+		p.Distance = (p.Distance - d.table.length*d.table.length) / (2 * d.scale)
+	case d.table.metric == vector.Cosine:
+		p.Distance = p.Distance/2 - 1
+	}
+	return p
 }

@@ -32,7 +32,7 @@ func Group(points []float32, dim int, weights []float64, parts int) []int {
 		weights, total = nil, float64(m.len())
 	}
 	mean := total / float64(parts)
-	for g, members := range balance(m, weights, parts, groupFloor*mean, groupCeiling*mean).members {
+	for g, members := range balance(m, weights, parts, mean) {
 		for _, i := range members {
 			groups[i] = g
 		}
@@ -48,18 +48,19 @@ type balancer struct {
 	loads          []float64
 }
 
-func balance(points matrix, weights []float64, parts int, floor, ceiling float64) *kmeans {
+// balance returns the members of each group, whose weights should be near mean.
+func balance(points matrix, weights []float64, parts int, mean float64) [][]int32 {
 	if weights == nil {
 		weights = slices.Repeat([]float64{1}, points.len())
 	}
-	b := balancer{newKMeans(points, sequence(points.len())), weights, floor, ceiling, make([]float64, parts)}
+	b := balancer{newKMeans(points, sequence(points.len())), weights, groupFloor * mean, groupCeiling * mean, make([]float64, parts)}
 	b.seed(parts, rand.New(rand.NewPCG(0, 0)))
 	for range groupRounds {
 		b.beginRound()
 		b.placeAll()
 		b.recentre()
 	}
-	return b.kmeans
+	return b.members
 }
 
 // byRegret orders first the points that would lose most in their second choice,

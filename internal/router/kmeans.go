@@ -59,7 +59,7 @@ func (m *kmeans) beginRound() {
 // nearest returns the centre nearest to rows[i], and leaves the distances to
 // all of them in m.distances.
 func (m *kmeans) nearest(i int) int {
-	m.panels.distances(m.distances, 0, &m.rounded[i])
+	m.panels.distances(m.distances, &m.rounded[i])
 	return argMin(m.distances, m.positions)
 }
 

@@ -32,10 +32,9 @@ func (p *panels) set(i int, point, origin []float32, o *offset) {
 	kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, o.code, o.Step, o.square())
 }
 
-// distances fills out with the squared distances from q to the points of one
-// or more panels, starting at first.
-func (p *panels) distances(out []float32, first int, q *offset) {
-	kernel.ScorePanels(out, p.data[first*p.size:], q.code, q.Sum, q.square(), 1, -2*q.Step)
+// distances fills out with the squared distances from q to the points.
+func (p *panels) distances(out []float32, q *offset) {
+	kernel.ScorePanels(out, p.data, q.code, q.Sum, q.square(), 1, -2*q.Step)
 }
 
 // offset is a point's rounded difference from an origin.
@@ -61,7 +60,7 @@ func argMin(v []float32, scratch []uint32) int {
 	return int(scratch[0])
 }
 
-// matrix is a list of points, padded with zeros to whole lanes.
+// matrix is a list of points.
 type matrix struct {
 	width int
 	data  []float32
@@ -69,7 +68,8 @@ type matrix struct {
 
 func newMatrix(width, n int) matrix { return matrix{width, make([]float32, n*width)} }
 
-// padded views points of dim values as a matrix, copying only if it must.
+// padded returns points of dim values padded with zeros to whole lanes, copying
+// only if it must.
 func padded(points []float32, dim int) matrix {
 	if dim == kernel.WholeLanes(dim) {
 		return matrix{dim, points}
@@ -107,11 +107,3 @@ func sequence(n int) []int32 {
 
 // resize returns a slice of n elements with any contents, in s if they fit.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
-
-// products is like distances, but gives negated inner products with q, which
-// is measured from zero. Its product with the panels' origin is atOrigin.
-func (p *panels) products(out []float32, first int, q *offset, atOrigin float32) {
-	// The least weight keeps an empty lane infinite, and adds nothing to the rest.
-	const least = 0x1p-126
-	kernel.ScorePanels(out, p.data[first*p.size:], q.code, q.Sum, -atOrigin, least, -q.Step)
-}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -155,6 +156,23 @@ func TestRouteFindsTheNearestCells(t *testing.T) {
 				t.Errorf("%d of %d routes missed the nearest cell", missed, queries)
 			}
 		})
+	}
+}
+
+// A caller who has too few rows asks again with more effort, and must get more cells.
+func TestEffortBoundsTheCells(t *testing.T) {
+	for _, dim := range []int{2, 100} {
+		points := catalogue(0, 4020, dim)
+		table, _ := tableOver(vector.L2, points[:4000*dim], dim, 40)
+		for query := range slices.Chunk(points[3980*dim:], dim) {
+			for _, effort := range []int{1, 10, 100, 1000, 3999} {
+				probes := table.Route(query, float64(effort), nil)
+				sorted := slices.IsSortedFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
+				if len(probes) <= effort/4 || len(probes) > 2*effort+2 || !sorted {
+					t.Fatalf("effort %d gave %d cells; sorted: %v", effort, len(probes), sorted)
+				}
+			}
+		}
 	}
 }
 

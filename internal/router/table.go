@@ -7,6 +7,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -20,34 +21,45 @@ type Probe struct {
 	Distance float32 // roughly, from the query to the centre; smaller is nearer
 }
 
-// Table finds the cells near a vector, by a beam search down three levels:
-// regions, bunches, cells. It is immutable and safe for concurrent use.
+// Table finds the cells near a vector. It scores every region by the mean of
+// its centres, scans the signs of the centres in the nearest regions, and
+// reranks the best of those. It is immutable and safe for concurrent use.
 type Table struct {
-	metric vector.Metric
-	pieces []*Piece
-	cells  int
+	metric   vector.Metric
+	pieces   []*Piece
+	cells    int
+	rotation *vector.Rotation
 
 	origin  []float32
-	regions panels    // the origin of each piece
-	radii   []float32 // of each piece, in whole lanes
+	regions panels // the origin of each piece
+	// These serve IP.
+	length  float32   // of a typical centre
+	squares []float32 // of the length of each piece's origin, in whole lanes
 }
 
 // NewTable assembles a table from its regions.
 func NewTable(metric vector.Metric, pieces []*Piece) *Table {
-	t := &Table{metric: metric, pieces: slices.Clone(pieces), radii: make([]float32, kernel.WholeLanes(len(pieces)))}
-	if len(pieces) == 0 {
+	t := &Table{metric: metric, pieces: slices.Clone(pieces)}
+	for _, p := range pieces {
+		t.cells += p.cells
+	}
+	if t.cells == 0 {
 		return t
 	}
-	t.origin = make([]float32, len(pieces[0].origin))
-	for _, p := range pieces {
-		kernel.AddScaled(t.origin, t.origin, p.origin, 1/float32(len(pieces)))
+	width, lanes := len(pieces[0].origin), kernel.WholeLanes(len(pieces))
+	t.rotation, t.origin = vector.RotationOf(width), make([]float32, width)
+	t.squares = make([]float32, lanes)
+	for r, p := range pieces {
+		share := float32(p.cells) / float32(t.cells)
+		kernel.AddScaled(t.origin, t.origin, p.origin, share)
+		t.squares[r] = kernel.Dot(p.origin, p.origin)
+		t.length += share * float32(math.Sqrt(float64(t.squares[r]+p.spread)))
 	}
-	t.regions.reset(len(t.origin), len(pieces))
+	t.regions.reset(width, len(pieces))
 	var scratch offset
 	for r, p := range pieces {
 		if p.cells > 0 {
 			t.regions.set(r, p.origin, t.origin, &scratch)
-			t.cells, t.radii[r] = t.cells+p.cells, p.radius
 		}
 	}
 	return t
@@ -56,9 +68,13 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 // Cells returns the number of cells in all regions.
 func (t *Table) Cells() int { return t.cells }
 
+// regionsHolding returns how many regions of the mean size have so many cells.
+func (t *Table) regionsHolding(cells int) int { return cells*len(t.pieces)/t.cells + 1 }
+
 // Route appends to buf the cells that query should search, nearest first.
-// Effort is about how many; at Cells or more it means every one. The cell that
-// Nearest gives for the same vector is always among them.
+// Effort is about how many on average: an easy query gets as few as a quarter
+// of that and a hard one up to twice. At Cells or more it means every one. The
+// cell that Nearest gives for the same vector is always among them.
 func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	if t.cells == 0 {
 		return buf
@@ -66,11 +82,11 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	d := t.beginDescent(query)
 	defer d.end()
 	home, start := d.home(), len(buf)
-	n := max(1, int(min(effort, float64(t.cells))))
-	d.descend(t.beamFor(n), t.metric == vector.IP)
-	buf = d.appendNearest(buf, n)
+	buf = d.appendProbes(buf, max(1, int(min(effort, float64(t.cells)))))
 	if !includes(buf[start:], home) {
-		home.Distance = buf[len(buf)-1].Distance
+		if len(buf) > start {
+			home.Distance = buf[len(buf)-1].Distance
+		}
 		buf = append(buf, home)
 	}
 	return buf
@@ -85,14 +101,4 @@ func (t *Table) Nearest(vec []float32) Probe {
 	d := t.beginDescent(vec)
 	defer d.end()
 	return d.home()
-}
-
-// beam is how many regions and bunches a descent opens.
-type beam struct{ regions, bunches int }
-
-// homeBeam finds the cell for a new row.
-var homeBeam = beam{regions: 16, bunches: 24}
-
-func (t *Table) beamFor(cells int) beam {
-	return beam{homeBeam.regions + cells*2/5, homeBeam.bunches + cells}
 }

@@ -3,6 +3,7 @@ package vector
 import (
 	"math/bits"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
@@ -15,8 +16,18 @@ type Rotation struct {
 	weights []float32 // width for each pass
 }
 
-// NewRotation returns the rotation of a width that is a multiple of 16.
-func NewRotation(width int) *Rotation {
+var rotations sync.Map // by width, so that all users keep one copy in the cache
+
+// RotationOf returns the rotation of a width that is a multiple of 16.
+func RotationOf(width int) *Rotation {
+	r, ok := rotations.Load(width)
+	if !ok {
+		r, _ = rotations.LoadOrStore(width, newRotation(width))
+	}
+	return r.(*Rotation)
+}
+
+func newRotation(width int) *Rotation {
 	// One pass spreads a coordinate over 16 and each further pass over twice
 	// as many. Two more even out the result, and Apply wants them in pairs.
 	passes := bits.Len(uint(width-1)) - 3 + 2

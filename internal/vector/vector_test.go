@@ -20,7 +20,7 @@ func TestCosineAtAnyMagnitude(t *testing.T) {
 // of a Gaussian's draws is 0.8 of their root mean square.
 func TestRotationSpreadsASpike(t *testing.T) {
 	for _, width := range []int{64, 96, 128, 160, 800, 4096} {
-		r := NewRotation(width)
+		r := RotationOf(width)
 		for spike := 0; spike < width; spike += 7 {
 			v := make([]float32, width)
 			v[spike] = 1

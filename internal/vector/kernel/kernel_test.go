@@ -91,6 +91,20 @@ func TestSelection(t *testing.T) {
 	})
 }
 
+func TestOrderIsAStableSort(t *testing.T) {
+	agree(t, anyWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		v := make([]float32, n)
+		for i := range v {
+			v[i], want = float32(r.IntN(n)-9), append(want, float32(i))
+		}
+		for _, i := range Order(nil, PadLanes(v), n) {
+			got = append(got, float32(i))
+		}
+		slices.SortStableFunc(want, func(a, b float32) int { return int(v[int(a)] - v[int(b)]) })
+		return got, want
+	})
+}
+
 func TestCutoffKeepsTies(t *testing.T) {
 	for _, x := range []float32{-1e30, -1, 0, 1e-40, 7} {
 		v := slices.Repeat([]float32{x}, 32)

@@ -1,6 +1,18 @@
 package kernel
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// PadLanes appends +Inf to v, which no selection picks, until it is whole lanes.
+func PadLanes(v []float32) []float32 {
+	for len(v)%Lanes != 0 {
+		v = append(v, float32(math.Inf(1)))
+	}
+	return v
+}
 
 // Min returns the least value in whole lanes, or +Inf. It passes over NaNs.
 func Min(v []float32) float32 {
@@ -78,6 +90,34 @@ func Cutoff(v []float32, n, slack int) float32 {
 		}
 	}
 	return fromOrdinal(high)
+}
+
+// Order returns, in the memory of dst, the positions of the first n values of
+// whole lanes from least to greatest. Any further values must be +Inf.
+func Order(dst []uint32, v []float32, n int) []uint32 {
+	// Up to about here, counting the values below each one beats a sort,
+	// whose every comparison is a branch that cannot be predicted.
+	const few = 1024
+	const vacant = math.MaxUint32
+	dst = slices.Grow(dst[:0], n)[:n]
+	if n > few || isa == plain {
+		for i := range dst {
+			dst[i] = uint32(i)
+		}
+		slices.SortStableFunc(dst, func(a, b uint32) int { return cmp.Compare(v[a], v[b]) })
+		return dst
+	}
+	for i := range dst {
+		dst[i] = vacant
+	}
+	for i, x := range v[:n] {
+		rank := CountBelow(v, x)
+		for dst[rank] != vacant { // a tie
+			rank++
+		}
+		dst[rank] = uint32(i)
+	}
+	return dst
 }
 
 // ordinal maps floats to integers of the same order.
