@@ -21,8 +21,8 @@ const (
 	// turn is how much longer each further follower waits, so that votes are
 	// not split. It covers a tick and two syncs.
 	turn = 100 * time.Millisecond
-	// A campaign is repeated after between one and two times retryCampaign,
-	// doubled for each term spent in vain in case the voters' disks are slow.
+	// retryCampaign is the wait before a campaign is repeated, again in turn. It
+	// doubles for each term spent in vain, in case the voters' disks are slow.
 	retryCampaign = 150 * time.Millisecond
 	maxDoublings  = 5
 )
@@ -72,7 +72,7 @@ func (r *Replica) campaign() {
 
 func (r *Replica) awaitVotes() {
 	e := &r.election
-	wait := retryCampaign + time.Duration(r.cfg.Rand.Int64N(int64(retryCampaign)))
+	wait := retryCampaign + r.stagger() + time.Duration(r.cfg.Rand.Int64N(int64(TickEvery)))
 	e.quiet, e.timeout = 0, wait<<min(max(e.candidacies-1, 0), maxDoublings)
 	if r.opensTheShard() {
 		e.timeout = 0 // The other founders will be up at any moment.

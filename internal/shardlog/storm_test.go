@@ -18,7 +18,11 @@ var (
 //
 //	go test ./internal/shardlog -run 'TestStorm/^17$' -seeds 18 -narrate
 func TestStorm(t *testing.T) {
-	for seed := range *seeds {
+	count := *seeds
+	if testing.Short() {
+		count /= 10
+	}
+	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runStorm(t, seed)

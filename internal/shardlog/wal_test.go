@@ -301,3 +301,23 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
+
+// A killed process leaves frames that only the kernel holds. The next one will
+// acknowledge them, so it must sync them.
+func TestOpenSyncsWhatItReads(t *testing.T) {
+	forSeeds(t, 20, func(t *testing.T, seed uint64) {
+		fs := NewMemFS()
+		s := newScribe(t, fs, seed)
+		mustDo(t, s.flush())
+		s.add(2, 100)
+		w := s.flush()
+		fs.FailAfter(1) // the write, but not the sync
+		w.Do()
+		fs.FailAfter(-1)
+		read, _ := reopen(fs)
+		fs.Crash(s.rand)
+		if kept, err := reopen(fs); read != contents(s.log) || kept != read {
+			t.Fatalf("the entry was read and then lost: %v", err)
+		}
+	})
+}
