@@ -23,6 +23,24 @@ func Marshal(v Encoder) []byte {
 	return w.Buf
 }
 
+// Scratch encodes one value after another in the same memory, unless a value has
+// made it large. The zero value is ready to use.
+type Scratch struct{ w Writer }
+
+// maxScratch is the most memory that a Scratch keeps past the value that needed it.
+const maxScratch = 8 << 20
+
+// Marshal returns v's encoding, which is valid until the next call.
+func (s *Scratch) Marshal(v Encoder) []byte {
+	s.w.Buf = s.w.Buf[:0]
+	v.Encode(&s.w)
+	data := s.w.Buf
+	if cap(data) > maxScratch {
+		s.w.Buf = nil
+	}
+	return data
+}
+
 // Byte writes one byte.
 func (w *Writer) Byte(v byte) { w.Buf = append(w.Buf, v) }
 

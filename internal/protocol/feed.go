@@ -12,9 +12,9 @@ import (
 type Feed struct {
 	Shard          catalog.ShardID
 	After, Through hlc.Timestamp
-	// Sealed says that the writes up to After are gone from the growing side. A
-	// gateway that lacks some of them must start afresh from After.
-	Sealed bool
+	// Floor is how far the shard has let go of sealed writes, and is at most After.
+	// A gateway that has not got so far must start afresh from there.
+	Floor hlc.Timestamp
 	// Urgent says that a delete is waiting for the gateway to acknowledge.
 	Urgent  bool
 	Changes []*growing.Change
@@ -25,7 +25,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 	encodeShard(w, m.Shard)
 	w.Uint64(uint64(m.After))
 	w.Uint64(uint64(m.Through))
-	w.Bool(m.Sealed)
+	w.Uint64(uint64(m.Floor))
 	w.Bool(m.Urgent)
 	w.Count(len(m.Changes))
 	for _, c := range m.Changes {
@@ -37,7 +37,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 func (m *Feed) Decode(r *codec.Reader) {
 	*m = Feed{
 		Shard: decodeShard(r), After: hlc.Timestamp(r.Uint64()), Through: hlc.Timestamp(r.Uint64()),
-		Sealed: r.Bool(), Urgent: r.Bool(),
+		Floor: hlc.Timestamp(r.Uint64()), Urgent: r.Bool(),
 	}
 	changes := make([]growing.Change, r.Count(12))
 	m.Changes = make([]*growing.Change, len(changes))

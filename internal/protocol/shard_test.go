@@ -57,7 +57,7 @@ func FuzzReply(f *testing.F) {
 
 func FuzzFeed(f *testing.F) {
 	fuzzMessage(f, &Feed{
-		After: 1, Through: 4, Sealed: true, Urgent: true, Changes: []*growing.Change{{Time: 2}, {Time: 3, Write: sampleWrite}},
+		After: 1, Through: 4, Floor: 1, Urgent: true, Changes: []*growing.Change{{Time: 2}, {Time: 3, Write: sampleWrite}},
 	}, &Feed{Through: 2, Changes: []*growing.Change{{Time: 1}, {Time: 2}}})
 }
 

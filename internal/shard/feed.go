@@ -57,7 +57,7 @@ func (l *leader) feed(now Now) {
 		for g.addr != "" && g.standing != gone && g.sent < l.newest && g.flyingSize < feedWindow {
 			if body == nil || last.after != g.sent {
 				m := l.nextPiece(g.sent)
-				body = l.encode(m)
+				body = l.scratch.Marshal(m)
 				last = piece{g.sent, m.Through, len(body)}
 			}
 			l.Send(g.addr, transport.Log, protocol.KindFeed, body)
@@ -72,7 +72,7 @@ func (l *leader) feed(now Now) {
 // nextPiece returns the piece of the feed that follows after.
 func (l *leader) nextPiece(after hlc.Timestamp) *protocol.Feed {
 	floor, _ := l.segment.Bounds()
-	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Sealed: after < floor}
+	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Floor: floor}
 	m.Urgent = len(l.takedowns) > 0 && l.takedowns[len(l.takedowns)-1].time > after
 	changes, _ := l.segment.Changes(m.After, m.Through)
 	size := 0

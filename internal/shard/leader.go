@@ -154,7 +154,7 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	// each barrier's ticks would raise the next one's T, and need ticks again.
 	e.time = max(e.time, l.tickTo, l.stamped+1)
 
-	data := slices.Clone(l.encode(&e))
+	data := slices.Clone(l.scratch.Marshal(&e))
 	var err error
 	if p.index, err = l.Log.Propose(data); err != nil {
 		l.withdraw(&e, &p, err)

@@ -62,17 +62,16 @@ type Observer interface {
 type Replica struct {
 	Config
 	state
-	clock  clock
-	leader *leader // nil unless this replica leads
-	buf    codec.Writer
+	clock   clock
+	leader  *leader // nil unless this replica leads
+	scratch codec.Scratch
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
 
 	called  time.Duration // when a peer last sent a message
 	ticked  time.Duration // when the log was last told the time
 	tidied  time.Duration // when old state was last looked for
-	floors  []floor       // learned, and still in their grace
-	floor   hlc.Timestamp // the highest whose grace is over
+	floor   hlc.Timestamp // the highest that a view has named
 	trimmed trimmed
 }
 
@@ -200,12 +199,5 @@ func (r *Replica) must(index uint64, err error) {
 }
 
 func (r *Replica) post(to transport.Addr, lane transport.Lane, kind transport.Kind, m codec.Encoder) {
-	r.Send(to, lane, kind, r.encode(m))
-}
-
-// encode returns bytes that are valid until the next call.
-func (r *Replica) encode(m codec.Encoder) []byte {
-	r.buf.Buf = r.buf.Buf[:0]
-	m.Encode(&r.buf)
-	return r.buf.Buf
+	r.Send(to, lane, kind, r.scratch.Marshal(m))
 }

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// floorGrace is how long writes stay readable after a view's floor has passed
-	// them, for gateways that still use an older view.
-	floorGrace = 3 * time.Second
 	// tidyEvery is the pause between searches for what can be forgotten.
 	tidyEvery = time.Second
 	// idleTrimEvery is how often a log with little in it is trimmed all the same.
@@ -23,31 +20,21 @@ const (
 	deletionLife = 30 * time.Second
 )
 
-// floor is a view's floor, and when this replica learned it.
-type floor struct {
-	time    hlc.Timestamp
-	learned time.Duration
-}
-
 // trimmed describes the last snapshot that this replica made.
 type trimmed struct {
 	at   time.Duration
 	size int
 }
 
-// SetFloor says that a published view holds every write at or below t.
-func (r *Replica) SetFloor(now Now, t hlc.Timestamp) {
-	if n := len(r.floors); t > r.floor && (n == 0 || t > r.floors[n-1].time) {
-		r.floors = append(r.floors, floor{t, now.Elapsed})
-	}
+// SetFloor says that a published view holds every write at or below t. They need
+// no grace here: a gateway that still uses an older view has its own copy.
+func (r *Replica) SetFloor(t hlc.Timestamp) {
+	r.floor = max(r.floor, t)
+	r.segment.Trim(r.floor)
 }
 
 // tidy forgets what nobody can need again.
 func (r *Replica) tidy(now Now) {
-	for len(r.floors) > 0 && now.Elapsed >= r.floors[0].learned+floorGrace {
-		r.floor, r.floors = r.floors[0].time, r.floors[1:]
-		r.segment.Trim(r.floor)
-	}
 	if now.Elapsed < r.tidied+tidyEvery {
 		return
 	}

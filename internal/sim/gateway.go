@@ -63,9 +63,7 @@ func (g *gatewayNode) learn() {
 func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
 	if kind == protocol.KindFeed {
 		var feed protocol.Feed
-		if g.decode(body, &feed); feed.Sealed {
-			g.counts["feeds restarted at the floor"]++
-		}
+		g.decode(body, &feed)
 		g.machine.Feed(g.elapsed(), &feed)
 	} else {
 		var reply protocol.Reply
@@ -119,6 +117,7 @@ func (g *gatewayNode) read(v *view.View, at snapshot.Snapshot) (answer, error) {
 	a := answer{maps.Clone(g.model.sealed[v.Number]), t, t}
 	for _, mirror := range at.Shards {
 		if floor, _ := mirror.Bounds(); floor > v.Frontier {
+			g.counts["views too old for a feed"]++
 			return answer{}, failure.NotServed.Errorf("the log has been trimmed past this gateway's view")
 		}
 		if t == v.Frontier {

@@ -70,7 +70,7 @@ func (n *streamNode) learn() {
 			n.replicas[i], n.disks[i] = nil, nil
 		default:
 			r.Log.SetMembers(placed.Members)
-			r.SetFloor(n.clocks(), n.view.Floor)
+			r.SetFloor(n.view.Floor)
 		}
 	}
 }

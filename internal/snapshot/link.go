@@ -24,6 +24,10 @@ const (
 	// acknowledgeBytes is how much of a feed may go unacknowledged until the next
 	// probe. It is a fraction of what the leader sends ahead.
 	acknowledgeBytes = 1 << 20
+	// maxMirrorBytes is several times what a shard may leave unsealed. A mirror
+	// passes it only if the gateway has stopped hearing of views, and then loses
+	// what its old view needs rather than grow without bound.
+	maxMirrorBytes = 1 << 30
 	// maxUrgentBytes is the most writes that may share a message with a probe.
 	// More take the slower lane, where they hold up no barrier or search.
 	maxUrgentBytes = 256 << 10
@@ -66,7 +70,7 @@ func (l *link) have() hlc.Timestamp {
 func (l *link) apply(feed *protocol.Feed) {
 	have := l.have()
 	if feed.After > have {
-		if !feed.Sealed {
+		if feed.After != feed.Floor {
 			return
 		}
 		l.mirror = growing.New(feed.After)
@@ -77,7 +81,9 @@ func (l *link) apply(feed *protocol.Feed) {
 			l.unacknowledged += c.Size()
 		}
 	}
-	l.mirror.Advance(feed.Through)
+	if l.mirror.Advance(feed.Through); l.mirror.Size() > maxMirrorBytes {
+		l.mirror.Trim(feed.Floor)
+	}
 	if feed.Urgent {
 		l.unacknowledged = acknowledgeBytes
 	}

@@ -26,12 +26,12 @@ var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the c
 // Only Peek is safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
-	holder protocol.Holder
-	send   protocol.Send
-	links  []*link // one for each shard
-	pacer  protocol.Pacer
-	buf    codec.Writer
-	closed bool
+	holder  protocol.Holder
+	send    protocol.Send
+	links   []*link // one for each shard
+	pacer   protocol.Pacer
+	scratch codec.Scratch
+	closed  bool
 
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.
@@ -173,9 +173,7 @@ func (m *Machine) broadcast(l *link, req *protocol.Request) {
 }
 
 func (m *Machine) post(to transport.Addr, lane transport.Lane, req *protocol.Request) {
-	m.buf.Buf = m.buf.Buf[:0]
-	req.Encode(&m.buf)
-	m.send(to, lane, protocol.KindRequest, m.buf.Buf)
+	m.send(to, lane, protocol.KindRequest, m.scratch.Marshal(req))
 }
 
 // Close fails whatever is waiting and gives up the leases, so that no delete

@@ -181,9 +181,9 @@ func (r *runner) collect(spent []event) (events []event) {
 	events, r.inbox, r.inboxBytes = r.inbox, spent[:0], 0
 	if p := r.placement; p != nil {
 		r.placement = nil
-		events = append(events, func(replica *shard.Replica, now shard.Now) {
+		events = append(events, func(replica *shard.Replica, _ shard.Now) {
 			replica.Log.SetMembers(p.members)
-			replica.SetFloor(now, p.floor)
+			replica.SetFloor(p.floor)
 		})
 	}
 	return events
