@@ -19,6 +19,8 @@ const (
 	maxLoads = 8
 	// loadPatience gives up on an object store that has stopped answering.
 	loadPatience = 5 * time.Minute
+	// catchUpRounds is how often a load turns to a newer view. Each round is shorter.
+	catchUpRounds = 4
 )
 
 // startLoad loads the wanted regions that are missing, or encoded for an earlier
@@ -54,10 +56,7 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	}
 	err := group.Wait()
 	regions = slices.DeleteFunc(regions, func(r *sealed.Region) bool { return r == nil })
-	f.mu.Lock()
-	published := f.published
-	f.mu.Unlock()
-	_ = f.advance(ctx, regions, published, published) // the next step tries again, and reports
+	f.catchUp(ctx, regions)
 	f.mu.Lock()
 	f.loaded = append(f.loaded, regions...)
 	f.mu.Unlock()
@@ -77,6 +76,23 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	}
 	f.loads--
 	f.wake.raise()
+}
+
+// catchUp ignores errors: the follower's goroutine will try again, and report them.
+func (f *follower) catchUp(ctx context.Context, regions []*sealed.Region) {
+	ctx, cancel := context.WithTimeout(ctx, loadPatience)
+	defer cancel()
+	var reached *view.View
+	for range catchUpRounds {
+		f.mu.Lock()
+		published := f.published
+		f.mu.Unlock()
+		if published == reached {
+			return
+		}
+		_ = f.advance(ctx, regions, published, published)
+		reached = published
+	}
 }
 
 func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {

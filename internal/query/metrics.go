@@ -8,10 +8,10 @@ import (
 )
 
 type metrics struct {
-	readSeconds                           *prometheus.HistogramVec
-	waitSeconds, refused, failures        *prometheus.CounterVec
-	loadedRows, loadSeconds, applySeconds prometheus.Counter
-	rows, regions, memory, view           *prometheus.GaugeVec
+	readSeconds                             *prometheus.HistogramVec
+	waitSeconds, fetches, refused, failures *prometheus.CounterVec
+	loadedRows, loadSeconds, applySeconds   prometheus.Counter
+	rows, regions, memory, view             *prometheus.GaugeVec
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -29,6 +29,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(50e-6, 3, 12),
 		}, []string{"queue"}),
 		waitSeconds:  counters("read_wait_seconds_total", "Time that answered reads spent waiting.", "queue"),
+		fetches:      counters("disk_reads_total", "Reads of original vectors from the local disk.", "queue"),
 		refused:      counters("refused_total", "Reads that were not answered.", "reason"),
 		failures:     counters("failures_total", "Failures to load a region, apply a delta or read the local disk.", "at"),
 		loadedRows:   counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
@@ -49,15 +50,16 @@ func (m *metrics) forget(collection string) {
 
 // meter is one queue's share of the metrics, looked up once.
 type meter struct {
-	wait prometheus.Counter
-	work prometheus.Observer
+	wait, fetches prometheus.Counter
+	work          prometheus.Observer
 }
 
 func (m *metrics) meter(queue string) meter {
-	return meter{m.waitSeconds.WithLabelValues(queue), m.readSeconds.WithLabelValues(queue)}
+	return meter{m.waitSeconds.WithLabelValues(queue), m.fetches.WithLabelValues(queue), m.readSeconds.WithLabelValues(queue)}
 }
 
-func (m meter) observe(wait, work time.Duration) {
+func (m meter) observe(wait, work time.Duration, fetches int) {
+	m.fetches.Add(float64(fetches))
 	m.wait.Add(wait.Seconds())
 	m.work.Observe(work.Seconds())
 }

@@ -114,7 +114,7 @@ func (w *worker) serve(ctx context.Context, t task) {
 	case err == nil:
 		t.view.unpin()
 		t.request.Reply(w.reply.Buf)
-		w.meter.observe(start.Sub(t.arrived), time.Since(start))
+		w.meter.observe(start.Sub(t.arrived), time.Since(start), w.reader.Fetches())
 	case errors.Is(err, sealed.ErrSlow):
 		w.enqueue(w.slow, t)
 	case ctx.Err() != nil:

@@ -47,8 +47,10 @@ type plan struct {
 // step does what can be done now, and reports whether anything is left for later.
 func (f *follower) step(ctx context.Context) (more bool) {
 	p := f.plan(ctx, time.Now())
+	applying, cancel := context.WithTimeout(ctx, applyPatience)
+	defer cancel()
 	for _, v := range append([]*view.View{p.published}, p.prepared...) {
-		if err := f.serve(ctx, p, v); err != nil && ctx.Err() == nil {
+		if err := f.serve(applying, p, v); err != nil && ctx.Err() == nil {
 			f.log.Warn("cannot apply deltas", "view", v.Number, "err", err)
 			f.metrics.failures.WithLabelValues("apply").Inc()
 			more = true
@@ -56,7 +58,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 		f.announceProgress()
 	}
 	// A preloaded region that falls behind only makes its Prepare slower.
-	_ = f.advance(ctx, p.preloaded, p.published, p.published)
+	_ = f.advance(applying, p.preloaded, p.published, p.published)
 	expiring := f.views.expire(p.published, time.Now())
 	draining := f.closeUnused()
 	f.report(p)
@@ -136,8 +138,6 @@ func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, pub
 	if err := failpoint.Hit("query/apply"); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, applyPatience)
-	defer cancel()
 	defer func(start time.Time) { f.metrics.applySeconds.Add(time.Since(start).Seconds()) }(time.Now())
 	return f.shelf.Advance(ctx, regions, v, published.Frontier)
 }

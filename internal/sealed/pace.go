@@ -1,15 +1,19 @@
 package sealed
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // Long work makes way for searches by sleeping. runtime.Gosched would not do: the
 // scheduler polls the network only when nothing is runnable, or every 10 ms, so on
-// a node with one core a request would sit unread for that long.
+// a node with one core a request would sit unread for that long. A much shorter
+// sleep is over before the poll, with the same result.
 const (
-	workSlice  = 2 * time.Millisecond
-	workPause  = 20 * time.Microsecond // an idle scheduler rounds this up to 1 ms
-	quietAfter = 2                     // seconds without a search, after which work runs flat out
-	paceEvery  = 64                    // steps between looks at the clock
+	slicePerCore = time.Millisecond // more cores make it likelier that another is free
+	workPause    = time.Millisecond
+	quietAfter   = 2  // seconds without a search, after which work runs flat out
+	paceEvery    = 64 // steps between looks at the clock
 )
 
 var started = time.Now()
@@ -27,10 +31,14 @@ func (h *Host) noteSearch() {
 type pacer struct {
 	host  *Host
 	steps int
-	since time.Time
+	slice time.Duration
+	until time.Time // the end of this slice
 }
 
-func (h *Host) newPacer() pacer { return pacer{host: h, since: time.Now()} }
+func (h *Host) newPacer() pacer {
+	slice := slicePerCore * time.Duration(runtime.GOMAXPROCS(0))
+	return pacer{host: h, slice: slice, until: time.Now().Add(slice)}
+}
 
 // step is called for each small piece of work, such as a row.
 func (p *pacer) step() {
@@ -39,12 +47,17 @@ func (p *pacer) step() {
 	}
 }
 
+// pause sleeps if the slice is over. When searches fill the node the sleep runs long,
+// and the next slice grows to match: a node that starved its deltas would stop the
+// handoff for everybody, whereas a search can go to the other copy.
 func (p *pacer) pause() {
-	if time.Since(p.since) < workSlice {
+	now := time.Now()
+	if now.Before(p.until) {
 		return
 	}
 	if seconds()-p.host.lastSearch.Load() < quietAfter {
 		time.Sleep(workPause)
 	}
-	p.since = time.Now()
+	slept := time.Since(now)
+	p.until = now.Add(slept + max(p.slice, min(slept/2, 5*p.slice)))
 }

@@ -19,9 +19,11 @@ var (
 	ErrBadDisk = errors.New("the local copy of a region is damaged")
 )
 
-// quickKeys is how many keys a quick Reader will look up, or rows it will fetch
-// from disk: about a millisecond's worth, when the disk is not slow.
-const quickKeys = 1024
+// A quick Reader looks up, and fetches from disk, about a millisecond's worth.
+const (
+	quickKeys    = 4096
+	quickFetches = 256
+)
 
 // Reader answers reads, one at a time, and reuses its memory. The zero value is a
 // quick one.
@@ -38,6 +40,7 @@ type Reader struct {
 	bySlot  []*source
 	top     read.Top
 	count   int64
+	fetches int
 
 	searcher cell.Searcher
 	scanned  []*source // in the order that the searcher was given them
@@ -62,7 +65,7 @@ type source struct {
 // until the next Read, and only while the snapshot is.
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
-	r.shelf, r.q, r.count = snap.shelf, q, 0
+	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
 	r.top.Reset(max(q.Limit, 1))
 	if r.Patient {
 		r.pacer = r.shelf.host.newPacer()
@@ -78,7 +81,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
 	case q.Mode != read.Count && q.Limit == 0:
 		return read.Result{}, nil
-	case !r.Patient && len(q.Exclude) > 8*quickKeys:
+	case !r.Patient && len(q.Exclude) > quickKeys:
 		return read.Result{}, ErrSlow
 	}
 	if err := r.gather(ctx); err != nil {
@@ -90,6 +93,9 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	}
 	return read.Result{Hits: hits, Count: r.count}, nil
 }
+
+// Fetches returns how many times the last Read went to the local disk.
+func (r *Reader) Fetches() int { return r.fetches }
 
 func (r *Reader) ranked() bool { return r.q.Mode == read.Nearest || r.q.Mode == read.Exact }
 
@@ -207,9 +213,6 @@ func (r *Reader) offer(s *source, row uint32, distance float32) {
 func (r *Reader) fillVectors(hits []read.Hit) error {
 	if !r.q.WantVector {
 		return nil
-	}
-	if !r.Patient && len(hits) > quickKeys {
-		return ErrSlow
 	}
 	for i := range hits {
 		vec, err := r.vector(r.locate(hits[i].Key))

@@ -1,0 +1,104 @@
+package sealed
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/workload"
+)
+
+const dim = 32
+
+var data = workload.New(workload.Config{Seed: 1, Dim: dim})
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func rows(from, to int) (b segment.Block) {
+	for n := from; n < to; n++ {
+		b.Add(schema.Row{Key: schema.Key{Int: int64(n)}, Vector: data.Row(uint64(n))}, 0)
+	}
+	return b
+}
+
+// twoRegions loads regions of 500 rows each, and returns a view that is one delta
+// further on. The delta takes a row from the first, and gives each 100 more.
+func twoRegions(t *testing.T) (*Shelf, []*Region, *view.View) {
+	store := blob.NewMemory(time.Now)
+	shelf := NewHost(store, t.TempDir()).NewShelf(&schema.Schema{Key: schema.Field{Type: schema.Int64}, Dim: dim})
+	v := &view.View{
+		Frontier: 2, Regions: []view.Region{{ID: 1, File: "a", Base: 1}, {ID: 2, File: "b", Base: 1}},
+		Deltas: []view.Delta{{File: "d", After: 1, Through: 2}},
+	}
+	var regions []*Region
+	for i, spec := range v.Regions {
+		must(t, segment.WriteBase(t.Context(), store, spec.File, &segment.Region{Centres: data.Row(0), Block: rows(500*i, 500*i+500)}))
+		r, err := shelf.Load(t.Context(), &spec, vector.L2)
+		must(t, err)
+		regions = append(regions, r)
+	}
+	t.Cleanup(func() { shelf.Close(regions) })
+	sections := []segment.Section{{Region: 1, Block: rows(1000, 1100)}, {Region: 2, Block: rows(1100, 1200)}}
+	must(t, segment.WriteDelta(t.Context(), store, "d", []segment.Changed{{Key: schema.Key{Int: 7}, Time: 2}}, sections))
+	return shelf, regions, v
+}
+
+func TestAWriteThatFailsLeavesNothingBehind(t *testing.T) {
+	shelf, regions, v := twoRegions(t)
+	writable := regions[1].originals.file
+	readOnly, err := os.Open(writable.Name())
+	must(t, err)
+	regions[1].originals.file = readOnly
+	for range 3 {
+		if shelf.Advance(t.Context(), regions, v, 1) == nil || shelf.Snapshot(regions, v).Serves(2) {
+			t.Fatal("a region is served without its section")
+		}
+	}
+	regions[1].originals.file = writable
+	must(t, errors.Join(readOnly.Close(), shelf.Advance(t.Context(), regions, v, 1)))
+	want := []protocol.RegionState{{ID: 1, Live: 599, Dead: 1}, {ID: 2, Live: 600}}
+	if got := shelf.Snapshot(regions, v).States(); !slices.Equal(got, want) {
+		t.Errorf("regions are %v, want %v", got, want)
+	}
+}
+
+func TestAQuickReaderSearchesWithoutAllocatingAndLeavesLongReads(t *testing.T) {
+	shelf, regions, v := twoRegions(t)
+	must(t, shelf.Advance(t.Context(), regions, v, 2))
+	snapshot, reader, ctx := shelf.Snapshot(regions, v), &Reader{}, t.Context()
+	m := &protocol.ReadSealed{
+		Regions: []protocol.RegionCells{{ID: 1, Cells: []uint32{0}}, {ID: 2}},
+		Request: read.Request{Vector: data.Row(1150), Limit: 10},
+	}
+	if n := testing.AllocsPerRun(20, func() {
+		if result, err := reader.Read(ctx, snapshot, m); err != nil || result.Hits[0].Key.Int != 1150 {
+			t.Fatal(result, err)
+		}
+	}); n > 0 {
+		t.Errorf("%v allocations a search", n)
+	}
+	for _, q := range []read.Request{
+		{Mode: read.Exact, Vector: data.Row(1), Limit: 1},
+		{Mode: read.Scan, Limit: 1},
+		{Mode: read.Nearest, Vector: data.Row(1), Limit: 1000, WantVector: true},
+	} {
+		m.Request = q
+		if _, err := reader.Read(ctx, snapshot, m); !errors.Is(err, ErrSlow) {
+			t.Errorf("mode %d: %v", q.Mode, err)
+		}
+	}
+}
