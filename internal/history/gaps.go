@@ -1,0 +1,116 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Service is one of the things whose gaps are measured.
+type Service int
+
+// The services.
+const (
+	StrongQueries Service = iota
+	BoundedQueries
+	Inserts
+	Deletes
+	services
+)
+
+func (s Service) String() string {
+	return [...]string{"strong queries", "bounded queries", "inserts", "deletes"}[s]
+}
+
+// recoveryLimits are promise 9's. Bounded queries "carry on", which is taken to
+// mean that none fails, and that they never wait as long as a second.
+var recoveryLimits = [services]time.Duration{1500 * time.Millisecond, time.Second, 1500 * time.Millisecond, 3 * time.Second}
+
+// Gap describes how one service fared.
+type Gap struct {
+	// Longest is the most time from sending a probe until it, or a later one
+	// through the same gateway, succeeded. Every write probe spans all shards.
+	Longest time.Duration
+	Failed  int
+	Error   string // of one that failed
+}
+
+// Gaps holds a Gap for each Service.
+type Gaps [services]Gap
+
+// Widen makes g the worse of itself and other.
+func (g *Gaps) Widen(other Gaps) {
+	for s := range g {
+		g[s].Longest = max(g[s].Longest, other[s].Longest)
+		g[s].Failed += other[s].Failed
+	}
+}
+
+type probe struct {
+	*Call
+	service Service
+	wait    time.Duration
+}
+
+type probes []probe
+
+// newProbes works out how long each probe waited. The calls are in the order sent.
+func newProbes(calls []*Call, end time.Duration) (all probes) {
+	type line struct {
+		service Service
+		gateway int
+	}
+	resumed := map[line]time.Duration{}
+	for _, c := range slices.Backward(calls) {
+		if !c.Probe {
+			continue
+		}
+		l := line{c.service(), c.Gateway}
+		if resumed[l] == 0 {
+			resumed[l] = end
+		}
+		if c.Outcome == OK {
+			resumed[l] = min(resumed[l], c.Returned)
+		}
+		all = append(all, probe{c, l.service, resumed[l] - c.Sent})
+	}
+	return all
+}
+
+func (c *Call) service() Service {
+	switch {
+	case c.Kind == Insert:
+		return Inserts
+	case c.Kind == Delete:
+		return Deletes
+	case c.Level == Strong:
+		return StrongQueries
+	}
+	return BoundedQueries
+}
+
+// gaps sums up the probes sent in a period through the gateways that count.
+func (all probes) gaps(from, to time.Duration, counts func(gateway int) bool) (gaps Gaps) {
+	for _, p := range all {
+		if p.Sent < from || p.Sent > to || !counts(p.Gateway) {
+			continue
+		}
+		g := &gaps[p.service]
+		g.Longest = max(g.Longest, p.wait)
+		if p.Outcome != OK {
+			g.Failed++
+			g.Error = p.Error
+		}
+	}
+	return gaps
+}
+
+func (f *findings) checkRecovery(fault Fault, gaps Gaps) {
+	for s, g := range gaps {
+		if fault.Single && (g.Longest > recoveryLimits[s] || Service(s) == BoundedQueries && g.Failed > 0) {
+			f.violations = append(f.violations, Violation{Recovery, fault.From, fmt.Sprintf(
+				"%q at %.3fs stopped %v for %v (the limit is %v), and %d failed %s",
+				fault.Name, fault.From.Seconds(), Service(s), g.Longest.Round(time.Millisecond), recoveryLimits[s], g.Failed, g.Error)})
+		}
+	}
+}

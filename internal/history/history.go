@@ -1,0 +1,160 @@
+// Package history records what clients send to a cluster and get back, and
+// checks that record against the promises in docs/guarantees.md.
+//
+// It was written from the promises alone. It speaks only the public protocol,
+// and shares no logic with the database.
+//
+// Invariant: the checker is sound. It reports a violation only if no order of
+// the writes, and no fate of those with unknown outcomes, explains a reply.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+// History is the record of one run. Its times are all on the recorder's
+// monotonic clock, and count from Start; no node's clock is trusted.
+type History struct {
+	Start    time.Time
+	End      time.Duration
+	Gateways []string
+	Calls    []*Call
+	Faults   []Fault
+}
+
+// Kind is what a call asks for.
+type Kind string
+
+// The kinds of call.
+const (
+	Insert Kind = "insert"
+	Delete Kind = "delete"
+	Repeat Kind = "repeat" // an acknowledged insert, sent again under its retry ID
+	Get    Kind = "get"    // Keys, or else the whole range
+	Count  Kind = "count"
+	Exact  Kind = "exact search"
+	Search Kind = "search"
+)
+
+// Level is a read's consistency level.
+type Level string
+
+// The levels.
+const (
+	Strong     Level = "strong"
+	Session    Level = "session"
+	Bounded    Level = "bounded"
+	Eventually Level = "eventually"
+)
+
+// DefaultBound is the staleness that a Bounded read allows unless it says otherwise.
+const DefaultBound = 2 * time.Second
+
+// Outcome is how a call ended.
+type Outcome string
+
+// The outcomes. A failed read is always Refused.
+const (
+	OK      Outcome = "ok"
+	Refused Outcome = "refused" // not applied, and never will be
+	Unknown Outcome = "unknown" // may apply at any time after it was sent, but once at most
+)
+
+// Call is one request and its reply.
+type Call struct {
+	Kind Kind
+	// Client names a session, whose calls never overlap. Probes have none.
+	Client  int `json:",omitempty"`
+	Gateway int
+	Probe   bool `json:",omitempty"` // sent on a schedule, to measure gaps
+	Audit   bool `json:",omitempty"` // sent after healing, to look for losses
+
+	Keys     []int64       `json:",omitempty"`
+	Version  int64         `json:",omitempty"` // unique to an insert, and stored in its rows
+	ByFilter bool          `json:",omitempty"` // a delete that finds its keys by a filter
+	From, To int64         `json:",omitempty"` // a read's range of keys; all of them if To is 0
+	Near     Row           `json:",omitzero"`  // the row whose vector a search asks for
+	K        int           `json:",omitempty"`
+	Level    Level         `json:",omitempty"`
+	Bound    time.Duration `json:",omitempty"`
+
+	Sent, Returned time.Duration
+	Outcome        Outcome
+	Error          string `json:",omitempty"`
+	Timestamp      uint64 `json:",omitempty"` // of the write, or the read's snapshot
+	Rows           []Row  `json:",omitempty"`
+	Count          int64  `json:",omitempty"`
+}
+
+// Row is a row in a reply.
+type Row struct {
+	Key     int64
+	Version int64   `json:",omitempty"` // 0 if the read did not ask for it
+	Score   float32 `json:",omitempty"`
+	Garbled bool    `json:",omitempty"` // it came with a vector other than its version's
+}
+
+// Fault is something done to the cluster, with what it entitles us to expect.
+type Fault struct {
+	Name string
+	// It began at From, was fully in force from Struck until Healed, and every
+	// node was ready again by Until.
+	From, Struck, Healed, Until time.Duration
+	// Gateways lists those that were themselves hit. Their gaps do not count.
+	Gateways []int `json:",omitempty"`
+	// Single says that one node was killed, paused or cut off (promise 9).
+	Single bool `json:",omitempty"`
+	// NoMajority says that no shard had a majority (promise 5).
+	NoMajority bool `json:",omitempty"`
+	// SyncTime is the least time that a majority needed to sync a write (promise 1).
+	SyncTime time.Duration `json:",omitempty"`
+	// BadDisk says that a node came back with an old, empty or damaged disk (promise 10).
+	BadDisk bool `json:",omitempty"`
+}
+
+func (c *Call) isWrite() bool { return c.Kind == Insert || c.Kind == Delete }
+func (c *Call) isRead() bool  { return !c.isWrite() && c.Kind != Repeat }
+
+func (c *Call) String() string {
+	what := string(c.Kind)
+	switch {
+	case c.Bound != 0:
+		what = fmt.Sprintf("%s (%v) %s", c.Level, c.Bound, what)
+	case c.isRead():
+		what = fmt.Sprintf("%s %s", c.Level, what)
+	case c.Version != 0:
+		what = fmt.Sprintf("%s v%d", what, c.Version)
+	}
+	return fmt.Sprintf("%s [client %d, gateway %d, %.4fs to %.4fs, %s, ts %d.%d]", what, c.Client, c.Gateway+1,
+		c.Sent.Seconds(), c.Returned.Seconds(), c.Outcome, c.Timestamp>>18, c.Timestamp&(1<<18-1))
+}
+
+// Save writes the history as compressed JSON.
+func (h *History) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zip := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(zip).Encode(h), zip.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	h := new(History)
+	return h, json.NewDecoder(zip).Decode(h)
+}

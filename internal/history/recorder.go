@@ -1,0 +1,213 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/client"
+)
+
+// Config describes the load.
+type Config struct {
+	Gateways []string
+	Seed     uint64
+	Shards   int // of the collection that the recorder creates; 3 if zero
+	Rows     int // to load first, and then keep live; 4,000 if zero
+}
+
+// Recorder keeps a cluster under load, and records every call.
+type Recorder struct {
+	config   Config
+	gateways []*gateway
+	library  *client.Client
+	stock    stock
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	mu      sync.Mutex // guards the rest
+	history History
+	clients int
+}
+
+// Record creates a collection, loads it, and starts the clients. They run until Finish.
+func Record(ctx context.Context, config Config) (*Recorder, error) {
+	config.Shards, config.Rows = cmp.Or(config.Shards, 3), cmp.Or(config.Rows, 4000)
+	r := &Recorder{config: config, history: History{Start: time.Now(), Gateways: config.Gateways}}
+	background, stop := context.WithCancel(context.WithoutCancel(ctx))
+	r.stop = stop
+	listings, err := r.prepare(ctx)
+	if err != nil {
+		r.Finish()
+		return nil, fmt.Errorf("preparing the collection: %w", err)
+	}
+	start := func(loop func(context.Context)) { r.running.Go(func() { loop(background) }) }
+	for g := range r.gateways {
+		for _, tracksReads := range []bool{false, true} {
+			s := r.newSession()
+			s.tracksReads = tracksReads
+			start(every(pace, s.sell))
+		}
+		for _, levels := range [][]Level{{Strong}, {Bounded}, {Session, Bounded, Eventually}} {
+			s := r.newSession()
+			start(every(pace, func(ctx context.Context) { s.shop(ctx, g, levels) }))
+		}
+		for service := range services {
+			s := r.newSession()
+			start(every(probePace, func(ctx context.Context) { s.probe(ctx, g, service) }))
+		}
+	}
+	s := r.newSession()
+	start(every(pace, func(ctx context.Context) { s.sellByLibrary(ctx, listings) }))
+	return r, nil
+}
+
+func (r *Recorder) prepare(ctx context.Context) (listings *client.Collection[int64], err error) {
+	name := fmt.Sprintf("history_%016x", rand.Uint64())
+	for _, address := range r.config.Gateways {
+		g, err := dial(address, name)
+		if err != nil {
+			return nil, err
+		}
+		r.gateways = append(r.gateways, g)
+	}
+	if r.library, err = client.Dial(r.config.Gateways...); err != nil {
+		return nil, err
+	}
+	if err := r.gateways[0].create(ctx, r.config.Shards); err != nil {
+		return nil, err
+	}
+	s := r.newSession()
+	for left := r.config.Rows; left > 0; left -= batch {
+		if err := persist(ctx, func() *Call { return s.insert(ctx, r.stock.fresh(min(left, batch))) }); err != nil {
+			return nil, err
+		}
+	}
+	return client.Open[int64](ctx, r.library, name)
+}
+
+// batch is how many rows go in a call that loads or empties many.
+const batch = 500
+
+// persist repeats a call until it succeeds.
+func persist(ctx context.Context, call func() *Call) error {
+	for {
+		c := call()
+		if c.Outcome == OK {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%v: %s: %w", c, c.Error, ctx.Err())
+		case <-time.After(pace):
+		}
+	}
+}
+
+// every returns a loop that takes a step at each tick.
+func every(period time.Duration, step func(context.Context)) func(context.Context) {
+	return func(ctx context.Context) {
+		ticker := time.NewTicker(period)
+		defer ticker.Stop()
+		for ; ctx.Err() == nil; <-ticker.C {
+			step(context.WithoutCancel(ctx)) // stopping must not look like a failure
+		}
+	}
+}
+
+// Now returns the time on the history's clock.
+func (r *Recorder) Now() time.Duration { return time.Since(r.history.Start) }
+
+// Note adds a fault to the history.
+func (r *Recorder) Note(f Fault) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.Faults = append(r.history.Faults, f)
+}
+
+// record times a call and adds it to the history.
+func (r *Recorder) record(ctx context.Context, c *Call, patience time.Duration, do func(context.Context)) *Call {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c.Sent = r.Now()
+	do(ctx)
+	c.Returned = r.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.Calls = append(r.history.Calls, c)
+	return c
+}
+
+// auditKeys is how many keys one read of an audit covers.
+const auditKeys = 8192
+
+// Audit waits until every gateway takes writes, and then reads back and counts
+// every row. It fails only if ctx ends first: Check judges what it read.
+func (r *Recorder) Audit(ctx context.Context) (err error) {
+	s := r.newSession()
+	must := func(c Call) {
+		err = cmp.Or(err, persist(ctx, func() *Call { return s.once(ctx, c) }))
+	}
+	for g := range r.gateways {
+		must(Call{Kind: Delete, Gateway: g, Keys: r.stock.fresh(probeKeys)})
+		must(Call{Kind: Count, Gateway: g, Level: Strong, Audit: true})
+	}
+	used, _ := r.stock.size()
+	for from := int64(0); from < used && err == nil; from += auditKeys {
+		must(Call{Kind: Get, Gateway: s.anyGateway(), Level: Strong, Audit: true, From: from, To: from + auditKeys})
+	}
+	return err
+}
+
+// Try makes one small call through a gateway, and waits for its reply for as long as ctx allows.
+func (r *Recorder) Try(ctx context.Context, gateway int, service Service) *Call {
+	s := r.newSession()
+	s.patience = time.Hour
+	return s.once(ctx, s.sample(gateway, service))
+}
+
+// Empty takes down every row of one neighbourhood, as fast as it can.
+func (r *Recorder) Empty(ctx context.Context, neighbourhood int) {
+	s := r.newSession()
+	for rows := range slices.Chunk(r.stock.takeNeighbourhood(neighbourhood), batch) {
+		s.delete(ctx, rows)
+		s.look(ctx, s.anyGateway(), Bounded, rows[:1])
+	}
+}
+
+// Compact asks the cluster to compact the collection, and does not wait for that.
+func (r *Recorder) Compact(ctx context.Context, gateway int) error {
+	g := r.gateways[gateway]
+	reply, err := g.api.ManualCompaction(ctx, &milvuspb.ManualCompactionRequest{CollectionName: g.collection})
+	return failed(reply.GetStatus(), err)
+}
+
+// Drop removes the collection. The clients must have been stopped.
+func (r *Recorder) Drop(ctx context.Context) error {
+	return r.library.Drop(ctx, r.gateways[0].collection)
+}
+
+// Stop stops the clients, and waits for their calls.
+func (r *Recorder) Stop() {
+	r.stop()
+	r.running.Wait()
+}
+
+// Finish stops the clients, closes the connections and returns the history.
+func (r *Recorder) Finish() *History {
+	r.Stop()
+	for _, g := range r.gateways {
+		_ = g.conn.Close() // every call has returned, so nothing depends on a clean close
+	}
+	if r.library != nil {
+		_ = r.library.Close()
+	}
+	r.history.End = r.Now()
+	return &r.history
+}
