@@ -30,7 +30,6 @@ type Index struct {
 	centres []float32 // rotated
 	cells   []cell
 	closed  atomic.Bool
-	pq      *codebook // nil for signs
 
 	// These belong to the writer.
 	arena             arena
@@ -98,9 +97,6 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 	bias := code.Exact
 	if x.metric == vector.IP {
 		bias = kernel.Dot(residual, centre)
-	}
-	if x.pq != nil {
-		x.pq.spell(residual)
 	}
 	kernel.SetBlock(unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes, residual, bias, sqrt(code.Exact))
 	c.rows.Store(int32(n + 1))

@@ -19,7 +19,6 @@ var infinity = float32(math.Inf(1))
 
 // scanner is the working memory of a scan.
 type scanner struct {
-	pq     pqScanner
 	signs  vector.SignScanner
 	bounds [batchRows]float32
 	passed [batchRows]uint32
@@ -44,11 +43,7 @@ func (s *Searcher) scanProbes() {
 			rows := min(batchRows, p.rows-first)
 			bounds := sc.bounds[:kernel.WholeLanes(rows)]
 			n := len(bounds) / kernel.Lanes
-			if s.sources[p.source].index.pq != nil {
-				kernel.ScanBlocks(bounds, blocks[:n], blocks[lookAhead:], sc.pq.tables, 0, sc.pq.estimate)
-			} else {
-				sc.signs.Scan(bounds, blocks[:n], blocks[lookAhead:])
-			}
+			sc.signs.Scan(bounds, blocks[:n], blocks[lookAhead:])
 			blocks = blocks[n:]
 			s.rerankWaiting()
 			s.sift(p, first, rows)
@@ -61,10 +56,6 @@ func (s *Searcher) scanProbes() {
 }
 
 func (s *Searcher) aim(p *probe) {
-	if book := s.sources[p.source].index.pq; book != nil {
-		s.scanner.pq.aim(book, s.queryIn(p.source), p.centre)
-		return
-	}
 	if query := s.queryIn(p.source); s.metric == vector.IP {
 		s.scanner.signs.AimIP(query, p.centre, scanSigmas)
 		p.noise = roundoff * sqrt(kernel.Dot(p.centre, p.centre))

@@ -119,13 +119,6 @@ func (r *region) findCentres(d *data) {
 
 func (r *region) encode(d *data) *cell.Index {
 	x := cell.New(d.metric, *dim, r.centres)
-	if *pq {
-		var sample [][]float32
-		for _, row := range r.rows[:min(len(r.rows), 4000)] {
-			sample = append(sample, d.row(int(row)))
-		}
-		x.TrainPQ(r.cells, sample)
-	}
 	for c, members := range r.members() {
 		for _, row := range members {
 			x.Add(c, row, d.row(int(row)))

@@ -39,7 +39,6 @@ var (
 	rowsPerCell = flag.Int("cell", router.RowsPerCell, "mean rows a cell")
 	regionRows  = flag.Int("region", 40_000, "mean rows a region")
 	efforts     = flag.String("efforts", "50,100,150,200", "efforts to try")
-	pq          = flag.Bool("pq", false, "scan 4-bit product codes instead of signs")
 	profile     = flag.String("cpuprofile", "", "write a profile of the searches here")
 )
 
