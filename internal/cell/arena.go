@@ -19,11 +19,14 @@ const (
 	// slabBytes is the unit in which the process does. Indexes share slabs so
 	// that all can have huge pages, without which most reranks miss the TLB.
 	slabBytes = 16 << 20
+	// An index with largeCells cells has some thousands of rows on the way.
+	largeCells = 16
 )
 
 // arena is the memory of one index.
 type arena struct {
 	bytes atomic.Int64
+	large bool // the index is expected to fill many pages
 
 	pages       []page
 	current     []byte // blocks, and then their records
@@ -47,7 +50,7 @@ func (a *arena) take(l layout, c *cell) (r run, follows bool) {
 
 // grow starts on the heap, in small steps, so that a tiny index stays tiny.
 func (a *arena) grow(unit int) {
-	if a.taken*unit < pageBytes {
+	if !a.large && a.taken*unit < pageBytes {
 		a.current = make([]byte, (1+a.taken/4)*unit)
 	} else {
 		p := pages.get()

@@ -52,6 +52,7 @@ func New(metric vector.Metric, dim int, centres []float32) *Index {
 		origin: make([]float32, l.width), centres: make([]float32, n*l.width), cells: make([]cell, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}
+	x.arena.large = n >= largeCells
 	if metric != vector.IP && n > 0 {
 		copy(x.origin, centres[:dim])
 	}

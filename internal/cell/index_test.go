@@ -47,10 +47,6 @@ func TestMemoryAfterScatteredAppends(t *testing.T) {
 	const cells, rows = 160, 40_000
 	r, vec := rand.New(rand.NewPCG(2, 2)), make([]float32, 128)
 	x := New(vector.L2, 128, make([]float32, cells*128))
-	x.Add(0, 0, vec)
-	if own := x.arena.bytes.Load(); own > 4096 {
-		t.Errorf("one row takes %d bytes", own)
-	}
 	for i := range rows {
 		x.Add(r.IntN(cells), uint32(i), vec)
 	}
@@ -59,6 +55,13 @@ func TestMemoryAfterScatteredAppends(t *testing.T) {
 	}
 	if x.Close(); len(pages.slabs) > 0 {
 		t.Errorf("%d slabs are still mapped", len(pages.slabs))
+	}
+}
+
+func TestTinyIndexStaysTiny(t *testing.T) {
+	x := New(vector.L2, 128, make([]float32, 128))
+	if x.Add(0, 0, make([]float32, 128)); x.Bytes() > 5000 {
+		t.Errorf("one row takes %d bytes", x.Bytes())
 	}
 }
 

@@ -89,10 +89,18 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 		kernel.Prefetch(x.cells[c : c+1])
 		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centre: x.centre(int(c))})
 	}
-	s.rotated = slices.Grow(s.rotated, s.width)[:len(s.rotated)+s.width]
-	query := s.queryIn(len(s.sources))
-	x.rotate(query, s.placed, s.scratch)
-	s.sources = append(s.sources, source{x, accept, sqrt(kernel.Dot(query, query))})
+	kernel.Prefetch(x.origin)
+	s.sources = append(s.sources, source{index: x, accept: accept})
+}
+
+// rotateQuery catches up with the sources added since it was last called.
+func (s *Searcher) rotateQuery() {
+	for i := len(s.rotated) / s.width; i < len(s.sources); i++ {
+		s.rotated = slices.Grow(s.rotated, s.width)[:len(s.rotated)+s.width]
+		src, query := &s.sources[i], s.queryIn(i)
+		src.index.rotate(query, s.placed, s.scratch)
+		src.length = sqrt(kernel.Dot(query, query))
+	}
 }
 
 func (s *Searcher) queryIn(source int) []float32 { return s.rotated[source*s.width:][:s.width] }
@@ -106,6 +114,7 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 		for _, src := range s.sources {
 			src.index.mustBeOpen()
 		}
+		s.rotateQuery()
 		s.scanProbes()
 	}
 	if err := s.settle(read); err != nil {

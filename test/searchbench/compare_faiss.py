@@ -1,10 +1,10 @@
 """Faiss's CPU time a query at recall@10 of 0.95, on the data that searchbench left in a folder.
 
     pip install faiss-cpu numpy
-    python3 compare_faiss.py DIR [LISTS [CODE ...]]
+    python3 compare_faiss.py DIR [LISTS [CODE[:RERANK] ...]]
 
-For each short code it tries every rerank depth and width of centre search, finds
-the fewest probes that reach the recall, and times one thread. Faiss is given all
+For each short code it tries each rerank depth (or the one given) and width of centre
+search, finds the fewest probes that reach the recall, and times one thread. Faiss is given all
 the queries in one call, so Python costs it nothing. Indexes are kept in DIR.
 Run with GLIBC_TUNABLES=glibc.malloc.hugetlb=1 to give it huge pages, as Tidewater has.
 """
@@ -95,10 +95,11 @@ def tune(index, ivf, breadth):
 
 
 fine = fill(faiss.index_factory(DIM, "SQfp16"))
-for code in sys.argv[3:] or CODES:
+for choice in sys.argv[3:] or CODES:
+    code, _, rerank = choice.partition(":")
     short = cached(f"{lists}-{code}", lambda: build_lists(code))
     index = faiss.IndexRefine(short, fine)
-    for depth in (3, 5, 8, 12, 20, 32):
+    for depth in [int(rerank) // K] if rerank else (5, 8, 12, 20, 32):
         for breadth in (0.5, 1):
             index.k_factor = depth
             if best := tune(index, faiss.extract_index_ivf(short), breadth):
