@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -68,6 +69,18 @@ func (f *findings) count() (n int64) {
 		n += result.Count
 	}
 	return n
+}
+
+// reach returns the distance beyond which no row can be merged, because some
+// sealed result was cut short there.
+func (f *findings) reach() float32 {
+	reach := float32(math.Inf(1))
+	for _, result := range f.sealed {
+		if n := len(result.Hits); n > 0 && n == f.asked {
+			reach = min(reach, result.Hits[n-1].Distance)
+		}
+	}
+	return reach
 }
 
 // merged is the best rows of a round.

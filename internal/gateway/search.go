@@ -57,11 +57,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (found findings, err error) {
 	request, pace := s.request, s.pace()
 	parts, cells := s.route()
-	request.Limit, request.Exclude, found.asked = limit, excludeGrown, limit
-	if found.grown, err = s.askGrowing(ctx, &request, cells, pace); err != nil {
-		return found, err
-	}
-	request.Exclude = excludeSealed
+	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
 	sealed := scatter{s.g, pace, func(w *codec.Writer, parts []part) {
 		m := protocol.ReadSealed{Collection: s.view.Collection, Stamp: s.view.Stamp, Request: request}
 		m.Regions = make([]protocol.RegionCells, len(parts))
@@ -70,7 +66,11 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 		}
 		m.Encode(w)
 	}}
-	found.sealed, err = sealed.ask(ctx, parts, nil)
+	if found.sealed, err = sealed.ask(ctx, parts, nil); err != nil {
+		return found, err
+	}
+	request.Exclude = excludeGrown
+	found.grown, err = s.askGrowing(ctx, &request, cells, found.reach(), pace)
 	return found, err
 }
 
@@ -85,7 +85,7 @@ func (s *search) pace() pace {
 
 // askGrowing reads the gateway's own mirrors of the growing segments: all of them
 // if cells is nil. Slow reads take turns, so that they cannot starve the rest.
-func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []schema.Tag, pace pace) ([]read.Result, error) {
+func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []schema.Tag, reach float32, pace pace) ([]read.Result, error) {
 	if s.mask.snapshot == s.mask.frontier {
 		return nil, nil
 	}
@@ -101,7 +101,7 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 		if cells == nil {
 			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
 		} else {
-			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, request)
+			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, reach, request)
 		}
 		if err != nil {
 			return nil, err

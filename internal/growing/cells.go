@@ -6,6 +6,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // Tagger knows the cells of one view.
@@ -24,29 +25,61 @@ type Cells struct {
 
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
-	last    map[schema.Tag]int32 // each cell's newest entry in rows
-	rows    []filed              // entry 0 ends every chain
+	last    [1 << chainBits]int32 // each chain's newest entry in rows
+	rows    []filed               // entry 0 ends every chain
 }
 
-// filed is one row, and a link to the cell's row before it.
+// chainBits gives most cells a chain of their own, at any rate that one shard can take.
+const chainBits = 16
+
+func chain(cell schema.Tag) uint32 {
+	return (cell.Region*0x9e3779b1)>>(32-chainBits) ^ cell.Cell&(1<<chainBits-1)
+}
+
+// filed is one row, and a link to the row before it in its chain. A search waits
+// for memory more than it computes, so all that it needs of most rows is here.
 type filed struct {
+	vector    []float32
+	cell      schema.Tag
 	change    *Change
 	row, prev int32
 }
 
 // NewCells returns an index of the rows of s above frontier.
 func NewCells(s *Segment, frontier hlc.Timestamp, tagger Tagger) *Cells {
-	return &Cells{segment: s, frontier: frontier, tagger: tagger, through: frontier, last: map[schema.Tag]int32{}, rows: make([]filed, 1)}
+	return &Cells{segment: s, frontier: frontier, tagger: tagger, through: frontier, rows: make([]filed, 1)}
 }
 
 // Segment returns the segment that x indexes.
 func (x *Cells) Segment() *Segment { return x.segment }
 
-// Nearest answers q from the rows in cells that are above the frontier and live
-// at through.
-func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, q *read.Request) (read.Result, error) {
+// fetchAhead is how many vectors the prefetches run ahead of the distances.
+const fetchAhead = 4
+
+// Nearest answers q from the rows in cells that are above the frontier, live at
+// through, and no farther than bound.
+func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32, q *read.Request) (read.Result, error) {
 	if _, err := x.segment.Changes(x.frontier, through); err != nil {
 		return read.Result{}, err
+	}
+	found, r := x.find(make([]*filed, 0, 512), through, cells), x.segment.newReading(through, q)
+	for i, f := range found {
+		if i+fetchAhead < len(found) {
+			kernel.Prefetch(found[i+fetchAhead].vector)
+		}
+		if d := q.Metric.Distance(q.Vector, f.vector); d <= bound && r.top.Admits(d) {
+			r.offer(f.change, int(f.row), d)
+		}
+	}
+	return r.finish(x.frontier)
+}
+
+// find appends the rows in cells, some perhaps later than through. It steps down
+// all the chains abreast, so that their cache misses overlap.
+func (x *Cells) find(found []*filed, through hlc.Timestamp, cells []schema.Tag) []*filed {
+	type walk struct {
+		cell schema.Tag
+		at   int32
 	}
 	x.mu.RLock()
 	if x.through < through {
@@ -54,27 +87,25 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, q *read.Reque
 		x.catchUp(through)
 		x.mu.RLock()
 	}
-	rows, chains := x.rows, make([]int32, 0, 256)
+	rows, walks := x.rows, make([]walk, 0, 256)
 	for _, cell := range cells {
-		if i := x.last[cell]; i != 0 {
-			chains = append(chains, i)
-		}
+		walks = append(walks, walk{cell, x.last[chain(cell)]})
 	}
 	x.mu.RUnlock()
-
-	r, dim := x.segment.newReading(through, q), int32(len(q.Vector))
-	for _, i := range chains {
-		for ; i != 0; i = rows[i].prev {
-			c, row := rows[i].change, rows[i].row
-			if c.Time > through {
+	for len(walks) > 0 {
+		going := walks[:0]
+		for _, w := range walks {
+			if w.at == 0 {
 				continue
 			}
-			if d := q.Metric.Distance(q.Vector, c.Rows.Vectors[row*dim:][:dim]); r.top.Admits(d) {
-				r.offer(c, int(row), d)
+			f := &rows[w.at]
+			if going = append(going, walk{w.cell, f.prev}); f.cell == w.cell {
+				found = append(found, f)
 			}
 		}
+		walks = going
 	}
-	return r.finish(x.frontier)
+	return found
 }
 
 // catchUp files every row so far, which the caller knows to reach through.
@@ -83,13 +114,14 @@ func (x *Cells) catchUp(through hlc.Timestamp) {
 	defer x.mu.Unlock()
 	for _, c := range x.segment.since(x.through) {
 		for i := range c.Rows.Len() {
-			var hint schema.Tag
+			f := filed{vector: c.Rows.Row(i).Vector, change: c, row: int32(i)}
 			if c.Tags != nil {
-				hint = c.Tags[i]
+				f.cell = c.Tags[i]
 			}
-			cell := x.tagger.Retag(hint, c.Rows.Row(i).Vector)
-			x.rows = append(x.rows, filed{c, int32(i), x.last[cell]})
-			x.last[cell] = int32(len(x.rows) - 1)
+			f.cell = x.tagger.Retag(f.cell, f.vector)
+			last := &x.last[chain(f.cell)]
+			f.prev, *last = *last, int32(len(x.rows))
+			x.rows = append(x.rows, f)
 		}
 		x.through = c.Time
 	}

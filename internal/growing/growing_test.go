@@ -126,7 +126,7 @@ func TestCellsHoldTheLiveRowsFiledThere(t *testing.T) {
 		through := frontier + hlc.Timestamp(rng.IntN(int(now-frontier)+1))
 		live, _ := replay(log, frontier, through)
 		want := slices.DeleteFunc(live, func(hit read.Hit) bool { return hit.Distance < 0.25 })
-		got, err := cells.Nearest(through, []schema.Tag{{Cell: 1}}, &read.Request{Vector: []float32{0}, Limit: testKeys})
+		got, err := cells.Nearest(through, []schema.Tag{{Cell: 1}}, 1, &read.Request{Vector: []float32{0}, Limit: testKeys})
 		if err != nil || !slices.EqualFunc(got.Hits, want, sameHit) {
 			t.Fatalf("at %v: got %v, %v; want %v", through, got.Hits, err, want)
 		}
