@@ -33,6 +33,7 @@ type Gateway struct {
 	wake        chan struct{} // tells Run that the catalog or a view has changed
 	samples     chan func(context.Context)
 	slowReads   *semaphore.Weighted
+	gate        gate
 	peers       peers
 	hedges      hedgeBudget
 	metrics     *metrics

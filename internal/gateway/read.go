@@ -109,6 +109,12 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 		s := &searches[i]
 		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i]}
 		s.tune(cmp.Or(float64(q.Recall), recall.Default))
+		if s.pace() == quick {
+			if err := c.g.gate.enter(ctx); err != nil {
+				return err
+			}
+			defer c.g.gate.leave()
+		}
 		answer.Results[i], err = s.run(ctx)
 		return err
 	}
