@@ -69,6 +69,7 @@ func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
 	default:
 		distance = kernel.CodeL2(query, p.centre, s.code(r), r.step)
 		sigma = 2 * sqrt(distance) * (r.step*s.rounding + p.noise)
+		sigma += float32(s.width) * p.noise * p.noise // even a distance of zero may be all noise
 		distance = max(0, distance-float32(s.width)*r.step*r.step/12)
 	}
 	if sum := distance + sigma; sum-sum != 0 { // overflow: only the original can say

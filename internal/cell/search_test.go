@@ -189,3 +189,16 @@ func TestOrdinarySearchNeitherAllocatesNorReads(t *testing.T) {
 		t.Errorf("%v allocations, and %+v", n, w.s.Work())
 	}
 }
+
+// A few enormous rows drag the index's origin so far away that all the others,
+// and the query, round to one point.
+func TestRowsDwarfedByOthers(t *testing.T) {
+	r, zero := rand.New(rand.NewPCG(13, 14)), make([]float32, 8)
+	small := around(r, 200, zero, 1)
+	w := newWorld(t, vector.L2, slices.Concat(around(r, 3, zero, 1e11), small))
+	for _, query := range small[:20] {
+		if recall := w.check(t, query, 10, nil); recall < 1 {
+			t.Errorf("recall %.1f", recall)
+		}
+	}
+}
