@@ -198,7 +198,7 @@ func (r *Replica) conclude() {
 	if q == nil || slices.ContainsFunc(r.witnesses(), func(addr transport.Addr) bool { return !q.answered(addr) }) {
 		return
 	}
-	best := r.log.last() // A leader's tail may be nowhere else, and yet known to be committed.
+	best := r.log.last() // It may be the only holder left of entries that have committed.
 	term, intact := r.log.hard.term, []uint64{r.id}
 	for _, a := range q.answers {
 		term, intact = max(term, a.term), append(intact, a.id)

@@ -30,16 +30,6 @@ func TestStorm(t *testing.T) {
 	}
 }
 
-// TestStormsOnceFailed keeps the seeds that found bugs.
-func TestStormsOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{
-		1930,                   // shrank to two voters, one of which had lost its disk
-		2103, 2358, 4294, 4552, // served before catching up with its own log
-	} {
-		runStorm(t, seed)
-	}
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
 		if first, second := runStorm(t, seed), runStorm(t, seed); first != second {

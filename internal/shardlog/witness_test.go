@@ -75,6 +75,25 @@ func TestAnswersToAnEarlierStartDoNotCount(t *testing.T) {
 	}
 }
 
+// n holds a committed entry that its peers have lost or never had. A heartbeat
+// from before that commit arrives late.
+func TestCatchesUpWithItsOwnLog(t *testing.T) {
+	c, n, a, b := restartedAlone(t)
+	nonce, hard := n.recovery.inquiry.nonce, n.log.hard
+	if hard.commit == n.log.last().index {
+		t.Fatal("the story needs a commit that the disk has not heard of")
+	}
+	for _, peer := range []*node{a, b} {
+		answer := answerFrom(peer, nonce, hard.term)
+		answer.hello.last = n.log.at(hard.commit)
+		c.deliver(peer, n, answer)
+	}
+	c.deliver(a, n, envelope{raft: &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &a.id, To: &n.id, Term: &hard.term}})
+	if n.Status().Phase != CatchingUp {
+		c.fail("it should be catching up")
+	}
+}
+
 // n's disk is from before its two peers were replaced, and they have since been
 // wiped. They can tell it nothing of what it promised to their successors.
 func TestWipedFormerMembersDoNotVouch(t *testing.T) {
