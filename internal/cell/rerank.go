@@ -85,7 +85,11 @@ func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.best.drain()
 	// A few rows always vie for the last places. Many more mean that the fine
 	// codes cannot tell them apart, as in a burst of near-duplicates.
-	hopeless := len(contenders) > s.best.k+s.best.k/2+6
+	ties := s.best.k/2 + 6
+	if s.thorough() {
+		ties = 0
+	}
+	hopeless := len(contenders) > s.best.k+ties
 	for _, c := range contenders {
 		if !s.best.wants(c) || s.metric == vector.L2 && s.best.limit == 0 {
 			continue

@@ -10,15 +10,19 @@ import (
 // batchRows is the most rows scanned before the limit is looked at again.
 const batchRows = 32 * kernel.Lanes
 
-// scanSigmas is how many standard errors a short code's bound lies below its
-// estimate. On a million rows 1.2, 1.6 and 3 rerank 100, 140 and 400 rows, and
-// lose 0.8%, 0.3% and none of the neighbours; 2 loses 0.1%.
-const scanSigmas = 2
+// A short code's bound lies scanSigmas standard errors below its estimate. On a
+// million rows 1.2, 1.6 and 3 rerank 100, 140 and 400 rows, and lose 0.8%, 0.3%
+// and none of the neighbours; 2 loses 0.1%.
+const (
+	scanSigmas     = 2
+	thoroughSigmas = 3.5
+)
 
 var infinity = float32(math.Inf(1))
 
 // scanner is the working memory of a scan.
 type scanner struct {
+	sigmas float32
 	signs  vector.SignScanner
 	bounds [batchRows]float32
 	passed [batchRows]uint32
@@ -36,6 +40,9 @@ type suspect struct {
 func (s *Searcher) scanProbes() {
 	s.makePlan()
 	sc, blocks := &s.scanner, s.plan.blocks
+	if sc.sigmas = scanSigmas; s.thorough() {
+		sc.sigmas = thoroughSigmas
+	}
 	for _, i := range s.plan.order {
 		p := &s.probes[i]
 		s.aim(p)
@@ -57,10 +64,10 @@ func (s *Searcher) scanProbes() {
 
 func (s *Searcher) aim(p *probe) {
 	if query := s.queryIn(p.source); s.metric == vector.IP {
-		s.scanner.signs.AimIP(query, p.centre, scanSigmas)
+		s.scanner.signs.AimIP(query, p.centre, s.scanner.sigmas)
 		p.noise = roundoff * sqrt(kernel.Dot(p.centre, p.centre))
 	} else {
-		s.scanner.signs.AimL2(query, p.centre, scanSigmas)
+		s.scanner.signs.AimL2(query, p.centre, s.scanner.sigmas)
 		p.noise = roundoff * s.sources[p.source].length / sqrt(float32(s.width))
 	}
 }

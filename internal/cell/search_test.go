@@ -18,9 +18,12 @@ type world struct {
 	metric  vector.Metric
 	rows    [][]float32
 	indexes []*Index
+	probe   []uint32
 	s       Searcher
 }
 
+// allCells are those that have rows. An index has far more, as a real one has
+// far more than a search probes.
 var allCells = []uint32{0, 1, 2, 3}
 
 // around returns n points scattered about centre.
@@ -35,8 +38,8 @@ func around(r *rand.Rand, n int, centre []float32, spread float64) [][]float32 {
 }
 
 func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
-	w, dim := &world{metric: metric, rows: rows}, len(rows[0])
-	centres := make([]float32, len(allCells)*dim)
+	w, dim := &world{metric: metric, rows: rows, probe: allCells}, len(rows[0])
+	centres := make([]float32, 100*dim)
 	for c := range allCells {
 		metric.Place(centres[c*dim:][:dim], rows[c%len(rows)])
 	}
@@ -62,7 +65,7 @@ func (w *world) read(source int, row uint32, dst []float32) error {
 func (w *world) search(t *testing.T, query []float32, k int, accept func(uint32) bool) []Hit {
 	w.s.Reset(query, w.metric, k)
 	for _, x := range w.indexes {
-		w.s.Scan(x, allCells, accept)
+		w.s.Scan(x, w.probe, accept)
 	}
 	hits, err := w.s.Finish(w.read)
 	if err != nil {
@@ -120,6 +123,20 @@ func TestRecallAndScores(t *testing.T) {
 					t.Errorf("recall %.3f", recall)
 				}
 			})
+		}
+	}
+}
+
+func TestProbingEveryCellFindsEveryNeighbour(t *testing.T) {
+	r, zero := rand.New(rand.NewPCG(1, 2)), make([]float32, 128)
+	w, every := newWorld(t, vector.L2, around(r, 5000, zero, 1)), make([]uint32, 100)
+	for c := range every {
+		every[c] = uint32(c)
+	}
+	w.probe = every
+	for _, query := range around(r, 100, zero, 1) {
+		if recall := w.check(t, query, 10, nil); recall < 1 {
+			t.Errorf("recall %.1f", recall)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Searcher struct {
 	rounding float32 // see roundingError
 	work     Work
 
+	probed, cells int // cells named, out of those that the sources have
+
 	sources []source
 	rotated []float32 // the query in the coordinates of each source
 	probes  []probe   // not yet scanned
@@ -75,6 +77,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.length = sqrt(kernel.Dot(s.placed, s.placed))
 	clear(s.sources)
 	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
+	s.probed, s.cells = 0, 0
 	s.best.reset(k)
 }
 
@@ -89,6 +92,7 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 		kernel.Prefetch(x.cells[c : c+1])
 		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centre: x.centre(int(c))})
 	}
+	s.probed, s.cells = s.probed+len(cells), s.cells+len(x.cells)
 	kernel.Prefetch(x.origin)
 	s.sources = append(s.sources, source{index: x, accept: accept})
 }
@@ -129,6 +133,12 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	}
 	return s.hits, nil
 }
+
+// thorough reports whether the search probes over a fifth of its indexes' cells,
+// where an ordinary one probes 4%. Either they are few, or the caller wants a
+// recall that more cells alone cannot give: the codes lose up to 0.7%. Such a
+// search takes no chances on short codes, and settles every close call.
+func (s *Searcher) thorough() bool { return 5*s.probed > s.cells }
 
 // Work returns the work done since Reset.
 func (s *Searcher) Work() Work { return s.work }
