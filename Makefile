@@ -8,7 +8,7 @@ PACKAGES ?= ./...
 PARALLEL := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
 GO_TEST := go test -p $(PARALLEL) -timeout 20m
 
-.PHONY: build test race lint tools clean
+.PHONY: build test race faults lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
@@ -19,6 +19,10 @@ test: tools ## every test, with real stock clients and a real S3 server
 
 race: tools ## the tests again under the race detector, less the long ones
 	$(GO_TEST) -race -short $(PACKAGES)
+
+SUITE ?= full
+faults: ## break real clusters under load, and check every promise; SUITE=quick for CI's part
+	cd test/faults && go test -timeout 90m -suite $(SUITE)
 
 lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other machines
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \

@@ -1,0 +1,255 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/history"
+	"github.com/parcelbright/tidewater/internal/local"
+)
+
+const (
+	// hold is how long a fault lasts: beyond promise 9's longest time, so that
+	// service must resume without the node.
+	hold = 3500 * time.Millisecond
+	// calm is the time under load between a recovery and the next fault.
+	calm = time.Second
+	// recoveryTime is how long a healed cluster may take to serve again.
+	recoveryTime = time.Minute
+	// outageLimit is the longest that queries and deletes may stop when what
+	// they do not depend on is gone. It is promise 9's longest time.
+	outageLimit = 3 * time.Second
+)
+
+// run is one scenario's cluster, its load, and what is wrong with it just now.
+type run struct {
+	*testing.T
+	*local.Cluster
+	dir    string
+	load   *history.Recorder
+	rand   *rand.Rand
+	faults int
+	// goesOn names the faults through which queries and deletes must go on.
+	goesOn []string
+
+	current history.Fault
+	undo    []func()
+	mayDie  map[*local.Node]bool // any other node that exits has crashed
+	retired map[*local.Node]bool // healing leaves these down
+}
+
+// perform plays a scenario, then crashes every node to see what was durable,
+// and checks the record.
+func perform(t *testing.T, s scenario, totals *totals) {
+	name := fnv.New64()
+	name.Write([]byte(s.name))
+	r := &run{T: t, rand: rand.New(rand.NewPCG(*seed, name.Sum64())), mayDie: map[*local.Node]bool{}, retired: map[*local.Node]bool{}}
+	r.start(s)
+	defer r.check(totals)
+	defer watchMachine(r)()
+	time.Sleep(calm)
+	s.play(r)
+	for n := range r.retired {
+		r.mayDie[n] = true
+	}
+	clear(r.retired) // those that left come back, with the disks that they had
+	r.suffer(0, restartEverything)
+}
+
+func (r *run) start(s scenario) {
+	r.must(os.MkdirAll(*keep, 0o755))
+	dir, err := os.MkdirTemp(*keep, s.name+"-")
+	r.must(err)
+	r.dir = dir
+	r.Cleanup(r.tidy)
+	if s.before != nil {
+		s.before(r)
+	}
+	s.options.Dir, s.options.Binary = dir, *binary
+	// Seals are tiny, so that every step of handoff and compaction comes several times a second.
+	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=200,150ms", "GOMAXPROCS=2"}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*recoveryTime)
+	defer cancel()
+	r.Cluster, err = local.Start(ctx, s.options)
+	r.must(err)
+	r.Cleanup(func() { r.kill(r.Nodes...) })
+	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Seed: r.rand.Uint64()})
+	r.must(err)
+}
+
+func (r *run) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+// note logs with both clocks: the history's, and the one in the nodes' logs.
+func (r *run) note(format string, args ...any) {
+	r.Helper()
+	r.Logf("%7.3fs %s %s", r.load.Now().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+}
+
+// check stops the load and judges the record. It runs after a fatal error too.
+func (r *run) check(totals *totals) {
+	r.release()
+	h := r.load.Finish()
+	if r.current.Name != "" { // it never healed
+		r.current.Healed, r.current.Until = max(r.current.Healed, r.current.Struck), h.End
+		h.Faults = append(h.Faults, r.current)
+	}
+	report := history.Check(h)
+	totals.add(r.faults, report)
+	if report.Broken() != 0 {
+		r.Error(report)
+	}
+	for _, f := range report.Faults {
+		for service, gap := range f.Gaps {
+			if slices.Contains(r.goesOn, f.Name) && history.Service(service) != history.Inserts && gap.Longest > outageLimit {
+				r.Errorf("BROKEN back-pressure: %q stopped %v for %v: %s", f.Name, history.Service(service), gap.Longest, gap.Error)
+			}
+		}
+	}
+	if r.Failed() {
+		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))
+	}
+}
+
+func (r *run) tidy() {
+	if r.Failed() {
+		r.Logf("the history and logs are in %s; -seed %d", r.dir, *seed)
+	} else {
+		r.must(os.RemoveAll(r.dir))
+	}
+}
+
+// overlapMark joins the names of faults that are in force together.
+const overlapMark = " + "
+
+// suffer injects faults one after another, holds them, heals them all, and audits.
+func (r *run) suffer(hold time.Duration, faults ...fault) {
+	r.checkDuplicates() // before a gateway's count dies with it
+	victims := r.choose(faults)
+	r.current = history.Fault{From: r.load.Now(), Single: len(faults) == 1 && faults[0].single}
+	for i, f := range faults {
+		if i > 0 {
+			r.current.Name += overlapMark
+			time.Sleep(time.Duration(r.rand.Int64N(int64(time.Second))))
+		}
+		r.current.Name += f.name
+		r.note("%s %v", f.name, names(victims[i]))
+		r.spare(victims[i])
+		f.strike(r, victims[i])
+		r.faults++
+	}
+	r.current.Struck = max(r.current.Struck, r.load.Now())
+	time.Sleep(hold)
+	r.heal()
+	r.current.Until = r.load.Now()
+	r.load.Note(r.current)
+	r.current = history.Fault{}
+}
+
+// choose picks victims for each fault, apart from the others' where it can.
+func (r *run) choose(faults []fault) (victims [][]*local.Node) {
+	for _, f := range faults {
+		taken := slices.Concat(victims...)
+		chosen := f.victims(r)
+		for try := 0; try < 3 && len(chosen) == 1 && slices.Contains(taken, chosen[0]); try++ {
+			chosen = f.victims(r)
+		}
+		victims = append(victims, chosen)
+	}
+	return victims
+}
+
+// spare leaves a lone victim's own gaps out of the count, if it is a gateway.
+func (r *run) spare(victims []*local.Node) {
+	if g := slices.Index(r.WithRole("gateway"), victims[0]); g >= 0 && len(victims) == 1 {
+		r.current.Gateways = append(r.current.Gateways, g)
+	}
+}
+
+// heal ends every fault, waits until every node is ready, and reads back every row.
+func (r *run) heal() {
+	if r.current.Healed == 0 {
+		r.current.Healed = r.load.Now()
+	}
+	r.note("healing")
+	r.release()
+	r.await("every node to be ready", func() bool { return r.revive(r.present()...) })
+	clear(r.mayDie)
+	ctx, cancel := context.WithTimeout(r.Context(), recoveryTime)
+	defer cancel()
+	if err := r.load.Audit(ctx); err != nil {
+		r.Fatalf("BROKEN %v: no service after %q was healed: %v", r.stuck(), r.current.Name, err)
+	}
+	r.note("audited")
+	r.checkDuplicates()
+	time.Sleep(calm)
+}
+
+// release wakes paused nodes, and undoes what else can be undone.
+func (r *run) release() {
+	for _, n := range r.Nodes {
+		n.Signal(syscall.SIGCONT)
+	}
+	undos := r.undo
+	r.undo = nil
+	for _, undo := range undos {
+		undo()
+	}
+}
+
+// revive starts those of the nodes that are down, and reports whether all are ready.
+func (r *run) revive(nodes ...*local.Node) bool {
+	for _, n := range nodes {
+		if !n.Running() {
+			if !r.mayDie[n] {
+				r.Errorf("%s crashed; its log ends:\n%s", n.Name, n.LogTail())
+			}
+			r.must(r.Launch(n))
+			delete(r.mayDie, n)
+		}
+	}
+	return !slices.ContainsFunc(nodes, func(n *local.Node) bool { return !r.ready(n) })
+}
+
+func (r *run) ready(n *local.Node) bool {
+	status, err := n.Status(r.Context())
+	return err == nil && status.Ready
+}
+
+// await waits for something that a healthy cluster must come to.
+func (r *run) await(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(recoveryTime); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("BROKEN %v: waited %v for %s during %q; not ready: %v",
+				r.stuck(), recoveryTime, what, r.current.Name, names(slices.DeleteFunc(r.present(), r.ready)))
+		}
+	}
+}
+
+// stuck returns the promises that a cluster breaks by not recovering.
+func (r *run) stuck() history.Promises {
+	if r.current.BadDisk {
+		return history.Recovery | history.OldDisks
+	}
+	return history.Recovery
+}
+
+// checkDuplicates makes sure that no gateway's last guard has hidden a duplicate.
+func (r *run) checkDuplicates() {
+	if n := r.metric("tidewater_merge_duplicates_total", r.WithRole("gateway")...); n > 0 {
+		r.Errorf("BROKEN %v: gateways dropped %v duplicates while merging", history.NoDuplicates, n)
+	}
+}

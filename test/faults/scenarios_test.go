@@ -1,0 +1,257 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/history"
+	"github.com/parcelbright/tidewater/internal/local"
+)
+
+// scenarios lists every scenario, the longest first so that the last ends soon.
+func scenarios() []scenario {
+	list := []scenario{
+		{name: "kill-at-each-step", play: inTurn(stopsAt("kill")...)},
+		{name: "pause-at-each-step", play: inTurn(stopsAt("pause")...)},
+		{name: "bad-disks", play: inTurn(badDiskFaults()...)},
+		{name: "kill-and-pause", play: inTurn(processFaults()...)},
+		{name: "cut-and-delay", play: inTurn(cutFaults()...)},
+		{name: "one-way-cuts", play: inTurn(oneWayFaults()...)},
+		{name: "clocks", play: inTurn(clockFaults()...)},
+		{name: "broken-links", play: inTurn(linkFaults()...)},
+		{name: "fail-at-each-step", play: inTurn(failuresAt()...)},
+	}
+	for i := range 6 {
+		list = append(list, scenario{name: fmt.Sprint("random-", i+1), play: overlapping(10)})
+	}
+	return append(list, []scenario{
+		{name: "store-faults", play: inTurn(storeFaults()...)},
+		{name: "query-nodes-come-and-go", options: local.Options{Query: 5}, play: queryNodesComeAndGo},
+		{name: "failing-disks", play: inTurn(failingDiskFaults()...)},
+		{name: "full-disks", before: mountSmallDisks, play: fullDisks},
+		{name: "rolling-restart", play: rollingRestart},
+		{name: "flood", play: flood},
+		{name: "lost-majority", quick: true, play: lostMajority},
+		{name: "delete-lag", quick: true, play: deleteLag},
+		{name: "back-pressure", quick: true, play: backPressure},
+		{name: "one-of-each", quick: true, play: inTurn(kill.to(leader), cutOff.to(leader), pause.to(queryNode), kill.to(coordinator), kill.to(gateway))},
+		{name: "spare-replica", quick: true, options: local.Options{Stream: 4}, play: spareReplica},
+		{name: "old-disk-majority", quick: true, play: oldDiskMajority},
+		{name: "random-short", quick: true, play: overlapping(3)},
+		{name: "handoff-races", quick: true, play: handoffRaces},
+		{name: "time-tick-stall", quick: true, play: timeTickStall},
+	}...)
+}
+
+func inTurn(faults ...fault) func(*run) {
+	return func(r *run) {
+		for _, f := range faults {
+			r.suffer(hold, f)
+		}
+	}
+}
+
+// overlapping plays rounds of two to four faults at once. Only the first of a
+// round may spoil a disk, since the promises allow for a minority of those, or
+// wait for a step, which the others might never let come.
+func overlapping(rounds int) func(*run) {
+	anytime := slices.Concat(processFaults(), processFaults(), cutFaults(), oneWayFaults(), linkFaults(), clockFaults(),
+		storeFaults(), failingDiskFaults(), failuresAt())
+	first := slices.Concat(badDiskFaults(), badDiskFaults(), stopsAt("kill"), stopsAt("pause"), processFaults())
+	return func(r *run) {
+		for range rounds {
+			faults := []fault{first[r.rand.IntN(len(first))]}
+			for range 1 + r.rand.IntN(3) {
+				faults = append(faults, anytime[r.rand.IntN(len(anytime))])
+			}
+			r.suffer(time.Duration(r.rand.Int64N(int64(hold))), faults...)
+		}
+	}
+}
+
+// during returns a fault with something repeated in the background while it lasts.
+func during(f fault, pause time.Duration, step func(context.Context, *run)) fault {
+	strike := f.strike
+	f.strike = func(r *run, victims nodes) {
+		ctx, cancel := context.WithCancel(r.Context())
+		stop := repeat(pause, func() { step(ctx, r) })
+		r.undo = append(r.undo, cancel, stop)
+		strike(r, victims)
+	}
+	return f
+}
+
+// handoffRaces is the brief's first failure. Every shard seals several times a
+// second, each step is stretched in turn, and all rows are read and counted throughout.
+func handoffRaces(r *run) {
+	readAll := func(ctx context.Context, r *run) { _ = r.load.Audit(ctx) } // the record is what counts
+	for _, f := range []fault{
+		{"nothing", true, everyNode.victims, func(*run, nodes) {}},
+		at("sleep 100ms", "seal/after", every("stream")),
+		at("sleep 100ms", "publish/after", coordinator),
+		at("sleep 300ms", "query/apply", queryNode),
+	} {
+		r.suffer(hold, during(f, 100*time.Millisecond, readAll))
+	}
+	for _, work := range []string{
+		`tidewater_coordinator_steps_total{outcome="done",step="publish"}`,
+		`tidewater_coordinator_steps_total{outcome="done",step="compact"}`,
+		"tidewater_view_regions",
+		"tidewater_stream_trims_total",
+	} {
+		if n := r.metric(work, r.Nodes...); n < 10 {
+			r.Errorf("%s is only %v, so the scenario proves little", work, n)
+		}
+	}
+}
+
+// deleteLag is the brief's second failure. Whatever could still hold a deleted
+// row is held back, while compaction races the deletes and whole neighbourhoods go.
+func deleteLag(r *run) {
+	for i, f := range []fault{
+		cutOff.to(gateway),
+		harm{"delay all to %s by 1 s", false, points("sleep 1s", "link/from/*")}.to(gateway),
+		pause.to(gateway),
+		at("sleep 2s", "query/apply", queryNode),
+		at("sleep 1s", "compact/after", every("index")),
+	} {
+		f = during(f, 500*time.Millisecond, func(ctx context.Context, r *run) { _ = r.load.Compact(ctx, 0) }) // it may be cut off
+		r.suffer(hold, during(f, time.Second, func(ctx context.Context, r *run) { r.load.Empty(ctx, i) }))
+	}
+}
+
+// timeTickStall is the brief's third failure.
+func timeTickStall(r *run) {
+	f := pause.to(leader)
+	f.name += " for 10 s"
+	r.suffer(10*time.Second, f)
+}
+
+// withoutMajority marks a fault as leaving no shard a majority. Once the
+// cluster has had time to notice, it must turn writes away by itself.
+func withoutMajority(f fault) fault {
+	strike := f.strike
+	f.single, f.strike = false, func(r *run, victims nodes) {
+		strike(r, victims)
+		r.current.NoMajority, r.current.Struck = true, r.load.Now()
+		time.Sleep(hold)
+		ctx, cancel := context.WithTimeout(r.Context(), recoveryTime)
+		defer cancel()
+		if c := r.load.Try(ctx, 0, history.Inserts); c.Outcome != history.Refused {
+			r.Errorf("BROKEN %v: during %q, %v was not refused: %s", history.Majority, f.name, c, c.Error)
+		}
+	}
+	return f
+}
+
+// lostMajority holds promise 5, and then promise 1's "on a majority": no write
+// may be acknowledged before a second replica has synced it.
+func lostMajority(r *run) {
+	apart := harm{"split %s from all other replicas", false, func(r *run, n *local.Node) {
+		for _, other := range r.WithRole("stream") {
+			if other != n {
+				points("fail", "link/to/"+other.Addr, "link/from/"+other.Addr)(r, n)
+			}
+		}
+	}}
+	for _, h := range []harm{kill, pause, apart} {
+		r.suffer(0, withoutMajority(h.toAll(twoReplicas)))
+	}
+	f := slowDisk.toAll(twoReplicas)
+	strike := f.strike
+	f.strike = func(r *run, victims nodes) {
+		strike(r, victims)
+		r.current.SyncTime = 2 * time.Second
+	}
+	r.suffer(hold, f)
+}
+
+// oldDiskMajority holds promise 10. Writes reach replicas A and B alone. Then A
+// dies, and B returns without them. B and C look like a majority, and are not one.
+func oldDiskMajority(r *run) {
+	for _, disk := range []string{"old", "empty"} {
+		r.suffer(0, withoutMajority(fault{disk + " disk while the other holder is down", false, every("stream").victims, func(r *run, all nodes) {
+			a, b, c := all[0], all[1], all[2]
+			cutOff.do(r, c)
+			forget := func() { emptyDisk.do(r, b) }
+			if disk == "old" {
+				forget = r.backUp(b)
+			}
+			r.await("writes on two replicas", func() bool { return r.load.Try(r.Context(), 0, history.Inserts).Outcome == history.OK })
+			time.Sleep(calm)
+			r.kill(a, b)
+			forget()
+			r.release()
+			r.revive(b)
+		}}))
+	}
+}
+
+// spareReplica loses two of four stream nodes for good, one after the other.
+// Writes can go on only if the first one's replicas were replaced.
+func spareReplica(r *run) {
+	r.suffer(hold, fault{"kill shard leader for good", true, leader.victims, func(r *run, victim nodes) {
+		r.retire(victim[0])
+		r.await("the three stream nodes left to hold every shard", func() bool {
+			return !slices.ContainsFunc(r.shuffled("stream"), func(n *local.Node) bool {
+				return len(samples(n, "tidewater_stream_log_bytes")) < 3 || !r.ready(n)
+			})
+		})
+	}})
+	r.suffer(hold, kill.to(leader))
+}
+
+func (r *run) retire(n *local.Node) {
+	r.kill(n)
+	r.retired[n] = true
+}
+
+// queryNodesComeAndGo moves regions about, while other things fail and neighbourhoods empty.
+func queryNodesComeAndGo(r *run) {
+	const longEnoughToMove = 8 * time.Second
+	remove := harm{"remove %s for good", true, func(r *run, n *local.Node) { r.retire(n) }}.to(queryNode)
+	add := fault{"add query node", false, everyNode.victims, func(r *run, _ nodes) {
+		i := slices.IndexFunc(r.Nodes, func(n *local.Node) bool { return r.retired[n] })
+		delete(r.retired, r.Nodes[i])
+		r.must(r.Launch(r.Nodes[i]))
+	}}
+	for i, faults := range [][]fault{
+		{remove}, {remove, kill.to(coordinator)}, {remove, pause.to(indexNode)},
+		{add}, {add, pause.to(coordinator)}, {add, kill.to(queryNode)},
+	} {
+		faults[0] = during(faults[0], 3*time.Second, func(ctx context.Context, r *run) { r.load.Empty(ctx, i) })
+		r.suffer(longEnoughToMove, faults...)
+	}
+}
+
+// backPressure takes away all that queries and deletes should not need.
+func backPressure(r *run) {
+	for _, f := range []fault{storeFails.toAll(everyNode), storeSlow.toAll(everyNode), kill.toAll(every("index")), kill.toAll(every("meta"))} {
+		r.goesOn = append(r.goesOn, f.name)
+		r.suffer(2*hold, f)
+	}
+}
+
+func fullDisks(r *run) {
+	for _, folder := range smallDisks {
+		r.goesOn = append(r.goesOn, fullDisk(folder).name)
+		r.suffer(2*hold, fullDisk(folder))
+	}
+}
+
+// rollingRestart stops each node politely, and goes on as soon as it is ready again.
+func rollingRestart(r *run) {
+	r.goesOn = append(r.goesOn, "rolling restart")
+	r.suffer(0, fault{"rolling restart", false, everyNode.victims, func(r *run, all nodes) {
+		for _, n := range all {
+			r.note("restarting %s", n.Name)
+			r.mayDie[n] = true
+			n.Signal(syscall.SIGTERM)
+			r.await(n.Name+" to stop", func() bool { return !n.Running() })
+			r.await(n.Name+" to be ready", func() bool { return r.revive(n) })
+		}
+	}})
+}

@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/history"
+	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
+)
+
+var (
+	suite    = flag.String("suite", "", `"quick" or "full"`)
+	binary   = flag.String("binary", "", "the tidewater program (default: built from this tree)")
+	seed     = flag.Uint64("seed", 0, "of every random choice (default: a fresh one)")
+	keep     = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
+	clusters = flag.Int("clusters", max(1, runtime.NumCPU()/4), "how many run side by side; one keeps about three cores busy")
+)
+
+// scenario is a story told to one fresh cluster.
+type scenario struct {
+	name    string
+	quick   bool // CI runs it
+	options local.Options
+	before  func(*run) // the cluster starts
+	play    func(*run)
+}
+
+func TestFaults(t *testing.T) {
+	if *suite != "quick" && *suite != "full" {
+		t.Skip("run make faults, or pass -suite quick")
+	}
+	if *binary == "" {
+		*binary = localtest.Build(t)
+	}
+	if *seed == 0 {
+		*seed = rand.Uint64()
+	}
+	fmt.Printf("-seed %d\n", *seed)
+	totals, slots := &totals{gaps: map[string]history.Gaps{}, times: map[string]int{}}, make(chan struct{}, *clusters)
+	var running sync.WaitGroup
+	for _, s := range scenarios() {
+		if s.quick || *suite == "full" {
+			slots <- struct{}{}
+			running.Go(func() {
+				defer func() { <-slots }()
+				t.Run(s.name, func(t *testing.T) { perform(t, s, totals) })
+			})
+		}
+	}
+	running.Wait()
+	fmt.Print(totals)
+}
+
+// totals sums up the scenarios.
+type totals struct {
+	mu                            sync.Mutex // guards the rest
+	faults, calls, sought, missed int
+	gaps                          map[string]history.Gaps // the longest, by kind of fault
+	times                         map[string]int
+}
+
+func (t *totals) add(faults int, report *history.Report) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.faults, t.sought, t.missed = t.faults+faults, t.sought+report.Sought, t.missed+report.Missed
+	for _, n := range report.Outcomes {
+		t.calls += n
+	}
+	for _, f := range report.Faults {
+		if strings.Contains(f.Name, overlapMark) {
+			f.Name = "several at once"
+		}
+		gaps := t.gaps[f.Name]
+		gaps.Widen(f.Gaps)
+		t.gaps[f.Name] = gaps
+		t.times[f.Name]++
+	}
+}
+
+func (t *totals) String() string {
+	table := "\n" + history.GapHeader("Fault (times)")
+	for _, name := range slices.Sorted(maps.Keys(t.gaps)) {
+		table += t.gaps[name].Line(fmt.Sprintf("%s (%d)", name, t.times[name]))
+	}
+	return table + fmt.Sprintf("\n%d faults and %d calls, with -seed %d. %d of %d searches for a just-written row found it.\n",
+		t.faults, t.calls, *seed, t.sought-t.missed, t.sought)
+}
