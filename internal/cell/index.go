@@ -54,7 +54,7 @@ func New(metric vector.Metric, dim int, centres []float32) *Index {
 	}
 	x.arena.large = n >= largeCells
 	if metric != vector.IP && n > 0 {
-		copy(x.origin, centres[:dim])
+		vector.Middle(x.origin[:dim], n, func(c int) []float32 { return centres[c*dim:][:dim] })
 	}
 	for c := range n {
 		centre := x.centre(c)

@@ -68,7 +68,7 @@ func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
 		return rightAngle, 0
 	default:
 		distance = kernel.CodeL2(query, p.centre, s.code(r), r.step)
-		sigma = 2 * sqrt(distance) * (r.step*s.rounding + p.noise)
+		sigma = 2*sqrt(distance)*(r.step*s.rounding+p.noise) + roundoff*distance
 		sigma += float32(s.width) * p.noise * p.noise // even a distance of zero may be all noise
 		distance = max(0, distance-float32(s.width)*r.step*r.step/12)
 	}
@@ -83,18 +83,12 @@ const overflow = math.MaxFloat32 / 2
 // settle replaces the distances that are too doubtful with exact ones.
 func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.best.drain()
-	// A few rows always vie for the last places. Many more mean that the fine
-	// codes cannot tell them apart, as in a burst of near-duplicates.
-	ties := s.best.k/2 + 6
-	if s.thorough() {
-		ties = 0
-	}
-	hopeless := len(contenders) > s.best.k+ties
+	closeCall := s.closeCall(contenders)
 	for _, c := range contenders {
 		if !s.best.wants(c) || s.metric == vector.L2 && s.best.limit == 0 {
 			continue
 		}
-		if c.sigma > 0 && (hopeless || !s.precise(c)) {
+		if c.sigma > 0 && (c.distance+rankSigmas*c.sigma >= closeCall || !s.precise(c)) {
 			original := s.scratch[:len(s.query)]
 			if err := read(int(c.source), c.row, original); err != nil {
 				return err
@@ -105,6 +99,23 @@ func (s *Searcher) settle(read ReadOriginal) error {
 		s.best.add(c)
 	}
 	return nil
+}
+
+// closeCall returns the distance from which a contender's place in the result
+// is in enough doubt to be settled by its original.
+func (s *Searcher) closeCall(contenders []candidate) float32 {
+	k := s.best.k
+	// A few rows always vie for the last places, and it is not worth the disk
+	// to decide. Many more mean that the fine codes cannot tell them apart, as
+	// in a burst of near-duplicates.
+	hopeless := len(contenders) > k+k/2+6
+	from := infinity
+	if hopeless || s.thorough() {
+		for _, outsider := range contenders[min(k, len(contenders)):] {
+			from = min(from, outsider.distance-rankSigmas*outsider.sigma)
+		}
+	}
+	return from
 }
 
 func (s *Searcher) precise(c candidate) bool {

@@ -134,11 +134,13 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	return s.hits, nil
 }
 
-// thorough reports whether the search probes over a fifth of its indexes' cells,
-// where an ordinary one probes 4%. Either they are few, or the caller wants a
-// recall that more cells alone cannot give: the codes lose up to 0.7%. Such a
-// search takes no chances on short codes, and settles every close call.
-func (s *Searcher) thorough() bool { return 5*s.probed > s.cells }
+// thorough reports whether the search probes every cell, or so many that the
+// caller must want a recall that more cells alone cannot give: the codes lose
+// up to 0.7%. Such a search takes no chances on short codes, and settles every
+// close call. An ordinary one probes about 100 cells, 4% of its indexes'.
+func (s *Searcher) thorough() bool {
+	return s.probed == s.cells || s.probed > 300 && 5*s.probed > s.cells
+}
 
 // Work returns the work done since Reset.
 func (s *Searcher) Work() Work { return s.work }

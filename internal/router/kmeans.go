@@ -3,6 +3,7 @@ package router
 import (
 	"math/rand/v2"
 
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
@@ -26,7 +27,7 @@ type kmeans struct {
 
 func newKMeans(points matrix, rows []int32) *kmeans {
 	m := &kmeans{points: points, rows: rows, origin: make([]float32, points.width), rounded: make([]offset, len(rows))}
-	points.mean(m.origin, rows)
+	vector.Middle(m.origin, len(rows), func(i int) []float32 { return points.row(int(rows[i])) })
 	codes, exact := make([]int8, len(rows)*points.width), make([]float32, points.width)
 	for i, row := range rows {
 		m.rounded[i] = offset{code: codes[i*points.width:], exact: exact}

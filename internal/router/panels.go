@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
@@ -84,16 +85,9 @@ func padded(points []float32, dim int) matrix {
 func (m matrix) len() int            { return len(m.data) / m.width }
 func (m matrix) row(i int) []float32 { return m.data[i*m.width:][:m.width] }
 
-// mean sets dst to the mean of some rows. It sums their differences from the
-// first, so that data far from zero keeps its precision.
+// mean sets dst to the mean of some rows.
 func (m matrix) mean(dst []float32, rows []int32) {
-	first, difference := m.row(int(rows[0])), make([]float32, m.width)
-	clear(dst)
-	for _, i := range rows {
-		kernel.AddScaled(difference, m.row(int(i)), first, -1)
-		kernel.AddScaled(dst, dst, difference, 1/float32(len(rows)))
-	}
-	kernel.AddScaled(dst, dst, first, 1)
+	vector.Mean(dst, len(rows), func(i int) []float32 { return m.row(int(rows[i])) })
 }
 
 // sequence returns 0, 1, … n-1.

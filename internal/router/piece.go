@@ -11,11 +11,10 @@ import (
 // to make than a Table does, so keep it for as long as the centres stand.
 //
 // A piece holds its centres as a cell holds rows: as signs to scan and bytes to
-// rerank, of the rotated difference from their mean.
+// rerank, of the rotated difference from their middle.
 type Piece struct {
 	cells  int
-	origin []float32 // the mean of the centres, rotated
-	spread float32   // their mean squared distance from it
+	origin []float32 // the middle of the centres, rotated
 
 	blocks  []byte
 	codes   []int8
@@ -37,7 +36,7 @@ func NewPiece(dim int, centres []float32) *Piece {
 	}
 	rotation, residual, scratch := vector.RotationOf(width), make([]float32, width), make([]float32, width)
 	points := matrix{dim, centres}
-	points.mean(p.origin[:dim], sequence(n))
+	vector.Middle(p.origin[:dim], n, points.row)
 	for c := range n {
 		clear(residual)
 		kernel.AddScaled(residual, points.row(c), p.origin, -1)
@@ -46,7 +45,6 @@ func NewPiece(dim int, centres []float32) *Piece {
 		norm := float32(math.Sqrt(float64(code.Exact)))
 		kernel.SetBlock(p.blocks[c/kernel.Lanes*blockBytes:], c%kernel.Lanes, residual, code.Exact, norm)
 		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))
-		p.spread += code.Exact / float32(n)
 	}
 	rotation.Apply(p.origin, scratch)
 	return p

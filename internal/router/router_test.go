@@ -189,3 +189,36 @@ func TestTinyTables(t *testing.T) {
 		}
 	}
 }
+
+// One absurd row must not cost its neighbours their cells or their place in the table.
+func TestOutliersDoNotBlurTheRest(t *testing.T) {
+	const dim, rows = 32, 4000
+	for _, scale := range []float32{1e3, 1e11} {
+		points, clean := catalogue(0, rows, dim), catalogue(0, rows, dim)
+		for i := range dim {
+			points[i] *= scale
+		}
+		spread := func(rows []float32) (sum float32) {
+			centres, cells := Partition(rows, dim, Options{RowsPerCell: 50})
+			for i := 1; i < len(cells); i++ {
+				sum += vector.SquaredL2(rows[i*dim:][:dim], centres[int(cells[i])*dim:][:dim])
+			}
+			return sum
+		}
+		if got, want := spread(points), spread(clean); got > 1.05*want {
+			t.Errorf("scale %g: the cells' spread is %g, and %g without the outlier", scale, got, want)
+		}
+		_, centres := tableOver(vector.L2, clean, dim, 40)
+		var pieces []*Piece
+		for _, c := range centres {
+			pieces = append(pieces, NewPiece(dim, c))
+		}
+		pieces[0] = NewPiece(dim, slices.Concat(centres[0], points[:dim]))
+		table := NewTable(vector.L2, append(pieces, NewPiece(dim, points[:dim])))
+		for c := range len(centres[0]) / dim {
+			if got := table.Nearest(centres[0][c*dim:][:dim]); got.Region != 0 || got.Cell != uint32(c) {
+				t.Fatalf("scale %g: centre %d of region 0 goes to %v", scale, c, got)
+			}
+		}
+	}
+}

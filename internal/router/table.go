@@ -21,7 +21,7 @@ type Probe struct {
 	Distance float32 // roughly, from the query to the centre; smaller is nearer
 }
 
-// Table finds the cells near a vector. It scores every region by the mean of
+// Table finds the cells near a vector. It scores every region by the middle of
 // its centres, scans the signs of the centres in the nearest regions, and
 // reranks the best of those. It is immutable and safe for concurrent use.
 type Table struct {
@@ -48,13 +48,17 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 	}
 	width, lanes := len(pieces[0].origin), kernel.WholeLanes(len(pieces))
 	t.rotation, t.origin = vector.RotationOf(width), make([]float32, width)
+	filled := slices.DeleteFunc(slices.Clone(pieces), func(p *Piece) bool { return p.cells == 0 })
+	vector.Middle(t.origin, len(filled), func(i int) []float32 { return filled[i].origin })
 	t.squares = make([]float32, lanes)
+	var typical []float32
 	for r, p := range pieces {
-		share := float32(p.cells) / float32(t.cells)
-		kernel.AddScaled(t.origin, t.origin, p.origin, share)
-		t.squares[r] = kernel.Dot(p.origin, p.origin)
-		t.length += share * float32(math.Sqrt(float64(t.squares[r]+p.spread)))
+		if t.squares[r] = kernel.Dot(p.origin, p.origin); p.cells > 0 {
+			typical = append(typical, p.squares[p.cells/2])
+		}
 	}
+	slices.Sort(typical)
+	t.length = float32(math.Sqrt(float64(typical[len(typical)/2])))
 	t.regions.reset(width, len(pieces))
 	var scratch offset
 	for r, p := range pieces {
