@@ -18,6 +18,9 @@ const (
 	// sends at once; a busy one pays for a system call and two wake-ups per
 	// batch, not per message. journal/transport.md has the measurements.
 	linger = time.Millisecond
+	// maxLingers is how many times as long a connection waits when each wait
+	// gathers several messages. A lone caller in a loop never pays that.
+	maxLingers = 3
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
@@ -152,14 +155,14 @@ func (c *conn) run(socket net.Conn) error {
 
 func (c *conn) writeAll(w io.Writer) error {
 	var batch []byte
-	var lastWrite time.Time
+	var nextWrite time.Time
 	for {
 		select {
 		case <-c.ctx.Done():
 			return nil
 		case <-c.wake:
 		}
-		if wait := linger - time.Since(lastWrite); wait > 0 {
+		if wait := time.Until(nextWrite); wait > 0 {
 			time.Sleep(wait)
 		}
 		c.mu.Lock()
@@ -169,13 +172,13 @@ func (c *conn) writeAll(w io.Writer) error {
 			continue
 		}
 		frames := seal(batch)
-		lastWrite = time.Now()
+		nextWrite = time.Now().Add(linger * time.Duration(min(1+frames/2, maxLingers)))
 		if _, err := w.Write(batch); err != nil {
 			return err
 		}
 		c.metrics.wrote(frames, len(batch))
 		if len(batch) >= fullBatch {
-			lastWrite = time.Time{} // lingering would only cut throughput
+			nextWrite = time.Time{} // lingering would only cut throughput
 		}
 		if cap(batch) > keptBuffer {
 			batch = nil
