@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 )
@@ -80,6 +82,7 @@ func plan(o Options) (*Manifest, error) {
 			n.Argv = []string{
 				o.Binary, "node", "--name", name, "--roles", role, "--addr", n.Addr, "--dir", n.Dir,
 				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
+				"--cores", strconv.Itoa(cores(role, len(ports[role]))),
 			}
 			if role == "gateway" {
 				m.Gateways = append(m.Gateways, loopback(o.Port+i))
@@ -89,6 +92,17 @@ func plan(o Options) (*Manifest, error) {
 		}
 	}
 	return m, nil
+}
+
+// cores returns how many cores each of a role's nodes may use. Thirteen runtimes
+// that each think they own the machine spend a tenth of it waking idle threads.
+// No role needs more than three quarters of it, even in a bulk load.
+func cores(role string, nodes int) int {
+	share := 0.75
+	if role == "meta" {
+		share = 0
+	}
+	return max(2, int(math.Round(share*float64(runtime.GOMAXPROCS(0))/float64(nodes))))
 }
 
 // loadLayout reads the saved layout, grows it to the counts in o, and saves it.

@@ -28,6 +28,8 @@ type Config struct {
 	// LogReplicas is how many copies each log of a new collection gets. Zero
 	// means three, or one in a cluster of one.
 	LogReplicas int
+	// Cores is how many cores the node may keep busy. Zero means all.
+	Cores int
 }
 
 // AllRoles lists the roles.

@@ -42,6 +42,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err := c.complete(); err != nil {
 		return err
 	}
+	c.tuneProcess()
 	n := &node{Config: c, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	// Holding this port also keeps a second copy of the node away from its disk.

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
+)
+
+// indexNiceness gives an index node a third of a busy core's attention: enough
+// to keep sealing, and too little to delay the queries that share its machine.
+const indexNiceness = 5
+
+// tuneProcess makes the settings that belong to the whole process.
+func (c *Config) tuneProcess() {
+	if c.Cores > 0 {
+		runtime.GOMAXPROCS(c.Cores)
+	}
+	if slices.Equal(c.Roles, []string{cluster.Index}) {
+		lowerPriority()
+	}
+}
+
+// lowerPriority does what it can. On Linux each thread has its own priority, and
+// passes it on to the threads that it starts.
+func lowerPriority() {
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, indexNiceness)
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, indexNiceness)
+		}
+	}
+}
