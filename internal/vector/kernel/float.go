@@ -1,7 +1,7 @@
 package kernel
 
 // Dot returns the inner product of a and b.
-func Dot(a, b []float32) (sum float32) {
+func Dot(a, b []float32) float32 {
 	b = b[:len(a)]
 	switch isa {
 	case avx512:
@@ -9,14 +9,15 @@ func Dot(a, b []float32) (sum float32) {
 	case avx2:
 		return dotAVX2(a, b)
 	}
+	var sum float64 // one float32 would lose digits that many lanes keep
 	for i, x := range a {
-		sum += x * b[i]
+		sum += float64(x) * float64(b[i])
 	}
-	return sum
+	return float32(sum)
 }
 
 // SquaredL2 returns the squared Euclidean distance between a and b.
-func SquaredL2(a, b []float32) (sum float32) {
+func SquaredL2(a, b []float32) float32 {
 	b = b[:len(a)]
 	switch isa {
 	case avx512:
@@ -24,10 +25,11 @@ func SquaredL2(a, b []float32) (sum float32) {
 	case avx2:
 		return squaredL2AVX2(a, b)
 	}
+	var sum float64
 	for i, x := range a {
-		sum += (x - b[i]) * (x - b[i])
+		sum += float64((x - b[i]) * (x - b[i]))
 	}
-	return sum
+	return float32(sum)
 }
 
 // AddScaled sets dst to a + scale*b, over the length of a.
