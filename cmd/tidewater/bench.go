@@ -34,6 +34,7 @@ type benchOptions struct {
 	metricURLs []string
 	metric     string
 	search     bool
+	sweep      []float64
 	json       bool
 }
 
@@ -86,6 +87,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 
 	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
 	flags.BoolVar(&o.search, "search", false, "find the highest rate that passes, starting from --rate")
+	flags.Float64SliceVar(&o.sweep, "sweep", nil, "run at each of these `rates` in turn, on the same collection")
 	flags.BoolVar(&o.load.Soak, "soak", false, "delete as much as is inserted, by default until the catalogue is replaced three times")
 	flags.IntVar(&o.load.K, "k", 10, "rows a query asks for")
 	flags.DurationVar(&o.load.WarmUp, "warm-up", 15*time.Second, "load before the measured window")
@@ -95,7 +97,8 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
 	flags.BoolVar(&o.json, "json", false, "print JSON instead of a table")
 	command.MarkFlagsMutuallyExclusive("cluster", "address")
-	command.MarkFlagsMutuallyExclusive("search", "soak")
+	command.MarkFlagsMutuallyExclusive("search", "soak", "sweep")
+	command.MarkFlagsMutuallyExclusive("rate", "sweep")
 }
 
 func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) {
@@ -119,11 +122,22 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 	if o.search {
 		return o.runSearch(ctx, b, out, log)
 	}
-	report, err := b.Run(ctx, o.load)
-	if err != nil {
-		return err
+	if len(o.sweep) == 0 {
+		o.sweep = []float64{o.load.Rate}
 	}
-	return o.print(out, report, report.String(), report.Passed)
+	return o.runSweep(ctx, b, out)
+}
+
+// runSweep prints a report for each rate, whether or not the earlier ones passed.
+func (o *benchOptions) runSweep(ctx context.Context, b *bench.Bench, out io.Writer) (missed error) {
+	for _, o.load.Rate = range o.sweep {
+		report, err := b.Run(ctx, o.load)
+		if err != nil {
+			return err
+		}
+		missed = cmp.Or(missed, o.print(out, report, report.String(), report.Passed))
+	}
+	return missed
 }
 
 func (o *benchOptions) runSearch(ctx context.Context, b *bench.Bench, out, log io.Writer) error {

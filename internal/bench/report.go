@@ -21,6 +21,9 @@ type Report struct {
 	// RatePerCore is the number that matters: queries a second per core given.
 	RatePerCore     float64 `json:"queries_per_second_per_core"`
 	RatePerBusyCore float64 `json:"queries_per_second_per_busy_core"`
+	// WriteAmplification is the bytes written to the object store for each byte
+	// inserted, warm-up included. It is 0 if the server does not tell.
+	WriteAmplification float64 `json:"write_amplification"`
 
 	Window Period    `json:"window"`
 	Thirds [3]Period `json:"thirds"`

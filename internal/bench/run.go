@@ -76,6 +76,7 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	}
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
+	written := b.config.Target.written(ctx)
 	r := &run{Bench: b, load: load, tally: newTally(), began: time.Now()}
 	var (
 		monitor sync.WaitGroup
@@ -84,11 +85,20 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	monitor.Go(func() { series = r.monitor(ctx) })
 	r.dispatch(ctx, schedule)
 	monitor.Wait()
+	written = max(0, b.config.Target.written(ctx)-written)
 	b.queries = schedule.queries
 	if err := r.scoreRecall(ctx); err != nil {
 		return nil, err
 	}
-	return r.summarise(series), nil
+	report := r.summarise(series)
+	report.WriteAmplification = written / r.insertedBytes()
+	return report, nil
+}
+
+// insertedBytes returns the size of the keys and vectors that the run offers.
+func (r *run) insertedBytes() float64 {
+	rows := r.load.Rate * insertsPerQuery * (r.load.WarmUp + r.load.Duration).Seconds()
+	return rows * float64(8+4*r.source.Dim())
 }
 
 func (r *run) now() time.Duration { return time.Since(r.began) }

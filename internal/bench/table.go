@@ -90,6 +90,9 @@ func (r *Report) writeCosts(w *tabwriter.Writer) {
 	fmt.Fprintf(w, "all disks\t\t\t\t%.0f\n", p.DiskPerRow)
 	fmt.Fprintf(w, "object store\t\t\t\t%.0f\n", p.ObjectsPerRow)
 	fmt.Fprintf(w, "generator (not counted)\t%.2f\t%.3f\n", p.GeneratorCores, 1000*ratio(p.GeneratorCores, p.Rate))
+	if r.WriteAmplification > 0 {
+		fmt.Fprintf(w, "%.1f bytes written to the object store for each byte inserted\n", r.WriteAmplification)
+	}
 }
 
 func (r *Report) writeConditions(w *tabwriter.Writer) {

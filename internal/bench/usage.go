@@ -99,15 +99,40 @@ func allowedCores(pid int) (cores []int) {
 
 // scrape reads the standard process metrics from a Prometheus endpoint.
 func scrape(ctx context.Context, url string) (reading, error) {
+	metrics, err := readMetrics(ctx, url)
+	if err != nil {
+		return reading{}, err
+	}
+	cpu, ok := metrics["process_cpu_seconds_total"]
+	if !ok {
+		return reading{}, fmt.Errorf("%s has no process metrics", url)
+	}
+	return reading{at: time.Now(), cpu: cpu, memory: metrics["process_resident_memory_bytes"]}, nil
+}
+
+// written returns the bytes that the target's processes say they have written
+// to the object store, or 0 unless all of them answer.
+func (t Target) written(ctx context.Context) (bytes float64) {
+	for _, p := range t.Processes {
+		metrics, err := readMetrics(ctx, p.MetricsURL)
+		if err != nil {
+			return 0
+		}
+		bytes += metrics["tidewater_blob_written_bytes_total"]
+	}
+	return bytes
+}
+
+func readMetrics(ctx context.Context, url string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return reading{}, err
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return reading{}, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	metrics := make(map[string]float64)
@@ -117,9 +142,5 @@ func scrape(ctx context.Context, url string) (reading, error) {
 			metrics[name] = value
 		}
 	}
-	cpu, ok := metrics["process_cpu_seconds_total"]
-	if !ok {
-		return reading{}, fmt.Errorf("%s has no process metrics", url)
-	}
-	return reading{at: time.Now(), cpu: cpu, memory: metrics["process_resident_memory_bytes"]}, nil
+	return metrics, nil
 }
