@@ -54,4 +54,3 @@ func (a *arena) free() {
 	a.pages, a.current = nil, nil
 	a.bytes.Store(0)
 }
-
