@@ -31,10 +31,12 @@ type node struct {
 
 // parts are the pieces of a started node.
 type parts struct {
-	meta   *meta.Client
-	etcd   *meta.Server // or nil
-	roles  []role
-	stream interface{ LeaderOf() []string } // or nil
+	network *transport.Network
+	state   *cluster.State
+	meta    *meta.Client
+	etcd    *meta.Server // or nil
+	roles   []role
+	stream  interface{ LeaderOf() []string } // or nil
 }
 
 // Run runs a node until ctx ends or a role fails.
@@ -86,6 +88,7 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.persist(ctx, state.Refresh); err != nil {
 		return err
 	}
+	p.network, p.state = network, state
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
 	if err := n.addRoles(p, env); err != nil {
 		return err

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+const forceWarning = `Make one surviving replica a shard's only member. This is the last resort for a
+shard that has lost its majority for good: in every other case, bring the missing
+nodes back, even with empty disks, and the shard recovers by itself.
+
+What may be lost: any write, acknowledged or not, that had not reached this
+replica and is not yet sealed. Deletes too, so rows that were taken down can
+return. Stop the other replicas first; they discard their logs and join afresh.`
+
+func forceCommand() *cobra.Command {
+	var node string
+	var accepted bool
+	cmd := &cobra.Command{
+		Use:     "force-recover SHARD --node STATUS_URL",
+		Short:   "Make a shard that cannot recover carry on from one replica, perhaps losing writes",
+		Long:    forceWarning,
+		Example: "  tidewater force-recover listings/0 --node http://10.0.0.7:7531/status --accept-data-loss",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !accepted {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", forceWarning)
+				return errors.New("nothing was done; to go ahead, add --accept-data-loss")
+			}
+			forced, err := force(strings.TrimSuffix(node, "/status") + "/force/" + args[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Shard %s carries on from this replica, and has fenced %v.\n"+
+				"Every write up to %s (timestamp %d) is kept. Later ones may be lost:\nrepeat them, the takedowns first.\n",
+				args[0], forced.Fenced, forced.Certain.Time().UTC().Format(time.RFC3339Nano), uint64(forced.Certain))
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&node, "node", "", "the status URL of the surviving stream node")
+	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
+	cobra.CheckErr(cmd.MarkFlagRequired("node"))
+	return cmd
+}
+
+func force(url string) (forced protocol.Forced, err error) {
+	reply, err := (&http.Client{Timeout: 30 * time.Second}).Post(url, "", nil)
+	if err != nil {
+		return forced, err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(reply.Body)
+		return forced, errors.New(strings.TrimSpace(string(why)))
+	}
+	return forced, json.NewDecoder(reply.Body).Decode(&forced)
+}
