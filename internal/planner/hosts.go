@@ -105,6 +105,10 @@ func (p *Planner) watchHosts() {
 		p.moving.review()
 	}
 	for _, h := range p.hosts.all {
+		// With no view to prepare, a node has no way to show that it has recovered.
+		if h.err != nil && p.view.Number == 0 && p.publishing.next == nil && p.due(h.retry) {
+			h.err = nil
+		}
 		if down := h.err != nil && p.due(h.since.Add(downAfter)); down != h.down {
 			p.log.Info("query node changed state", "node", h.addr, "down", down, "error", h.err)
 			h.down = down

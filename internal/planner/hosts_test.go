@@ -93,3 +93,17 @@ func TestAJoiningNodeTakesItsShareAndLoadsItFirst(t *testing.T) {
 	share := w.loads()[transport.Addr("query-4")]
 	w.expect(share > total/6 && moved < total/3, "of %d rows, %d moved and the new node has %d", total, moved, share)
 }
+
+func TestQueryNodesThatAllFailedTheFirstViewAreTriedAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	pause := func(paused bool) {
+		for _, addr := range []transport.Addr{"query-1", "query-2", "query-3"} {
+			w.node(addr).paused = paused
+		}
+	}
+	pause(true)
+	w.insert(0, 50)
+	w.run(30 * time.Second)
+	pause(false)
+	w.untilSealed(30 * time.Second)
+}
