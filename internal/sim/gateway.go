@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
@@ -21,6 +22,7 @@ type gatewayNode struct {
 	*process
 	machine *snapshot.Machine
 	known   *view.View
+	pinned  []*view.View // by the reads under way, oldest first
 }
 
 // rows gives the time at which each live row was written.
@@ -44,7 +46,7 @@ func (g *gatewayNode) boot() {
 	g.wakeSoon()
 }
 
-func (g *gatewayNode) halt() { g.machine = nil }
+func (g *gatewayNode) halt() { g.machine, g.pinned = nil, nil }
 
 // stop ends the gateway cleanly.
 func (g *gatewayNode) stop() {
@@ -57,7 +59,11 @@ func (g *gatewayNode) stop() {
 func (g *gatewayNode) learn() {
 	g.known = g.view
 	g.machine.SetMembers(g.collection().Shards)
-	g.machine.Trim(g.known.Floor)
+	floor := g.known.Floor
+	if len(g.pinned) > 0 {
+		floor = min(floor, g.pinned[0].Frontier)
+	}
+	g.machine.Trim(floor)
 }
 
 func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
@@ -98,7 +104,10 @@ func (g *gatewayNode) query(want snapshot.Freshness, done func(answer, error)) {
 				return
 			}
 			pinned := g.known
+			g.pinned = append(g.pinned, pinned)
 			g.later(g.upTo(5*time.Millisecond), func() {
+				i := slices.Index(g.pinned, pinned)
+				g.pinned = slices.Delete(g.pinned, i, i+1)
 				a, err := g.read(pinned, at)
 				if err == nil {
 					g.model.checkAnswer(want, sent, a)
