@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// The Go runtime collects only when the heap grows, or every two minutes, and
+// returns free pages slowly. So a node that has finished a burst of work, such as
+// a bulk load, would keep gigabytes of garbage. journal/memory.md has the figures.
+const (
+	heapCheckEvery = time.Second
+	// A heap that has gone uncollected for firstLull is collected. The wait doubles
+	// each time that frees little, so an idle node soon does no more than the runtime would.
+	firstLull = 3 * time.Second
+	// spareHeap is not worth a collection.
+	spareHeap = 32 << 20
+)
+
+// heapReading is the state of the Go heap at one moment.
+type heapReading struct {
+	cycles   uint64 // collections so far
+	resident uint64 // bytes, in use or free
+	goal     uint64 // the size at which the next collection is due
+}
+
+func readHeap() heapReading {
+	s := []metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(s)
+	return heapReading{cycles: s[0].Value.Uint64(), goal: s[1].Value.Uint64(), resident: s[2].Value.Uint64() + s[3].Value.Uint64()}
+}
+
+// heapKeeper decides when memory should go back to the system.
+type heapKeeper struct {
+	cycles      uint64
+	quiet, lull time.Duration // time without a collection, and how much to allow
+	oversized   time.Duration // time with far more pages than the heap may grow into
+}
+
+// due takes a reading every heapCheckEvery, and reports whether to collect now.
+func (k *heapKeeper) due(h heapReading) bool {
+	k.quiet, k.oversized = k.quiet+heapCheckEvery, k.oversized+heapCheckEvery
+	if h.cycles != k.cycles {
+		k.cycles, k.quiet, k.lull = h.cycles, 0, firstLull
+	}
+	if h.resident < h.goal+h.goal/2+spareHeap {
+		k.oversized = 0
+	}
+	return k.oversized >= firstLull || k.quiet >= k.lull && h.resident > spareHeap
+}
+
+// collected takes readings from either side of a collection that due asked for.
+func (k *heapKeeper) collected(before, after heapReading) {
+	k.cycles, k.quiet, k.oversized = after.cycles, 0, 0
+	if k.lull *= 2; after.resident < before.resident/2 {
+		k.lull = firstLull
+	}
+}
+
+// keepHeap gives back the memory that bursts of work leave behind, until ctx ends.
+func keepHeap(ctx context.Context) {
+	ticker := time.NewTicker(heapCheckEvery)
+	defer ticker.Stop()
+	for k := (heapKeeper{lull: firstLull}); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if before := readHeap(); k.due(before) {
+			debug.FreeOSMemory()
+			k.collected(before, readHeap())
+		}
+	}
+}
