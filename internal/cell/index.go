@@ -19,7 +19,8 @@ import (
 )
 
 // Index holds the rows of one region. One goroutine at a time may Add, while
-// any number search. Rows are never removed: a search hides them instead.
+// any number search. Rows are never removed: a search hides them, or Repack
+// leaves them behind.
 type Index struct {
 	layout
 	metric   vector.Metric

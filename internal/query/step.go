@@ -60,9 +60,11 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	// A preloaded region that falls behind only makes its Prepare slower.
 	_ = f.advance(applying, p.preloaded, p.published, p.published)
 	expiring := f.views.expire(p.published, time.Now())
-	draining := f.closeUnused()
+	snapshots, draining := f.views.inUse()
+	f.closeUnused(snapshots)
+	shedding := f.shelf.Shed(slices.Collect(maps.Values(p.regions)), snapshots)
 	f.report(p)
-	return more || expiring || draining || len(p.preloaded) > 0
+	return more || expiring || draining || shedding || len(p.preloaded) > 0
 }
 
 // plan settles which regions are wanted, discards the rest and loads the missing.
@@ -142,10 +144,14 @@ func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, pub
 	return f.shelf.Advance(ctx, regions, v, published.Frontier)
 }
 
-// closeUnused frees the discarded regions that no read can reach, and reports
-// whether a read is holding anything up.
-func (f *follower) closeUnused() (draining bool) {
-	inUse, draining := f.views.inUse()
+// closeUnused frees the discarded regions that none of the snapshots has.
+func (f *follower) closeUnused(snapshots []*sealed.Snapshot) {
+	inUse := map[*sealed.Region]bool{}
+	for _, s := range snapshots {
+		for r := range s.Regions() {
+			inUse[r] = true
+		}
+	}
 	var unused []*sealed.Region
 	f.discarded = slices.DeleteFunc(f.discarded, func(r *sealed.Region) bool {
 		if !inUse[r] {
@@ -161,7 +167,6 @@ func (f *follower) closeUnused() (draining bool) {
 			f.wake.raise()
 		})
 	}
-	return draining
 }
 
 func (f *follower) report(p plan) {

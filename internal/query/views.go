@@ -125,18 +125,14 @@ func (s *views) retireAll() {
 	}
 }
 
-// inUse returns the regions that some read may touch, now or later, and whether a
-// retired view is still pinned.
-func (s *views) inUse() (regions map[*sealed.Region]bool, draining bool) {
+// inUse returns the snapshots that some read may touch, now or later, and whether a
+// retired one is still pinned.
+func (s *views) inUse() (snapshots []*sealed.Snapshot, draining bool) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.retired = slices.DeleteFunc(s.retired, func(v *servedView) bool { return v.pins.Load() == 0 })
-	all, draining := slices.AppendSeq(slices.Clone(s.retired), maps.Values(s.byStamp)), len(s.retired) > 0
-	s.mu.Unlock()
-	regions = map[*sealed.Region]bool{}
-	for _, v := range all {
-		for r := range v.Regions() {
-			regions[r] = true
-		}
+	for _, v := range slices.AppendSeq(slices.Clone(s.retired), maps.Values(s.byStamp)) {
+		snapshots = append(snapshots, v.Snapshot)
 	}
-	return regions, draining
+	return snapshots, len(s.retired) > 0
 }

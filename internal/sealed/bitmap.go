@@ -14,6 +14,20 @@ func (b bitmap) add(row uint32) { b[row/64] |= 1 << (row % 64) }
 
 func (b bitmap) remove(row uint32) { b[row/64] &^= 1 << (row % 64) }
 
+// include adds the rows of other, for which b must have room.
+func (b bitmap) include(other bitmap) {
+	for i, word := range other {
+		b[i] |= word
+	}
+}
+
+func (b bitmap) count() (n int) {
+	for _, word := range b {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
 // copyFor returns a copy of b with room for that many rows.
 func (b bitmap) copyFor(rows uint32) bitmap {
 	c := make(bitmap, (rows+63)/64)

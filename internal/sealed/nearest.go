@@ -32,11 +32,12 @@ func (r *Reader) nearest(ctx context.Context) error {
 			}
 			continue
 		}
+		s.codes = s.region.pinCodes()
 		cells, err := r.cellsOf(s)
 		if err != nil {
 			return err
 		}
-		r.searcher.Scan(s.region.cells, cells, s.accept)
+		r.searcher.Scan(s.codes.Index, cells, s.accept)
 		r.scanned = append(r.scanned, s)
 		s.region.probes.Add(uint64(len(cells)))
 		if pending += len(cells); pending > budget {
@@ -68,7 +69,7 @@ func (r *Reader) finishSlice(ctx context.Context) error {
 // cellsOf returns the cells to search in a region, checked: they came over the
 // network, and one named twice would give its rows twice.
 func (r *Reader) cellsOf(s *source) ([]uint32, error) {
-	n := s.region.cells.Cells()
+	n := s.codes.Cells()
 	if len(s.cells) == 0 {
 		for len(r.cells) < n {
 			r.cells = append(r.cells, uint32(len(r.cells)))

@@ -56,6 +56,7 @@ type Reader struct {
 type source struct {
 	*part
 	cells   []uint32 // to search; none means all
+	codes   *codes   // pinned, if the read has needed them
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
 	accept  func(row uint32) bool
@@ -124,7 +125,10 @@ func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 
 func (r *Reader) forget() {
 	for _, s := range r.sources[:r.asked] {
-		r.bySlot[s.region.slot], s.part, s.visible = nil, nil, nil
+		if s.codes != nil {
+			s.codes.unpin()
+		}
+		r.bySlot[s.region.slot], s.part, s.visible, s.codes = nil, nil, nil, nil
 	}
 	r.asked, r.q = 0, nil
 }

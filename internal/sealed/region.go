@@ -22,12 +22,14 @@ type Region struct {
 	file       string
 	normalized bool
 	metric     vector.Metric // of the codes
-	cells      *cell.Index
+	codes      atomic.Pointer[codes]
 	originals  *originals
 	probes     atomic.Uint64
 	damaged    atomic.Bool
 
 	columns columns
+	shed    int      // rows that have no codes any more
+	spent   []*codes // replaced, but perhaps still being searched
 	// settled is the newest version that every view to come descends from.
 	settled *version
 	// tentative are later versions, oldest first, for views that may never be published.
@@ -74,10 +76,12 @@ func (s *Shelf) newRegion(spec *view.Region, centres []float32, metric vector.Me
 		s.returnSlot(slot)
 		return nil, err
 	}
-	return &Region{
+	r := &Region{
 		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: metric, originals: originals,
-		cells: cell.New(metric, dim, centres), columns: newColumns(s.schema),
-	}, nil
+		columns: newColumns(s.schema),
+	}
+	r.codes.Store(&codes{Index: cell.New(metric, dim, centres)})
+	return r, nil
 }
 
 // encoding returns the metric for a region's codes. That is the collection's own,
@@ -108,7 +112,7 @@ func (r *Region) damage(err error) error {
 }
 
 // Bytes returns the memory that the region holds. It must not race with Advance.
-func (r *Region) Bytes() int64 { return r.cells.Bytes() + r.columns.bytes() }
+func (r *Region) Bytes() int64 { return r.codes.Load().Bytes() + r.columns.bytes() }
 
 // Close frees the region at once, so no snapshot that has it may still be read.
 func (r *Region) Close() {
@@ -122,7 +126,9 @@ func (r *Region) Close() {
 }
 
 func (r *Region) free() {
-	r.cells.Close()
+	for _, c := range append(r.spent, r.codes.Load()) {
+		c.Close()
+	}
 	r.columns.free()
 	r.originals.remove()
 }
@@ -138,11 +144,11 @@ const floatsPerWrite = 1 << 16
 
 // append adds all of b, or none of it.
 func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err error) {
-	dim, first := r.originals.dim, r.columns.rows
+	dim, first, codes := r.originals.dim, r.columns.rows, r.codes.Load()
 	switch {
 	case ctx.Err() != nil || b.Len() == 0:
 		return ctx.Err()
-	case b.Dim() != dim || int(slices.Max(b.Cells)) >= r.cells.Cells():
+	case b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
 		return fmt.Errorf("%w: rows for %s do not fit its cells", segment.ErrDamaged, r.file)
 	case int(first)+b.Len() > maxRows:
 		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
@@ -158,7 +164,7 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err
 	for i, key := range b.Keys {
 		row := first + uint32(i)
 		r.columns.append(key, b.Attrs[i])
-		r.cells.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
+		codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
 		r.shelf.keys.add(key, placeOf(r.slot, row))
 		a.step()
 	}

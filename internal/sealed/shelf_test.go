@@ -102,3 +102,41 @@ func TestAQuickReaderSearchesWithoutAllocatingAndLeavesLongReads(t *testing.T) {
 		}
 	}
 }
+
+func TestSheddingSparesWhatAnyReadCanSee(t *testing.T) {
+	shelf, regions, old := twoRegions(t)
+	must(t, shelf.Advance(t.Context(), regions, old, 2))
+	var changed []segment.Changed
+	for key := range int64(400) {
+		changed = append(changed, segment.Changed{Key: schema.Key{Int: key}, Time: 3})
+	}
+	must(t, segment.WriteDelta(t.Context(), shelf.host.store, "e", changed, nil))
+	next := *old
+	next.Frontier, next.Deltas = 3, append(next.Deltas, view.Delta{File: "e", After: 2, Through: 3})
+	before := shelf.Snapshot(regions, old)
+	must(t, shelf.Advance(t.Context(), regions, &next, 3))
+	after := shelf.Snapshot(regions, &next)
+	finds := func(s *Snapshot, key int64) bool {
+		result, err := new(Reader).Read(t.Context(), s, &protocol.ReadSealed{
+			Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: data.Row(uint64(key)), Limit: 1},
+		})
+		must(t, err)
+		return result.Hits[0].Key.Int == key
+	}
+
+	full := regions[0].Bytes()
+	if shelf.Shed(regions, []*Snapshot{before, after}); !finds(before, 100) || finds(after, 100) {
+		t.Error("shedding changed what a view shows")
+	}
+	pinned := regions[0].pinCodes()
+	if !shelf.Shed(regions, []*Snapshot{after}) || pinned.Bytes() < full/2 {
+		t.Error("codes were freed under a search")
+	}
+	pinned.unpin()
+	if shelf.Shed(regions, []*Snapshot{after}) || regions[0].Bytes() > full/2 {
+		t.Errorf("a region that lost two thirds of its rows went from %d to %d bytes", full, regions[0].Bytes())
+	}
+	if !finds(after, 450) || !finds(after, 1050) {
+		t.Error("a live row was shed")
+	}
+}

@@ -52,6 +52,14 @@ func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
 	}
 }
 
+// CopyLane copies one vector from a lane of one block to a lane of another.
+func CopyLane(dst []byte, to int, src []byte, from int) {
+	copy(dst[4*to:][:4], src[4*from:][:4])
+	for at := blockHeader; at < len(src); at += Lanes {
+		dst[at+to] = src[at+from]
+	}
+}
+
 // BuildTables tabulates the sums of every subset of each four coordinates.
 func BuildTables(tables []byte, query []int8) {
 	tables = tables[:TableBytes(len(query))]

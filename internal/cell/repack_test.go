@@ -1,0 +1,52 @@
+package cell
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+func TestRepackingAnswersLikeHiding(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	rows := around(r, 5000, make([]float32, 64), 1)
+	x := New(vector.L2, 64, slices.Concat(rows[:4]...))
+	defer x.Close()
+	for i, row := range rows {
+		x.Add(r.IntN(3), uint32(i), row)
+	}
+	keep := func(row uint32) bool { return row%3 != 0 }
+	packed := x.Repack(keep)
+	defer packed.Close()
+	search := func(x *Index, query []float32, accept func(uint32) bool) []Hit {
+		var s Searcher
+		s.Reset(query, vector.L2, 5)
+		s.Scan(x, allCells, accept)
+		hits, _ := s.Finish(func(_ int, row uint32, dst []float32) error {
+			copy(dst, rows[row])
+			return nil
+		})
+		return hits
+	}
+	for _, query := range rows[:300] {
+		got, want := search(packed, query, nil), search(x, query, keep)
+		if !slices.EqualFunc(got, want, func(a, b Hit) bool { return a.Row == b.Row }) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func BenchmarkRepack(b *testing.B) {
+	const cells, rows = 160, 40_000
+	r, vec := rand.New(rand.NewPCG(2, 2)), make([]float32, 128)
+	x := New(vector.L2, 128, make([]float32, cells*128))
+	defer x.Close()
+	for i := range rows {
+		x.Add(r.IntN(cells), uint32(i), vec)
+	}
+	for b.Loop() {
+		x.Repack(func(row uint32) bool { return row%25 != 0 }).Close()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rows, "ns/row")
+}
