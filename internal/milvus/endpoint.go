@@ -25,6 +25,9 @@ const (
 	// callBytes is what a call is charged on top of its request, for its stack and
 	// its stream. It bounds the number of small calls: about 16,000 reads.
 	callBytes = 16 << 10
+	// maxFields keeps a request near the size that it was admitted at: an empty
+	// column is 2 bytes on the wire, and over 100 once decoded.
+	maxFields = 1 << 16
 )
 
 // lane bounds the memory of one kind of call. When it is full, calls are
@@ -137,11 +140,26 @@ func (e *endpoint) failed(err error) proto.Message {
 }
 
 func decode(body []byte, into proto.Message) error {
+	if len(body) > 2*maxFields && countFields(body) > maxFields {
+		return invalid("a %s has over %d entries", into.ProtoReflect().Descriptor().Name(), maxFields)
+	}
 	// Template values nest as deep as a client likes.
 	if err := (proto.UnmarshalOptions{RecursionLimit: 32}).Unmarshal(body, into); err != nil {
 		return invalid("malformed protobuf for %s: %v", into.ProtoReflect().Descriptor().Name(), err)
 	}
 	return checkKnown(into)
+}
+
+// countFields counts the top-level fields of a message, as far as it is well formed.
+func countFields(body []byte) (n int) {
+	for ; len(body) > 0; n++ {
+		_, _, size := protowire.ConsumeField(body)
+		if size < 0 {
+			break
+		}
+		body = body[size:]
+	}
+	return n
 }
 
 // checkKnown refuses a message in which a newer client has set an option that

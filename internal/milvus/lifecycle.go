@@ -122,7 +122,6 @@ func (s *server) hasCollection(ctx context.Context, r *milvuspb.HasCollectionReq
 
 func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
 	reply := &milvuspb.ShowCollectionsResponse{Status: success}
-	//lint:ignore SA1019 the Node SDK still asks for loading progress by these fields
 	names, onlyLoaded := r.CollectionNames, r.Type == milvuspb.ShowType_InMemory
 	for _, def := range s.gateway.Catalog(ctx).Collections {
 		c, err := s.collections.get(def, newCollection)
@@ -138,7 +137,6 @@ func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollection
 		reply.CreatedUtcTimestamps = append(reply.CreatedUtcTimestamps, c.createdMillis())
 		reply.ShardsNum = append(reply.ShardsNum, int32(len(c.Shards)))
 		if onlyLoaded {
-			//lint:ignore SA1019 as above
 			reply.InMemoryPercentages = append(reply.InMemoryPercentages, 100)
 			reply.QueryServiceAvailable = append(reply.QueryServiceAvailable, true)
 		}

@@ -54,6 +54,7 @@ func badRequests() []badRequest {
 		insert("partition", func(r *milvuspb.InsertRequest) { r.PartitionName = "p" }),
 		insert("num_rows", func(r *milvuspb.InsertRequest) { r.NumRows = 3 }),
 		insert("batch", func(r *milvuspb.InsertRequest) { r.NumRows = math.MaxUint32 }),
+		insert("entries", func(r *milvuspb.InsertRequest) { r.FieldsData = slices.Repeat([]*schemapb.FieldData{{}}, maxFields) }),
 		insert("schema mismatch", func(r *milvuspb.InsertRequest) { r.SchemaTimestamp = 1 }),
 		insert(`"id" is missing`, func(r *milvuspb.InsertRequest) { r.FieldsData = r.FieldsData[1:] }),
 		insert(`"vector" is missing`, func(r *milvuspb.InsertRequest) { r.FieldsData = r.FieldsData[:1] }),
@@ -147,7 +148,9 @@ func FuzzHandlers(f *testing.F) {
 	methods := slices.Sorted(maps.Keys(s.handlers()))
 	for _, c := range append(badRequests(), badRequest{"Insert", validInsert(nil), ""},
 		badRequest{"Search", validSearch(func(r *milvuspb.SearchRequest) { r.OutputFields = []string{"title", "n"} }), ""}) {
-		f.Add(uint8(slices.Index(methods, c.method)), marshal(c.request))
+		if body := marshal(c.request); len(body) < 1000 { // large seeds slow the fuzzer down
+			f.Add(uint8(slices.Index(methods, c.method)), body)
+		}
 	}
 	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
 		g, s := newStub(t)
