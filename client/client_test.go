@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -123,5 +125,32 @@ func TestSessionTracksWritesAndReads(t *testing.T) {
 		if got, err := collection.Get(t.Context(), []int64{1}, Options{}); err != nil || got.Snapshot != want {
 			t.Errorf("the read asked for %d (%v), want %d", got.Snapshot, err, want)
 		}
+	}
+}
+
+func TestColumnsRoundTrip(t *testing.T) {
+	c := &Collection[string]{
+		key: &schemapb.FieldSchema{Name: "id", DataType: schemapb.DataType_VarChar}, vector: &schemapb.FieldSchema{Name: "v"}, dynamic: true,
+	}
+	fields := map[string]any{"Bool": true, "Int8": int32(1), "Int64": int64(1<<63 - 1), "Float": float32(0.1), "Double": 0.1, "VarChar": "é", "JSON": []any{"a"}}
+	for name := range fields {
+		c.scalars = append(c.scalars, &schemapb.FieldSchema{Name: name, DataType: schemapb.DataType(schemapb.DataType_value[name])})
+	}
+	fields["undeclared"] = json.Number("9007199254740993")
+	rows := []Row[string]{{Key: "empty", Vector: []float32{1, 2}}, {Key: "full", Vector: []float32{3, 4}, Fields: fields}}
+
+	columns, err := c.columns(rows)
+	if err != nil {
+		t.Fatal(err)
+	}
+	columns[len(columns)-1].IsDynamic = true // as a gateway marks it
+	hits, err := c.hits([]string{"empty", "full"}, columns)
+	if want := []Hit[string]{{Row: rows[0]}, {Row: rows[1]}}; err != nil || !reflect.DeepEqual(hits, want) {
+		t.Errorf("got %v, %v; want %v", hits, err, want)
+	}
+
+	fields["Int64"] = 1.5
+	if _, err := c.columns(rows); !errors.Is(err, ErrRefused) {
+		t.Errorf("1.5 in an integer field gives %v", err)
 	}
 }
