@@ -3,27 +3,31 @@ package protocol
 import "time"
 
 const (
-	// pace is the time between rounds of messages under load. A strong query
-	// waits for two or three rounds and a delete for four, well inside their 80
-	// and 150 ms, and a round costs about the same however much it carries.
-	pace = 5 * time.Millisecond
-	// burst is how many rounds may follow one another at once after a lull:
-	// enough for a write and then a strong query.
-	burst = 4
+	// itemPause is the pause that each write or query in a round earns. Waiting
+	// gathers nothing from a lone client, which so gets 400 rounds a second.
+	itemPause = 2500 * time.Microsecond
+	// credit is how much pause a lull pays for in advance: enough for a write and
+	// then a strong query to go through at once.
+	credit = 3 * itemPause
 )
 
 // Pacer spaces out a sender's rounds, so that work gathers into batches under
-// load and leaves at once otherwise. Times are elapsed, from any origin.
-type Pacer struct{ paidUntil time.Duration }
+// load and leaves at once otherwise. A round costs about the same however much
+// it carries. Times are elapsed, from any origin.
+type Pacer struct {
+	// Longest is the pause between rounds under load.
+	Longest   time.Duration
+	paidUntil time.Duration
+}
 
 // Next returns the earliest time of the next round.
-func (p *Pacer) Next() time.Duration { return p.paidUntil - (burst-1)*pace }
+func (p *Pacer) Next() time.Duration { return p.paidUntil - credit }
 
-// Take reports whether a round may start now, and counts it if so.
-func (p *Pacer) Take(now time.Duration) bool {
+// Take reports whether a round of so many items may start now, and counts it if so.
+func (p *Pacer) Take(now time.Duration, items int) bool {
 	if now < p.Next() {
 		return false
 	}
-	p.paidUntil = max(p.paidUntil, now) + pace
+	p.paidUntil = max(p.paidUntil, now) + min(time.Duration(max(items, 1))*itemPause, p.Longest)
 	return true
 }

@@ -63,15 +63,16 @@ func FuzzFeed(f *testing.F) {
 
 func FuzzRaft(f *testing.F) { fuzzMessage(f, &Raft{Wall: 1, Data: []byte{2}}) }
 
-func TestPacerAllowsABurstAndThenItsPace(t *testing.T) {
-	var p Pacer
-	rounds := 0
-	for now := time.Hour; now < time.Hour+100*pace; now += pace / 10 {
-		for p.Take(now) {
-			rounds++
+func TestPacerSlowsOnlyRoundsThatGatherWork(t *testing.T) {
+	for items, want := range map[int]int{0: 403, 1: 403, 2: 202, 50: 101} {
+		p, rounds := Pacer{Longest: 10 * time.Millisecond}, 0
+		for now := time.Hour; now < time.Hour+time.Second; now += time.Millisecond / 10 {
+			for p.Take(now, items) {
+				rounds++
+			}
 		}
-	}
-	if rounds != 100+burst-1 {
-		t.Errorf("%d rounds in 100 paces", rounds)
+		if rounds != want {
+			t.Errorf("%d rounds of %d items in a second, want %d", rounds, items, want)
+		}
 	}
 }

@@ -12,6 +12,10 @@ import (
 )
 
 const (
+	// roundEvery is the pause between commits under load. Each costs three syncs
+	// and a dozen messages, and a strong query waits for one or two of them.
+	// journal/snapshots-and-ticks.md has the measurements.
+	roundEvery = 10 * time.Millisecond
 	// idleTickEvery keeps an idle shard's snapshots near the wall clock. Idle
 	// ticks bear whole multiples of it, so that shards agree on T by themselves
 	// and barriers need ask for no more.
@@ -71,7 +75,7 @@ type confirmation struct {
 // leader, which cannot have been asked for later than this election.
 func newLeader(r *Replica, term uint64, now Now) *leader {
 	l := &leader{
-		Replica: r, term: term, stamped: r.newest,
+		Replica: r, term: term, stamped: r.newest, pacer: protocol.Pacer{Longest: roundEvery},
 		ids: make(map[[16]byte]hlc.Timestamp, len(r.retries)), deleted: map[schema.Key]hlc.Timestamp{},
 	}
 	for _, x := range r.retries {
@@ -122,7 +126,7 @@ func (l *leader) hasWork() bool {
 // proposed after a probe arrived proves the lead just as a ReadIndex does, so
 // under load barriers cost the replicas no messages.
 func (l *leader) round(now Now) {
-	if !l.hasWork() || !l.pacer.Take(now.Elapsed) {
+	if !l.hasWork() || !l.pacer.Take(now.Elapsed, len(l.queue)) {
 		return
 	}
 	probes := l.takeProbes()

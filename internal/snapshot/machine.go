@@ -17,6 +17,10 @@ import (
 // never is later than any elapsed time.
 const never time.Duration = math.MaxInt64
 
+// requestEvery is the pause between requests to a shard under load. It is shorter
+// than the shard's own, since a request is cheaper than a commit.
+const requestEvery = 5 * time.Millisecond
+
 var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the collection")
 
 // Machine makes a gateway's decisions about one collection. It has no clock,
@@ -50,7 +54,7 @@ type Machine struct {
 // NewMachine returns a Machine whose mirrors hold the writes above floor. The
 // holder must never have been used before.
 func NewMachine(c *catalog.Collection, floor hlc.Timestamp, holder protocol.Holder, send protocol.Send) *Machine {
-	m := &Machine{holder: holder, send: send}
+	m := &Machine{holder: holder, send: send, pacer: protocol.Pacer{Longest: requestEvery}}
 	for i, shard := range c.Shards {
 		m.links = append(m.links, &link{
 			id: catalog.ShardID{Collection: c.ID, Index: i}, name: c.ShardName(i), members: shard.Members,
@@ -114,7 +118,7 @@ func (m *Machine) Step(now time.Duration) (wake time.Duration) {
 		return never
 	}
 	deadline := min(m.expireQueries(now), m.expireCalls(now))
-	if m.due() <= now && m.pacer.Take(now) {
+	if m.due() <= now && m.pacer.Take(now, m.waiting()) {
 		// Shards are probed together, which makes barriers complete sooner and
 		// lets messages to one node share a packet.
 		background := false
@@ -126,6 +130,15 @@ func (m *Machine) Step(now time.Duration) (wake time.Duration) {
 		}
 	}
 	return min(deadline, max(m.due(), m.pacer.Next()))
+}
+
+// waiting returns how many queries and writes a round of requests would serve.
+func (m *Machine) waiting() int {
+	writes := 0
+	for _, l := range m.links {
+		writes = max(writes, len(l.queued))
+	}
+	return len(m.queries) + writes
 }
 
 // due returns when some shard next needs a request.
