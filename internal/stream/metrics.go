@@ -12,7 +12,7 @@ import (
 
 type metrics struct {
 	elections, trims prometheus.Counter
-	deleteWait       prometheus.Histogram
+	deleteWait, sync prometheus.Histogram
 }
 
 func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*runner) *metrics {
@@ -27,6 +27,10 @@ func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*r
 		}),
 		deleteWait: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_stream_delete_wait_seconds", Help: "How long committed deletes waited for the gateways.",
+			Buckets: prometheus.ExponentialBuckets(time.Millisecond.Seconds()/2, 2, 13),
+		}),
+		sync: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidewater_stream_sync_seconds", Help: "How long a batch of log entries took to write and sync.",
 			Buckets: prometheus.ExponentialBuckets(time.Millisecond.Seconds()/2, 2, 13),
 		}),
 	}

@@ -121,7 +121,9 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	var disk sync.WaitGroup
 	disk.Go(func() {
 		for w := range writes {
+			began := time.Now()
 			w.Do()
+			r.server.metrics.sync.Observe(time.Since(began).Seconds())
 			r.offer(0, func(*shard.Replica, shard.Now) { log.Written(w) })
 		}
 	})
