@@ -28,6 +28,9 @@ func TestSeeds(t *testing.T) {
 	if *seedCount == 1 {
 		trace = os.Stdout
 	}
+	if testing.Short() {
+		*seedCount = min(*seedCount, 8) // The race detector makes a seed take seconds.
+	}
 	var (
 		runs    errgroup.Group
 		mu      sync.Mutex // guards counts and slowest
