@@ -109,7 +109,7 @@ type Bench struct {
 }
 
 // Open creates and loads the collection, and waits until the server has
-// indexed it and gone quiet.
+// indexed it and gone quiet. A reused collection is left as churn has made it.
 func Open(ctx context.Context, config Config) (*Bench, error) {
 	b := &Bench{config: config}
 	if err := b.restore(); err != nil {
@@ -124,13 +124,7 @@ func Open(ctx context.Context, config Config) (*Bench, error) {
 		return nil, err
 	}
 	b.report(Loading, nil, "collection %q, seed %d", b.config.Collection, b.config.Catalogue.Seed)
-	if b.ledger == nil {
-		err = b.load(ctx)
-	}
-	if err == nil {
-		err = b.settle(ctx)
-	}
-	if err != nil {
+	if err := b.prepare(ctx); err != nil {
 		return nil, errors.Join(err, b.driver.close())
 	}
 	return b, nil

@@ -20,6 +20,21 @@ const (
 	quietShare = 0.2
 )
 
+func (b *Bench) prepare(ctx context.Context) error {
+	if b.ledger == nil {
+		if err := b.load(ctx); err != nil {
+			return err
+		}
+		if err := b.settle(ctx); err != nil {
+			return err
+		}
+	}
+	if err := await(ctx, b.driver.serve); err != nil {
+		return fmt.Errorf("loading segments: %w", err)
+	}
+	return b.awaitQuiet(ctx)
+}
+
 // load fills a new collection with the catalogue's first rows.
 func (b *Bench) load(ctx context.Context) error {
 	rows := b.config.Catalogue.Rows
@@ -82,14 +97,13 @@ func (b *Bench) settle(ctx context.Context) error {
 		{"indexing", b.driver.index},
 		{"compacting", b.driver.compact},
 		{"indexing what was compacted", b.driver.index},
-		{"loading segments", b.driver.serve},
 	} {
 		b.report(Settling, nil, "%s", step.name)
 		if err := await(ctx, step.start); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
-	return b.awaitQuiet(ctx)
+	return nil
 }
 
 func await(ctx context.Context, start func(context.Context) (job, error)) error {

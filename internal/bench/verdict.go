@@ -135,7 +135,7 @@ type trends struct {
 
 func (t *trends) add(name string, first, last, slack float64) {
 	t.rose = t.rose || last > growthAllowed*first+slack
-	t.details = append(t.details, fmt.Sprintf("%s %.4g to %.4g", name, first, last))
+	t.details = append(t.details, fmt.Sprintf("%s %.2f to %.2f", name, first, last))
 }
 
 func (t *trends) verdict() (Verdict, string) { return metIf(!t.rose), strings.Join(t.details, ", ") }
