@@ -17,5 +17,5 @@ python3 -m venv "$work/venv"
 # shellcheck disable=SC2086 # MILVUS_SETTINGS is a list of words
 start_server "$work/milvus/pid" "$work/venv/bin/python" "$scripts/milvus-server.py" "$work/milvus" "$port" ${MILVUS_SETTINGS:-}
 run_bench --address "127.0.0.1:$port" --pid "$(cat "$work/milvus/pid")" --data-dir "$work/milvus/data" \
-	--index-param index_type=HNSW,M=16,efConstruction=100 --search-param ef=72 \
+	--index-param index_type=HNSW,M=16,efConstruction=100 --search-param ef=80 \
 	--waive takedowns,steady,compaction "$@"
