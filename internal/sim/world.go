@@ -18,11 +18,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-const (
-	collectionID catalog.ID = 1
-	dim                     = 4
-	replicas                = 3
-)
+// collectionID is the only collection's.
+const collectionID catalog.ID = 1
+
+// Every run has vectors of dim elements, and logs with so many replicas.
+const dim, replicas = 4, 3
 
 // epoch is the true wall clock when a run begins.
 var epoch = time.Unix(1_800_000_000, 0)
