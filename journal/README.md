@@ -1,0 +1,18 @@
+# Journal
+
+One file for each key decision: the problem and how we knew, what we tried with its numbers, what
+failed, and why we chose as we did. Figures are from the commit and machine that each entry names.
+
+- [The choice of API](api.md)
+- [Where the growing rows are searched](growing-rows.md)
+- [The log](log.md)
+- [An etcd that can be thrown away](metadata.md)
+- [The object store, and ledgers in it](object-store.md)
+- [Old, empty and damaged disks](old-disks.md)
+- [Past saturation, and the cost of waking up](overload.md)
+- [The query node](query-node.md)
+- [How hard to search](recall-tuning.md)
+- [The routing table](routing-table.md)
+- [The files in the object store](segment-files.md)
+- [Short codes: signs against 4-bit product quantisation](short-codes.md)
+- [Messages between nodes](transport.md)
