@@ -12,3 +12,6 @@ func byHash(r *region, n *node) float64 {
 	_, _ = digest.WriteString(string(n.addr)) // it cannot fail
 	return float64(digest.Sum64()) / math.MaxUint64
 }
+
+// ByHash makes l ignore where regions lie, for comparison.
+func (l *Layout) ByHash() { l.cost = byHash }
