@@ -146,7 +146,7 @@ func (s *server) persistentSegments(ctx context.Context, r *milvuspb.GetPersiste
 	infos := convert(v.Regions, func(region view.Region) *milvuspb.PersistentSegmentInfo {
 		return &milvuspb.PersistentSegmentInfo{
 			SegmentID: int64(region.ID), CollectionID: int64(v.Collection), PartitionID: int64(v.Collection),
-			NumRows: int64(region.Rows), State: commonpb.SegmentState_Flushed, Level: regionLevel, IsSorted: true,
+			NumRows: int64(region.Rows + region.Added), State: commonpb.SegmentState_Flushed, Level: regionLevel, IsSorted: true,
 		}
 	})
 	return &milvuspb.GetPersistentSegmentInfoResponse{Status: success, Infos: infos}, nil
@@ -160,7 +160,7 @@ func (s *server) querySegments(ctx context.Context, r *milvuspb.GetQuerySegmentI
 	infos := convert(v.Regions, func(region view.Region) *milvuspb.QuerySegmentInfo {
 		return &milvuspb.QuerySegmentInfo{
 			SegmentID: int64(region.ID), CollectionID: int64(v.Collection), PartitionID: int64(v.Collection),
-			NumRows: int64(region.Rows), State: commonpb.SegmentState_Sealed, Level: regionLevel, IsSorted: true,
+			NumRows: int64(region.Rows + region.Added), State: commonpb.SegmentState_Sealed, Level: regionLevel, IsSorted: true,
 		}
 	})
 	return &milvuspb.GetQuerySegmentInfoResponse{Status: success, Infos: infos}, nil
