@@ -8,6 +8,7 @@ package indexer
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,16 +25,20 @@ const (
 	maxSealJobs = 16
 	// maxCompactions bounds the memory that compaction takes on a large machine.
 	maxCompactions = 8
+	// restAfter is how long a node waits after its last job before it gives its
+	// memory back. It is longer than the time between seals.
+	restAfter = 5 * time.Second
 )
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
 	seconds *prometheus.HistogramVec
+	rest    *time.Timer // set again as each job ends
 }
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+	s := &Server{rest: time.NewTimer(restAfter), seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
@@ -44,10 +49,17 @@ func New(node cluster.Node) *Server {
 	return s
 }
 
-// Run waits for ctx to end. The jobs run on the network's goroutines.
+// Run returns when ctx ends. The jobs run on the network's goroutines; all that
+// is left to do is free their garbage, which an idle process keeps for minutes.
 func (s *Server) Run(ctx context.Context) error {
-	<-ctx.Done()
-	return nil
+	for {
+		select {
+		case <-s.rest.C:
+			debug.FreeOSMemory()
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // Ready is always true: there is nothing to catch up on.
@@ -63,6 +75,7 @@ func timed[Job, Result any](s *Server, name string, run func(context.Context, Jo
 			outcome = "failed"
 		}
 		s.seconds.WithLabelValues(name, outcome).Observe(time.Since(start).Seconds())
+		s.rest.Reset(restAfter)
 		return result, err
 	}
 }
