@@ -29,6 +29,7 @@ type sealing struct {
 	since    time.Time     // no write above the last cut is older than this
 	wanted   hlc.Timestamp // by Upkeep
 	written  time.Time     // when a backlog was last seen
+	newest   hlc.Timestamp // no write that was seen is later
 }
 
 // cut is an interval of all the shards' logs, on its way to the sealed side.
@@ -127,7 +128,7 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	full := changes >= p.policy.SealRows || limit != hlc.Max
 	old := changes > 0 && p.now.Sub(s.since) >= p.policy.SealAge
 	if changes > 0 {
-		s.written = p.now
+		s.written, s.newest = p.now, newest
 	}
 	switch {
 	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && p.needsCut():

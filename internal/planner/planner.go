@@ -63,7 +63,7 @@ func New(now time.Time, c Config) *Planner {
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
 		started: now, now: now,
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
-		sealing:    sealing{since: now, written: now, leaders: make([]transport.Addr, len(c.Collection.Shards))},
+		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
 		publishing: publishing{changed: c.View.Number},
 	}

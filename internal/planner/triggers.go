@@ -16,12 +16,13 @@ import (
 // Where there is a range each region draws its own figure, or else regions that
 // fill at the same rate would all come due together.
 const (
-	// Dead rows for each live one. The mean of 0.2 costs five rows written a
-	// delete, and leaves 0.1 dead on average.
-	deadLow, deadHigh = 0.14, 0.26
+	// Dead rows for each live one. The mean of 0.19 costs about five rows
+	// written a delete, and leaves half that share dead on average.
+	deadLow, deadHigh = 0.13, 0.25
 	// deadCeiling bounds the same ratio over the whole collection, which sets
-	// memory: at 185 bytes a stored row it is 213 a live one.
-	deadCeiling = 0.15
+	// memory: at 186 bytes a stored row it is 208 a live one, which leaves some
+	// room for regions that are held twice while they are being replaced.
+	deadCeiling = 0.12
 	// Rows added for each in the base. Growth is geometric, so however large a
 	// collection gets, each row is rewritten about twice on the way.
 	addedLow, addedHigh = 0.6, 1.2
@@ -70,9 +71,12 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 	}
 	known, draw := p.regions.of(r), float64(xxhash.Sum64String(r.File))/math.MaxUint64
 	added := addedLow + draw*(addedHigh-addedLow)
-	if known.crowd >= crowdedCell*p.policy.cellRows() {
+	switch {
+	case r.Base >= p.sealing.newest:
+		// It has gained only evicted rows. Hurrying could pass them round for ever.
+	case known.crowd >= crowdedCell*p.policy.cellRows():
 		added = addedWhenCrowded
-	} else if p.now.Sub(p.sealing.written) > quietSeals*p.policy.SealAge {
+	case p.now.Sub(p.sealing.written) > quietSeals*p.policy.SealAge:
 		added = addedWhenQuiet
 	}
 	urgency := max(
