@@ -30,7 +30,8 @@ type Atlas struct {
 	// is routed to them, and a search must visit each of them whole.
 	Strays []view.RegionID
 
-	pieces []*router.Piece
+	pieces  []*router.Piece
+	middles [][]float32
 }
 
 // Tag names the cell that a probe of the table found.
@@ -42,6 +43,26 @@ func (a *Atlas) Tag(p router.Probe) schema.Tag {
 func (a *Atlas) Find(tag schema.Tag) (router.Probe, bool) {
 	i, ok := slices.BinarySearch(a.Regions, view.RegionID(tag.Region))
 	return router.Probe{Region: i, Cell: tag.Cell}, ok && int(tag.Cell) < a.pieces[i].Cells()
+}
+
+// Middle returns the mean of a region's centres, which lie end to end. The table
+// looks for a vector's cells only in the regions whose middles are nearest to it.
+func Middle(centres []float32, dim int) []float32 {
+	mean, cells := make([]float32, dim), float32(len(centres)/dim)
+	for i, x := range centres {
+		mean[i%dim] += x / cells
+	}
+	return mean
+}
+
+// Nearer returns how many regions have their middle within a squared distance of a point.
+func (a *Atlas) Nearer(point []float32, distance float32) (regions int) {
+	for _, middle := range a.middles {
+		if vector.SquaredL2(point, middle) < distance {
+			regions++
+		}
+	}
+	return regions
 }
 
 const (
@@ -63,8 +84,9 @@ type Cache struct {
 }
 
 type entry struct {
-	piece *router.Piece
-	used  int // the value of opens
+	piece  *router.Piece
+	middle []float32
+	used   int // the value of opens
 }
 
 // NewCache returns an empty cache.
@@ -82,13 +104,13 @@ func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric
 			a.Strays = append(a.Strays, r.ID)
 		}
 	}
-	a.pieces = c.lookUp(files)
+	entries := c.lookUp(files)
 	var group errgroup.Group
 	group.SetLimit(readers)
 	for i, file := range files {
-		if a.pieces[i] == nil {
+		if entries[i] == nil {
 			group.Go(func() (err error) {
-				a.pieces[i], err = c.read(ctx, file, dim)
+				entries[i], err = c.read(ctx, file, dim)
 				return err
 			})
 		}
@@ -96,33 +118,36 @@ func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	for _, e := range entries {
+		a.pieces, a.middles = append(a.pieces, e.piece), append(a.middles, e.middle)
+	}
 	a.Table = router.NewTable(metric, a.pieces)
 	return a, nil
 }
 
-// lookUp returns each file's piece, or nil where it has none.
-func (c *Cache) lookUp(files []string) []*router.Piece {
+// lookUp returns each file's entry, or nil where it has none.
+func (c *Cache) lookUp(files []string) []*entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.opens++
-	pieces := make([]*router.Piece, len(files))
+	entries := make([]*entry, len(files))
 	for i, file := range files {
 		if e := c.pieces[file]; e != nil {
-			pieces[i], e.used = e.piece, c.opens
+			entries[i], e.used = e, c.opens
 		}
 	}
 	maps.DeleteFunc(c.pieces, func(_ string, e *entry) bool { return c.opens-e.used > keepFor })
-	return pieces
+	return entries
 }
 
-func (c *Cache) read(ctx context.Context, file string, dim int) (*router.Piece, error) {
+func (c *Cache) read(ctx context.Context, file string, dim int) (*entry, error) {
 	base, err := segment.OpenBase(ctx, c.store, file)
 	if err != nil {
 		return nil, err
 	}
-	piece := router.NewPiece(dim, base.Centres)
+	e := &entry{piece: router.NewPiece(dim, base.Centres), middle: Middle(base.Centres, dim)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pieces[file] = &entry{piece, c.opens}
-	return piece, nil
+	c.pieces[file], e.used = e, c.opens
+	return e, nil
 }

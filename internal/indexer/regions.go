@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/placement"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -31,12 +32,12 @@ func drawCells(job protocol.Job, region *segment.Region) {
 	})
 }
 
-// writeRegions stores some cells as the fewest regions that can hold them.
-func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Timestamp, whole *segment.Region) (regions []view.Region, err error) {
-	for i, part := range split(job, whole) {
+// writeRegions stores the base files of new regions.
+func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Timestamp, parts []*segment.Region) (regions []view.Region, err error) {
+	for i, part := range parts {
 		r := view.Region{
 			File: fmt.Sprintf("%s-%d.base", job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
-			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(middle(part, job.Dim)),
+			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(atlas.Middle(part.Centres, job.Dim)),
 		}
 		if err := segment.WriteBase(ctx, w.store, r.File, part); err != nil {
 			return nil, err
@@ -46,28 +47,21 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 	return regions, nil
 }
 
-// split divides cells into groups of neighbours. It leaves out empty cells.
+// split divides cells into the fewest groups of neighbours that each fit a region.
 func split(job protocol.Job, whole *segment.Region) []*segment.Region {
-	if whole.Len() == 0 {
-		return nil
-	}
-	sizes := make([]float64, len(whole.Centres)/job.Dim)
-	for _, cell := range whole.Cells {
-		sizes[cell]++
-	}
 	parts := make([]*segment.Region, (whole.Len()+job.RegionRows-1)/job.RegionRows)
-	if len(parts) == 1 && !slices.Contains(sizes, 0) {
-		return []*segment.Region{whole}
+	if len(parts) <= 1 {
+		return []*segment.Region{whole}[:len(parts)]
 	}
 	for i := range parts {
-		parts[i] = &segment.Region{Block: newBlock(min(whole.Len(), whole.Len()/len(parts)*6/5), job.Dim)}
+		parts[i] = &segment.Region{Block: newBlock(whole.Len()/len(parts)*6/5, job.Dim)}
 	}
-	groups, numbers := router.Group(whole.Centres, job.Dim, sizes, len(parts)), make([]uint32, len(sizes))
+	groups := router.Group(whole.Centres, job.Dim, cellSizes(whole, job.Dim), len(parts))
+	numbers := make([]uint32, len(groups))
 	for cell, group := range groups {
-		if part := parts[group]; sizes[cell] > 0 {
-			numbers[cell] = uint32(len(part.Centres) / job.Dim)
-			part.Centres = append(part.Centres, whole.Centres[cell*job.Dim:][:job.Dim]...)
-		}
+		part := parts[group]
+		numbers[cell] = uint32(len(part.Centres) / job.Dim)
+		part.Centres = append(part.Centres, whole.Centres[cell*job.Dim:][:job.Dim]...)
 	}
 	for i, cell := range whole.Cells {
 		parts[groups[cell]].Add(whole.Row(i), numbers[cell])
@@ -75,11 +69,26 @@ func split(job protocol.Job, whole *segment.Region) []*segment.Region {
 	return slices.DeleteFunc(parts, func(part *segment.Region) bool { return part.Len() == 0 })
 }
 
-// middle returns the mean of a region's centres.
-func middle(region *segment.Region, dim int) []float32 {
-	mean, cells := make([]float32, dim), float32(len(region.Centres)/dim)
-	for i, x := range region.Centres {
-		mean[i%dim] += x / cells
+// dropEmptyCells removes the cells that have no rows, and numbers the rest again.
+func dropEmptyCells(region *segment.Region, dim int) {
+	sizes, kept := cellSizes(region, dim), 0
+	numbers := make([]uint32, len(sizes))
+	for cell, size := range sizes {
+		if size > 0 {
+			copy(region.Centres[kept*dim:], region.Centres[cell*dim:][:dim])
+			numbers[cell], kept = uint32(kept), kept+1
+		}
 	}
-	return mean
+	region.Centres = region.Centres[:kept*dim]
+	for i, cell := range region.Cells {
+		region.Cells[i] = numbers[cell]
+	}
+}
+
+func cellSizes(region *segment.Region, dim int) []float64 {
+	sizes := make([]float64, len(region.Centres)/dim)
+	for _, cell := range region.Cells {
+		sizes[cell]++
+	}
+	return sizes
 }

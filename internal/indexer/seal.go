@@ -148,5 +148,5 @@ func (w *Worker) writeFirstRegions(ctx context.Context, job protocol.SealJob, ro
 		region.Add(row.Row, 0)
 	}
 	drawCells(job.Job, &region)
-	return w.writeRegions(ctx, job.Job, job.Through, &region)
+	return w.writeRegions(ctx, job.Job, job.Through, split(job.Job, &region))
 }

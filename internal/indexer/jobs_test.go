@@ -1,0 +1,134 @@
+package indexer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Package planner tests that no row is lost or doubled. These tests are about
+// where rows go.
+
+// east and north are far apart under every metric.
+var east, north = []float32{10, 0}, []float32{0, 10}
+
+type fixture struct {
+	*testing.T
+	*Worker
+	metric vector.Metric
+	random *rand.Rand
+	view   view.View
+	files  int
+	keys   int64
+}
+
+// newFixture starts with two regions, one of 100 rows to the east and one to the north.
+func newFixture(t *testing.T, metric vector.Metric) (f *fixture, eastern, northern view.RegionID) {
+	f = &fixture{T: t, Worker: NewWorker(blob.NewMemory(time.Now)), metric: metric, random: rand.New(rand.NewPCG(1, 1))}
+	for _, point := range [][]float32{east, north} {
+		others := f.view.Regions
+		f.view.Regions = nil
+		region := f.seal(f.near(point, 100, nil)).Regions[0]
+		region.ID = view.RegionID(len(others) + 1)
+		f.view.Regions = append(others, region)
+	}
+	return f, 1, 2
+}
+
+func (f *fixture) job() protocol.Job {
+	f.files++
+	return protocol.Job{Dim: 2, Metric: f.metric, CellRows: 10, RegionRows: 160, Prefix: fmt.Sprint("file-", f.files)}
+}
+
+func (f *fixture) check(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) near(point []float32, rows int, tag *schema.Tag) (w schema.Write) {
+	for range rows {
+		f.keys++
+		w.Rows.Append(schema.Row{Key: schema.Key{Int: f.keys}, Vector: []float32{point[0] + f.random.Float32(), point[1] + f.random.Float32()}})
+		if tag != nil {
+			w.Tags = append(w.Tags, *tag)
+		}
+	}
+	return w
+}
+
+func (f *fixture) seal(w schema.Write) protocol.Sealed {
+	job := protocol.SealJob{Job: f.job(), After: f.view.Frontier, Through: f.view.Frontier + 1, Regions: f.view.Regions}
+	job.Seals = []string{job.Prefix + ".seal"}
+	f.check(segment.WriteSeal(f.Context(), f.store, job.Seals[0], []*growing.Change{{Time: job.Through, Write: w}}))
+	sealed, err := f.Seal(f.Context(), job)
+	f.check(err)
+	f.view.Frontier, f.view.Deltas = job.Through, append(f.view.Deltas, sealed.Delta)
+	return sealed
+}
+
+func (f *fixture) compact(id view.RegionID) protocol.Compacted {
+	result, err := f.Compact(f.Context(), protocol.CompactJob{Job: f.job(), View: &f.view, Input: id})
+	f.check(err)
+	return result
+}
+
+func TestATagIsTrustedOnlyIfItsCellExists(t *testing.T) {
+	f, eastern, northern := newFixture(t, vector.L2)
+	for tag, want := range map[schema.Tag]view.RegionID{
+		{Region: uint32(northern)}: northern, {Region: uint32(northern), Cell: 99}: eastern, {Region: 99}: eastern,
+	} {
+		if got := f.seal(f.near(east, 1, &tag)).Sections; got[0].Region != want {
+			t.Errorf("a row in the east tagged %v went to %+v", tag, got)
+		}
+	}
+}
+
+func TestCompactionEvictsRowsThatBelongNextDoor(t *testing.T) {
+	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
+		f, eastern, _ := newFixture(t, metric)
+		f.seal(f.near(north, 1, &schema.Tag{Region: uint32(eastern)}))
+		if got := f.compact(eastern); got.Remnant.Rows != 1 || got.Regions[0].Rows != 100 {
+			t.Errorf("%v: %+v", metric, got)
+		}
+	}
+}
+
+func TestAFullRegionSplitsEvenIfItsRowsAreAllTheSame(t *testing.T) {
+	f, eastern, _ := newFixture(t, vector.L2)
+	w := f.near(east, 500, nil)
+	for i := range w.Rows.Len() {
+		copy(w.Rows.Row(i).Vector, east)
+	}
+	f.seal(w)
+	for _, r := range f.compact(eastern).Regions {
+		if r.Rows > 200 {
+			t.Errorf("a region of %d rows", r.Rows)
+		}
+	}
+}
+
+func TestTheSameJobGivesTheSameFiles(t *testing.T) {
+	var files [2][]byte
+	for i := range files {
+		f, eastern, _ := newFixture(t, vector.L2)
+		f.seal(f.near(east, 300, nil))
+		var err error
+		files[i], err = f.store.Get(t.Context(), f.compact(eastern).Regions[0].File)
+		f.check(err)
+	}
+	if !reflect.DeepEqual(files[0], files[1]) {
+		t.Fatal("they differ")
+	}
+}
