@@ -34,7 +34,7 @@ type Kind string
 const (
 	Insert Kind = "insert"
 	Delete Kind = "delete"
-	Repeat Kind = "repeat" // an acknowledged insert, sent again under its retry ID
+	Repeat Kind = "repeat" // an acknowledged insert, sent again
 	Get    Kind = "get"    // Keys, or else the whole range
 	Count  Kind = "count"
 	Exact  Kind = "exact search"

@@ -3,12 +3,8 @@ package history
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"time"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/client"
 )
@@ -23,6 +19,9 @@ const (
 	probeKeys = 24
 	// patience outlasts the longest gap that promise 9 allows.
 	patience = 4 * time.Second
+	// probePatience outlasts a gateway's own, so that the record has its verdict
+	// on a stalled write: a refusal says far more than a timeout.
+	probePatience = 10 * time.Second
 )
 
 // session is one client. Its calls never overlap.
@@ -61,7 +60,9 @@ func (s *session) sell(ctx context.Context) {
 	case 5:
 		rows = s.delete(ctx, s.stock.aim(s.rand, n))
 	case 6:
-		rows = s.retryLate(ctx, s.stock.fresh(n))
+		var retry func()
+		rows, retry = s.insertThenDelete(ctx, withRetryID(ctx), s.stock.fresh(n), 0)
+		retry()
 	default:
 		rows = s.delete(ctx, s.stock.takeOrAim(s.rand, n))
 	}
@@ -120,13 +121,6 @@ func (s *session) once(ctx context.Context, c Call) *Call {
 	return &c
 }
 
-// withRetryID marks a write so that it applies once at most.
-func withRetryID(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx,
-		"tidewater-retry-id", fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()),
-		"tidewater-retry-expiry", strconv.FormatInt(time.Now().Add(time.Minute).UnixMilli(), 10))
-}
-
 func (c *Call) inserted() (rows []Row) {
 	for _, key := range c.Keys {
 		rows = append(rows, Row{Key: key, Version: c.Version})
@@ -142,18 +136,6 @@ func (s *session) insert(ctx context.Context, keys []int64) *Call {
 
 func (s *session) delete(ctx context.Context, rows []Row) []Row {
 	s.stock.note(s.once(ctx, Call{Kind: Delete, Gateway: s.anyGateway(), Keys: keysOf(rows), ByFilter: s.rand.IntN(5) == 0}), rows)
-	return rows
-}
-
-// retryLate plays a client whose acknowledgement was lost: its insert comes
-// again, through any gateway, after the rows were taken down.
-func (s *session) retryLate(ctx context.Context, keys []int64) []Row {
-	marked := withRetryID(ctx)
-	first := s.once(marked, Call{Kind: Insert, Gateway: s.anyGateway(), Keys: keys, Version: s.stock.newVersion()})
-	rows := s.delete(ctx, first.inserted())
-	if first.Outcome == OK {
-		s.once(marked, Call{Kind: Repeat, Gateway: s.anyGateway(), Keys: keys, Version: first.Version})
-	}
 	return rows
 }
 
@@ -211,7 +193,7 @@ func (s *session) probe(ctx context.Context, gateway int, service Service) {
 		rows = c.inserted()
 	}
 	c.Probe = true
-	alone := session{Recorder: s.Recorder, rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)), patience: patience}
+	alone := session{Recorder: s.Recorder, rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)), patience: probePatience}
 	s.running.Go(func() {
 		if done := alone.once(ctx, c); rows != nil {
 			s.stock.note(done, rows)

@@ -56,7 +56,7 @@ func (r *run) backUp(n *local.Node) (restore func()) {
 	r.pause(n)
 	r.must(os.MkdirAll(n.Dir, 0o755))
 	r.must(os.CopyFS(backup, os.DirFS(n.Dir)))
-	n.Signal(syscall.SIGCONT)
+	r.resume(n)
 	return func() {
 		r.kill(n)
 		r.current.BadDisk = true

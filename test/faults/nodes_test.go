@@ -106,6 +106,12 @@ func (r *run) pause(list ...*local.Node) {
 	}
 }
 
+func (r *run) resume(list ...*local.Node) {
+	for _, n := range list {
+		n.Signal(syscall.SIGCONT)
+	}
+}
+
 // stopped reports whether a node is dead or paused.
 func stopped(n *local.Node) bool {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID))
@@ -133,7 +139,7 @@ func (r *run) put(n *local.Node, point, action string) {
 func (r *run) set(n *local.Node, point, action string) {
 	r.put(n, point, action)
 	r.undo = append(r.undo, func() {
-		n.Signal(syscall.SIGCONT)
+		r.resume(n)
 		r.put(n, point, "")
 	})
 }

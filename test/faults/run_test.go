@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
@@ -8,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -74,14 +74,13 @@ func (r *run) start(s scenario) {
 		s.before(r)
 	}
 	s.options.Dir, s.options.Binary = dir, *binary
-	// Seals are tiny, so that every step of handoff and compaction comes several times a second.
-	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=200,150ms", "GOMAXPROCS=2"}
+	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=" + cmp.Or(s.seal, tinySeals), "GOMAXPROCS=2"}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*recoveryTime)
 	defer cancel()
 	r.Cluster, err = local.Start(ctx, s.options)
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
-	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Seed: r.rand.Uint64()})
+	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Seed: r.rand.Uint64(), Rows: s.rows})
 	r.must(err)
 }
 
@@ -199,9 +198,7 @@ func (r *run) heal() {
 
 // release wakes paused nodes, and undoes what else can be undone.
 func (r *run) release() {
-	for _, n := range r.Nodes {
-		n.Signal(syscall.SIGCONT)
-	}
+	r.resume(r.Nodes...)
 	undos := r.undo
 	r.undo = nil
 	for _, undo := range undos {
@@ -212,15 +209,19 @@ func (r *run) release() {
 // revive starts those of the nodes that are down, and reports whether all are ready.
 func (r *run) revive(nodes ...*local.Node) bool {
 	for _, n := range nodes {
-		if !n.Running() {
-			if !r.mayDie[n] {
-				r.Errorf("%s crashed; its log ends:\n%s", n.Name, n.LogTail())
-			}
-			r.must(r.Launch(n))
-			delete(r.mayDie, n)
-		}
+		r.relaunch(n)
 	}
 	return !slices.ContainsFunc(nodes, func(n *local.Node) bool { return !r.ready(n) })
+}
+
+func (r *run) relaunch(n *local.Node) {
+	if !n.Running() {
+		if !r.mayDie[n] {
+			r.Errorf("%s crashed; its log ends:\n%s", n.Name, n.LogTail())
+		}
+		r.must(r.Launch(n))
+		delete(r.mayDie, n)
+	}
 }
 
 func (r *run) ready(n *local.Node) bool {

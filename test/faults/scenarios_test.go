@@ -13,7 +13,17 @@ import (
 
 // scenarios lists every scenario, the longest first so that the last ends soon.
 func scenarios() []scenario {
+	spares := local.Options{Stream: 5, Query: 4, Gateways: 3}
 	list := []scenario{
+		{name: "long-faults", options: spares, play: outlast(cross([]harm{pause, cutOff}, leader, coordinator, queryNode, gateway)...)},
+		{name: "long-pauses-at-steps", options: spares, play: outlast(
+			stopAt("pause", "publish/before", coordinator), stopAt("pause", "collect", coordinator), stopAt("pause", "seal/before", every("stream")),
+			stopAt("pause", "compact/before", every("index")), stopAt("pause", "query/read", every("query")), emptyDisk.to(leader))},
+		{name: "storm-everywhere", options: spares, play: storm("stream", "stream", "gateway", "query", "meta", "index")},
+		{name: "storm-on-the-log", seal: rareSeals, play: storm("stream", "stream", "stream", "gateway")},
+		{name: "storm-on-the-sealed-side", play: storm("query", "query", "meta", "index")},
+		{name: "random-unsealed", seal: rareSeals, play: overlapping(10)},
+		{name: "random-large", seal: usualSeals, rows: 200_000, play: overlapping(6)},
 		{name: "kill-at-each-step", play: inTurn(stopsAt("kill")...)},
 		{name: "pause-at-each-step", play: inTurn(stopsAt("pause")...)},
 		{name: "bad-disks", play: inTurn(badDiskFaults()...)},
@@ -28,18 +38,22 @@ func scenarios() []scenario {
 		list = append(list, scenario{name: fmt.Sprint("random-", i+1), play: overlapping(10)})
 	}
 	return append(list, []scenario{
+		{name: "many-bad-disks", seal: rareSeals, play: manyBadDisks},
 		{name: "store-faults", play: inTurn(storeFaults()...)},
 		{name: "query-nodes-come-and-go", options: local.Options{Query: 5}, play: queryNodesComeAndGo},
 		{name: "failing-disks", play: inTurn(failingDiskFaults()...)},
 		{name: "full-disks", before: mountSmallDisks, play: fullDisks},
 		{name: "rolling-restart", play: rollingRestart},
 		{name: "flood", play: flood},
+		{name: "idle", play: idle},
 		{name: "lost-majority", quick: true, play: lostMajority},
 		{name: "delete-lag", quick: true, play: deleteLag},
 		{name: "back-pressure", quick: true, play: backPressure},
 		{name: "one-of-each", quick: true, play: inTurn(kill.to(leader), cutOff.to(leader), pause.to(queryNode), kill.to(coordinator), kill.to(gateway))},
 		{name: "spare-replica", quick: true, options: local.Options{Stream: 4}, play: spareReplica},
 		{name: "old-disk-majority", quick: true, play: oldDiskMajority},
+		{name: "late-retries", quick: true, play: lateRetries},
+		{name: "old-disk-majority-unsealed", seal: rareSeals, play: oldDiskMajority},
 		{name: "random-short", quick: true, play: overlapping(3)},
 		{name: "handoff-races", quick: true, play: handoffRaces},
 		{name: "time-tick-stall", quick: true, play: timeTickStall},
@@ -51,6 +65,26 @@ func inTurn(faults ...fault) func(*run) {
 		for _, f := range faults {
 			r.suffer(hold, f)
 		}
+	}
+}
+
+// outlast holds each fault until the cluster has given the node up, moved its
+// work elsewhere, and deleted the files that it was using. Then the node comes back.
+func outlast(faults ...fault) func(*run) {
+	return func(r *run) {
+		for _, f := range faults {
+			f.name += " for 15 s"
+			r.suffer(15*time.Second, f)
+		}
+	}
+}
+
+// manyBadDisks spoils every disk of the roles that hold nothing irreplaceable,
+// and then one log replica's while everything else is down too.
+func manyBadDisks(r *run) {
+	for _, h := range []harm{emptyDisk, oldDisk, flippedBits} {
+		r.suffer(0, h.toAll(every("meta")), h.toAll(every("query")))
+		r.suffer(0, h.to(leader), restartEverything)
 	}
 }
 
@@ -128,6 +162,30 @@ func timeTickStall(r *run) {
 	f := pause.to(leader)
 	f.name += " for 10 s"
 	r.suffer(10*time.Second, f)
+}
+
+// lateRetries delivers retries after whoever saw the first attempt has forgotten all it could.
+func lateRetries(r *run) {
+	for _, f := range []fault{restartEverything, emptyDisk.to(leader), kill.to(leader)} {
+		deliver := r.load.DelayRetries(r.Context())
+		time.Sleep(calm) // the log is trimmed meanwhile
+		r.suffer(0, f)
+		deliver()
+	}
+}
+
+// idle stops the load, and looks at the snapshots of a cluster that has nothing to do.
+func idle(r *run) {
+	r.load.Stop()
+	for range 3 {
+		time.Sleep(2 * time.Second)
+		for _, service := range []history.Service{history.BoundedQueries, history.StrongQueries} {
+			c := r.load.Try(r.Context(), 0, service)
+			if age := time.Since(time.UnixMilli(int64(c.Timestamp >> 18))); age.Abs() > time.Second {
+				r.Errorf("BROKEN %v: the snapshot of %v is %v from the wall clock %s", history.Snapshots, c, age, c.Error)
+			}
+		}
+	}
 }
 
 // withoutMajority marks a fault as leaving no shard a majority. Once the

@@ -26,11 +26,22 @@ var (
 	clusters = flag.Int("clusters", max(1, runtime.NumCPU()/4), "how many run side by side; one keeps about three cores busy")
 )
 
+const (
+	// tinySeals brings every step of handoff and compaction round several times a second.
+	tinySeals = "200,150ms"
+	// rareSeals leaves writes with the log as their only home, so that a loss there shows.
+	rareSeals = "100000,20s"
+	// usualSeals is what a cluster does when it is not under test.
+	usualSeals = "100000,2s"
+)
+
 // scenario is a story told to one fresh cluster.
 type scenario struct {
 	name    string
 	quick   bool // CI runs it
 	options local.Options
+	seal    string     // a value for TIDEWATER_SEAL; tinySeals if empty
+	rows    int        // live in the collection; a few thousand if zero
 	before  func(*run) // the cluster starts
 	play    func(*run)
 }
