@@ -14,6 +14,7 @@ import (
 // scenarios lists every scenario, the longest first so that the last ends soon.
 func scenarios() []scenario {
 	spares := local.Options{Stream: 5, Query: 4, Gateways: 3}
+	stops := append(stopsAt("kill"), stopsAt("pause")...) // only with tinySeals is every step sure to come
 	list := []scenario{
 		{name: "long-faults", options: spares, play: outlast(cross([]harm{pause, cutOff}, leader, coordinator, queryNode, gateway)...)},
 		{name: "long-pauses-at-steps", options: spares, play: outlast(
@@ -35,7 +36,7 @@ func scenarios() []scenario {
 		{name: "fail-at-each-step", play: inTurn(failuresAt()...)},
 	}
 	for i := range 6 {
-		list = append(list, scenario{name: fmt.Sprint("random-", i+1), play: overlapping(10)})
+		list = append(list, scenario{name: fmt.Sprint("random-", i+1), play: overlapping(10, stops...)})
 	}
 	return append(list, []scenario{
 		{name: "many-bad-disks", seal: rareSeals, play: manyBadDisks},
@@ -54,7 +55,7 @@ func scenarios() []scenario {
 		{name: "old-disk-majority", quick: true, play: oldDiskMajority},
 		{name: "late-retries", quick: true, play: lateRetries},
 		{name: "old-disk-majority-unsealed", seal: rareSeals, play: oldDiskMajority},
-		{name: "random-short", quick: true, play: overlapping(3)},
+		{name: "random-short", quick: true, play: overlapping(3, stops...)},
 		{name: "handoff-races", quick: true, play: handoffRaces},
 		{name: "time-tick-stall", quick: true, play: timeTickStall},
 	}...)
@@ -90,11 +91,11 @@ func manyBadDisks(r *run) {
 
 // overlapping plays rounds of two to four faults at once. Only the first of a
 // round may spoil a disk, since the promises allow for a minority of those, or
-// wait for a step, which the others might never let come.
-func overlapping(rounds int) func(*run) {
+// be one of the stops, which wait for a step that the others might never let come.
+func overlapping(rounds int, stops ...fault) func(*run) {
 	anytime := slices.Concat(processFaults(), processFaults(), cutFaults(), oneWayFaults(), linkFaults(), clockFaults(),
 		storeFaults(), failingDiskFaults(), failuresAt())
-	first := slices.Concat(badDiskFaults(), badDiskFaults(), stopsAt("kill"), stopsAt("pause"), processFaults())
+	first := slices.Concat(badDiskFaults(), badDiskFaults(), stops, processFaults())
 	return func(r *run) {
 		for range rounds {
 			faults := []fault{first[r.rand.IntN(len(first))]}
