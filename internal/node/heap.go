@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -17,22 +18,33 @@ const (
 	firstLull = 3 * time.Second
 	// spareHeap is not worth a collection.
 	spareHeap = 32 << 20
+	// A heap may double between collections until that means more than fullHeadroom,
+	// and beyond that grow by leastHeadroom percent. Large heaps are mostly vectors,
+	// which cost nothing to mark.
+	fullHeadroom, leastHeadroom = 256 << 20, 33
 )
 
 // heapReading is the state of the Go heap at one moment.
 type heapReading struct {
 	cycles   uint64 // collections so far
 	resident uint64 // bytes, in use or free
+	live     uint64 // as of the last collection
 	goal     uint64 // the size at which the next collection is due
 }
 
 func readHeap() heapReading {
 	s := []metrics.Sample{
-		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(s)
-	return heapReading{cycles: s[0].Value.Uint64(), goal: s[1].Value.Uint64(), resident: s[2].Value.Uint64() + s[3].Value.Uint64()}
+	value := func(i int) uint64 { return s[i].Value.Uint64() }
+	return heapReading{cycles: value(0), live: value(1), goal: value(2), resident: value(3) + value(4)}
+}
+
+// headroom returns the percentage by which the heap should grow before a collection.
+func (h heapReading) headroom() int {
+	return int(min(100, max(leastHeadroom, 100*fullHeadroom/(h.live+1))))
 }
 
 // heapKeeper decides when memory should go back to the system.
@@ -62,19 +74,26 @@ func (k *heapKeeper) collected(before, after heapReading) {
 	}
 }
 
-// keepHeap gives back the memory that bursts of work leave behind, until ctx ends.
+// keepHeap limits the garbage of a large heap, and gives back the memory that
+// bursts of work leave behind, until ctx ends.
 func keepHeap(ctx context.Context) {
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
-	for k := (heapKeeper{lull: firstLull}); ; {
+	k, headroom := heapKeeper{lull: firstLull}, 100
+	for {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
-		if before := readHeap(); k.due(before) {
+		h := readHeap()
+		if h.headroom() != headroom && os.Getenv("GOGC") == "" {
+			headroom = h.headroom()
+			debug.SetGCPercent(headroom)
+		}
+		if k.due(h) {
 			debug.FreeOSMemory()
-			k.collected(before, readHeap())
+			k.collected(h, readHeap())
 		}
 	}
 }
