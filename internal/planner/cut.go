@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// maxCuts lets the shards write one seal while the one before is indexed and
-	// loaded. More would not help, because those steps are the slower.
-	maxCuts = 2
+	// usualCuts lets the shards write one seal while the one before is indexed and
+	// loaded. Beyond that only cuts of the greatest size are made, as in a bulk
+	// load, up to maxCuts: one wave in hand and the next.
+	usualCuts, maxCuts = 2, 2 * maxWave
 	// replicaPatience is how long a replica may take over a trivial request
 	// before another is asked.
 	replicaPatience = 500 * time.Millisecond
@@ -37,6 +38,7 @@ type cut struct {
 	after, through hlc.Timestamp
 	born           view.Number
 	bytes          int
+	full           bool      // it was made for its size
 	seals          []string  // each shard's file, once it is written
 	errands        []*errand // all that were sent for it
 	indexing       bool
@@ -63,7 +65,8 @@ func (p *Planner) cutThrough() hlc.Timestamp {
 func (p *Planner) cut() {
 	s := &p.sealing
 	writing := slices.ContainsFunc(s.cuts, func(c *cut) bool { return !c.written() })
-	if s.polling || writing || len(s.cuts) == maxCuts || !p.due(s.nextPoll) {
+	room := len(s.cuts) < usualCuts || len(s.cuts) < maxCuts && s.cuts[len(s.cuts)-1].full
+	if s.polling || writing || !room || !p.due(s.nextPoll) {
 		return
 	}
 	s.polling, s.nextPoll = true, p.now.Add(p.policy.SealAge/2)
@@ -131,9 +134,14 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		s.written, s.newest = p.now, newest
 	}
 	switch {
+	case len(s.cuts) >= usualCuts && limit == hlc.Max:
+		s.nextPoll = p.now.Add(p.policy.SealAge / 16)
 	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && p.needsCut():
 		// No delta spans an empty interval, so an idle log is made to tick.
-		p.beginCut(after, max(after+1, min(newest, limit)), min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)))
+		p.beginCut(&cut{
+			after: after, through: max(after+1, min(newest, limit)), full: full,
+			bytes: min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)),
+		})
 		s.since = p.now
 		if full || s.wanted > newest {
 			s.nextPoll = p.now
@@ -146,14 +154,14 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 }
 
 // beginCut has a replica of each shard write its seal file.
-func (p *Planner) beginCut(after, through hlc.Timestamp, bytes int) {
-	c := &cut{after: after, through: through, born: p.birth(), bytes: bytes, seals: make([]string, len(p.collection.Shards))}
+func (p *Planner) beginCut(c *cut) {
+	c.born, c.seals = p.birth(), make([]string, len(p.collection.Shards))
 	p.sealing.cuts = append(p.sealing.cuts, c)
 	for i := range c.seals {
 		e := &errand{
-			nodes: p.replicas(i), kind: protocol.KindSeal, patience: allow(2*replicaPatience, bytes),
+			nodes: p.replicas(i), kind: protocol.KindSeal, patience: allow(2*replicaPatience, c.bytes),
 			request: func() any {
-				return protocol.Seal{Shard: p.shard(i), After: after, Through: through, File: p.job(c.born).Prefix + ".seal"}
+				return protocol.Seal{Shard: p.shard(i), After: c.after, Through: c.through, File: p.job(c.born).Prefix + ".seal"}
 			},
 			done: func(request, _ any, err error) {
 				if err != nil {

@@ -34,9 +34,9 @@ func ParsePolicy(text string) (Policy, error) {
 	return Policy{rows, age}, nil
 }
 
-// sealBytes bounds one seal, which an index node must hold in memory. It is
-// several times the trigger, so that a backlog is cleared in larger steps.
-func (p Policy) sealBytes(dim int) int { return min(4*p.SealRows*(4*dim+10), 128<<20) }
+// sealBytes bounds one seal, which an index node must hold in memory. It is above
+// the trigger, and by default too large for such deltas to be merged.
+func (p Policy) sealBytes(dim int) int { return min(4*p.SealRows*(4*dim+10), 80<<20) }
 
 // regionRows is the most that compaction puts in one region: 250 cells by default.
 func (p Policy) regionRows() int { return max(16, p.SealRows*64/100) }

@@ -162,7 +162,7 @@ func (p *Planner) published() {
 			h.serves = v
 		}
 	}
-	if cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed {
+	for cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed; cuts = cuts[1:] {
 		p.sealing.cuts = cuts[1:]
 		p.noteSeal(cuts[0])
 		p.forgetCompactions(cuts[0])

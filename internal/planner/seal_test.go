@@ -114,3 +114,28 @@ func TestACoordinatorCarriesOnAfterItsPredecessorsLatePut(t *testing.T) {
 	w.insert(50, 100)
 	w.untilSealed(2 * time.Second)
 }
+
+func TestABulkLoadIsIndexedInWaves(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(1500)
+	w.delay(protocol.KindSealJob, "", time.Second)
+	w.insert(1000, 5000)
+	w.delete(0, 1200) // of rows in the same wave, and in earlier ones
+	w.insert(1100, 4000)
+	w.untilSealed(8 * time.Second) // about 19 cuts
+}
+
+func TestSealsWaitForACompactionThatTheyHaveOutrun(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(60)
+	w.delay(protocol.KindCompactJob, "", 8*time.Second)
+	w.delete(0, 30)
+	w.untilSealed(2 * time.Second)
+	running := w.planner().compactions.all[0]
+	running.input.Added -= maxRerouted // as if the region had since gained that much
+	w.insert(100, 110)
+	w.run(4 * time.Second)
+	w.expect(w.view().Frontier < w.clock, "the seal should wait")
+	running.input.Added += maxRerouted
+	w.untilSealed(6 * time.Second)
+}

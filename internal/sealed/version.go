@@ -18,8 +18,9 @@ type version struct {
 	shared  bool // live is still the previous version's
 }
 
-// maxTentative covers a rival or two, and news of publication that is a few views late.
-const maxTentative = 8
+// maxTentative covers a rival or two, and news of publication that is a few views late,
+// when each view adds several deltas.
+const maxTentative = 32
 
 // next returns a draft of the version after a delta.
 func (v *version) next(delta view.Delta) *version {
