@@ -238,3 +238,21 @@ func TestShardMovesAndIsDropped(t *testing.T) {
 		r.await("the dropped collection's log is gone", empty(n))
 	}
 }
+
+// A restarted voter must hear from every other, even one that the catalog has
+// replaced and that has lost its disk.
+func TestAReplacedNodeStillAnswersItsPeers(t *testing.T) {
+	r := newRig(t)
+	_, err := r.insert(1)
+	r.check(err)
+	r.nodes[0].stop()
+	r.nodes[1].stop()
+	spare := r.start("127.0.0.1:0", t.TempDir())
+	r.nodes = append(r.nodes, spare)
+	shards := []catalog.Shard{{Founders: r.members, Members: []transport.Addr{r.members[1], r.members[2], spare.Net.Self()}}}
+	r.edit(func(next *catalog.Catalog) { next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards} })
+	r.logs.SetMembers(shards)
+	r.nodes[0], r.nodes[1] = r.start(r.members[0], t.TempDir()), r.start(r.members[1], r.nodes[1].Dir)
+	r.awaitReady()
+	r.expect(spare, 1)
+}
