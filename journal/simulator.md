@@ -52,6 +52,15 @@ None of these gave a wrong answer or lost a write. We expected the leases to be 
 that mattered were losses of progress at the joins between packages. One more came from reading: a trim
 worked out just before the log handed out an empty snapshot would have described the log it had dropped (ab81bf9).
 
+On f29daef, seeds 0 to 9,999 then all passed: 231,000 faults, 80,000 elections, 11,000 spoilt disks, 306,000
+views, 5.2 million acknowledged writes and 5.8 million answers, in 45 minutes of CPU. Merges of deltas are
+thinly covered, with 147. The slowest calls with one fault, in simulated time:
+
+| | Bounded | Session | Strong | Insert | Delete |
+|---|---|---|---|---|---|
+| d888656 | no wait | 1.01 s | 1.04 s | 0.94 s | 1.80 s |
+| f29daef | no wait | 0.62 s | 0.87 s | 0.77 s | 1.80 s |
+
 ## Checking the checker
 
 `TestPlantedBugs` builds the simulator with one line of production code changed. All nineteen were caught
