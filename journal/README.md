@@ -15,4 +15,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The routing table](routing-table.md)
 - [The files in the object store](segment-files.md)
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)
+- [The simulator](simulator.md)
+- [Snapshots and ticks](snapshots-and-ticks.md)
+- [Takedown leases](takedown-leases.md)
 - [Messages between nodes](transport.md)
