@@ -3,9 +3,11 @@
     pip install faiss-cpu numpy
     python3 compare_faiss.py DIR [LISTS [CODE[:RERANK] ...]]
 
-For each short code it tries each rerank depth (or the one given) and width of centre
-search, finds the fewest probes that reach the recall, and times one thread. Faiss is given all
-the queries in one call, so Python costs it nothing. Indexes are kept in DIR.
+For each short code it tries each rerank depth (or the one given) and two widths
+of centre search, finds the fewest probes that reach the recall, and times one
+thread. The first time is for all the queries in one call, which lets Faiss share
+each list among them; the second is for one query a call, as Tidewater searches,
+and includes Python's overhead. Indexes are kept in DIR.
 Run with GLIBC_TUNABLES=glibc.malloc.hugetlb=1 to give it huge pages, as Tidewater has.
 """
 import os
@@ -74,6 +76,13 @@ def run(index):
     return (found[:, :, None] == truth[:, None, :]).sum() / truth.size, spent * 1e6
 
 
+def run_singly(index):
+    start = time.process_time()
+    for i in range(len(queries)):
+        index.search(queries[i : i + 1], K)
+    return (time.process_time() - start) / len(queries) * 1e6
+
+
 def tune(index, ivf, breadth):
     """Returns the median time of three passes at the fewest probes that suffice, or None."""
 
@@ -104,4 +113,4 @@ for choice in sys.argv[3:] or CODES:
             index.k_factor = depth
             if best := tune(index, faiss.extract_index_ivf(short), breadth):
                 print(f"IVF{lists}_HNSW32,{code} rerank {depth * K} efSearch {breadth}×: "
-                      f"{best[1]} probes, {best[0]:.0f} µs", flush=True)
+                      f"{best[1]} probes, {best[0]:.0f} µs batched, {run_singly(index):.0f} µs singly", flush=True)
