@@ -29,6 +29,7 @@ type benchOptions struct {
 	config     bench.Config
 	load       bench.Load
 	cluster    string
+	discover   string
 	addresses  []string
 	pids       []int
 	metricURLs []string
@@ -49,6 +50,7 @@ Milvus's public API, so it can measure Milvus too. It replaces any collection of
 the same name, and fails if a condition is missed.`,
 		Example: `  tidewater bench --cluster /tmp/tidewater --rows 1000000 --rate 2000
   tidewater bench --cluster /tmp/tidewater --rate 2000 --search --json
+  tidewater bench --discover meta-1:7531 --parts 4 --part 2 --meet load-1:7600 --rows 50000000 --rate 20000
   tidewater bench --address localhost:19530 --pid 1234 --index-param index_type=HNSW,M=16,efConstruction=100 --search-param ef=64`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -66,11 +68,16 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&o.cluster, "cluster", "", "the `folder` of a cluster started by 'tidewater up'")
+	flags.StringVar(&o.discover, "discover", "", "find the gateways and all the other nodes from the status `host:port` of one")
 	flags.StringSliceVar(&o.addresses, "address", []string{"127.0.0.1:19530"}, "gateways to call, without --cluster")
 	flags.IntSliceVar(&o.pids, "pid", nil, "server processes on this machine to measure")
 	flags.StringArrayVar(&o.metricURLs, "metrics", nil, "`role=URL` of a process's Prometheus metrics; may be repeated")
 	flags.IntVar(&o.config.Target.Cores, "cores", 0, "cores given to the server (default: those its processes may use)")
 	flags.StringVar(&o.config.Target.Dir, "data-dir", "", "the `folder` where the server stores data, without --cluster")
+
+	flags.IntVar(&o.config.Part.Count, "parts", 1, "processes that share the work; give each the same flags, but for --part")
+	flags.IntVar(&o.config.Part.Index, "part", 0, "which of them this is, from 0")
+	flags.StringVar(&o.config.Part.Meet, "meet", "", "the `host:port` where part 0 listens for the others")
 
 	catalogue := &o.config.Catalogue
 	flags.StringVar(&o.config.Collection, "collection", "bench", "the collection to replace and measure")
@@ -96,13 +103,13 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force")
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
 	flags.BoolVar(&o.json, "json", false, "print JSON instead of a table")
-	command.MarkFlagsMutuallyExclusive("cluster", "address")
+	command.MarkFlagsMutuallyExclusive("cluster", "discover", "address")
 	command.MarkFlagsMutuallyExclusive("search", "soak", "sweep")
 	command.MarkFlagsMutuallyExclusive("rate", "sweep")
 }
 
 func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) {
-	if err := errors.Join(o.resolveTarget(), o.resolveMetric()); err != nil {
+	if err := errors.Join(o.resolveTarget(ctx), o.resolveMetric()); err != nil {
 		return err
 	}
 	o.config.Catalogue.Seed = cmp.Or(o.config.Catalogue.Seed, uint64(rand.Uint32()))
@@ -164,17 +171,20 @@ func (o *benchOptions) print(out io.Writer, result any, table string, passed boo
 	return err
 }
 
-func (o *benchOptions) resolveTarget() error {
+func (o *benchOptions) resolveTarget(ctx context.Context) error {
 	target := &o.config.Target
 	target.Addresses = o.addresses
+	cores := target.Cores
+	var err error
 	if o.cluster != "" {
-		cluster, err := bench.ReadCluster(o.cluster)
-		if err != nil {
-			return err
-		}
-		cluster.Cores = target.Cores
-		*target = cluster
+		*target, err = bench.ReadCluster(o.cluster)
+	} else if o.discover != "" {
+		*target, err = bench.Discover(ctx, o.discover)
 	}
+	if err != nil {
+		return err
+	}
+	target.Cores = cmp.Or(cores, target.Cores)
 	for _, pid := range o.pids {
 		target.Processes = append(target.Processes, bench.Process{Role: "server", PID: pid})
 	}

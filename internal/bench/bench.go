@@ -63,6 +63,9 @@ func (c Catalogue) source() (workload.Source, error) {
 type Config struct {
 	Target    Target
 	Catalogue Catalogue
+	// Part is this process's share. The parts must agree on everything else, but
+	// for StateFile and Progress.
+	Part Part
 	// Collection is dropped and made anew, unless StateFile describes it.
 	Collection string
 	// Shards is the collection's shard count, or 0 for the server's default.
@@ -71,7 +74,8 @@ type Config struct {
 	// measures Tidewater without any.
 	IndexParams, SearchParams map[string]string
 	// StateFile, if set, is where Close records the collection's rows. If Open
-	// finds one, it carries on with that collection and its Catalogue.
+	// finds one, it carries on with that collection and its Catalogue, from
+	// wherever loading had got to.
 	StateFile string
 	// Progress, if set, is called as work proceeds, one call at a time.
 	Progress func(Progress)
@@ -101,37 +105,61 @@ type Progress struct {
 // Bench is a loaded collection, and the knowledge of what it must contain.
 // Its methods must be called one at a time.
 type Bench struct {
-	config  Config
-	source  workload.Source
-	driver  *driver
-	ledger  *ledger
-	queries uint64 // asked so far, so that no run repeats another's
+	config   Config
+	part     Part
+	meeting  *meeting
+	source   workload.Source
+	driver   *driver
+	restored bool    // from a state file
+	loaded   int     // how many of the part's first rows the server has
+	ledger   *ledger // nil until the collection is loaded and settled
+	queries  uint64  // asked so far, so that no run repeats another's
 }
 
 // Open creates and loads the collection, and waits until the server has
 // indexed it and gone quiet. A reused collection is left as churn has made it.
-func Open(ctx context.Context, config Config) (*Bench, error) {
-	b := &Bench{config: config}
-	if err := b.restore(); err != nil {
+func Open(ctx context.Context, config Config) (_ *Bench, err error) {
+	b := &Bench{config: config, part: config.Part}
+	if err := b.part.complete(); err != nil {
 		return nil, err
 	}
-	var err error
-	if b.source, err = b.config.Catalogue.source(); err != nil {
+	if b.meeting, err = meet(ctx, b.part); err != nil {
 		return nil, err
 	}
-	b.config.Catalogue.Dim = b.source.Dim()
-	if b.driver, err = dial(b.config); err != nil {
+	if err := b.open(ctx); err != nil {
+		b.meeting.close()
 		return nil, err
-	}
-	b.report(Loading, nil, "collection %q, seed %d", b.config.Collection, b.config.Catalogue.Seed)
-	if err := b.prepare(ctx); err != nil {
-		return nil, errors.Join(err, b.driver.close())
 	}
 	return b, nil
 }
 
+func (b *Bench) open(ctx context.Context) error {
+	if err := b.restore(); err != nil {
+		return err
+	}
+	if err := b.agree(ctx); err != nil {
+		return err
+	}
+	source, err := b.config.Catalogue.source()
+	if err != nil {
+		return err
+	}
+	b.source, b.config.Catalogue.Dim = partSource{source, b.part}, source.Dim()
+	if b.driver, err = dial(b.config); err != nil {
+		return err
+	}
+	b.report(Loading, nil, "collection %q, seed %d", b.config.Collection, b.config.Catalogue.Seed)
+	if err := b.prepare(ctx); err != nil {
+		return errors.Join(err, b.driver.close())
+	}
+	return nil
+}
+
 // Close writes the state file, if any, and leaves the collection in place.
-func (b *Bench) Close() error { return errors.Join(b.save(), b.driver.close()) }
+func (b *Bench) Close() error {
+	b.meeting.close()
+	return errors.Join(b.save(), b.driver.close())
+}
 
 func (b *Bench) report(phase Phase, interval *Interval, format string, args ...any) {
 	if b.config.Progress != nil {

@@ -119,7 +119,7 @@ func TestRecallCountsMissedNeighbours(t *testing.T) {
 func TestScheduleFollowsTheContract(t *testing.T) {
 	for _, soak := range []bool{false, true} {
 		const loaded = 10_000
-		b := &Bench{config: Config{Catalogue: Catalogue{Seed: 1, Rows: loaded}}, ledger: newLedger(loaded)}
+		b := &Bench{part: Part{Count: 1}, config: Config{Catalogue: Catalogue{Seed: 1, Rows: loaded}}, ledger: newLedger(loaded)}
 		load := Load{Rate: 1000, Duration: 30 * time.Second, Soak: soak}
 		s := newSchedule(b, load)
 		var got [kinds]float64 // queries or rows, for each query offered

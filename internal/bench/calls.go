@@ -16,7 +16,7 @@ const visibilityEvery = 500 * time.Millisecond
 func (r *run) write(ctx context.Context, c call) {
 	ids := make([]int64, len(c.rows))
 	for i, n := range c.rows {
-		ids[i] = int64(r.ledger.rows[n].ID)
+		ids[i] = r.part.key(r.ledger.rows[n].ID)
 	}
 	timestamp, err := r.send(ctx, c, ids)
 	r.record(c, err)
@@ -61,7 +61,7 @@ func (r *run) awaitVisible(ctx context.Context, n uint32, acked time.Duration) {
 	for r.ledger.end(n) == neverSent {
 		a, _ := r.driver.search(ctx, query, r.load.K, boundedQuery, 0) // a failure finds nothing
 		waited := r.now() - acked
-		if slices.Contains(a.ids, int64(n)) {
+		if slices.Contains(a.ids, r.part.key(n)) {
 			r.tally.visibility.record(waited)
 			return
 		}
@@ -81,8 +81,6 @@ type exchange struct {
 	horizon horizon
 	// floor is the oldest snapshot that the level allows.
 	floor hlc.Timestamp
-	// recall is set for samples, once the run is over.
-	recall float64
 }
 
 func (r *run) query(ctx context.Context, c call) {
@@ -113,7 +111,7 @@ func (r *run) query(ctx context.Context, c call) {
 		r.tally.snapshotAge.record(r.began.Add(e.sent).Sub(e.snapshot.Time()))
 	}
 	if sought == nil {
-		r.sample(e, c.query)
+		r.keep(e, c.query)
 	} else if c.aim == lastInsert {
 		r.checkFreshness(e, sought.rows[0])
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -40,14 +41,21 @@ type findings struct {
 func (f *findings) add(problem, format string, args ...any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.byProblem == nil {
-		f.byProblem = make(map[string]Finding)
-	}
 	finding := f.byProblem[problem]
 	if finding.Count++; finding.Count == 1 {
 		finding.First = fmt.Sprintf(format, args...)
 	}
 	f.byProblem[problem] = finding
+}
+
+// merge adds another part's findings.
+func (f *findings) merge(others map[string]Finding) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for problem, other := range others {
+		own := f.byProblem[problem]
+		f.byProblem[problem] = Finding{own.Count + other.Count, cmp.Or(own.First, other.First)}
+	}
 }
 
 func (f *findings) count() (n int) {
@@ -77,13 +85,24 @@ func (r *run) check(e *exchange, withScores bool) {
 		r.found(duplicateID, e, "IDs %v", e.ids)
 	}
 	metric := r.config.Catalogue.Metric
-	for i, id := range e.ids {
+	for i := range e.ids {
 		// Score is its own inverse, so it turns scores back into distances.
 		if i > 0 && metric.Score(e.scores[i]) < metric.Score(e.scores[i-1]) {
 			r.found(unsorted, e, "scores %v", e.scores)
 		}
+	}
+	r.checkRows(e, withScores)
+}
+
+// checkRows checks those of an answer's rows that this part knows about.
+func (r *run) checkRows(e *exchange, withScores bool) {
+	for i, key := range e.ids {
+		id, own := r.part.id(key)
+		if !own {
+			continue
+		}
 		if problem := r.checkID(e, id); problem != "" {
-			r.found(problem, e, "ID %d", id)
+			r.found(problem, e, "ID %d", key)
 		} else if withScores {
 			r.checkScore(e, i)
 		}
@@ -125,13 +144,14 @@ func (r *run) checkScore(e *exchange, i int) {
 // identify finds the row behind an answer's i'th ID: of those that the query
 // may have seen, the one whose true distance best fits the score.
 func (r *run) identify(e *exchange, i int) (n uint32, distance float32, ok bool) {
-	if !r.ledger.isID(e.ids[i]) {
+	id, own := r.part.id(e.ids[i])
+	if !own || !r.ledger.isID(id) {
 		return 0, 0, false
 	}
 	metric := r.config.Catalogue.Metric
 	misfit := func(d float32) float64 { return math.Abs(float64(metric.Score(d) - e.scores[i])) }
 	var v []float32
-	for candidate := range r.ledger.possiblyLive(e.horizon, uint32(e.ids[i])) {
+	for candidate := range r.ledger.possiblyLive(e.horizon, uint32(id)) {
 		v = r.source.AppendRow(v[:0], uint64(candidate))
 		if d := metric.Distance(e.query, v); !ok || misfit(d) < misfit(distance) {
 			n, distance, ok = candidate, d, true
@@ -146,7 +166,7 @@ func (r *run) checkFreshness(e *exchange, n uint32) {
 		return
 	}
 	r.tally.freshSought.Add(1)
-	if id := int64(r.ledger.rows[n].ID); !slices.Contains(e.ids, id) {
+	if id := r.part.key(r.ledger.rows[n].ID); !slices.Contains(e.ids, id) {
 		r.found(missedRow, e, "ID %d", id)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
@@ -69,8 +70,15 @@ func (d *driver) close() (err error) {
 	return err
 }
 
+// stub passes over connections that are known to be down, as a load balancer would.
 func (d *driver) stub() milvuspb.MilvusServiceClient {
-	return milvuspb.NewMilvusServiceClient(d.connections[d.turn.Add(1)%uint64(len(d.connections))])
+	var next *grpc.ClientConn
+	for range d.connections {
+		if next = d.connections[d.turn.Add(1)%uint64(len(d.connections))]; next.GetState() != connectivity.TransientFailure {
+			break
+		}
+	}
+	return milvuspb.NewMilvusServiceClient(next)
 }
 
 // failure returns the error of a call, whether gRPC or the reply carried it.

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,8 +16,9 @@ const (
 	floatsPerBatch = 128 << 10 // half a megabyte a call
 	// patience is how long a server may refuse one batch, or stay busy after its
 	// jobs are done, before the benchmark stops waiting.
-	patience     = 2 * time.Minute
-	pollInterval = 200 * time.Millisecond
+	patience      = 2 * time.Minute
+	pollInterval  = 200 * time.Millisecond
+	progressEvery = 2 * time.Second
 	// quietShare of its cores is what an idle server may use.
 	quietShare = 0.2
 )
@@ -25,62 +28,115 @@ func (b *Bench) prepare(ctx context.Context) error {
 		if err := b.load(ctx); err != nil {
 			return err
 		}
-		if err := b.settle(ctx); err != nil {
+		if err := b.meeting.byFirst(ctx, b.settle); err != nil {
 			return err
 		}
+		b.ledger = newLedger(b.loaded)
 	}
-	if err := await(ctx, b.driver.serve); err != nil {
-		return fmt.Errorf("loading segments: %w", err)
-	}
-	return b.awaitQuiet(ctx)
+	return b.meeting.byFirst(ctx, func(ctx context.Context) error {
+		if err := await(ctx, b.driver.serve); err != nil {
+			return fmt.Errorf("loading segments: %w", err)
+		}
+		return b.awaitQuiet(ctx)
+	})
 }
 
-// load fills a new collection with the catalogue's first rows.
+// load fills a new collection with the catalogue's first rows, or finishes
+// filling an old one.
 func (b *Bench) load(ctx context.Context) error {
 	rows := b.config.Catalogue.Rows
-	if rows < 1 {
-		return fmt.Errorf("the catalogue needs at least one row, not %d", rows)
+	if rows < b.part.Count {
+		return fmt.Errorf("the catalogue needs at least one row for each part, not %d", rows)
 	}
-	if err := b.driver.recreate(ctx); err != nil {
-		return fmt.Errorf("creating collection %q: %w", b.config.Collection, err)
+	if !b.restored {
+		if err := b.meeting.byFirst(ctx, b.driver.recreate); err != nil {
+			return fmt.Errorf("creating collection %q: %w", b.config.Collection, err)
+		}
 	}
-	var (
-		mu              sync.Mutex // guards loaded and reported
-		loaded          int
-		began, reported = time.Now(), time.Now()
-	)
+	var loaded atomic.Int64
+	loaded.Store(int64(b.loaded))
 	group, ctx := errgroup.WithContext(ctx)
+	sent := make(chan struct{})
+	group.Go(func() error {
+		err := b.sendRows(ctx, &loaded)
+		if err == nil {
+			close(sent)
+		}
+		return err
+	})
+	group.Go(func() error { return b.followLoad(ctx, &loaded, sent) })
+	return group.Wait()
+}
+
+// sendRows writes the part's rows from loaded on, and raises it as they arrive.
+func (b *Bench) sendRows(ctx context.Context, loaded *atomic.Int64) error {
+	rows, batch := b.part.share(b.config.Catalogue.Rows), max(1, floatsPerBatch/b.source.Dim())
+	var (
+		mu    sync.Mutex        // guards early, and changes to loaded
+		early = map[int64]int{} // the length of each batch that has arrived above loaded
+	)
+	group, loading := errgroup.WithContext(ctx)
 	group.SetLimit(loaders)
-	batch := max(1, floatsPerBatch/b.source.Dim())
-	for first := 0; first < rows && ctx.Err() == nil; first += batch {
+	for first := int(loaded.Load()); first < rows && loading.Err() == nil; first += batch {
 		group.Go(func() error {
 			count := min(batch, rows-first)
-			if err := b.loadBatch(ctx, first, count); err != nil {
+			if err := b.loadBatch(loading, first, count); err != nil {
 				return fmt.Errorf("loading rows from %d: %w", first, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if loaded += count; loaded == rows || time.Since(reported) > 2*time.Second {
-				reported = time.Now()
-				b.report(Loading, nil, "%d of %d rows, %.0f a second", loaded, rows, float64(loaded)/time.Since(began).Seconds())
+			early[int64(first)] = count
+			for at := loaded.Load(); early[at] > 0; at = loaded.Load() {
+				loaded.Add(int64(early[at]))
+				delete(early, at)
 			}
 			return nil
 		})
 	}
-	b.ledger = newLedger(rows)
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// followLoad records and reports progress, until all the parts have finished.
+func (b *Bench) followLoad(ctx context.Context, loaded *atomic.Int64, sent <-chan struct{}) error {
+	began, rows, before := time.Now(), b.config.Catalogue.Rows, -1
+	for {
+		b.loaded = int(loaded.Load())
+		if err := b.save(); err != nil {
+			return err
+		}
+		counts, err := pool(ctx, b.meeting, b.loaded)
+		if err != nil {
+			return err
+		}
+		all := 0
+		for _, count := range counts {
+			all += count
+		}
+		if before < 0 {
+			before = all
+		}
+		b.report(Loading, nil, "%d of %d rows, %.0f a second", all, rows, float64(all-before)/time.Since(began).Seconds())
+		if all == rows {
+			return nil
+		}
+		select {
+		case <-time.After(progressEvery):
+		case <-sent: // from now on the slower parts set the pace
+		case <-ctx.Done():
+		}
+	}
 }
 
 // loadBatch writes count rows, backing off while the server pushes back.
 func (b *Bench) loadBatch(ctx context.Context, first, count int) error {
 	ids, vectors := make([]int64, count), make([]float32, 0, count*b.source.Dim())
 	for i := range ids {
-		ids[i] = int64(first + i)
+		ids[i] = b.part.key(uint32(first + i))
 		vectors = b.source.AppendRow(vectors, uint64(first+i))
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := b.driver.put(ctx, ids, vectors, false)
+	_, err := b.driver.put(ctx, ids, vectors, b.restored)
 	for pause := 20 * time.Millisecond; err != nil && sleep(ctx, pause) == nil; pause = min(2*pause, time.Second) {
 		_, err = b.driver.put(ctx, ids, vectors, true)
 	}

@@ -56,7 +56,7 @@ type observation struct {
 }
 
 // monitor reports each interval as it ends, and returns those of the window.
-func (r *run) monitor(ctx context.Context) (window []Interval) {
+func (r *run) monitor(ctx context.Context) (window []Interval, err error) {
 	last := r.observe(ctx)
 	for _, phase := range []struct {
 		name       Phase
@@ -67,11 +67,14 @@ func (r *run) monitor(ctx context.Context) (window []Interval) {
 	} {
 		for edge := phase.start; edge < phase.end; {
 			edge = min(edge+r.load.Interval, phase.end)
-			if sleep(ctx, edge-r.now()) != nil {
-				return nil
+			if err := sleep(ctx, edge-r.now()); err != nil {
+				return nil, err
 			}
 			calls, next := r.tally.recent.drain(), r.observe(ctx)
-			interval := r.interval(last, next, calls)
+			interval, err := r.poolInterval(ctx, r.interval(last, next), calls)
+			if err != nil {
+				return nil, err
+			}
 			interval.End, last = (edge - r.load.WarmUp).Seconds(), next
 			r.report(phase.name, &interval, "%v of %v", edge-phase.start, phase.end-phase.start)
 			if phase.name == Measuring {
@@ -79,24 +82,46 @@ func (r *run) monitor(ctx context.Context) (window []Interval) {
 			}
 		}
 	}
-	return window
+	return window, nil
+}
+
+// poolInterval returns an interval of all the parts together.
+func (r *run) poolInterval(ctx context.Context, own Interval, calls histograms) (Interval, error) {
+	type step struct {
+		Interval Interval
+		Calls    histograms
+	}
+	parts, err := pool(ctx, r.meeting, step{own, calls})
+	if err != nil {
+		return Interval{}, err
+	}
+	sum, calls := parts[0].Interval, parts[0].Calls
+	for _, part := range parts[1:] {
+		mergeEach(calls[:], part.Calls[:])
+		sum.WrongAnswers += part.Interval.WrongAnswers
+		sum.GeneratorCores += part.Interval.GeneratorCores
+		sum.LiveRows += part.Interval.LiveRows
+	}
+	sum.Latencies = latenciesOf(calls)
+	return sum, nil
 }
 
 func (r *run) observe(ctx context.Context) observation {
-	o := observation{at: r.now(), processes: r.config.Target.read(ctx)}
+	o := observation{at: r.now(), processes: r.watched().read(ctx)}
 	o.generator, _ = readProcess(os.Getpid()) // zero on a system that does not tell
-	ctx, cancel := context.WithTimeout(ctx, r.load.Interval/2)
-	defer cancel()
-	o.layout, _ = r.driver.layout(ctx)
+	if r.part.first() {
+		ctx, cancel := context.WithTimeout(ctx, r.load.Interval/2)
+		defer cancel()
+		o.layout, _ = r.driver.layout(ctx)
+	}
 	return o
 }
 
-func (r *run) interval(before, after observation, calls histograms) Interval {
+func (r *run) interval(before, after observation) Interval {
 	i := Interval{
 		Seconds:        (after.at - before.at).Seconds(),
-		Latencies:      latenciesOf(calls),
 		WrongAnswers:   r.findings.count(),
-		Roles:          r.config.Target.usage(before.processes, after.processes),
+		Roles:          r.watched().usage(before.processes, after.processes),
 		GeneratorCores: after.generator.since(before.generator).Cores,
 		LiveRows:       r.ledger.live.Load(),
 	}
@@ -105,7 +130,7 @@ func (r *run) interval(before, after observation, calls histograms) Interval {
 			i.Unread++
 		}
 	}
-	i.DiskBytes, i.ObjectBytes = r.config.Target.stored()
+	i.DiskBytes, i.ObjectBytes = r.watched().stored()
 	if before.layout != nil && after.layout != nil {
 		i.Upkeep = &Upkeep{Segments: len(after.layout.segments), Backlog: after.layout.backlog}
 		for segment := range before.layout.segments {

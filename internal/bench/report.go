@@ -51,6 +51,8 @@ type Period struct {
 	GeneratorCores float64          `json:"generator_cores"`
 	// CPUPerQuery includes the writes and upkeep that come with a query.
 	CPUPerQuery float64 `json:"cpu_ms_per_query"`
+	// VisitsPerQuery is how many calls a query makes to other nodes, if their metrics tell.
+	VisitsPerQuery float64 `json:"visits_per_query"`
 
 	LiveRows      float64 `json:"live_rows"`
 	MemoryPerRow  float64 `json:"memory_bytes_per_row"`
@@ -119,6 +121,7 @@ func (r *run) period(series []Interval, start, end float64, calls ...histograms)
 	p.HasUpkeep, p.Segments, p.Backlog = withUpkeep > 0, ratio(p.Segments, withUpkeep), ratio(p.Backlog, withUpkeep)
 	p.Rate = float64(p.Latencies.Queries.Count-p.Latencies.Queries.Failed) / p.Seconds
 	p.CPUPerQuery = 1000 * ratio(p.CoresBusy, p.Rate)
+	p.VisitsPerQuery = ratio(total(p.Roles).Visits, p.Rate)
 	return p
 }
 
@@ -126,7 +129,10 @@ func (r *run) period(series []Interval, start, end float64, calls ...histograms)
 func (p *Period) add(i Interval, weight float64) {
 	for role, u := range i.Roles {
 		sum := p.Roles[role]
-		p.Roles[role] = Usage{Cores: sum.Cores + weight*u.Cores, Memory: sum.Memory + weight*u.Memory}
+		p.Roles[role] = Usage{
+			Cores: sum.Cores + weight*u.Cores, Memory: sum.Memory + weight*u.Memory,
+			Busiest: sum.Busiest + weight*u.Busiest, Visits: sum.Visits + weight*u.Visits,
+		}
 	}
 	rows := float64(i.LiveRows)
 	p.CoresBusy += weight * i.Usage().Cores
@@ -139,7 +145,7 @@ func (p *Period) add(i Interval, weight float64) {
 
 func (r *run) recallBetween(start, end float64) Recall {
 	var n, sum, squares float64
-	for _, e := range r.samples {
+	for _, e := range r.scores {
 		if at := (e.sent - r.load.WarmUp).Seconds(); start <= at && at < end {
 			n, sum, squares = n+1, sum+e.recall, squares+e.recall*e.recall
 		}

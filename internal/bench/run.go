@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // maxInFlight bounds the calls awaiting a reply. At the query limit it allows
@@ -17,7 +19,7 @@ var errTooManyInFlight = errors.New("not sent: too many calls await replies")
 
 // Load describes one run.
 type Load struct {
-	// Rate is in queries a second. The writes follow from it.
+	// Rate is in queries a second, over all the parts. The writes follow from it.
 	Rate float64
 	// K is how many rows a query asks for.
 	K int
@@ -52,6 +54,7 @@ type run struct {
 	*Bench
 	load  Load
 	began time.Time
+	skew  time.Duration // the most by which another part's began can differ
 
 	tally    *tally
 	findings findings
@@ -61,8 +64,9 @@ type run struct {
 	lastInsert, lastDelete atomic.Pointer[call]
 	nextVisibilityProbe    atomic.Int64 // a time.Duration
 
-	mu      sync.Mutex // guards samples
-	samples []*exchange
+	mu     sync.Mutex // guards kept
+	kept   []sample
+	scores []score // of every part's samples, once the run is over
 }
 
 // Run puts the contract's workload on the collection and reports what happened.
@@ -76,23 +80,71 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	}
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
-	written := b.config.Target.written(ctx)
-	r := &run{Bench: b, load: load, tally: newTally(), began: time.Now()}
-	var (
-		monitor sync.WaitGroup
-		series  []Interval
-	)
-	monitor.Go(func() { series = r.monitor(ctx) })
-	r.dispatch(ctx, schedule)
-	monitor.Wait()
-	written = max(0, b.config.Target.written(ctx)-written)
-	b.queries = schedule.queries
+	written := b.watched().written(ctx)
+	r := &run{Bench: b, load: load, tally: newTally(), findings: findings{byProblem: map[string]Finding{}}}
+	series, err := r.drive(ctx, schedule)
+	if err != nil {
+		return nil, err
+	}
+	written = max(0, b.watched().written(ctx)-written)
 	if err := r.scoreRecall(ctx); err != nil {
+		return nil, err
+	}
+	if written, err = r.poolResults(ctx, written); err != nil {
 		return nil, err
 	}
 	report := r.summarise(series)
 	report.WriteAmplification = written / r.insertedBytes()
 	return report, nil
+}
+
+// watched returns the processes that this part reads. One part does for all.
+func (b *Bench) watched() Target {
+	if b.part.first() {
+		return b.config.Target
+	}
+	return Target{}
+}
+
+// drive sends the schedule's calls, in step with the other parts, and returns
+// the window's time series.
+func (r *run) drive(ctx context.Context, s *schedule) (series []Interval, err error) {
+	if r.began, r.skew, err = r.meeting.start(ctx); err != nil {
+		return nil, err
+	}
+	monitor, ctx := errgroup.WithContext(ctx)
+	monitor.Go(func() (err error) {
+		series, err = r.monitor(ctx)
+		return err
+	})
+	r.dispatch(ctx, s)
+	r.queries = s.queries
+	err = monitor.Wait()
+	return series, err
+}
+
+// poolResults adds the other parts' timings and findings to the run's own, and
+// returns the first one's count of bytes written.
+func (r *run) poolResults(ctx context.Context, written float64) (float64, error) {
+	type results struct {
+		Timings     []*histogram
+		FreshSought int64
+		Findings    map[string]Finding
+		Written     float64
+	}
+	own := r.tally.ofWindow()
+	parts, err := pool(ctx, r.meeting, results{own, r.tally.freshSought.Load(), r.findings.byProblem, written})
+	if err != nil {
+		return 0, err
+	}
+	for i, part := range parts {
+		if i != r.part.Index {
+			mergeEach(own, part.Timings)
+			r.tally.freshSought.Add(part.FreshSought)
+			r.findings.merge(part.Findings)
+		}
+	}
+	return parts[0].Written, nil
 }
 
 // insertedBytes returns the size of the keys and vectors that the run offers.

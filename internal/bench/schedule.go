@@ -80,11 +80,12 @@ type schedule struct {
 
 func newSchedule(b *Bench, load Load) *schedule {
 	s := &schedule{
-		random:  rand.New(rand.NewPCG(b.config.Catalogue.Seed, b.queries)),
+		random:  rand.New(rand.NewPCG(b.config.Catalogue.Seed, b.part.global(b.queries))),
 		ledger:  b.ledger,
 		queries: b.queries,
-		popular: make([]uint32, min(popularIDs, b.config.Catalogue.Rows)),
+		popular: make([]uint32, min(popularIDs, b.part.share(b.config.Catalogue.Rows))),
 	}
+	load.Rate /= float64(b.part.Count)
 	puts := load.Rate * insertsPerQuery / rowsPerCall
 	s.rates = [kinds]float64{
 		strongQuery:  load.Rate * strongShare,

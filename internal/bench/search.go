@@ -30,7 +30,7 @@ func (b *Bench) Search(ctx context.Context, load Load, step func(*Report)) (*Sea
 		rates  bracket
 	)
 	for more := true; more && len(search.Steps) < maxSearchSteps; {
-		if err := b.awaitQuiet(ctx); err != nil {
+		if err := b.meeting.byFirst(ctx, b.awaitQuiet); err != nil {
 			return nil, err
 		}
 		report, err := b.Run(ctx, load)

@@ -79,17 +79,20 @@ func (r *Report) writeLatencies(w *tabwriter.Writer) {
 
 func (r *Report) writeCosts(w *tabwriter.Writer) {
 	p := r.Window
-	fmt.Fprintln(w, "role\tcores busy\tCPU ms a query\tmemory MB\tbytes a live row")
+	fmt.Fprintln(w, "role\tcores busy\tby the busiest\tCPU ms a query\tmemory MB\tbytes a live row")
 	line := func(name string, u Usage) {
-		fmt.Fprintf(w, "%s\t%.2f\t%.3f\t%.0f\t%.0f\n", name, u.Cores, 1000*ratio(u.Cores, p.Rate), u.Memory/1e6, ratio(u.Memory, p.LiveRows))
+		fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\n", name, u.Cores, u.Busiest, 1000*ratio(u.Cores, p.Rate), u.Memory/1e6, ratio(u.Memory, p.LiveRows))
 	}
 	for _, role := range slices.Sorted(maps.Keys(p.Roles)) {
 		line(role, p.Roles[role])
 	}
 	line("all roles", total(p.Roles))
-	fmt.Fprintf(w, "all disks\t\t\t\t%.0f\n", p.DiskPerRow)
-	fmt.Fprintf(w, "object store\t\t\t\t%.0f\n", p.ObjectsPerRow)
-	fmt.Fprintf(w, "generator (not counted)\t%.2f\t%.3f\n", p.GeneratorCores, 1000*ratio(p.GeneratorCores, p.Rate))
+	fmt.Fprintf(w, "all disks\t\t\t\t\t%.0f\n", p.DiskPerRow)
+	fmt.Fprintf(w, "object store\t\t\t\t\t%.0f\n", p.ObjectsPerRow)
+	fmt.Fprintf(w, "generator (not counted)\t%.2f\t\t%.3f\n", p.GeneratorCores, 1000*ratio(p.GeneratorCores, p.Rate))
+	if p.VisitsPerQuery > 0 {
+		fmt.Fprintf(w, "%.1f nodes visited for each query\n", p.VisitsPerQuery)
+	}
 	if r.WriteAmplification > 0 {
 		fmt.Fprintf(w, "%.1f bytes written to the object store for each byte inserted\n", r.WriteAmplification)
 	}

@@ -1,6 +1,9 @@
 package bench
 
 import (
+	"encoding/binary"
+	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,12 +57,41 @@ func (h *histogram) drain() *histogram {
 	return drained
 }
 
+// The methods below are for histograms that are no longer being written.
+
+func (h *histogram) merge(other *histogram) {
+	h.micros.Merge(other.micros)
+	h.failed += other.failed
+}
+
+func mergeEach(sums, others []*histogram) {
+	for i, other := range others {
+		sums[i].merge(other)
+	}
+}
+
+// GobEncode lets a histogram go to the other parts.
+func (h *histogram) GobEncode() ([]byte, error) {
+	counts, err := h.micros.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	return binary.LittleEndian.AppendUint64(counts, uint64(h.failed)), err
+}
+
+// GobDecode is the inverse of GobEncode.
+func (h *histogram) GobDecode(data []byte) (err error) {
+	end := len(data) - 8
+	if end < 0 {
+		return io.ErrUnexpectedEOF
+	}
+	h.failed = int64(binary.LittleEndian.Uint64(data[end:]))
+	h.micros, err = hdrhistogram.Decode(data[:end])
+	return err
+}
+
 // latencyOf summarises histograms that are no longer being written.
 func latencyOf(histograms ...*histogram) Latency {
 	sum := newHistogram()
 	for _, h := range histograms {
-		sum.micros.Merge(h.micros)
-		sum.failed += h.failed
+		sum.merge(h)
 	}
 	at := func(percent float64) float64 { return float64(sum.micros.ValueAtPercentile(percent)) / 1000 }
 	return Latency{Count: sum.micros.TotalCount(), Failed: sum.failed, P50: at(50), P99: at(99), P999: at(99.9), Max: at(100)}
@@ -126,6 +158,11 @@ func newTally() *tally {
 		thirds: [3]histograms{newHistograms(), newHistograms(), newHistograms()}, recent: newHistograms(),
 		visibility: newHistogram(), snapshotAge: newHistogram(), lateness: newHistogram(),
 	}
+}
+
+// ofWindow returns the histograms that cover the window, always in one order.
+func (t *tally) ofWindow() []*histogram {
+	return slices.Concat(t.thirds[0][:], t.thirds[1][:], t.thirds[2][:], []*histogram{t.visibility, t.snapshotAge, t.lateness})
 }
 
 func (t *tally) record(k kind, third int, latency time.Duration, failed bool) {

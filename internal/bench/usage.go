@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,12 +21,19 @@ type Usage struct {
 	Cores float64 `json:"cores"`
 	// Memory is resident bytes, mapped files included.
 	Memory float64 `json:"memory_bytes"`
+	// Busiest is the Cores of the busiest one.
+	Busiest float64 `json:"cores_of_busiest"`
+	// Visits is how many calls a second they made to other nodes, to answer reads.
+	Visits float64 `json:"visits_per_second,omitempty"`
+}
+
+func (u Usage) plus(v Usage) Usage {
+	return Usage{u.Cores + v.Cores, u.Memory + v.Memory, max(u.Busiest, v.Busiest), u.Visits + v.Visits}
 }
 
 func total(byRole map[string]Usage) (sum Usage) {
 	for _, u := range byRole {
-		sum.Cores += u.Cores
-		sum.Memory += u.Memory
+		sum = sum.plus(u)
 	}
 	return sum
 }
@@ -37,6 +43,7 @@ func total(byRole map[string]Usage) (sum Usage) {
 type reading struct {
 	at          time.Time
 	cpu, memory float64 // seconds and bytes
+	visits      float64
 }
 
 // since returns what a process used between two readings.
@@ -44,7 +51,9 @@ func (r reading) since(before reading) Usage {
 	if r.at.IsZero() || before.at.IsZero() {
 		return Usage{Memory: r.memory}
 	}
-	return Usage{Cores: max(0, r.cpu-before.cpu) / r.at.Sub(before.at).Seconds(), Memory: r.memory}
+	seconds := r.at.Sub(before.at).Seconds()
+	cores := max(0, r.cpu-before.cpu) / seconds
+	return Usage{Cores: cores, Memory: r.memory, Busiest: cores, Visits: max(0, r.visits-before.visits) / seconds}
 }
 
 // read returns a reading for each of the target's processes.
@@ -66,8 +75,7 @@ func (t Target) read(ctx context.Context) []reading {
 func (t Target) usage(before, after []reading) map[string]Usage {
 	byRole := make(map[string]Usage)
 	for i, p := range t.Processes {
-		sum, u := byRole[p.Role], after[i].since(before[i])
-		byRole[p.Role] = Usage{Cores: sum.Cores + u.Cores, Memory: sum.Memory + u.Memory}
+		byRole[p.Role] = byRole[p.Role].plus(after[i].since(before[i]))
 	}
 	return byRole
 }
@@ -107,7 +115,7 @@ func scrape(ctx context.Context, url string) (reading, error) {
 	if !ok {
 		return reading{}, fmt.Errorf("%s has no process metrics", url)
 	}
-	return reading{at: time.Now(), cpu: cpu, memory: metrics["process_resident_memory_bytes"]}, nil
+	return reading{at: time.Now(), cpu: cpu, memory: metrics["process_resident_memory_bytes"], visits: metrics["tidewater_read_calls_total"]}, nil
 }
 
 // written returns the bytes that the target's processes say they have written
@@ -126,11 +134,7 @@ func (t Target) written(ctx context.Context) (bytes float64) {
 func readMetrics(ctx context.Context, url string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := get(ctx, url)
 	if err != nil {
 		return nil, err
 	}

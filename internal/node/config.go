@@ -89,6 +89,15 @@ func (c *Config) etcdEndpoints() []string {
 	return endpoints
 }
 
+// publicAPI returns the address at which clients on other machines reach API.
+func (c *Config) publicAPI() string {
+	host, port := split(c.API)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _ = split(c.Addr)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
+
 func (c *Config) port(which int) int {
 	_, port := split(c.Addr)
 	return port + which

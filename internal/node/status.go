@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
@@ -23,6 +25,7 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(n.status()) // fails only if the asker has gone
 	})
+	mux.HandleFunc("GET /members", n.members)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -37,8 +40,22 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	return nil
 }
 
+// members lists the cluster's nodes, as this one knows them.
+func (n *node) members(w http.ResponseWriter, _ *http.Request) {
+	p := n.parts.Load()
+	if p == nil {
+		http.Error(w, "this node is still starting", http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(p.meta.Members()) // fails only if the asker has gone
+}
+
 func (n *node) status() protocol.Status {
-	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, PID: os.Getpid(), LeaderOf: []string{}}
+	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, PID: os.Getpid(), Cores: runtime.GOMAXPROCS(0), LeaderOf: []string{}}
+	if n.has(cluster.Gateway) {
+		status.API = n.publicAPI()
+	}
 	p := n.parts.Load()
 	if p == nil {
 		return status

@@ -6,6 +6,10 @@ type Status struct {
 	Roles []string `json:"roles"`
 	Addr  string   `json:"addr"`
 	PID   int      `json:"pid"`
+	// Cores is how many the node may keep busy.
+	Cores int `json:"cores"`
+	// API is where a gateway serves clients.
+	API string `json:"api,omitempty"`
 	// Ready says that every role has caught up and is serving.
 	Ready bool `json:"ready"`
 	// LeaderOf names the shards that this node leads.

@@ -250,7 +250,9 @@ func TestAReplacedNodeStillAnswersItsPeers(t *testing.T) {
 	spare := r.start("127.0.0.1:0", t.TempDir())
 	r.nodes = append(r.nodes, spare)
 	shards := []catalog.Shard{{Founders: r.members, Members: []transport.Addr{r.members[1], r.members[2], spare.Net.Self()}}}
-	r.edit(func(next *catalog.Catalog) { next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards} })
+	r.edit(func(next *catalog.Catalog) {
+		next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards}
+	})
 	r.logs.SetMembers(shards)
 	r.nodes[0], r.nodes[1] = r.start(r.members[0], t.TempDir()), r.start(r.members[1], r.nodes[1].Dir)
 	r.awaitReady()
