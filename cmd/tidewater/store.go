@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+)
+
+func checkStoreCommand() *cobra.Command {
+	var races int
+	cmd := &cobra.Command{
+		Use:   "check-store STORE",
+		Short: "Check that an object store lets only one of several racing puts succeed",
+		Long: "Race puts of one name against each other, across all of a store's endpoints. Tidewater's\n" +
+			"safety rests on exactly one winning, and not every S3 server sees to that.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			store, err := blob.Open(args[0])
+			if err != nil {
+				return err
+			}
+			if err := blob.Verify(cmd.Context(), store, races); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Each of %d races had one winner.\n", races)
+			return nil
+		},
+	}
+	cmd.Flags().IntVar(&races, "races", 200, "how many names to race for")
+	return cmd
+}
