@@ -23,7 +23,7 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 		return result, failure.Invalid.Errorf("the job's view has no region %d", job.Input)
 	}
 	input := *v.Region(job.Input)
-	holdings, err := segment.Replay(ctx, w.store, []view.Region{input}, v.Deltas)
+	holding, err := w.holding(ctx, v, input, job.Dim)
 	if err != nil {
 		return result, err
 	}
@@ -32,14 +32,14 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 	if err != nil {
 		return result, err
 	}
-	kept := &holdings[0].Region
+	kept := &holding.Region
 	if !input.Suits(job.Metric) {
 		kept.Centres = nil
 	}
 	parts, evicted := redraw(job.Job, kept, neighbours)
 	remnant := &segment.Region{Block: evicted}
 
-	result.Dropped = holdings[0].Dropped
+	result.Dropped = holding.Dropped
 	result.Remnant = view.Region{ID: input.ID, File: job.Prefix + ".remnant", Base: v.Frontier, Rows: remnant.Len()}
 	if err := segment.WriteBase(ctx, w.store, result.Remnant.File, remnant); err != nil {
 		return result, err

@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -8,10 +9,12 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -131,4 +134,28 @@ func TestTheSameJobGivesTheSameFiles(t *testing.T) {
 	if !reflect.DeepEqual(files[0], files[1]) {
 		t.Fatal("they differ")
 	}
+}
+
+func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndAnOwnerHasThemAll(t *testing.T) {
+	f, eastern, _ := newFixture(t, vector.L2)
+	f.view.Regions[0].Owners = []transport.Addr{"flaky", "sound"}
+	lent := map[transport.Addr]bool{}
+	f.Lender = func(_ context.Context, owner transport.Addr, ask protocol.AskPage) (protocol.Page, error) {
+		if ask.Cursor > 0 && !lent[owner] {
+			return protocol.Page{}, failure.NotServed
+		}
+		return protocol.Page{Rows: f.near(east, 30, nil).Rows, Next: (ask.Cursor + 1) % 2}, nil
+	}
+	expect := func(want int) {
+		t.Helper()
+		if got := f.compact(eastern); got.Regions[0].Rows+got.Remnant.Rows != want || got.Dropped != 100-want {
+			t.Errorf("want %d rows, got %+v", want, got)
+		}
+	}
+	lent["sound"] = true
+	expect(100)
+	f.view.Deltas[len(f.view.Deltas)-1].Bytes = 1 << 30
+	expect(60)
+	lent["sound"] = false
+	expect(100)
 }

@@ -1,22 +1,23 @@
 // Package indexer is the index role. It routes the shards' sealed rows to their
 // regions, compacts regions, and merges deltas.
 //
-// Invariant: a job's files depend on nothing but the job and the files that it
-// names. An index node keeps only caches, so any node may run any job, twice too.
+// Invariant: the rows in a job's files depend on nothing but the job and the files
+// that it names. An index node keeps only caches, so any node may run any job, twice too.
 package indexer
 
 import (
 	"context"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
 )
 
 const (
@@ -25,41 +26,42 @@ const (
 	maxSealJobs = 16
 	// maxCompactions bounds the memory that compaction takes on a large machine.
 	maxCompactions = 8
-	// restAfter is how long a node waits after its last job before it gives its
-	// memory back. It is longer than the time between seals.
-	restAfter = 5 * time.Second
 )
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
 	seconds *prometheus.HistogramVec
-	rest    *time.Timer // set again as each job ends
 }
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{rest: time.NewTimer(restAfter), seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+	s := &Server{seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
 	w := NewWorker(node.Store)
+	w.Lender = lender(node.Net)
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
 	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0), maxCompactions), timed(s, "compact", w.Compact))
 	protocol.Answer(node.Net, protocol.KindMergeJob, 1, timed(s, "merge", w.Merge))
 	return s
 }
 
-// Run returns when ctx ends. The jobs run on the network's goroutines; all that
-// is left to do is free their garbage, which an idle process keeps for minutes.
-func (s *Server) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-s.rest.C:
-			debug.FreeOSMemory()
-		case <-ctx.Done():
-			return nil
+// lender asks query nodes over the network.
+func lender(net *transport.Network) Lender {
+	return func(ctx context.Context, owner transport.Addr, ask protocol.AskPage) (page protocol.Page, err error) {
+		body, err := net.Call(ctx, owner, transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
+		if err == nil {
+			err = codec.Unmarshal(body, &page)
 		}
+		return page, err
 	}
+}
+
+// Run waits for ctx to end. The jobs run on the network's goroutines.
+func (s *Server) Run(ctx context.Context) error {
+	<-ctx.Done()
+	return nil
 }
 
 // Ready is always true: there is nothing to catch up on.
@@ -75,7 +77,6 @@ func timed[Job, Result any](s *Server, name string, run func(context.Context, Jo
 			outcome = "failed"
 		}
 		s.seconds.WithLabelValues(name, outcome).Observe(time.Since(start).Seconds())
-		s.rest.Reset(restAfter)
 		return result, err
 	}
 }

@@ -14,12 +14,16 @@ import (
 
 // Worker runs jobs against an object store. It is safe for concurrent use.
 type Worker struct {
+	// Lender may be nil, and then jobs read nothing but the store.
+	Lender  Lender
 	store   blob.Store
 	atlases *atlas.Cache
 }
 
 // NewWorker returns a worker with a cold cache.
-func NewWorker(store blob.Store) *Worker { return &Worker{store, atlas.NewCache(store)} }
+func NewWorker(store blob.Store) *Worker {
+	return &Worker{store: store, atlases: atlas.NewCache(store)}
+}
 
 // Merge writes one delta in place of several. It leaves out the rows that died
 // among them, and the sections of regions that are gone.

@@ -6,7 +6,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// Job is what every job for an index node states. A job reads and writes only
+// Job is what every job for an index node states. A job writes only to
 // the object store, and changes nothing until a view names its files.
 type Job struct {
 	Dim        int

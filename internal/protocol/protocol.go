@@ -20,6 +20,8 @@ const (
 
 	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
 	KindReadSealed transport.Kind = 21
+	// KindPage is a call from an index node to a query node: AskPage, Page.
+	KindPage transport.Kind = 22
 
 	// KindBacklog is a call from the coordinator to a stream node: AskBacklog, Backlog.
 	KindBacklog transport.Kind = 30

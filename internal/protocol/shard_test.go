@@ -61,6 +61,10 @@ func FuzzFeed(f *testing.F) {
 	}, &Feed{Through: 2, Changes: []*growing.Change{{Time: 1}, {Time: 2}}})
 }
 
+func FuzzAskPage(f *testing.F) { fuzzMessage(f, &AskPage{1, 2, 3, 4}) }
+
+func FuzzPage(f *testing.F) { fuzzMessage(f, &Page{sampleWrite.Rows, 1}) }
+
 func FuzzRaft(f *testing.F) { fuzzMessage(f, &Raft{Wall: 1, Data: []byte{2}}) }
 
 func TestPacerSlowsOnlyRoundsThatGatherWork(t *testing.T) {

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -116,6 +118,9 @@ func (h *harness) matching(w *world, regions []view.RegionID, q *read.Request) (
 
 func (h *harness) check(w *world) {
 	defer func() { h.cells = nil }()
+	if owned := w.owned(); len(owned) > 0 {
+		h.checkPages(w, owned[int(w.Number)%len(owned)])
+	}
 	for mode := range read.Count + 1 {
 		regions := slices.DeleteFunc(w.owned(), func(view.RegionID) bool { return h.rand.IntN(5) == 0 })
 		q := h.randomRequest(mode)
@@ -130,6 +135,28 @@ func (h *harness) check(w *world) {
 		if err := compare(&q, got, h.matching(w, regions, &q)); err != nil {
 			h.Fatalf("view %d, mode %d, limit %d: %v", w.Number, mode, q.Limit, err)
 		}
+	}
+}
+
+// checkPages reads a region as a compaction would.
+func (h *harness) checkPages(w *world, region view.RegionID) {
+	var got read.Result
+	for ask := (protocol.AskPage{Collection: w.Collection, Stamp: w.Stamp, Region: region}); ; {
+		body, err := h.node.Net.Call(h.Context(), h.node.Net.Self(), transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
+		h.must(err)
+		var page protocol.Page
+		h.must(codec.Unmarshal(body, &page))
+		for i := range page.Rows.Len() {
+			got.Hits = append(got.Hits, read.Hit{Row: page.Rows.Row(i)})
+		}
+		if ask.Cursor = page.Next; ask.Cursor == 0 {
+			break
+		}
+	}
+	slices.SortFunc(got.Hits, read.Compare)
+	q := read.Request{Mode: read.Scan, Limit: keySpace, WantAttrs: true, WantVector: true}
+	if err := compare(&q, got, h.matching(w, []view.RegionID{region}, &q)); err != nil {
+		h.Fatalf("view %d, pages of region %d: %v", w.Number, region, err)
 	}
 }
 

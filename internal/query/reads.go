@@ -138,23 +138,19 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
 	}
 	f := w.follower(m.Collection)
 	if t.view == nil {
-		if f != nil {
-			t.view = f.views.pin(m.Stamp)
-		}
-		if t.view == nil {
-			return failure.NotServed.Errorf("collection %d has no view here with stamp %x", m.Collection, m.Stamp)
+		var err error
+		if t.view, err = f.pin(m.Stamp); err != nil {
+			return err
 		}
 		if err := failpoint.Hit("query/read"); err != nil {
 			return failure.Unavailable.Errorf("%w", err)
 		}
 	}
 	result, err := w.reader.Read(ctx, t.view.Snapshot, m)
-	if err == nil {
-		result.Encode(&w.reply)
-	} else if f != nil && errors.Is(err, sealed.ErrBadDisk) {
-		f.log.Error("loading a region afresh", "err", err)
-		w.metrics.failures.WithLabelValues("disk").Inc()
-		f.wake.raise()
+	if err != nil {
+		f.noteFailure(err)
+		return err
 	}
-	return err
+	result.Encode(&w.reply)
+	return nil
 }

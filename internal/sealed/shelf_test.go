@@ -140,3 +140,29 @@ func TestSheddingSparesWhatAnyReadCanSee(t *testing.T) {
 		t.Error("a live row was shed")
 	}
 }
+
+func TestPagesGiveEachLiveRowOnceFromOneLoading(t *testing.T) {
+	shelf, regions, v := twoRegions(t)
+	must(t, segment.WriteDelta(t.Context(), shelf.host.store, "e", nil, []segment.Section{{Region: 1, Block: rows(2000, 20_000)}}))
+	v.Frontier, v.Deltas = 3, append(v.Deltas, view.Delta{File: "e", After: 2, Through: 3})
+	must(t, shelf.Advance(t.Context(), regions, v, 3))
+	snapshot, seen, cursors := shelf.Snapshot(regions, v), map[int64]int{}, []uint64{0}
+	for {
+		page, err := snapshot.Page(1, cursors[len(cursors)-1])
+		must(t, err)
+		for i, key := range page.Rows.Keys {
+			if seen[key.Int]++; seen[key.Int] > 1 || key.Int == 7 || !slices.Equal(page.Rows.Row(i).Vector, data.Row(uint64(key.Int))) {
+				t.Fatalf("row %v is repeated, dead or garbled", key)
+			}
+		}
+		if cursors = append(cursors, page.Next); page.Next == 0 {
+			break
+		}
+	}
+	if len(seen) != 18_599 || len(cursors) < 4 {
+		t.Errorf("%d rows in %d pages", len(seen), len(cursors)-1)
+	}
+	if _, err := snapshot.Page(1, cursors[1]^1<<40); err == nil {
+		t.Error("a cursor from another loading of the region was accepted")
+	}
+}

@@ -1,0 +1,53 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/sealed"
+)
+
+// maxPages bounds the pages being read at once. A compaction asks for one at a time.
+const maxPages = 32
+
+// page lends some of a region's rows to a compaction.
+func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
+	var ask protocol.AskPage
+	if err := codec.Unmarshal(body, &ask); err != nil {
+		return nil, failure.Invalid.Errorf("asking for a page: %w", err)
+	}
+	f := s.follower(ask.Collection)
+	v, err := f.pin(ask.Stamp)
+	if err != nil {
+		return nil, err
+	}
+	defer v.unpin()
+	page, err := v.Page(ask.Region, ask.Cursor)
+	if err != nil {
+		f.noteFailure(err)
+		return nil, err
+	}
+	return codec.Marshal(&page), nil
+}
+
+// pin returns a view for reading. The follower is nil if the collection is unknown.
+func (f *follower) pin(stamp uint64) (*servedView, error) {
+	if f != nil {
+		if v := f.views.pin(stamp); v != nil {
+			return v, nil
+		}
+	}
+	return nil, failure.NotServed.Errorf("the collection has no view here with stamp %x", stamp)
+}
+
+// noteFailure has a region loaded afresh if a read has found it damaged.
+func (f *follower) noteFailure(err error) {
+	if f != nil && errors.Is(err, sealed.ErrBadDisk) {
+		f.log.Error("loading a region afresh", "err", err)
+		f.metrics.failures.WithLabelValues("disk").Inc()
+		f.wake.raise()
+	}
+}

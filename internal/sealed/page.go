@@ -1,0 +1,50 @@
+package sealed
+
+import (
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// pageBytes is about a slice of work, so the round trips between pages are all the
+// pacing that they need.
+const pageBytes = 1 << 20
+
+// Page returns a region's live rows from a cursor onward, as many as make a page.
+// They are valid only while the snapshot is.
+func (s *Snapshot) Page(id view.RegionID, cursor uint64) (page protocol.Page, err error) {
+	if !s.Serves(id) {
+		return page, failure.NotServed.Errorf("region %d is not loaded", id)
+	}
+	// A cursor is a row and the file's salt: a region that is loaded afresh may
+	// number its rows differently.
+	p := s.byID[id]
+	originals, first := p.region.originals, uint32(cursor)
+	if cursor != 0 && (uint32(cursor>>32) != originals.salt || first >= p.columns.rows) {
+		return page, failure.NotServed.Errorf("region %d has been loaded again since the last page", id)
+	}
+	end := min(p.columns.rows, first+uint32(pageBytes/4/originals.stride()))
+	buf := make([]float32, int(end-first)*originals.stride())
+	if err := originals.read(first, buf); err != nil {
+		return page, p.region.damage(err)
+	}
+	page.Rows.Vectors = buf[:0] // each vector moves down, over what has been verified
+	row := first
+	for attrBytes := 0; row < end && attrBytes < pageBytes; row++ {
+		if !p.live.has(row) {
+			continue
+		}
+		vec, err := originals.verify(first, row, buf)
+		if err != nil {
+			return protocol.Page{}, p.region.damage(err)
+		}
+		key, attrs := p.columns.row(row)
+		page.Rows.Append(schema.Row{Key: key, Vector: vec, Attrs: attrs})
+		attrBytes += len(key.Str) + len(attrs)
+	}
+	if row < p.columns.rows {
+		page.Next = uint64(originals.salt)<<32 | uint64(row)
+	}
+	return page, nil
+}
