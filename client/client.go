@@ -9,6 +9,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -21,9 +22,10 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 var (
@@ -63,17 +65,20 @@ type Client struct {
 
 // Dial returns a client of the gateways at those addresses. It connects when
 // first used.
-func Dial(gateways ...string) (*Client, error) {
+func Dial(gateways ...string) (*Client, error) { return DialTLS(nil, "", gateways...) }
+
+// DialTLS is Dial for a secured cluster. A nil config means no TLS, and then the
+// token is not sent.
+func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("tidewater: no gateway was given")
 	}
 	reconnect := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
 	c := &Client{}
 	for _, addr := range gateways {
-		conn, err := grpc.NewClient(addr,
-			grpc.WithTransportCredentials(insecure.NewCredentials()),
+		conn, err := grpc.NewClient(addr, append(access.Caller{TLS: config, Token: token}.DialOptions(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 5 * time.Second}),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("tidewater: gateway %s: %w", addr, err), c.Close())
 		}

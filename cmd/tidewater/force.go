@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -41,7 +42,7 @@ func forceCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Shard %s carries on from this replica, and has fenced %v.\n"+
-				"Every write up to %s (timestamp %d) is kept. Later ones may be lost:\nrepeat them, the takedowns first.\n",
+				"Every write up to %s (timestamp %d) is kept. Later ones may be lost:\nrepeat them, the takedowns first. Restart the gateways, which may still show them.\n",
 				args[0], forced.Fenced, forced.Certain.Time().UTC().Format(time.RFC3339Nano), uint64(forced.Certain))
 			return nil
 		},
@@ -53,7 +54,13 @@ func forceCommand() *cobra.Command {
 }
 
 func force(url string) (forced protocol.Forced, err error) {
-	reply, err := (&http.Client{Timeout: 30 * time.Second}).Post(url, "", nil)
+	caller, err := access.CallerFromEnv()
+	if err != nil {
+		return forced, err
+	}
+	web := caller.HTTP()
+	web.Timeout = 30 * time.Second
+	reply, err := web.Post(url, "", nil)
 	if err != nil {
 		return forced, err
 	}

@@ -17,7 +17,9 @@ func main() {
 		Short:        "A distributed vector database that stays fresh and fast under churn",
 		SilenceUsage: true,
 	}
-	root.AddCommand(nodeCommand(), upCommand(), benchCommand(), checkCommand(), checkStoreCommand(), demoCommand(), forceCommand())
+	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand())
+	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
+	root.AddCommand(forceCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

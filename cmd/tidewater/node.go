@@ -32,5 +32,7 @@ func nodeCommand() *cobra.Command {
 	f.StringVar(&c.API, "api", "127.0.0.1:19530", "where a gateway serves clients")
 	f.IntVar(&c.LogReplicas, "log-replicas", 0, "copies of each log in collections that this gateway creates (default: 3, or 1 with no --meta)")
 	f.IntVar(&c.Cores, "cores", 0, "how many cores to use, where nodes share a machine (default: all)")
+	f.StringVar(&c.Security, "security", "", "a folder made by 'tidewater certs': turns on TLS and tokens")
+	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --security")
 	return cmd
 }

@@ -33,6 +33,7 @@ func upCommand() *cobra.Command {
 	f.StringVar(&o.Dir, "dir", "", "the cluster's folder")
 	f.IntVar(&o.Port, "port", 19530, "the first gateway's port; the others follow it")
 	f.StringVar(&o.Store, "store", "", "the object store (default: DIR/store)")
+	f.StringVar(&o.Security, "security", "", "a folder made by 'tidewater certs': turns on TLS and tokens")
 	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 2, or as many as DIR has)")
 	f.IntVar(&o.Stream, "stream", 0, "stream nodes (default 3, likewise)")
 	f.IntVar(&o.Query, "query", 0, "query nodes (default 3, likewise)")

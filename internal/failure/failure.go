@@ -21,12 +21,13 @@ const (
 	Overloaded              // a queue is full; retry later
 	Unavailable             // a node or a majority cannot be reached; retry
 	NotServed               // this node lacks that view or interval; ask another
+	Denied                  // the caller's token does not allow it
 	Unknown                 // a write may or may not be applied
 )
 
 var names = [...]string{
 	"internal error", "invalid request", "unsupported", "not found", "already exists",
-	"overloaded", "unavailable", "not served here", "outcome unknown",
+	"overloaded", "unavailable", "not served here", "permission denied", "outcome unknown",
 }
 
 func (c Code) Error() string {

@@ -31,6 +31,11 @@ func Start(ctx context.Context, o Options) (c *Cluster, err error) {
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
+	if o.Security != "" {
+		if o.Security, err = filepath.Abs(o.Security); err != nil {
+			return nil, err
+		}
+	}
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
 			return nil, err
@@ -171,7 +176,7 @@ func (n *Node) Status(ctx context.Context) (status protocol.Status, err error) {
 	if err != nil {
 		return status, err
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := n.web.Do(request)
 	if err != nil {
 		return status, err
 	}

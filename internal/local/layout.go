@@ -11,11 +11,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 // Options describes a local cluster. A count of zero means as many as Dir
@@ -26,6 +29,8 @@ type Options struct {
 	Binary string // the tidewater program; empty means this one
 	Store  string // the object store; empty means a folder in Dir
 	Env    []string
+	// Security is a folder of certificates and tokens, or empty for none.
+	Security string
 
 	Meta, Stream, Query, Index, Gateways int
 }
@@ -34,6 +39,7 @@ type Options struct {
 type Manifest struct {
 	Gateways []string `json:"gateways"`
 	Nodes    []*Node  `json:"nodes"`
+	Security string   `json:"security,omitempty"`
 }
 
 // Node is one process of the cluster.
@@ -46,6 +52,7 @@ type Node struct {
 	StatusURL string   `json:"status_url"`
 	Addr      string   `json:"addr"` // at which other nodes reach it
 
+	web    *http.Client
 	log    string
 	exited chan struct{} // closed when the process with PID has been reaped
 }
@@ -70,19 +77,29 @@ func plan(o Options) (*Manifest, error) {
 	if o.Port == 0 {
 		o.Port = freePorts(len(ports["gateway"]), ports.uses)
 	}
-	m := &Manifest{}
+	operator, err := access.CallerIn(o.Security, access.Admin)
+	if err != nil {
+		return nil, err
+	}
+	m, scheme := &Manifest{Security: o.Security}, "http://"
+	if o.Security != "" {
+		scheme = "https://"
+	}
 	for _, role := range []string{"meta", "stream", "query", "index", "gateway"} {
 		for i, port := range ports[role] {
 			name := fmt.Sprintf("%s-%d", role, i+1)
 			n := &Node{
 				Name: name, Roles: []string{role}, Dir: filepath.Join(o.Dir, "nodes", name),
-				Addr: loopback(port), StatusURL: "http://" + loopback(port+1) + "/status",
-				log: filepath.Join(o.Dir, "logs", name+".log"),
+				Addr: loopback(port), StatusURL: scheme + loopback(port+1) + "/status",
+				web: operator.HTTP(), log: filepath.Join(o.Dir, "logs", name+".log"),
 			}
 			n.Argv = []string{
 				o.Binary, "node", "--name", name, "--roles", role, "--addr", n.Addr, "--dir", n.Dir,
 				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
 				"--cores", strconv.Itoa(cores(role, len(ports[role]))),
+			}
+			if o.Security != "" {
+				n.Argv = append(n.Argv, "--security", o.Security)
 			}
 			if role == "gateway" {
 				m.Gateways = append(m.Gateways, loopback(o.Port+i))

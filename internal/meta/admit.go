@@ -64,7 +64,7 @@ func (s *Server) survey(ctx context.Context) []standing {
 
 // ask decodes the first JSON value of a member's reply, and leaves the reply open.
 func (s *Server) ask(ctx context.Context, method, addr, path string, answer any) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, s.Guard.Scheme()+"://"+addr+path, nil)
 	if err != nil {
 		return nil, err
 	}

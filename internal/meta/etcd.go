@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -18,6 +19,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 // startPoll is how often a starting member, or its sponsor, checks on it.
@@ -35,7 +38,7 @@ func (s *Server) peerURL() (url.URL, error) {
 	if err != nil {
 		return url.URL{}, err
 	}
-	return url.URL{Scheme: "http", Host: listener.Addr().String()}, listener.Close()
+	return url.URL{Scheme: s.Guard.Scheme(), Host: listener.Addr().String()}, listener.Close()
 }
 
 // startEtcd starts etcd on an empty folder, and waits until it is a voter with
@@ -44,9 +47,16 @@ func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token 
 	cfg := etcdConfig()
 	cfg.Name, cfg.Dir = s.Addr, filepath.Join(s.Dir, "etcd")
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{peerURL}, []url.URL{peerURL}
-	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "http", Host: s.Addr}}
+	cfg.AdvertiseClientUrls = []url.URL{{Scheme: s.Guard.Scheme(), Host: s.Addr}}
 	cfg.InitialCluster, cfg.InitialClusterToken = cluster, token
 	cfg.MaxLearners = len(s.Members)
+	if s.Guard != nil {
+		file := func(name string) string { return filepath.Join(s.Guard.Dir, name) }
+		cfg.PeerTLSInfo = transport.TLSInfo{
+			CertFile: file(access.NodeFile), KeyFile: file(access.NodeKeyFile), TrustedCAFile: file(access.CAFile),
+			ClientCertAuth: true, ServerName: access.PeerName, SkipClientSANVerify: true,
+		}
+	}
 	if token == "" {
 		cfg.ClusterState = embed.ClusterStateFlagExisting
 	}

@@ -9,6 +9,7 @@ package meta
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -64,13 +65,13 @@ type Client struct {
 
 // Join registers self with the etcd at endpoints (host:port), and keeps it
 // registered until ctx ends or Close is called. It returns at once.
-func Join(ctx context.Context, endpoints []string, self Member, log *slog.Logger) *Client {
+func Join(ctx context.Context, endpoints []string, secure *tls.Config, self Member, log *slog.Logger) *Client {
 	self.Incarnation, self.Alive = rand.Uint64N(1<<53), true // exact in any JSON reader
 	c := &Client{
 		self: self, log: log, wake: make(chan struct{}, 1),
 		members: map[string]Member{}, notices: map[string]uint64{}, announced: map[string]uint64{},
 	}
-	c.stop = background(ctx, (&session{Client: c, endpoints: endpoints}).run)
+	c.stop = background(ctx, (&session{Client: c, endpoints: endpoints, secure: secure}).run)
 	return c
 }
 

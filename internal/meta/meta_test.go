@@ -71,7 +71,7 @@ func (c *cluster) start(i int) {
 }
 
 func (c *cluster) join(name string) *Client {
-	client := Join(c.Context(), c.addrs, Member{Name: name, Addr: transport.Addr(name + ":1")}, c.logger(name))
+	client := Join(c.Context(), c.addrs, nil, Member{Name: name, Addr: transport.Addr(name + ":1")}, c.logger(name))
 	c.Cleanup(client.Close)
 	c.await(name+" to be ready", client.Ready)
 	return client

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/blob"
 )
 
@@ -30,6 +31,7 @@ type ServerConfig struct {
 	PeerPort int      // for Raft between members; 0 picks a free one at each start
 	Dir      string   // scratch: its subfolder "etcd" is erased at each start
 	Store    blob.Store
+	Guard    *access.Guard // nil for no TLS
 	Log      *slog.Logger
 }
 
@@ -65,14 +67,16 @@ func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
 	s := &Server{
 		ServerConfig: cfg,
 		generations:  blob.NewLedger(cfg.Store, "meta/generations/"),
-		peers:        &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
+		peers:        &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: cfg.Guard.Peer()}},
 		admitting:    make(chan struct{}, 1),
 	}
 	front := &http.Server{Handler: s.routes(), Protocols: new(http.Protocols), ReadHeaderTimeout: time.Minute}
+	front.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	front.Protocols.SetHTTP1(true)
+	front.Protocols.SetHTTP2(true)
 	front.Protocols.SetUnencryptedHTTP2(true)
 	s.stop = background(ctx, func(ctx context.Context) {
-		defer background(ctx, func(context.Context) { front.Serve(listener) })()
+		defer background(ctx, func(context.Context) { front.Serve(access.Listen(listener, cfg.Guard.Peer(), "h2", "http/1.1")) })()
 		defer front.Close()
 		s.run(ctx)
 	})

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
@@ -31,6 +33,7 @@ const redialPause = 100 * time.Millisecond
 type session struct {
 	*Client
 	endpoints []string
+	secure    *tls.Config // or nil
 
 	cluster uint64    // the ID of the etcd last reached
 	since   time.Time // when it was first reached
@@ -59,8 +62,12 @@ func (s *session) run(ctx context.Context) {
 
 // attend uses one connection until something goes wrong.
 func (s *session) attend(ctx context.Context) (err error) {
-	s.conn, err = grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.endpoint, "http://"),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	creds := insecure.NewCredentials()
+	if s.secure != nil {
+		creds = credentials.NewTLS(s.secure)
+	}
+	addr := strings.TrimPrefix(strings.TrimPrefix(s.endpoint, "http://"), "https://")
+	s.conn, err = grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(creds), grpc.WithNoProxy())
 	if err != nil {
 		return err
 	}

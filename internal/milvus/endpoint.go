@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
@@ -57,6 +59,7 @@ type endpoint struct {
 	handler
 	server *server
 	name   string
+	need   access.Level
 	reply  protoreflect.MessageType
 
 	first   sync.Once // so that RPCs that nobody calls have no series
@@ -83,6 +86,9 @@ type wire interface {
 }
 
 func (e *endpoint) answer(ctx context.Context) (proto.Message, error) {
+	if err := e.authorize(ctx); err != nil {
+		return nil, err
+	}
 	if err := e.lane.enter(callBytes); err != nil {
 		return nil, err
 	}
@@ -106,6 +112,15 @@ func (e *endpoint) answer(ctx context.Context) (proto.Message, error) {
 	frames.Free()
 	defer body.Free()
 	return e.run(ctx, body.ReadOnlyData())
+}
+
+// authorize comes before the request is read, so that a stranger takes no room in a lane.
+func (e *endpoint) authorize(ctx context.Context) error {
+	if e.server.guard == nil {
+		return nil
+	}
+	token, _ := base64.StdEncoding.DecodeString(header(ctx, "authorization")) // what is not base64 is no token
+	return e.server.guard.Check(string(token), e.need)
 }
 
 func readSize(stream wire) (int64, error) {

@@ -95,7 +95,7 @@ func (g *stub) Upkeep(_ context.Context, request protocol.Upkeep) (protocol.Upke
 // newStub returns a stub that has the collection of validCreate.
 func newStub(t testing.TB) (*stub, *server) {
 	g := &stub{}
-	s := newServer(g, slog.New(slog.DiscardHandler), nil)
+	s := newServer(g, nil, slog.New(slog.DiscardHandler), nil)
 	if _, err := s.createCollection(context.Background(), validCreate("items", nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -109,7 +109,7 @@ func dial(t testing.TB, g Gateway) *grpc.ClientConn {
 		t.Fatal(err)
 	}
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), listener, g, slog.New(slog.DiscardHandler), nil) }()
+	go func() { served <- Serve(t.Context(), listener, g, nil, slog.New(slog.DiscardHandler), nil) }()
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)

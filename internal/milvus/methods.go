@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
@@ -69,6 +70,21 @@ func (s *server) handlers() map[string]handler {
 	}
 }
 
+// need returns the level of token that an RPC takes. One that changes anything is
+// for admins unless it is named here.
+func need(name string, h handler) access.Level {
+	switch name {
+	case "Insert", "Upsert", "Delete", "LoadCollection", "Flush":
+		return access.Write
+	case "ManualCompaction":
+		return access.Admin
+	}
+	if h.changes {
+		return access.Admin
+	}
+	return access.Read
+}
+
 type message[T any] interface {
 	*T
 	proto.Message
@@ -109,7 +125,7 @@ func (s *server) service() *grpc.ServiceDesc {
 		if err != nil || method.IsStreamingServer() || !carriesStatus(reply) {
 			continue
 		}
-		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name]}
+		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
 		if e.run == nil {
 			e.handler = handler{lane: &s.others, run: func(context.Context, []byte) (proto.Message, error) {
 				return nil, unsupported("%s", name)

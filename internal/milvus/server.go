@@ -15,8 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -47,6 +50,7 @@ const drainTime = time.Second
 
 type server struct {
 	gateway Gateway
+	guard   *access.Guard
 	log     *slog.Logger
 
 	// Deletes have a lane of their own, so that no flood of inserts or reads can
@@ -63,9 +67,10 @@ type server struct {
 	failures *prometheus.CounterVec
 }
 
-func newServer(g Gateway, log *slog.Logger, metrics prometheus.Registerer) *server {
+func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer) *server {
 	return &server{
 		gateway: g,
+		guard:   guard,
 		log:     log,
 		reads:   lane{name: "reads", maxBytes: 4 * maxRequest},
 		inserts: lane{name: "inserts", maxBytes: 4 * maxRequest},
@@ -83,8 +88,13 @@ func newServer(g Gateway, log *slog.Logger, metrics prometheus.Registerer) *serv
 }
 
 // Serve answers clients on listener until ctx ends, and then returns nil.
-func Serve(ctx context.Context, listener net.Listener, g Gateway, log *slog.Logger, metrics prometheus.Registerer) error {
+func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer) error {
+	creds := insecure.NewCredentials()
+	if guard != nil {
+		creds = credentials.NewTLS(guard.Public())
+	}
 	rpc := grpc.NewServer(
+		grpc.Creds(creds),
 		// Stock clients ping idle connections every 5 or 10 s, which gRPC's default
 		// policy punishes. Our own pings free what a vanished client holds.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -99,7 +109,7 @@ func Serve(ctx context.Context, listener net.Listener, g Gateway, log *slog.Logg
 		grpc.UnknownServiceHandler(refuseUnknown),
 		grpc.WaitForHandlers(true),
 	)
-	rpc.RegisterService(newServer(g, log, metrics).service(), nil)
+	rpc.RegisterService(newServer(g, guard, log, metrics).service(), nil)
 
 	served := make(chan error, 1)
 	go func() { served <- rpc.Serve(listener) }()

@@ -34,6 +34,7 @@ var milvusCodes = map[failure.Code]milvusCode{
 	failure.Exists:      {1100, commonpb.ErrorCode_IllegalArgument},
 	failure.Unsupported: {10, commonpb.ErrorCode_UnexpectedError},
 	failure.NotFound:    {100, commonpb.ErrorCode_CollectionNotExists},
+	failure.Denied:      {1400, commonpb.ErrorCode_PermissionDenied},
 	failure.Overloaded:  {8, commonpb.ErrorCode_RateLimit},
 	failure.Unavailable: {2, commonpb.ErrorCode_NotReadyServe},
 	failure.NotServed:   {2, commonpb.ErrorCode_NotReadyServe},

@@ -30,6 +30,10 @@ type Config struct {
 	LogReplicas int
 	// Cores is how many cores the node may keep busy. Zero means all.
 	Cores int
+	// Security is the folder of certificates and tokens. Without it, the node
+	// listens only on loopback unless Insecure is set.
+	Security string
+	Insecure bool
 }
 
 // AllRoles lists the roles.
@@ -70,11 +74,23 @@ func (c *Config) complete() error {
 		return errors.New("--log-replicas must be positive")
 	case alone && !c.has(cluster.Meta):
 		return errors.New("a node without the meta role needs --meta or --etcd")
+	case c.Security == "" && !c.Insecure && c.exposed():
+		return errors.New("this node would listen beyond loopback for anybody: " +
+			"give it --security with a folder made by 'tidewater certs', or say --insecure")
 	case c.embedsEtcd() && !slices.Contains(c.Meta, c.Addr):
 		return fmt.Errorf("--meta must list this node's own --addr, %s", c.Addr)
 	}
 	return nil
 }
+
+// exposed reports whether another machine could reach any of the node's ports.
+func (c *Config) exposed() bool {
+	own, _ := split(c.Addr)
+	api, _ := split(c.API)
+	return !loopback(own) || !loopback(c.Bind) || c.has(cluster.Gateway) && !loopback(api)
+}
+
+func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (c *Config) embedsEtcd() bool { return c.has(cluster.Meta) && len(c.Etcd) == 0 }
 

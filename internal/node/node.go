@@ -4,6 +4,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -24,6 +26,7 @@ import (
 
 type node struct {
 	Config
+	guard   *access.Guard
 	log     *slog.Logger
 	metrics *prometheus.Registry
 	parts   atomic.Pointer[parts] // nil until the node has started
@@ -44,8 +47,12 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err := c.complete(); err != nil {
 		return err
 	}
+	guard, err := access.Open(c.Security)
+	if err != nil {
+		return fmt.Errorf("--security: %w", err)
+	}
 	c.tuneProcess()
-	n := &node{Config: c, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
+	n := &node{Config: c, guard: guard, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	// Holding this port also keeps a second copy of the node away from its disk.
 	status, err := c.listen(statusPort)
@@ -73,15 +80,15 @@ func (n *node) run(ctx context.Context) error {
 	if n.embedsEtcd() {
 		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
 			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), PeerPort: n.port(etcdPeerPort),
-			Dir: filepath.Join(n.Dir, cluster.Meta), Store: store, Log: n.log,
+			Dir: filepath.Join(n.Dir, cluster.Meta), Store: store, Guard: n.guard, Log: n.log,
 		})
 		if err != nil {
 			return err
 		}
 		defer p.etcd.Close()
 	}
-	p.meta = meta.Join(ctx, n.etcdEndpoints(), meta.Member{
-		Name: n.Name, Addr: network.Self(), Roles: n.Roles, StatusURL: "http://" + offset(n.Addr, statusPort) + "/status",
+	p.meta = meta.Join(ctx, n.etcdEndpoints(), n.etcdTLS(), meta.Member{
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
 	}, n.log)
 	defer p.meta.Close()
 
@@ -113,7 +120,7 @@ func (n *node) connect(ctx context.Context) (blob.Store, *transport.Network, err
 		return nil, nil, fmt.Errorf("--store: %w", err)
 	}
 	store = blob.Instrument(store, n.metrics)
-	config := transport.Config{Addr: transport.Addr(n.Addr), Log: n.log, Metrics: n.metrics}
+	config := transport.Config{Addr: transport.Addr(n.Addr), TLS: n.guard.Peer(), Log: n.log, Metrics: n.metrics}
 	if err = n.persist(ctx, func(ctx context.Context) (err error) {
 		config.Cluster, err = clusterID(ctx, store)
 		return err
@@ -125,6 +132,15 @@ func (n *node) connect(ctx context.Context) (blob.Store, *transport.Network, err
 	}
 	network, err := transport.Listen(config)
 	return store, network, err
+}
+
+// etcdTLS returns how to reach etcd. An external one shows its own host's name.
+func (n *node) etcdTLS() *tls.Config {
+	config := n.guard.Peer()
+	if config != nil && len(n.Etcd) > 0 {
+		config.ServerName = ""
+	}
+	return config
 }
 
 // clusterID returns the name that the first node to use the store gave it. Nodes

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/coordinator"
 	"github.com/parcelbright/tidewater/internal/gateway"
@@ -43,7 +44,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 
 		case cluster.Gateway:
 			g := gateway.New(env, n.LogReplicas)
-			p.roles = append(p.roles, g, &api{addr: n.API, gateway: g})
+			p.roles = append(p.roles, g, &api{addr: n.API, guard: n.guard, gateway: g})
 		}
 	}
 	return nil
@@ -52,6 +53,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 // api is the door by which clients reach a gateway.
 type api struct {
 	addr    string
+	guard   *access.Guard
 	gateway *gateway.Gateway
 	open    atomic.Bool
 }
@@ -62,7 +64,7 @@ func (a *api) Run(ctx context.Context) error {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
 	a.open.Store(true)
-	return milvus.Serve(ctx, listener, a.gateway, a.gateway.Log, a.gateway.Metrics)
+	return milvus.Serve(ctx, listener, a.gateway, a.guard, a.gateway.Log, a.gateway.Metrics)
 }
 
 func (a *api) Ready() bool { return a.open.Load() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -27,14 +29,20 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	})
 	mux.HandleFunc("GET /members", n.members)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("POST /force/{shard...}", n.force)
-	failpoint.Register(mux)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	admin := http.NewServeMux()
+	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
+	admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	admin.HandleFunc("POST /force/{shard...}", n.force)
+	failpoint.Register(admin)
+	mux.Handle("/", n.guard.Require(access.Admin, admin))
+	server := &http.Server{
+		// A web page must not be able to act through an operator's browser.
+		Handler:           http.NewCrossOriginProtection().Handler(n.guard.Require(access.Read, mux)),
+		ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(access.Listen(l, n.guard.Public())); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -50,6 +51,19 @@ func parseHello(f frame) (hello, error) {
 	return hello{route{Addr(peer), Lane(f.body[8])}, cluster, wire.Uint64(f.body), f.call}, nil
 }
 
+// secure puts one end of TLS over a socket, if the network uses it.
+func (n *Network) secure(socket net.Conn, end func(net.Conn, *tls.Config) *tls.Conn) net.Conn {
+	if n.tls == nil {
+		return socket
+	}
+	return abruptConn{end(socket, n.tls)}
+}
+
+// abruptConn closes without TLS's farewell, which can wait seconds for a paused peer.
+type abruptConn struct{ *tls.Conn }
+
+func (c abruptConn) Close() error { return c.NetConn().Close() }
+
 // connect dials a route and introduces this node.
 func (n *Network) connect(r route) (net.Conn, error) {
 	if drop, _ := failpoint.Link("to", string(r.peer)); drop && r.peer != n.self {
@@ -57,10 +71,11 @@ func (n *Network) connect(r route) (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
 	defer cancel()
-	socket, err := n.dial(ctx, "tcp", string(r.peer))
+	socket, err := (&net.Dialer{Timeout: connectLimit}).DialContext(ctx, "tcp", string(r.peer))
 	if err != nil {
 		return nil, err
 	}
+	socket = n.secure(socket, tls.Client)
 	err = within(ctx, socket, func() error {
 		if err := writeOne(socket, hello{route{n.self, r.lane}, n.cluster, n.boot, n.dials.Add(1)}.frame()); err != nil {
 			return err

@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"maps"
@@ -29,9 +30,9 @@ type Config struct {
 	Addr    Addr   // where peers reach this node; port 0 picks a free one
 	Cluster string // nodes that differ in this refuse each other
 
-	// The rest are optional. Listener and Dial replace plain TCP: with TLS, say.
+	// The rest are optional.
 	Listener net.Listener
-	Dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	TLS      *tls.Config // for both ends of every connection
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
 }
@@ -43,7 +44,7 @@ type Network struct {
 	boot     uint64        // differs at each start
 	dials    atomic.Uint64 // orders this start's connections
 	listener net.Listener
-	dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	tls      *tls.Config
 	log      *slog.Logger
 	metrics  [len(lanes)]laneMetrics
 	handlers [256]atomic.Pointer[func(Request)]
@@ -75,12 +76,9 @@ func Listen(cfg Config) (_ *Network, err error) {
 	if cfg.Addr == "" || strings.HasSuffix(string(cfg.Addr), ":0") {
 		cfg.Addr = Addr(cfg.Listener.Addr().String())
 	}
-	if cfg.Dial == nil {
-		cfg.Dial = (&net.Dialer{Timeout: connectLimit}).DialContext
-	}
 	n := &Network{
 		self: cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(),
-		listener: cfg.Listener, dial: cfg.Dial,
+		listener: cfg.Listener, tls: cfg.TLS,
 		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
 		outbound: map[route]*conn{}, inbound: map[route]*conn{},
 	}
@@ -184,6 +182,7 @@ func (n *Network) acceptAll() {
 			continue
 		}
 		greeting <- struct{}{}
+		socket = n.secure(socket, tls.Server)
 		n.running.Go(func() {
 			defer socket.Close()
 			from, err := n.greet(socket)

@@ -20,7 +20,7 @@ const module = "github.com/parcelbright/tidewater/"
 // folder. The roles share a line, so they can meet only through messages.
 var layers = []string{
 	"codec failpoint failure hlc recall vector",
-	"blob cell router schema transport workload",
+	"access blob cell router schema transport workload",
 	"catalog filter meta shardlog",
 	"read view",
 	"growing",

@@ -1,0 +1,194 @@
+// Package access decides who may connect and what they may do. Nodes prove
+// themselves to each other with certificates, and people with tokens.
+//
+// Invariant: a token is kept only as its hash, and appears in no error or log.
+package access
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+)
+
+// Level is what a token allows. Each level includes those below it.
+type Level uint8
+
+// The levels.
+const (
+	Read  Level = iota + 1 // search, query, describe, status and metrics
+	Write                  // insert, delete, load and flush
+	Admin                  // create and drop; profiles, recovery and backups
+)
+
+var levelNames = []string{Read: "read", Write: "write", Admin: "admin"}
+
+func (l Level) String() string { return levelNames[l] }
+
+// The files in a security folder.
+const (
+	CAFile      = "ca.pem"
+	caKeyFile   = "ca-key.pem" // needed only to make more certificates
+	NodeFile    = "node.pem"
+	NodeKeyFile = "node-key.pem"
+	apiFile     = "api.pem" // if present, what clients are shown instead of NodeFile
+	apiKeyFile  = "api-key.pem"
+	tokensFile  = "tokens"
+)
+
+// PeerName is the name that nodes expect in each other's certificates. Any holder
+// of one is a member, wherever it runs, so adding a machine needs no new certificate.
+const PeerName = "node.tidewater.internal"
+
+// Guard is a node's side of security. A nil *Guard lets everybody do anything.
+type Guard struct {
+	Dir          string
+	peer, public *tls.Config
+	tokens       map[[sha256.Size]byte]Level
+}
+
+// Open reads a security folder. For an empty name it returns nil.
+func Open(dir string) (*Guard, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	roots, err := readRoots(filepath.Join(dir, CAFile))
+	if err != nil {
+		return nil, err
+	}
+	node, err := tls.LoadX509KeyPair(filepath.Join(dir, NodeFile), filepath.Join(dir, NodeKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	shown := node
+	if _, err := os.Stat(filepath.Join(dir, apiFile)); !errors.Is(err, fs.ErrNotExist) {
+		if shown, err = tls.LoadX509KeyPair(filepath.Join(dir, apiFile), filepath.Join(dir, apiKeyFile)); err != nil {
+			return nil, err
+		}
+	}
+	g := &Guard{
+		Dir: dir, tokens: map[[sha256.Size]byte]Level{},
+		public: &tls.Config{Certificates: []tls.Certificate{shown}, MinVersion: tls.VersionTLS12},
+		peer: &tls.Config{
+			Certificates: []tls.Certificate{node}, MinVersion: tls.VersionTLS13, ServerName: PeerName,
+			RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		},
+	}
+	return g, readTokens(dir, func(level Level, token string) { g.tokens[sha256.Sum256([]byte(token))] = level })
+}
+
+func readRoots(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	roots := x509.NewCertPool()
+	if err == nil && !roots.AppendCertsFromPEM(data) {
+		err = fmt.Errorf("%s holds no certificate", path)
+	}
+	return roots, err
+}
+
+// minToken keeps a hand-written token from being guessable.
+const minToken = 16
+
+// readTokens reads lines of the form "level token". A # begins a comment.
+func readTokens(dir string, found func(Level, string)) error {
+	path := filepath.Join(dir, tokensFile)
+	data, err := os.ReadFile(path)
+	for i, line := range strings.Split(string(data), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		level := slices.Index(levelNames, words[0])
+		if level < 1 || len(words) != 2 || len(words[1]) < minToken {
+			return fmt.Errorf("%s, line %d: want read, write or admin, and a token of %d characters or more", path, i+1, minToken)
+		}
+		found(Level(level), words[1])
+	}
+	return err
+}
+
+// Peer returns the mutual TLS that nodes use, for either end, or nil.
+func (g *Guard) Peer() *tls.Config {
+	if g == nil {
+		return nil
+	}
+	return g.peer.Clone()
+}
+
+// Public returns the TLS with which people are served, or nil.
+func (g *Guard) Public() *tls.Config {
+	if g == nil {
+		return nil
+	}
+	return g.public.Clone()
+}
+
+// Scheme returns the scheme of the node's URLs.
+func (g *Guard) Scheme() string {
+	if g == nil {
+		return "http"
+	}
+	return "https"
+}
+
+// Listen wraps l in TLS, unless config is nil. The listener also offers protocols.
+func Listen(l net.Listener, config *tls.Config, protocols ...string) net.Listener {
+	if config == nil {
+		return l
+	}
+	config.NextProtos = protocols
+	return tls.NewListener(l, config)
+}
+
+// ErrStranger means that a call had no token, or an unknown one.
+var ErrStranger = failure.Denied.Errorf("this cluster needs a valid token")
+
+// Check returns an error unless token allows need. A token may also come as the
+// password of "user:password", whoever the user is.
+func (g *Guard) Check(token string, need Level) error {
+	if g == nil {
+		return nil
+	}
+	level := g.tokens[sha256.Sum256([]byte(token))]
+	if _, password, ok := strings.Cut(token, ":"); ok && level == 0 {
+		level = g.tokens[sha256.Sum256([]byte(password))]
+	}
+	switch {
+	case level == 0:
+		return ErrStranger
+	case level < need:
+		return failure.Denied.Errorf("this call needs a token of level %v, not %v", need, level)
+	}
+	return nil
+}
+
+// Require serves next to callers whose token allows need. It comes as a bearer
+// token or, from a browser, as a password.
+func (g *Guard) Require(need Level, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		if !bearer {
+			_, token, _ = r.BasicAuth()
+		}
+		switch err := g.Check(token, need); {
+		case err == nil:
+			next.ServeHTTP(w, r)
+		case errors.Is(err, ErrStranger):
+			w.Header().Set("WWW-Authenticate", `Basic realm="Tidewater: any name, and a token as the password"`)
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		default:
+			http.Error(w, err.Error(), http.StatusForbidden)
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package access
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Create fills a security folder with an authority, a certificate for the nodes
+// and a token of each level. Clients can reach the nodes by the names in hosts,
+// and on loopback. Run again, it renews the certificate and keeps the rest.
+func Create(dir string, hosts []string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if missing(dir, CAFile) {
+		authority := &x509.Certificate{
+			Subject: pkix.Name{CommonName: "Tidewater cluster authority"}, NotAfter: time.Now().AddDate(10, 0, 0),
+			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		}
+		if err := issue(authority, nil, dir, CAFile, caKeyFile); err != nil {
+			return err
+		}
+	}
+	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	if err != nil {
+		return err
+	}
+	node := &x509.Certificate{
+		Subject: pkix.Name{CommonName: PeerName}, NotAfter: time.Now().AddDate(2, 0, 0), KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range append([]string{PeerName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			node.IPAddresses = append(node.IPAddresses, ip)
+		} else {
+			node.DNSNames = append(node.DNSNames, host)
+		}
+	}
+	if err := issue(node, &authority, dir, NodeFile, NodeKeyFile); err != nil || !missing(dir, tokensFile) {
+		return err
+	}
+	var tokens []byte
+	for level := Read; level <= Admin; level++ {
+		tokens = fmt.Appendf(tokens, "%v %s\n", level, rand.Text())
+	}
+	return os.WriteFile(filepath.Join(dir, tokensFile), tokens, 0o600)
+}
+
+func missing(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// issue writes a certificate with a new key. Without a signer it signs itself.
+func issue(template *x509.Certificate, signer *tls.Certificate, dir, certFile, keyFile string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().AddDate(0, 0, -1) // for machines whose clocks are behind
+	cert, certErr := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	secret, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(dir, keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600),
+		os.WriteFile(filepath.Join(dir, certFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o644))
+}
