@@ -59,3 +59,15 @@ found no leader for an instant would count the whole pause. It now counts ticks.
 
 Not done: TLS; a partition between members is covered only by a table test of the founding rule; and etcd
 itself ends the process if its disk fills while it runs.
+
+## A waking leader revokes every lease
+
+The paused-leader test later failed once: 4 ms after the old leader resumed, eleven of twelve clients
+looked dead. Its lease timers had all run out during the pause, and it asked for the leases to be revoked
+before it learned that it had been deposed. The new leader obliged. The eight clean runs above were luck.
+No answer depends on etcd, but the coordinator would have begun to move every region.
+
+A lost lease is now only a suspicion. The node sees its own key go and registers again at once, and the
+others give it a second to do so. A node that stops cleanly says goodbye, and is dead at once. A crashed
+one is noticed in five or six seconds instead of four. `TestRevokingEveryLeaseKillsNobody` revokes the
+leases on purpose, and failed before the change.

@@ -18,18 +18,19 @@ import (
 const (
 	allKeys        = "/tidewater/"
 	coordinatorKey = allKeys + "coordinator" // a Member, under its lease
-	knownKeys      = allKeys + "known/"      // + name: a Member
+	knownKeys      = allKeys + "known/"      // + name: a Member, Alive unless it said goodbye
 	liveKeys       = allKeys + "live/"       // + name: the same, under its lease
 	noticeKeys     = allKeys + "notice/"     // + topic: a number, padded to sort
 )
 
 // mirror is what one connection has shown of etcd, beyond the Client's copy.
 type mirror struct {
-	revision int64 // of the first full read
-	loaded   time.Time
+	revision int64             // of the first full read
 	election int64             // the revision of coordinatorKey, or 0
 	notices  map[string]uint64 // as etcd has them
-	missing  map[string]bool   // nodes that we know and etcd does not
+	// missing holds the nodes that we think alive and etcd does not, with the time
+	// by which each must register again.
+	missing map[string]time.Time
 }
 
 // load reads everything. A node that etcd has never heard of stays as it was,
@@ -42,11 +43,12 @@ func (s *session) load(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mirror = mirror{
-		revision: all.Header.Revision, loaded: time.Now(),
-		notices: map[string]uint64{}, missing: map[string]bool{},
+		revision: all.Header.Revision, notices: map[string]uint64{}, missing: map[string]time.Time{},
 	}
-	for name := range s.members {
-		s.mirror.missing[name] = true
+	for name, member := range s.members {
+		if member.Alive {
+			s.mirror.missing[name] = time.Now().Add(leaseTTL)
+		}
 	}
 	s.ready, s.coordinator = true, Member{}
 	for _, kv := range all.Kvs {
@@ -55,15 +57,18 @@ func (s *session) load(ctx context.Context) error {
 	return nil
 }
 
-// buryMissing declares dead the nodes that have had a whole lease to register.
+// doubt gives a node whose lease has gone a moment to take another. An etcd leader
+// that wakes from a pause revokes every lease before it learns that it was deposed.
+func (s *session) doubt(name string) { s.mirror.missing[name] = time.Now().Add(heartbeat) }
+
+// buryMissing declares dead the nodes that have had their time to register.
 func (s *session) buryMissing() {
-	if len(s.mirror.missing) == 0 || time.Since(s.mirror.loaded) < leaseTTL {
-		return
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for name := range s.mirror.missing {
-		s.setMember(s.members[name], false)
+	for name, due := range s.mirror.missing {
+		if time.Now().After(due) {
+			s.setMember(s.members[name], false)
+		}
 	}
 }
 
@@ -73,14 +78,14 @@ func (s *session) apply(change *pb.WatchResponse) {
 	for _, event := range change.Events {
 		key := string(event.Kv.Key)
 		name, live := strings.CutPrefix(key, liveKeys)
-		switch member, known := s.members[name]; {
+		switch {
 		case event.Type == mvccpb.Event_PUT:
 			s.put(event.Kv)
 		case key == coordinatorKey:
 			s.coordinator, s.mirror.election = Member{}, 0
 			s.changed.raise()
-		case live && known:
-			s.setMember(member, false)
+		case live && s.members[name].Alive:
+			s.doubt(name)
 		}
 	}
 }
@@ -99,8 +104,12 @@ func (s *session) put(kv *mvccpb.KeyValue) {
 	case err == nil && key == coordinatorKey:
 		s.coordinator, s.mirror.election = member, kv.ModRevision
 		s.changed.raise()
-	case err == nil && (key == knownKeys+member.Name || key == liveKeys+member.Name):
-		s.setMember(member, key == liveKeys+member.Name)
+	case err == nil && key == liveKeys+member.Name:
+		s.setMember(member, true)
+	case err == nil && key == knownKeys+member.Name && member.Alive && s.members[member.Name].Alive:
+		s.doubt(member.Name) // unless its live key follows
+	case err == nil && key == knownKeys+member.Name:
+		s.setMember(member, false)
 	default:
 		s.log.Warn("ignoring a strange key in etcd", "key", key)
 	}

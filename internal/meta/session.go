@@ -100,6 +100,11 @@ func (s *session) follow(ctx context.Context) error {
 			return err
 		case change := <-changes:
 			s.apply(change)
+			if _, revoked := s.mirror.missing[s.self.Name]; revoked {
+				if err := s.step(ctx, s.register); err != nil {
+					return err
+				}
+			}
 		case <-s.wake:
 		case <-beats.C:
 			if err := s.step(ctx, s.renew); err != nil {
@@ -166,8 +171,8 @@ func (s *session) register(ctx context.Context) error {
 		return err
 	}
 	_, err = s.kv.Txn(ctx).Then(
-		clientv3.OpPut(knownKeys+s.self.Name, s.card()),
-		clientv3.OpPut(liveKeys+s.self.Name, s.card(), clientv3.WithLease(clientv3.LeaseID(grant.ID))),
+		clientv3.OpPut(knownKeys+s.self.Name, card(s.self)),
+		clientv3.OpPut(liveKeys+s.self.Name, card(s.self), clientv3.WithLease(clientv3.LeaseID(grant.ID))),
 	).Commit()
 	if err != nil {
 		return err
@@ -178,8 +183,8 @@ func (s *session) register(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) card() string {
-	card, _ := json.Marshal(s.self)
+func card(m Member) string {
+	card, _ := json.Marshal(m)
 	return string(card)
 }
 
@@ -202,7 +207,7 @@ func (s *session) write(ctx context.Context) error {
 	var op clientv3.Op
 	switch {
 	case standing && !elected && settled && (holder == "" || holder == s.self.Name):
-		op = clientv3.OpPut(coordinatorKey, s.card(), clientv3.WithLease(clientv3.LeaseID(s.lease)))
+		op = clientv3.OpPut(coordinatorKey, card(s.self), clientv3.WithLease(clientv3.LeaseID(s.lease)))
 	case !standing && elected:
 		op = clientv3.OpDelete(coordinatorKey)
 	default:
@@ -224,15 +229,20 @@ func (s *session) unwritten() map[string]uint64 {
 	return notices
 }
 
-// leaveIfDone gives up the lease if the Client is closing. It does not try
+// leaveIfDone gives up the lease and says goodbye if the Client is closing.
+// It does not try
 // hard, since the lease will run out anyway.
 func (s *session) leaveIfDone(ctx context.Context) {
 	if ctx.Err() != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), heartbeat/4)
 		defer cancel()
+		gone := s.self
+		gone.Alive = false
 		s.step(ctx, func(ctx context.Context) error {
-			_, err := pb.NewLeaseClient(s.conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: s.lease})
-			return err
+			_, revokeErr := pb.NewLeaseClient(s.conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: s.lease})
+			_, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.Value(knownKeys+s.self.Name), "=", card(s.self))).
+				Then(clientv3.OpPut(knownKeys+s.self.Name, card(gone))).Commit()
+			return errors.Join(revokeErr, err)
 		})
 	}
 }
