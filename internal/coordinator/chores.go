@@ -8,9 +8,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/planner"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
-// repairReplicas replaces the log replicas of dead stream nodes.
+// repairReplicas replaces the log replicas of dead or drained stream nodes.
 func (s *Server) repairReplicas(ctx context.Context, catalogChanged signal) {
 	var replicas planner.Replicas
 	for {
@@ -98,4 +99,22 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 		}
 	}
 	return nil
+}
+
+// pruneEvery is long, because each round lists the whole record of takedowns.
+const pruneEvery = time.Hour
+
+func (s *Server) pruneTakedowns(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(pruneEvery):
+		case <-ctx.Done():
+			return
+		}
+		round, cancel := context.WithTimeout(ctx, pruneEvery)
+		if err := takedown.Prune(round, s.node.Store, time.Now()); err != nil && ctx.Err() == nil {
+			s.node.Log.Warn("cannot prune the record of takedowns", "error", err)
+		}
+		cancel()
+	}
 }

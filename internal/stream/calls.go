@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -12,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 const (
@@ -90,10 +93,23 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	if err := failpoint.Hit("seal/before"); err != nil {
 		return none, err
 	}
-	if err := segment.WriteSeal(ctx, s.Store, seal.File, changes); err != nil {
+	var writes errgroup.Group
+	writes.Go(func() error { return takedown.Record(ctx, s.Store, r.collection, seal.Shard.Index, takedowns(changes)) })
+	writes.Go(func() error { return segment.WriteSeal(ctx, s.Store, seal.File, changes) })
+	if err := writes.Wait(); err != nil {
 		return none, err
 	}
 	return none, failpoint.Hit("seal/after")
+}
+
+// takedowns lists every delete, even one that a later insert hides from the seal file.
+func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
+	for _, c := range changes {
+		for _, key := range c.Deletes {
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
+		}
+	}
+	return entries
 }
 
 func (s *Server) force(ctx context.Context, force protocol.Force) (protocol.Forced, error) {

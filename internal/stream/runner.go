@@ -32,13 +32,14 @@ type event func(*shard.Replica, shard.Now)
 
 // runner runs one replica: a goroutine for its decisions and one for its disk.
 type runner struct {
-	server *Server
-	id     catalog.ShardID
-	name   string
-	log    *slog.Logger
-	wake   chan struct{}
-	cancel context.CancelFunc
-	done   chan struct{}
+	server     *Server
+	id         catalog.ShardID
+	collection string
+	name       string
+	log        *slog.Logger
+	wake       chan struct{}
+	cancel     context.CancelFunc
+	done       chan struct{}
 
 	mu         sync.Mutex // guards the fields below
 	inbox      []event
@@ -65,7 +66,7 @@ type report struct {
 
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
 	r := &runner{
-		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, name: c.ShardName(index),
+		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)

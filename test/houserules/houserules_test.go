@@ -21,7 +21,7 @@ const module = "github.com/parcelbright/tidewater/"
 var layers = []string{
 	"codec failpoint failure hlc recall vector",
 	"access blob cell router schema transport workload",
-	"catalog filter meta shardlog",
+	"catalog filter meta shardlog takedown",
 	"read view",
 	"growing",
 	"placement protocol segment",
