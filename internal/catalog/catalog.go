@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -21,6 +22,8 @@ type ID uint64
 type Catalog struct {
 	Version     uint64
 	Collections []*Collection // by rising ID
+	// Drained are the nodes that an operator wants to hold nothing.
+	Drained []transport.Addr
 }
 
 // Collection is one collection's definition.
@@ -75,6 +78,9 @@ func (c *Catalog) Get(id ID) *Collection {
 	}
 	return nil
 }
+
+// Drains reports whether a node is among the Drained.
+func (c *Catalog) Drains(node transport.Addr) bool { return slices.Contains(c.Drained, node) }
 
 // Dropped reports whether the collection once existed and is now gone for good.
 // A collection that is merely newer than c has not been dropped.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/transport"
 )
 
 // format is the version of a record's encoding.
@@ -18,6 +19,7 @@ type record struct {
 	// Nonce keeps two rivals that make the same edit from both thinking they won.
 	Nonce       uint64
 	Collections []*Collection
+	Drained     []transport.Addr `json:",omitempty"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
@@ -39,7 +41,7 @@ func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
 	if r.Format != format {
 		return nil, fmt.Errorf("catalog %d has format %d, and this program reads only %d", version, r.Format, format)
 	}
-	return &Catalog{Version: version, Collections: r.Collections}, nil
+	return &Catalog{Version: version, Collections: r.Collections, Drained: r.Drained}, nil
 }
 
 // Update publishes the catalog that edit makes of the newest, starting again if
@@ -54,7 +56,7 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 		if err := edit(next); err != nil {
 			return nil, err
 		}
-		data, err := json.Marshal(record{format, rand.Uint64(), next.Collections})
+		data, err := json.Marshal(record{format, rand.Uint64(), next.Collections, next.Drained})
 		if err != nil {
 			return nil, err
 		}

@@ -127,6 +127,7 @@ func (d *driver) drive(p *planner.Planner) {
 func (d *driver) brief(p *planner.Planner) <-chan struct{} {
 	changed := d.node.Meta.Changed()
 	p.SetMembers(d.node.Meta.Members())
+	p.SetDrained(d.node.State.Catalog().Drained)
 	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
 		p.SetCollection(c)
 	}

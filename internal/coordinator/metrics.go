@@ -15,8 +15,9 @@ import (
 )
 
 type metrics struct {
-	steps    *prometheus.CounterVec
-	replaced prometheus.Counter
+	steps       *prometheus.CounterVec
+	replaced    prometheus.Counter
+	eraseWithin prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer, published func() map[string]*view.View) *metrics {
@@ -26,7 +27,10 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 			Name: "tidewater_coordinator_steps_total", Help: "Seals, compactions, publications and the coordinator's other steps.",
 		}, []string{"step", "outcome"}),
 		replaced: promauto.With(registry).NewCounter(prometheus.CounterOpts{
-			Name: "tidewater_coordinator_replicas_replaced_total", Help: "Log replicas moved off dead nodes.",
+			Name: "tidewater_coordinator_replicas_replaced_total", Help: "Log replicas moved off dead or drained nodes.",
+		}),
+		eraseWithin: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+			Name: "tidewater_coordinator_erase_within_seconds", Help: "How long a deleted row may stay in any file.",
 		}),
 	}
 }
@@ -45,7 +49,7 @@ func (m *metrics) count(call planner.Call, err error) {
 	case planner.Collect:
 		step = "collect"
 	}
-	if errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, planner.ErrHeld) {
 		outcome = "cancelled"
 	} else if err != nil {
 		outcome = "failed"
@@ -83,6 +87,14 @@ var viewGauges = []viewGauge{
 	gauge("deltas", "Delta files in the newest view.", func(v *view.View) int { return len(v.Deltas) }),
 	gauge("frontier_age_seconds", "How far the sealed side is behind the clock. It grows while nothing is written.",
 		func(v *view.View) float64 { return failpoint.Wall().Sub(v.Frontier.Time()).Seconds() }),
+	gauge("unerased_age_seconds", "Age of the oldest change that compaction has yet to fold into every region.", func(v *view.View) float64 {
+		for _, d := range v.Deltas {
+			if d.Earliest != 0 {
+				return failpoint.Wall().Sub(d.Earliest.Time()).Seconds()
+			}
+		}
+		return 0
+	}),
 	gauge("lone_regions", "Regions with only one copy.", func(v *view.View) (n int) {
 		for _, r := range v.Regions {
 			if len(r.Owners) == 1 {

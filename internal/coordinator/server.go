@@ -47,13 +47,20 @@ func New(node cluster.Node) *Server {
 	return s
 }
 
-// Run campaigns until ctx ends. For tests, TIDEWATER_SEAL="rows,age" in the
-// environment shrinks seals, and regions in proportion.
+// Run campaigns until ctx ends. TIDEWATER_ERASE_WITHIN in the environment is how
+// long deleted rows may stay in files. For tests, TIDEWATER_SEAL="rows,age" shrinks
+// seals, and regions in proportion.
 func (s *Server) Run(ctx context.Context) error {
 	policy, err := planner.ParsePolicy(os.Getenv("TIDEWATER_SEAL"))
 	if err != nil {
 		return fmt.Errorf("TIDEWATER_SEAL: %w", err)
 	}
+	if text := os.Getenv("TIDEWATER_ERASE_WITHIN"); text != "" {
+		if policy.EraseWithin, err = time.ParseDuration(text); err != nil || policy.EraseWithin <= 0 {
+			return fmt.Errorf("TIDEWATER_ERASE_WITHIN: %q is not a time, such as 24h", text)
+		}
+	}
+	s.metrics.eraseWithin.Set(policy.EraseWithin.Seconds())
 	s.node.Meta.Campaign(ctx, func(ctx context.Context) { s.coordinate(ctx, policy) })
 	return nil
 }
@@ -69,6 +76,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	repair, sweep := newSignal(), newSignal()
 	running.Go(func() { s.repairReplicas(ctx, repair) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
+	running.Go(func() { s.pruneTakedowns(ctx) })
 	for version := uint64(0); ; {
 		c := s.node.State.Catalog()
 		if s.follow(ctx, c, policy, &running); c.Version != version {

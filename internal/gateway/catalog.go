@@ -71,6 +71,9 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 			return failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive",
 				g.logReplicas, len(alive)+len(dead), len(alive))
 		}
+		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {
+			alive = staying
+		}
 		def.ID = catalog.ID(c.Version)
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead)
 		c.Collections = append(c.Collections, &def)

@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -35,6 +36,7 @@ func (w *Worker) Merge(ctx context.Context, job protocol.MergeJob) (view.Delta, 
 	delta := view.Delta{After: job.Deltas[0].After}
 	for _, d := range job.Deltas {
 		delta.Through, delta.Tier = d.Through, max(delta.Tier, d.Tier+1)
+		delta.Earliest = cmp.Or(delta.Earliest, d.Earliest)
 	}
 	return w.writeDelta(ctx, job.Job, delta, job.Regions, changed, sections)
 }
@@ -53,6 +55,7 @@ func (w *Worker) writeDelta(ctx context.Context, job protocol.Job, delta view.De
 	delta.File = job.Prefix + ".delta"
 	for _, c := range changed {
 		delta.Bytes += len(c.Key.Str) + 8
+		delta.Earliest = min(cmp.Or(delta.Earliest, c.Time), c.Time)
 	}
 	for _, s := range sections {
 		delta.Bytes += s.Size()

@@ -151,5 +151,5 @@ func (p *Planner) idlest() []transport.Addr {
 	for _, call := range p.calls.open {
 		jobs[call.to]++
 	}
-	return slices.SortedStableFunc(slices.Values(p.indexers), func(a, b transport.Addr) int { return cmp.Compare(jobs[a], jobs[b]) })
+	return slices.SortedStableFunc(slices.Values(p.spareDrained(p.indexers, 1)), func(a, b transport.Addr) int { return cmp.Compare(jobs[a], jobs[b]) })
 }

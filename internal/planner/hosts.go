@@ -132,5 +132,5 @@ func (p *Planner) healthy() (nodes []transport.Addr) {
 			nodes = append(nodes, h.addr)
 		}
 	}
-	return nodes
+	return p.spareDrained(nodes, copies)
 }

@@ -50,7 +50,7 @@ func (p *Planner) move() {
 	if !m.stale || doubt || !p.hosts.settled || len(m.batches) > 0 || !p.due(m.notBefore) {
 		return
 	}
-	moves := p.layout(p.view.Regions).Moves(moveRegions * p.policy.regionRows())
+	moves := p.evacuate(p.layout(p.view.Regions).Moves(moveRegions * p.policy.regionRows()))
 	if m.stale = len(moves) > 0; !m.stale {
 		m.notBefore = p.now.Add(reviewEvery)
 	}

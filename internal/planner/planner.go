@@ -44,6 +44,7 @@ type Planner struct {
 
 	started, now time.Time
 	indexers     []transport.Addr
+	drained      []transport.Addr
 	deposed      bool
 
 	calls       calls

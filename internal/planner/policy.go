@@ -14,11 +14,13 @@ type Policy struct {
 	// A seal begins once SealRows changes wait, or one has waited for SealAge.
 	SealRows int
 	SealAge  time.Duration
+	// EraseWithin is how long a deleted row may stay in a file. Zero means for ever.
+	EraseWithin time.Duration
 }
 
 // DefaultPolicy keeps the growing side to a few seconds of writes, which bounds
 // what a query must scan there, without publishing so often that views cost much.
-var DefaultPolicy = Policy{SealRows: 100_000, SealAge: 2 * time.Second}
+var DefaultPolicy = Policy{SealRows: 100_000, SealAge: 2 * time.Second, EraseWithin: defaultEraseWithin}
 
 // ParsePolicy reads "rows,age", such as "200,150ms". Empty means DefaultPolicy.
 func ParsePolicy(text string) (Policy, error) {
@@ -31,7 +33,7 @@ func ParsePolicy(text string) (Policy, error) {
 	if rowsErr != nil || ageErr != nil || rows <= 0 || age <= 0 {
 		return Policy{}, fmt.Errorf("%q is not a number of rows and an age, such as 200,150ms", text)
 	}
-	return Policy{rows, age}, nil
+	return Policy{rows, age, defaultEraseWithin}, nil
 }
 
 // sealBytes bounds one seal, which an index node must hold in memory. It is above

@@ -14,8 +14,8 @@ import (
 // restart does not need.
 const replaceAfter = 6 * time.Second
 
-// Replicas decides which log replicas to replace, across all collections. The
-// zero value is ready to use.
+// Replicas decides which log replicas to replace, because their nodes are dead or
+// drained, across all collections. The zero value is ready to use.
 type Replicas struct {
 	missing map[transport.Addr]time.Time // since when
 }
@@ -39,15 +39,16 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 	for _, collection := range c.Collections {
 		for i, shard := range collection.Shards {
 			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(live, m) })
-			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) })
+			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) || c.Drains(m) })
+			leaving := slices.Concat(dead, slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return !c.Drains(m) }))
 			// Without a majority the log cannot change its members, and needs the dead back.
-			if len(dead) == 0 || 2*len(dead) >= len(shard.Members) || len(spares) == 0 {
+			if len(leaving) == 0 || 2*len(dead) >= len(shard.Members) || len(spares) == 0 {
 				continue
 			}
-			if again = true; now.Sub(r.missing[dead[0]]) >= replaceAfter {
+			if again = true; len(dead) == 0 || now.Sub(r.missing[dead[0]]) >= replaceAfter {
 				spare := slices.MinFunc(spares, func(a, b transport.Addr) int { return load[a] - load[b] })
 				load[spare]++
-				due = append(due, Replacement{catalog.ShardID{Collection: collection.ID, Index: i}, dead[0], spare})
+				due = append(due, Replacement{catalog.ShardID{Collection: collection.ID, Index: i}, leaving[0], spare})
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -34,7 +35,11 @@ func (w Publish) Do(ctx context.Context, _ blob.Store, views *view.Ledger) error
 type Collect struct {
 	Collection catalog.ID
 	Keep       view.Number
+	Now        time.Time // by which holds expire
 }
+
+// ErrHeld means that Collect left the files alone, because a backup is reading them.
+var ErrHeld = errors.New("the files are held")
 
 // Do implements StoreWork.
 func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
@@ -47,10 +52,16 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return err
 	}
 	files := make([]string, len(objects))
+	var expired []string
 	for i, object := range objects {
 		files[i] = object.Name
+		if until, isHold := view.HeldUntil(w.Collection, object.Name); isHold && w.Now.Before(until) {
+			return ErrHeld
+		} else if isHold {
+			expired = append(expired, object.Name)
+		}
 	}
-	for _, file := range keep.Condemns(files) {
+	for _, file := range append(expired, keep.Condemns(files)...) {
 		if err := failpoint.Hit("collect"); err != nil {
 			return err
 		}
@@ -91,10 +102,12 @@ func (p *Planner) collect() {
 		return
 	}
 	s.running = true
-	p.call(Call{Request: Collect{p.collection.ID, s.kept}, Timeout: storeTimeout}, func(_ any, err error) {
+	p.call(Call{Request: Collect{p.collection.ID, s.kept, p.now}, Timeout: storeTimeout}, func(_ any, err error) {
 		if s.running = false; err != nil {
-			p.log.Warn("cannot delete old files", "error", err)
 			s.kept = 0 // so that the next round comes soon
+		}
+		if err != nil && !errors.Is(err, ErrHeld) {
+			p.log.Warn("cannot delete old files", "error", err)
 		}
 	})
 }

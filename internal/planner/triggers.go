@@ -43,7 +43,7 @@ func (p *Planner) dueRegions() (due []view.Region) {
 			dead += p.regions.of(r).dead
 		}
 	}
-	oldest := p.oldestBase()
+	oldest := max(p.oldestBase(), p.erasureBase())
 	urgency := map[view.RegionID]float64{}
 	var deadest *view.Region
 	for i, r := range p.view.Regions {

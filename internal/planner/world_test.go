@@ -68,7 +68,7 @@ type flight struct {
 
 func newWorld(t *testing.T, seed uint64, names ...string) *world {
 	w := &world{
-		t: t, now: time.Unix(1e9, 0), rand: rand.New(rand.NewPCG(seed, 0)), policy: Policy{100, time.Second},
+		t: t, now: time.Unix(1e9, 0), rand: rand.New(rand.NewPCG(seed, 0)), policy: Policy{SealRows: 100, SealAge: time.Second},
 		logs: make([][]*growing.Change, 2), published: []*view.View{{Collection: 1}},
 		slow: func(Call) time.Duration { return 0 }, probes: func(view.Region) uint64 { return 0 },
 	}

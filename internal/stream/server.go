@@ -214,3 +214,6 @@ func (s *Server) LeaderOf() []string {
 	slices.Sort(names)
 	return names
 }
+
+// Replicas returns how many shards have a replica on this node, wanted or not.
+func (s *Server) Replicas() int { return len(s.all()) }

@@ -71,8 +71,9 @@ type Region struct {
 type Delta struct {
 	File           string
 	After, Through hlc.Timestamp
-	Bytes          int // roughly
-	Tier           int // how many merges deep it is
+	Earliest       hlc.Timestamp // of the changes in the interval, or 0 if there were none
+	Bytes          int           // roughly
+	Tier           int           // how many merges deep it is
 }
 
 // Suits reports whether the region's cells were drawn for a metric.

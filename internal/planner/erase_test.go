@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+func (w *world) stores(vec []float32) bool {
+	return slices.ContainsFunc(w.files(), func(file string) bool {
+		data, _ := w.store.Get(w.t.Context(), file)
+		return bytes.Contains(data, codec.FloatBytes(vec))
+	})
+}
+
+func TestOneDeleteInAnIdleCollectionIsErasedInTime(t *testing.T) {
+	w, marker := newWorld(t, 1), []float32{0.11, 0.22, 0.33, 0.44}
+	w.policy.EraseWithin = 10 * time.Minute
+	w.planners = nil
+	w.elect()
+	w.write(-1, marker)
+	w.fill(1000)
+	w.run(w.policy.EraseWithin)
+
+	w.write(-1, nil)
+	w.run(w.policy.EraseWithin / 4)
+	w.expect(w.stores(marker), "something else erased it, so this proves nothing")
+	w.planners, w.flights = nil, nil // the deadline must outlive a coordinator
+	w.elect()
+	w.until("the row is gone", w.policy.EraseWithin*3/4, func() bool { return !w.stores(marker) })
+
+	w.run(w.policy.EraseWithin)
+	settled := w.view().Number
+	w.run(3 * w.policy.EraseWithin)
+	w.expect(w.view().Number == settled, "with nothing to erase, it is still being rewritten")
+}
+
+func TestAHoldKeepsAViewsFilesUntilItExpires(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.expect(w.store.Put(t.Context(), view.HoldFile(1, w.now.Add(2*time.Minute), 7), nil) == nil, "cannot hold")
+	held := w.view()
+	w.delete(0, 200)
+	w.run(time.Minute)
+	w.expect(w.view().Region(held.Regions[0].ID) == nil, "the region should have been replaced")
+	w.checkRows(held)
+	w.untilTidy(time.Minute + 4*grace)
+}
