@@ -34,5 +34,14 @@ until echo 'fs.configure -locationPrefix=/buckets/ -fsync -apply' |
 	HOME=$PWD timeout 10 "$weed" shell -master="$master" -filer="$filer" 2>/dev/null | grep -q fsync; do
 	sleep 1
 done
-"$weed" s3 -ip.bind=0.0.0.0 -port=3333 -port.iceberg=0 -port.lance=0 -filer="$filer" &
+# Each needs an -ip of its own. The master tells only one server of each name how
+# to lock an object, and the others' puts then do not exclude that one's.
+"$weed" s3 -ip="$host" -ip.bind=0.0.0.0 -port=3333 -port.iceberg=0 -port.lance=0 -filer="$filer" &
+
+# SeaweedFS would give back deleted space only every quarter of an hour, and a
+# bulk load rewrites each row several times in less.
+while sleep 30; do
+	[[ $host != "$first" ]] || printf 'lock\nvolume.vacuum -garbageThreshold 0.4\nunlock\n' |
+		HOME=$PWD "$weed" shell -master="$master" -filer="$filer" >/dev/null || true
+done &
 wait -n
