@@ -82,6 +82,13 @@ func sever(role string, bothWays bool) harm {
 	}}
 }
 
+// hide cuts a node off from the gateways alone, so its peers see nothing wrong.
+var hide = harm{"split %s from every gateway", false, func(r *run, n *local.Node) {
+	for _, g := range r.WithRole("gateway") {
+		points("fail", "link/to/"+g.Addr, "link/from/"+g.Addr)(r, n)
+	}
+}}
+
 // partition splits the cluster in two, with a gateway, a log replica, and one of
 // each other role on the smaller side.
 var partition = fault{

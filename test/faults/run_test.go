@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -117,8 +118,22 @@ func (r *run) check(totals *totals) {
 			}
 		}
 	}
+	r.checkLogs()
 	if r.Failed() {
 		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))
+	}
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,12}`)
+
+// checkLogs finds crashes that a fault's own kill would otherwise have covered up.
+func (r *run) checkLogs() {
+	for _, n := range r.Nodes {
+		log, err := os.ReadFile(filepath.Join(r.dir, "logs", n.Name+".log"))
+		r.must(err)
+		if trace := crash.Find(log); trace != nil {
+			r.Errorf("%s crashed:\n%s", n.Name, trace)
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ func scenarios() []scenario {
 	}
 	return append(list, []scenario{
 		{name: "many-bad-disks", seal: rareSeals, play: manyBadDisks},
+		{name: "hidden-from-gateways", play: inTurn(cross([]harm{hide}, leader, queryNode)...)},
 		{name: "store-faults", play: inTurn(storeFaults()...)},
 		{name: "query-nodes-come-and-go", options: local.Options{Query: 5}, play: queryNodesComeAndGo},
 		{name: "failing-disks", play: inTurn(failingDiskFaults()...)},
