@@ -21,7 +21,7 @@ race: tools ## the tests again under the race detector, less the long ones
 	$(GO_TEST) -race -short $(PACKAGES)
 
 SUITE ?= full
-faults: ## break real clusters under load, and check every promise; SUITE=quick for CI's part
+faults: ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
 	cd test/faults && go test -timeout 90m -suite $(SUITE)
 
 lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other machines

@@ -69,8 +69,9 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	if found.sealed, err = sealed.ask(ctx, parts, nil); err != nil {
 		return found, err
 	}
-	request.Exclude = excludeGrown
-	found.grown, err = s.askGrowing(ctx, &request, cells, found.reach(), pace)
+	grown := request // a copy, since a hedge that lost may still be encoding the other
+	grown.Exclude = excludeGrown
+	found.grown, err = s.askGrowing(ctx, &grown, cells, found.reach(), pace)
 	return found, err
 }
 

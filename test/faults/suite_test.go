@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	suite    = flag.String("suite", "", `"quick" or "full"`)
+	suite    = flag.String("suite", "", `"full", "quick" (the part that CI runs) or "race" (the storms, with the race detector)`)
 	binary   = flag.String("binary", "", "the tidewater program (default: built from this tree)")
 	seed     = flag.Uint64("seed", 0, "of every random choice (default: a fresh one)")
 	keep     = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
@@ -46,12 +46,19 @@ type scenario struct {
 	play    func(*run)
 }
 
+func (s scenario) in(suite string) bool {
+	if suite == "race" { // too slow for promise 9's times, which no storm is held to
+		return strings.HasPrefix(s.name, "storm")
+	}
+	return s.quick || suite == "full"
+}
+
 func TestFaults(t *testing.T) {
-	if *suite != "quick" && *suite != "full" {
+	if !slices.Contains([]string{"full", "quick", "race"}, *suite) {
 		t.Skip("run make faults, or pass -suite quick")
 	}
 	if *binary == "" {
-		*binary = localtest.Build(t)
+		*binary = localtest.Build(t, fmt.Sprintf("-race=%t", *suite == "race"))
 	}
 	if *seed == 0 {
 		*seed = rand.Uint64()
@@ -60,7 +67,7 @@ func TestFaults(t *testing.T) {
 	totals, slots := &totals{gaps: map[string]history.Gaps{}, times: map[string]int{}}, make(chan struct{}, *clusters)
 	var running sync.WaitGroup
 	for _, s := range scenarios() {
-		if s.quick || *suite == "full" {
+		if s.in(*suite) {
 			slots <- struct{}{}
 			running.Go(func() {
 				defer func() { <-slots }()
