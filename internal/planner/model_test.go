@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"flag"
 	"fmt"
 	"reflect"
 	"slices"
@@ -10,10 +11,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
+var modelSeeds = flag.Uint64("seeds", 12, "runs of TestModel")
+
 // TestModel runs random writes and faults, under which the world compares every
 // view with a map. Then it heals the faults and requires a tidy end.
 func TestModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := stormyWorld(t, seed)
