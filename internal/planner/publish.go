@@ -37,7 +37,7 @@ func (p *Planner) propose() {
 	if s.next != nil || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
 	}
-	if !p.sealReady() && p.merging.merged == nil && !p.movesReady() && !p.caughtUp() {
+	if !p.sealReady() && p.merging.merged == nil && !p.movesReady() && !p.caughtUp() && !p.mustCondemn() {
 		return
 	}
 	next := *p.view

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 func TestAnIdleCollectionPublishesNothing(t *testing.T) {
@@ -138,4 +139,12 @@ func TestSealsWaitForACompactionThatTheyHaveOutrun(t *testing.T) {
 	w.expect(w.view().Frontier < w.clock, "the seal should wait")
 	running.input.Added += maxRerouted
 	w.untilSealed(6 * time.Second)
+}
+
+func TestAnIdleCollectionStillShedsADeadCoordinatorsFiles(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(50)
+	orphan := view.FilePrefix(1, w.view().Number, 7) + ".seal"
+	w.expect(w.store.Put(t.Context(), orphan, []byte("never used")) == nil, "cannot write it")
+	w.untilTidy(2 * sweepEvery)
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -36,10 +37,16 @@ type Collect struct {
 	Collection catalog.ID
 	Keep       view.Number
 	Now        time.Time // by which holds expire
+	// Idle says that Keep is the newest view and no work is in progress, so that
+	// Do should return ErrOrphans if it leaves any file that Keep does not name.
+	Idle bool
 }
 
 // ErrHeld means that Collect left the files alone, because a backup is reading them.
 var ErrHeld = errors.New("the files are held")
+
+// ErrOrphans means that files remain which only a further view can condemn.
+var ErrOrphans = errors.New("some orphaned files are too young to condemn")
 
 // Do implements StoreWork.
 func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
@@ -69,7 +76,18 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 			return err
 		}
 	}
-	return views.Prune(ctx, w.Keep)
+	if err := views.Prune(ctx, w.Keep); err != nil || !w.Idle {
+		return err
+	}
+	named := keep.Files()
+	young := func(file string) bool {
+		born, ok := view.Born(w.Collection, file)
+		return ok && born >= keep.Cutoff && !named[file]
+	}
+	if slices.ContainsFunc(files, young) {
+		return ErrOrphans
+	}
+	return nil
 }
 
 const (
@@ -84,8 +102,15 @@ const (
 // apart, each of which acts on what the round before saw.
 type collecting struct {
 	seen, kept view.Number // the oldest view in use at the last round, and the one before
+	orphaned   view.Number // a view that left orphans, which its successor will condemn
 	last       time.Time
 	running    bool
+}
+
+// mustCondemn reports whether a view is needed just to condemn orphans, such as
+// those of a coordinator that died, in a collection that has since been idle.
+func (p *Planner) mustCondemn() bool {
+	return p.view.Number > 0 && p.collecting.orphaned == p.view.Number
 }
 
 func (p *Planner) collect() {
@@ -102,8 +127,13 @@ func (p *Planner) collect() {
 		return
 	}
 	s.running = true
-	p.call(Call{Request: Collect{p.collection.ID, s.kept, p.now}, Timeout: storeTimeout}, func(_ any, err error) {
-		if s.running = false; err != nil {
+	work := Collect{p.collection.ID, s.kept, p.now, s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
+	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+		if s.running = false; errors.Is(err, ErrOrphans) {
+			s.orphaned = work.Keep
+			return
+		}
+		if err != nil {
 			s.kept = 0 // so that the next round comes soon
 		}
 		if err != nil && !errors.Is(err, ErrHeld) {
