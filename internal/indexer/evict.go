@@ -19,40 +19,43 @@ const (
 	// squared distance, from the cells next door. It is then a burst or a new
 	// category, which needs cells of its own wherever they are.
 	homesick = 2
-	// A row of any cell moves next door if a cell there is nearer by this ratio.
-	evictMargin = 0.9
+	// rounding is the share of a vector's squared length within which distances
+	// are noise. Without it, regions would pass identical rows round for ever.
+	rounding = 1e-6
 )
 
-// evict takes out of a region the rows that belong in another.
+// evict takes out of a region the rows that have a nearer cell next door, and
+// those of its thin and outlying cells. See journal/deletes-and-compaction.md.
 func evict(job protocol.Job, region *segment.Region, neighbours *atlas.Atlas, evicted *segment.Block) {
 	centre := func(cell uint32) []float32 { return region.Centres[int(cell)*job.Dim:][:job.Dim] }
-	sizes, middle := cellSizes(region, job.Dim), atlas.Middle(region.Centres, job.Dim)
-	outlying := make([]bool, len(sizes))
-	for cell := range uint32(len(sizes)) {
-		outlying[cell] = neighbours.Nearer(centre(cell), vector.SquaredL2(centre(cell), middle)) >= outlyingRank
-	}
-	// What the rows of each outlying cell would gain by leaving.
-	gains, misplaced, point := make([]float32, len(sizes)), make([]bool, region.Len()), make([]float32, job.Dim)
+	sizes, point := cellSizes(region, job.Dim), make([]float32, job.Dim)
+	misplaced, ties := make([]bool, region.Len()), make([]float32, len(sizes))
 	for i, cell := range region.Cells {
-		if !outlying[cell] && evictMargin == 0 {
-			continue
-		}
 		job.Metric.Place(point, region.Row(i).Vector)
-		home, nextDoor := vector.SquaredL2(point, centre(cell)), neighbours.Table.Nearest(point).Distance
-		if job.Metric == vector.Cosine {
-			nextDoor = 2 * (nextDoor + 1) // from a negated cosine to a squared distance
-		}
-		gains[cell] += homesick*home - nextDoor
-		misplaced[i] = nextDoor < evictMargin*home
+		home, nextDoor := vector.SquaredL2(point, centre(cell)), distanceTo(neighbours, job.Metric, point)
+		misplaced[i], ties[cell] = nextDoor < home, ties[cell]+nextDoor-homesick*home
 	}
-
+	middle, dissolved := atlas.Middle(region.Centres, job.Dim), make([]bool, len(sizes))
+	for cell := range uint32(len(sizes)) {
+		outlying := neighbours.Nearer(centre(cell), vector.SquaredL2(centre(cell), middle)) >= outlyingRank
+		dissolved[cell] = outlying && ties[cell] < 0 || int(sizes[cell])*thinFactor < job.CellRows
+	}
 	region.Retain(func(i int) bool {
-		cell := region.Cells[i]
-		leaves := misplaced[i] || outlying[cell] && gains[cell] > 0 || int(sizes[cell])*thinFactor < job.CellRows
+		leaves := misplaced[i] || dissolved[region.Cells[i]]
 		if leaves {
 			evicted.Add(region.Row(i), 0)
 		}
 		return !leaves
 	})
 	dropEmptyCells(region, job.Dim)
+}
+
+// distanceTo returns the squared distance from a placed point to the nearest
+// cell of an atlas, erring high.
+func distanceTo(a *atlas.Atlas, metric vector.Metric, point []float32) float32 {
+	distance := a.Table.Nearest(point).Distance
+	if metric == vector.Cosine {
+		distance = 2 * (distance + 1) // from a negated cosine
+	}
+	return distance + rounding*vector.Dot(point, point)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -109,4 +110,19 @@ func TestAHotRegionGainsCopiesUntilItCools(t *testing.T) {
 	w.until("it has more", time.Minute, func() bool { return owners() > copies })
 	w.expect(!slices.ContainsFunc(w.view().Regions[1:], func(r view.Region) bool { return len(r.Owners) != copies }), "so do others")
 	w.until("it has two again", 3*time.Minute, func() bool { return owners() == copies })
+}
+
+func TestIdenticalRowsComeToRest(t *testing.T) {
+	for _, metric := range []vector.Metric{vector.L2, vector.Cosine} {
+		w := newWorld(t, 1)
+		w.collection.Metric = metric
+		for key := range int64(1500) {
+			w.write(key, []float32{0.1, 0.7, 1.3, 5.9})
+		}
+		w.untilSealed(time.Minute)
+		w.run(time.Minute)
+		rested := w.view()
+		w.run(time.Minute)
+		w.expect(w.view() == rested, "%v: compaction goes on and on", metric)
+	}
 }

@@ -32,7 +32,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"6 count a lease from its arrival", "snapshot/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now"},
 	{"7 skip a gap in the feed", "snapshot/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor"},
 	{"7 stamp by the wall clock alone", "shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(n)"},
-	{"7 lose evicted rows", "indexer/compact.go", "evicted.Add(row, 0)", "_ = row"},
+	{"7 lose evicted rows", "indexer/evict.go", "evicted.Add(region.Row(i), 0)", "_ = evicted"},
 	{"9 wait for a paused leader", "snapshot/link.go", "patience = 200 * time.Millisecond", "patience = 2 * time.Second"},
 	{"10 trust an old disk", "shardlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil"},
 }
