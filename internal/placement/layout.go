@@ -33,8 +33,6 @@ type Layout struct {
 	nodes   []*node
 	regions []*region
 	total   int // rows on all nodes
-	// cost says how badly a region suits a node.
-	cost func(*region, *node) float64
 }
 
 type node struct {
@@ -52,7 +50,7 @@ type region struct {
 
 // New returns the layout of regions on nodes. Copies elsewhere do not count.
 func New(nodes []transport.Addr, regions []Region) *Layout {
-	l := &Layout{cost: byVector}
+	l := &Layout{}
 	for _, addr := range nodes {
 		l.nodes = append(l.nodes, &node{addr: addr})
 	}
@@ -71,7 +69,7 @@ func (l *Layout) Place(r Region) (owners []transport.Addr) {
 	for l.short(placed) {
 		to := l.best(placed)
 		for _, n := range l.nodes {
-			if slices.Contains(heirs, n.addr) && !placed.on(n) && l.fits(placed, n) && !l.better(placed, to, n) {
+			if slices.Contains(heirs, n.addr) && !placed.on(n) && l.fits(placed, n) && !better(placed, to, n) {
 				to = n
 				break
 			}
@@ -127,7 +125,7 @@ func (l *Layout) best(r *region) *node {
 		if emptiest == nil || n.load < emptiest.load {
 			emptiest = n
 		}
-		if l.fits(r, n) && (cheapest == nil || l.cost(r, n) < l.cost(r, cheapest)) {
+		if l.fits(r, n) && (cheapest == nil || cost(r, n) < cost(r, cheapest)) {
 			cheapest = n
 		}
 	}

@@ -84,15 +84,15 @@ func (s *round) repair() (whole bool) {
 }
 
 // worst returns the holder that r suits least.
-func (l *Layout) worst(r *region) *node {
-	return slices.MaxFunc(r.holders, func(a, b *node) int { return cmp.Compare(l.cost(r, a), l.cost(r, b)) })
+func worst(r *region) *node {
+	return slices.MaxFunc(r.holders, func(a, b *node) int { return cmp.Compare(cost(r, a), cost(r, b)) })
 }
 
 // shed drops the spare copies of regions that have cooled.
 func (s *round) shed() {
 	for _, r := range s.regions {
 		if !r.Pinned && len(r.holders) > r.Copies {
-			s.move(r, s.worst(r), nil)
+			s.move(r, worst(r), nil)
 		}
 	}
 }
@@ -107,10 +107,10 @@ func (s *round) gather() {
 	total, saving := 0.0, 0.0
 	for _, r := range s.regions {
 		for _, n := range r.holders {
-			total += float64(r.Rows) * s.cost(r, n)
+			total += float64(r.Rows) * cost(r, n)
 		}
 		if from, to := s.improvement(r); to != nil {
-			saving += float64(r.Rows) * (s.cost(r, from) - s.cost(r, to))
+			saving += float64(r.Rows) * (cost(r, from) - cost(r, to))
 		}
 	}
 	if saving < worthGathering*total {
@@ -128,8 +128,8 @@ func (l *Layout) improvement(r *region) (from, to *node) {
 	if r.Pinned || len(r.holders) == len(l.nodes) {
 		return nil, nil
 	}
-	from, to = l.worst(r), l.best(r)
-	if float64(from.load-r.Rows) < l.mean()*(1-slack) || !l.fits(r, to) || !l.better(r, to, from) {
+	from, to = worst(r), l.best(r)
+	if float64(from.load-r.Rows) < l.mean()*(1-slack) || !l.fits(r, to) || !better(r, to, from) {
 		return nil, nil
 	}
 	return from, to
@@ -165,7 +165,7 @@ func (s *round) shift(targets []*node, source func(*node) bool) bool {
 				if r.on(to) || to.load+r.Rows >= from.load || s.gained[to] >= s.budget {
 					continue
 				}
-				if extra := s.cost(r, to) - s.cost(r, from); extra < lowest {
+				if extra := cost(r, to) - cost(r, from); extra < lowest {
 					lowest, best.r, best.from, best.to = extra, r, from, to
 				}
 			}

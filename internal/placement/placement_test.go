@@ -75,7 +75,7 @@ func TestNeighboursShareNodes(t *testing.T) {
 	settle(t, nodes, regions)
 	l, total := New(nodes, regions), 0.0
 	for _, r := range l.regions {
-		total += byVector(r, l.worst(r))
+		total += cost(r, worst(r))
 	}
 	// At random it would be 1/6, and with perfect squares of an eighth each, 1/48.
 	if mean := total / float64(len(regions)); mean > 1.0/24 {

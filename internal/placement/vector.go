@@ -55,9 +55,9 @@ func (n *node) weigh(r *region, rows int) {
 	n.load, n.home = n.load+rows, nil
 }
 
-// byVector is the squared distance from a region to the mean of a node's rows.
+// cost is the squared distance from a region to the mean of a node's rows.
 // An empty node suits any region.
-func byVector(r *region, n *node) float64 {
+func cost(r *region, n *node) float64 {
 	if n.load == 0 {
 		return 0
 	}
@@ -71,4 +71,4 @@ func byVector(r *region, n *node) float64 {
 }
 
 // better reports whether r suits a by enough more than b to be worth a move.
-func (l *Layout) better(r *region, a, b *node) bool { return l.cost(r, a) < loyalty*l.cost(r, b) }
+func better(r *region, a, b *node) bool { return cost(r, a) < loyalty*cost(r, b) }

@@ -232,23 +232,18 @@ func (s *study) reportFanOut() {
 	fmt.Printf("%d machines, as grown: %s\n", *studyHosts, s.fanOut(regions))
 	for _, n := range []int{3, 16, 100, 600} {
 		if n < len(regions)/2 {
-			fmt.Printf("%d machines, placed at once: %s\n", n, s.fanOut(place(regions, machines("query", n), false)))
-			fmt.Printf("%d machines, by hash: %s\n", n, s.fanOut(place(regions, machines("query", n), true)))
+			fmt.Printf("%d machines, placed at once: %s\n", n, s.fanOut(place(regions, machines("query", n))))
 		}
 	}
 }
 
-func place(regions []view.Region, nodes []transport.Addr, byHash bool) []view.Region {
+func place(regions []view.Region, nodes []transport.Addr) []view.Region {
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
 		placed[i] = placement.Region{ID: view.RegionID(i), Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: 2}
 	}
 	for settled := false; !settled; {
-		layout := placement.New(nodes, placed)
-		if byHash {
-			layout.ByHash()
-		}
-		moves := layout.Moves(1 << 30)
+		moves := placement.New(nodes, placed).Moves(1 << 30)
 		for _, m := range moves {
 			placed[m.Region].Owners = m.Apply(placed[m.Region].Owners)
 		}
