@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -45,6 +46,7 @@ type node struct {
 type region struct {
 	Region
 	centre  []float32
+	blur    float32 // of centre, as a squared distance
 	holders []*node
 }
 
@@ -85,6 +87,7 @@ func (l *Layout) Place(r Region) (owners []transport.Addr) {
 func (l *Layout) insert(r Region) *region {
 	r.Rows = max(r.Rows, 1)
 	inserted := &region{Region: r, centre: unsketch(r.Sketch)}
+	inserted.blur = blur * vector.Dot(inserted.centre, inserted.centre)
 	l.regions = append(l.regions, inserted)
 	for _, owner := range r.Owners {
 		if i := slices.IndexFunc(l.nodes, func(n *node) bool { return n.addr == owner }); i >= 0 {

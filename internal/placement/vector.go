@@ -13,6 +13,9 @@ const (
 	// loyalty is how much nearer another node must be to win a region. It stops
 	// regions on a border from going to and fro as the homes drift.
 	loyalty = 0.9
+	// blur is the share of a centre's squared length that a sketch cannot resolve.
+	// Every cost includes it, so that rounding is never a reason to move.
+	blur = 1e-5
 )
 
 // Sketch returns a short form of a region's centre, which keeps distances roughly:
@@ -67,7 +70,7 @@ func cost(r *region, n *node) float64 {
 			n.home[i] = x / float32(n.load)
 		}
 	}
-	return float64(vector.SquaredL2(r.centre, n.home))
+	return float64(vector.SquaredL2(r.centre, n.home) + r.blur)
 }
 
 // better reports whether r suits a by enough more than b to be worth a move.
