@@ -29,6 +29,8 @@ const (
 	// addedWhenQuiet is the share at which cells are redrawn once writes have
 	// stopped for quietSeals, as after a bulk load.
 	addedWhenQuiet, quietSeals = 0.3, 3
+	// Until settleSeals, that goes for rows that the redrawing itself evicts, too.
+	settleSeals = 15
 	// A cell that has gained crowdedCell times the usual size, from near-duplicates
 	// or a new category, has its region redrawn at addedWhenCrowded.
 	crowdedCell, addedWhenCrowded = 4, 0.15
@@ -71,12 +73,12 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 	}
 	known, draw := p.regions.of(r), float64(xxhash.Sum64String(r.File))/math.MaxUint64
 	added := addedLow + draw*(addedHigh-addedLow)
-	switch {
-	case r.Base >= p.sealing.newest:
+	switch quiet := p.now.Sub(p.sealing.written); {
+	case r.Base >= p.sealing.newest && quiet > settleSeals*p.policy.SealAge:
 		// It has gained only evicted rows. Hurrying could pass them round for ever.
 	case known.crowd >= crowdedCell*p.policy.cellRows():
 		added = addedWhenCrowded
-	case p.now.Sub(p.sealing.written) > quietSeals*p.policy.SealAge:
+	case quiet > quietSeals*p.policy.SealAge:
 		added = addedWhenQuiet
 	}
 	urgency := max(
