@@ -12,17 +12,14 @@ import (
 )
 
 // What makes a region worth rewriting. A rewrite at share s writes 1/s rows for
-// each one changed, so these trade bytes written against memory and cell quality.
+// each one changed, so these trade bytes written against disk and cell quality.
 // Where there is a range each region draws its own figure, or else regions that
 // fill at the same rate would all come due together.
 const (
-	// Dead rows for each live one. The mean of 0.19 costs about five rows
-	// written a delete, and leaves half that share dead on average.
-	deadLow, deadHigh = 0.13, 0.25
-	// deadCeiling bounds the same ratio over the whole collection, which sets
-	// memory: at 186 bytes a stored row it is 208 a live one, which leaves some
-	// room for regions that are held twice while they are being replaced.
-	deadCeiling = 0.12
+	// Dead rows for each live one. The mean of 0.35 costs about three rows written
+	// a delete, and leaves half that share dead on average. Query nodes free most
+	// of a dead row's memory without waiting for this.
+	deadLow, deadHigh = 0.15, 0.55
 	// Rows added for each in the base. Growth is geometric, so however large a
 	// collection gets, each row is rewritten about twice on the way.
 	addedLow, addedHigh = 0.6, 1.2
@@ -38,29 +35,15 @@ const (
 
 // dueRegions returns the regions that should be rewritten, most urgent first.
 func (p *Planner) dueRegions() (due []view.Region) {
-	busy := p.compactions.inputs()
-	live, dead := 0, 0
-	for _, r := range p.view.Regions {
-		if live += p.regions.of(r).live; !busy[r.ID] {
-			dead += p.regions.of(r).dead
-		}
-	}
-	oldest := max(p.oldestBase(), p.erasureBase())
+	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
 	urgency := map[view.RegionID]float64{}
-	var deadest *view.Region
-	for i, r := range p.view.Regions {
-		known := p.regions.of(r)
-		if busy[r.ID] || !p.due(known.notBefore) {
+	for _, r := range p.view.Regions {
+		if busy[r.ID] || !p.due(p.regions.of(r).notBefore) {
 			continue
 		}
 		if urgency[r.ID] = p.urgency(r, oldest); urgency[r.ID] >= 1 {
-			due, dead = append(due, r), dead-known.dead
-		} else if deadest == nil || known.deadShare() > p.regions.of(*deadest).deadShare() {
-			deadest = &p.view.Regions[i]
+			due = append(due, r)
 		}
-	}
-	if float64(dead) > deadCeiling*float64(live) && deadest != nil && p.regions.of(*deadest).deadShare() > deadCeiling {
-		due = append(due, *deadest)
 	}
 	slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(urgency[b.ID], urgency[a.ID]) })
 	return due
