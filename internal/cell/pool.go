@@ -27,11 +27,13 @@ const (
 var pages pool
 
 type pool struct {
-	mu    sync.Mutex // guards slabs and their free bits
-	slabs []*slab
+	mu    sync.Mutex // guards the fields below, and the slabs' free bits
+	slabs []*slab    // oldest first
+	made  int
 }
 
 type slab struct {
+	serial int // how many slabs were made before it
 	memory []byte
 	free   uint64 // a bit for each page
 }
@@ -49,7 +51,8 @@ func (p *pool) get() page {
 	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.slabs, func(s *slab) bool { return s.free != 0 })
 	if i < 0 {
-		i, p.slabs = len(p.slabs), append(p.slabs, mapSlab())
+		i, p.slabs = len(p.slabs), append(p.slabs, mapSlab(p.made))
+		p.made++
 	}
 	s := p.slabs[i]
 	number := bits.TrailingZeros64(s.free)
@@ -74,11 +77,42 @@ func (p *pool) put(freed page) {
 	}
 }
 
-func mapSlab() *slab {
+// Tidemark divides the slabs that would hold every page in use from those that
+// could be given back. Free pages below it cost memory, unless a whole huge page
+// of them lies together.
+type Tidemark struct {
+	serial int // of the newest slab below the mark
+	free   int // pages below the mark
+}
+
+// FindTidemark describes the memory of all the process's indexes as it is now.
+func FindTidemark() Tidemark { return pages.tidemark() }
+
+func (p *pool) tidemark() (t Tidemark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	used := 0
+	for _, s := range p.slabs {
+		used += slabPages - bits.OnesCount64(s.free)
+	}
+	for _, s := range p.slabs[:(used+slabPages-1)/slabPages] {
+		t.serial, t.free = s.serial, t.free+bits.OnesCount64(s.free)
+	}
+	return t
+}
+
+// Strands reports whether x has pages above the mark, and Repack would move all
+// of it below. It is for x's writer.
+func (t Tidemark) Strands(x *Index) bool {
+	held := x.arena.pages
+	return len(held) <= t.free && slices.ContainsFunc(held, func(p page) bool { return p.slab.serial > t.serial })
+}
+
+func mapSlab(serial int) *slab {
 	memory, err := unix.Mmap(-1, 0, slabPages*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("cell: out of memory for codes: %v", err))
 	}
 	adviseHugePages(memory)
-	return &slab{memory, math.MaxUint64}
+	return &slab{serial, memory, math.MaxUint64}
 }

@@ -37,6 +37,31 @@ func TestRepackingAnswersLikeHiding(t *testing.T) {
 	}
 }
 
+func TestRepackingStrandedIndexesClosesTheGapsInThePool(t *testing.T) {
+	vec, indexes := make([]float32, 1024), make([]*Index, 24)
+	for i := range indexes {
+		indexes[i] = New(vector.L2, len(vec), make([]float32, largeCells*len(vec)))
+	}
+	for row := range 2000 * len(indexes) { // so that every huge page is shared
+		indexes[row%len(indexes)].Add(0, uint32(row), vec)
+	}
+	for _, x := range indexes[6:] {
+		x.Close()
+	}
+	before := len(pages.slabs)
+	for _, x := range indexes[:6] {
+		if FindTidemark().Strands(x) {
+			old := x
+			x = old.Repack(func(uint32) bool { return true })
+			old.Close()
+		}
+		defer x.Close()
+	}
+	if after := len(pages.slabs); after > before/2 {
+		t.Errorf("a quarter of the pages are in use, but %d slabs of %d remain", after, before)
+	}
+}
+
 func BenchmarkRepack(b *testing.B) {
 	const cells, rows = 160, 40_000
 	r, vec := rand.New(rand.NewPCG(2, 2)), make([]float32, 128)

@@ -37,9 +37,10 @@ func (r *Region) pinCodes() *codes {
 
 func (c *codes) unpin() { c.pins.Add(-1) }
 
-// Shed frees the codes of rows that no view shows or ever will, where they are many.
-// It must be given every snapshot that can still be read, and must not race with
-// Advance. It reports whether it has left work for a later call.
+// Shed frees the codes of rows that no view shows or ever will, where they are many,
+// and moves codes into the gaps that closed regions have left. It must be given every
+// snapshot that can still be read, and must not race with Advance. It reports whether
+// a later call may have more to do.
 func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 	shown := map[*Region][]*version{}
 	for _, snapshot := range snapshots {
@@ -47,15 +48,15 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 			shown[p.region] = append(shown[p.region], p.version)
 		}
 	}
-	pacer, copied := s.host.newPacer(), 0
+	pacer, mark, copied := s.host.newPacer(), cell.FindTidemark(), 0
 	for _, r := range regions {
-		if needed, worthwhile := r.needed(shown[r]); worthwhile && copied < shedRows {
-			r.repack(needed, &pacer)
-			copied += r.coded()
-		} else if worthwhile {
-			more = true
-		}
 		more = r.closeSpent() || more
+		// The first test spares most regions the union of their bitmaps.
+		wasteful := r.wastes(r.settled.count) && r.wastes(r.needed(shown[r]).count())
+		if copied < shedRows && (wasteful || mark.Strands(r.codes.Load().Index)) {
+			r.repack(r.needed(shown[r]), &pacer)
+			mark, copied, more = cell.FindTidemark(), copied+r.coded(), true
+		}
 	}
 	return more
 }
@@ -63,24 +64,23 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 // coded returns how many rows have codes.
 func (r *Region) coded() int { return int(r.columns.rows) - r.shed }
 
-// needed returns the rows that are live in one of the versions or of the region's
-// own, from which all later ones will descend, if enough others have codes.
-func (r *Region) needed(versions []*version) (rows bitmap, worthwhile bool) {
-	manyBeyond := func(live int) bool { return (r.coded()-live)*shedShare > r.coded() }
-	if !manyBeyond(r.settled.count) {
-		return nil, false
-	}
-	rows = r.settled.live.copyFor(r.columns.rows)
+func (r *Region) wastes(needed int) bool { return (r.coded()-needed)*shedShare > r.coded() }
+
+// needed returns the rows that are live in one of the versions, or in one of the
+// region's own, from which all later ones will descend.
+func (r *Region) needed(versions []*version) bitmap {
+	rows := r.settled.live.copyFor(r.columns.rows)
 	for _, v := range slices.Concat(versions, r.tentative) {
 		rows.include(v.live)
 	}
-	return rows, manyBeyond(rows.count())
+	return rows
 }
 
 func (r *Region) repack(needed bitmap, pacer *pacer) {
 	packed := r.codes.Load().Repack(func(row uint32) bool { pacer.step(); return needed.has(row) })
 	r.spent = append(r.spent, r.codes.Swap(&codes{Index: packed}))
 	r.shed = int(r.columns.rows) - needed.count()
+	r.closeSpent()
 }
 
 // closeSpent frees the replaced indexes that no search has, and reports whether any remain.
