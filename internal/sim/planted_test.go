@@ -23,7 +23,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"2 join a barrier that has begun", "snapshot/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond"},
 	{"3 ignore the bound", "snapshot/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-h.began)", "want.Bound = max(want.Bound, time.Second)"},
 	{"3 ignore the session token", "snapshot/snapshot.go", "h == nil || h.time < want.Token", "h == nil"},
-	{"4 keep a row that a delta replaces", "segment/replay.go", "c.Time > t.base", "c.Time > t.base && i%8 != 0"},
+	{"4 keep a row that a delta replaces", "segment/track.go", "c.Time > p.tracks[r.track].base", "c.Time > p.tracks[r.track].base && *link%8 != 0"},
 	{"5 call a doubtful write refused", "snapshot/write.go", "outcome.Verdict > protocol.InDoubt", "outcome.Verdict >= protocol.InDoubt"},
 	{"6 acknowledge a delete at once", "shard/lease.go", "t.time > safe &&", "t.time > safe && false &&"},
 	{"6 a new leader does not wait", "shard/leader.go", ", leased: now.Elapsed + leaseWait", ""},
