@@ -148,12 +148,15 @@ func TestForce(t *testing.T) {
 			t.Error("forced a node that holds nothing")
 		}
 
+		// The ledger forgives only what the survivor never had, whatever Force says.
+		held := survivor.Status().Last
 		loss, err := survivor.Force()
-		if err != nil || loss.Kept >= c.ledger.last() || loss.Committed > loss.Kept || !slices.Equal(loss.Fenced, addrs(leader, other)) {
-			c.fail("Force = %+v, %v", loss, err)
+		if err != nil || held >= c.ledger.last() || loss.Kept != held || loss.Committed < survivor.index || loss.Committed > held ||
+			!slices.Equal(loss.Fenced, addrs(leader, other)) {
+			c.fail("Force = %+v, %v; the survivor held %d and had applied %d", loss, err, held, survivor.index)
 		}
-		c.ledger.entries = c.ledger.entries[:loss.Kept+1]
-		survivor.owed = min(survivor.owed, loss.Kept)
+		c.ledger.entries = c.ledger.entries[:held+1]
+		survivor.owed = min(survivor.owed, held)
 		clear(c.ledger.leaders)
 		c.commit(3)
 
