@@ -204,3 +204,15 @@ func BenchmarkCalls(b *testing.B) {
 		})
 	}
 }
+
+// pymilvus rounds scores again by itself, so the SDK tests cannot see this.
+func TestScoresAreRounded(t *testing.T) {
+	g, s := newStub(t)
+	g.hits = []read.Hit{{Distance: 1.26}}
+	for decimals, want := range map[string]float32{"-1": 1.26, "0": 1, "1": 1.3} {
+		reply, err := s.search(t.Context(), validSearch(nil, "round_decimal", decimals))
+		if scores := reply.GetResults().GetScores(); err != nil || len(scores) != 1 || max(scores[0], -scores[0]) != want {
+			t.Errorf("to %s decimals: got %v, %v; want %v", decimals, scores, err, want)
+		}
+	}
+}
