@@ -63,6 +63,9 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 			start(every(probePace, func(ctx context.Context) { s.probe(ctx, g, service) }))
 		}
 	}
+	forgetful := r.newSession() // as stock clients are: no token covers its reads
+	forgetful.tracksReads = false
+	start(every(pace, func(ctx context.Context) { forgetful.shop(ctx, 0, []Level{Session}) }))
 	s := r.newSession()
 	start(every(pace, func(ctx context.Context) { s.sellByLibrary(ctx, listings) }))
 	return r, nil

@@ -81,7 +81,7 @@ func (r *run) start(s scenario) {
 	r.Cluster, err = local.Start(ctx, s.options)
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
-	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Seed: r.rand.Uint64(), Rows: s.rows})
+	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards})
 	r.must(err)
 }
 
@@ -164,7 +164,7 @@ func (r *run) suffer(hold time.Duration, faults ...fault) {
 		f.strike(r, victims[i])
 		r.faults++
 	}
-	r.current.Struck = max(r.current.Struck, r.load.Now())
+	r.current.Struck = cmp.Or(r.current.Struck, r.load.Now()) // a strike that lingers has set it
 	time.Sleep(hold)
 	r.heal()
 	r.current.Until = r.load.Now()

@@ -48,6 +48,8 @@ func scenarios() []scenario {
 		{name: "rolling-restart", play: rollingRestart},
 		{name: "flood", play: flood},
 		{name: "idle", play: idle},
+		{name: "stranded-gateway", play: strandedGateway},
+		{name: "stranded-leader", shards: 1, play: strandedLeader},
 		{name: "lost-majority", quick: true, play: lostMajority},
 		{name: "delete-lag", quick: true, play: deleteLag},
 		{name: "back-pressure", quick: true, play: backPressure},
@@ -210,13 +212,7 @@ func withoutMajority(f fault) fault {
 // lostMajority holds promise 5, and then promise 1's "on a majority": no write
 // may be acknowledged before a second replica has synced it.
 func lostMajority(r *run) {
-	apart := harm{"split %s from all other replicas", false, func(r *run, n *local.Node) {
-		for _, other := range r.WithRole("stream") {
-			if other != n {
-				points("fail", "link/to/"+other.Addr, "link/from/"+other.Addr)(r, n)
-			}
-		}
-	}}
+	apart := harm{"split %s from all other replicas", false, func(r *run, n *local.Node) { r.split(n, r.WithRole("stream")...) }}
 	for _, h := range []harm{kill, pause, apart} {
 		r.suffer(0, withoutMajority(h.toAll(twoReplicas)))
 	}

@@ -42,6 +42,7 @@ type scenario struct {
 	options local.Options
 	seal    string     // a value for TIDEWATER_SEAL; tinySeals if empty
 	rows    int        // live in the collection; a few thousand if zero
+	shards  int        // of the collection; three if zero
 	before  func(*run) // the cluster starts
 	play    func(*run)
 }

@@ -1,0 +1,53 @@
+package faults
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/local"
+)
+
+// These scenarios strand a node where it has all that it needs to give a wrong
+// answer, so that only its own rules hold it back. Planted bugs showed that a
+// node which is simply cut off is seldom tempted.
+
+// split drops all that passes between a node and some others.
+func (r *run) split(n *local.Node, others ...*local.Node) {
+	for _, other := range others {
+		if other != n {
+			points("fail", "link/to/"+other.Addr, "link/from/"+other.Addr)(r, n)
+		}
+	}
+}
+
+// strandedGateway parts a gateway from the logs but not from the query nodes.
+// Its snapshot ages and its lease runs out while it could still answer.
+func strandedGateway(r *run) {
+	fromLogs := harm{"split %s from every log", false, func(r *run, n *local.Node) { r.split(n, r.WithRole("stream")...) }}
+	for range 5 {
+		r.suffer(hold, fromLogs.to(gateway))
+	}
+}
+
+// strandedLeader leaves a leader with clients and no followers. It needs a
+// collection of one shard, since a call that spans shards is held up by the rest.
+func strandedLeader(r *run) {
+	for _, h := range []harm{kill, pause} {
+		r.suffer(0, withoutMajority(h.toAll(twoReplicas)))
+	}
+	// The leader sleeps through an election, and wakes with a gateway that has
+	// not heard of it either.
+	deposed := fault{"depose a leader unknown to it and a gateway", false,
+		func(r *run) nodes { return slices.Concat(gateway.victims(r), r.rank("stream", shardsLed)) },
+		func(r *run, victims nodes) {
+			loyal, old, followers := victims[0], victims[1], victims[2:]
+			r.split(loyal, followers...)
+			r.split(old, followers...)
+			r.pause(old)
+			time.Sleep(2 * calm)
+			r.resume(old)
+		}}
+	for range 3 {
+		r.suffer(calm, deposed)
+	}
+}
