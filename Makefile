@@ -6,9 +6,10 @@ PACKAGES ?= ./...
 
 # Many tests start a whole cluster, so small machines test one package at a time.
 PARALLEL := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
-GO_TEST := go test -p $(PARALLEL) -timeout 20m
+# The test cache cannot see the program that those build, so it is turned off.
+GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
 
-.PHONY: build test race faults lint tools clean
+.PHONY: build test race faults mutants lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
@@ -23,6 +24,9 @@ race: tools ## the tests again under the race detector, less the long ones
 SUITE ?= full
 faults: ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
 	cd test/faults && go test -timeout 90m -suite $(SUITE)
+
+mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
+	cd test/mutants && go test -v -timeout 0 -parallel $(PARALLEL) -run Caught -plant
 
 lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other machines
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \

@@ -6,7 +6,7 @@ shards, two or three gateways, two coordinators, two index nodes and three query
     go test ./internal/sim                                   # the stories and 200 seeds
     go test ./internal/sim -run Seeds -seeds 10000 -timeout 0
     go test ./internal/sim -run Seeds -seed 7214 -seeds 1    # replay one, narrated
-    go test ./internal/sim -run Planted -plant -v -timeout 0
+    go test ./test/mutants -run Caught/by_simulator -plant -v -timeout 0
 
 A seed costs about 0.26 s of CPU. It replays exactly on one commit, which a test checks by hashing every
 message with its time; any change to the timing of messages gives the seeds new meanings.
@@ -63,7 +63,8 @@ thinly covered, with 147. The slowest calls with one fault, in simulated time:
 
 ## Checking the checker
 
-`TestPlantedBugs` builds the simulator with one line of production code changed. All nineteen were caught
+A first test, since moved to `test/mutants` and made stricter (see planted-bugs.md),
+built the simulator with one line of production code changed. All nineteen were caught
 (at 4e817e5), all but one within 80 seeds.
 
 | Promise | Planted | Seed | Caught as |

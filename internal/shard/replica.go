@@ -87,8 +87,8 @@ func New(cfg Config, now Now) *Replica {
 // but a Step may leave it behind and start another.
 func (r *Replica) Segment() *growing.Segment { return r.segment }
 
-// Holders returns how many gateways the log has registered.
-func (r *Replica) Holders() int { return len(r.holders) }
+// Holders returns the gateways that the log has registered, until the next Step.
+func (r *Replica) Holders() []protocol.Holder { return r.holders }
 
 // Dismissed reports that the log has no more use for this replica: it holds no
 // member's promises, and its peers have stopped calling. Until then it must run,

@@ -74,6 +74,7 @@ func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []b
 	} else {
 		var reply protocol.Reply
 		g.decode(body, &reply)
+		g.model.checkGrant(&reply)
 		g.machine.Reply(g.elapsed(), from, &reply)
 	}
 	g.step()

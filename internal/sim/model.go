@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -31,6 +32,7 @@ type history struct {
 	changes      []*growing.Change
 	newest       hlc.Timestamp
 	acknowledged hlc.Timestamp
+	holders      []protocol.Holder // every gateway that it has ever registered
 }
 
 // write is one client's call, which it may send more than once.
@@ -104,6 +106,11 @@ func (m *model) source(c *schema.Write) *write {
 // and extends the history if the replica is the first to get so far.
 func (m *model) observe(node transport.Addr, r *replica) {
 	h := &m.logs[r.ID.Index]
+	for _, holder := range r.Holders() {
+		if !slices.Contains(h.holders, holder) {
+			h.holders = append(h.holders, holder)
+		}
+	}
 	if r.segment != r.Segment() {
 		r.segment, r.checked = r.Segment(), 0
 	}
@@ -207,6 +214,14 @@ func (m *model) at(key schema.Key, t hlc.Timestamp) (live *version, later []vers
 	return live, versions[n:]
 }
 
+// checkGrant checks that every later leader will know of a lease. The failover
+// that turns an unknown one into a missed delete is too rare to wait for.
+func (m *model) checkGrant(reply *protocol.Reply) {
+	if shard := reply.Shard.Index; reply.Grant.Leased && !slices.Contains(m.logs[shard].holders, reply.Holder) {
+		m.w.fail("promise 6: shard %d gave a lease to a gateway that its log has not registered", shard)
+	}
+}
+
 // checkFinal checks that no write at or before t is still to come.
 func (m *model) checkFinal(what string, t hlc.Timestamp) {
 	for shard, h := range m.logs {
@@ -225,7 +240,11 @@ func (m *model) checkAnswer(want snapshot.Freshness, sent time.Duration, a answe
 	}[want.Level]
 	owed := max(want.Token, m.acknowledgedBefore(sent-time.Duration(float64(bound)/(1-drift))))
 	if a.snapshot < owed {
-		m.w.fail("promise 2 or 3: a query for %+v sent at %v read at %v, but was owed %v", want, sent, a.snapshot, owed)
+		promise := 3
+		if want.Level == snapshot.Strong {
+			promise = 2
+		}
+		m.w.fail("promise %d: a query for %+v sent at %v read at %v, but was owed %v", promise, want, sent, a.snapshot, owed)
 	}
 	guarded := want.Level != snapshot.Eventually && bound <= snapshot.DefaultBound
 	for _, key := range m.keys {

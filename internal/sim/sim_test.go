@@ -39,9 +39,6 @@ func TestSeeds(t *testing.T) {
 	)
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range *seedCount {
-		if t.Failed() && flag.Lookup("test.failfast").Value.String() == "true" {
-			break
-		}
 		runs.Go(func() error {
 			result, err := Run(*firstSeed+i, trace)
 			if err != nil {

@@ -191,7 +191,7 @@ func (w *world) tidy() bool {
 		for _, n := range w.streams {
 			r := n.replicas[i]
 			if slices.Contains(placed.Members, n.addr) &&
-				(r == nil || r.Segment().Size() > 0 || r.Holders() != len(w.gateways) || r.Log.Status().RetainedBytes > 64<<10) {
+				(r == nil || r.Segment().Size() > 0 || len(r.Holders()) != len(w.gateways) || r.Log.Status().RetainedBytes > 64<<10) {
 				return false
 			}
 		}
@@ -206,7 +206,7 @@ func (w *world) describeReplicas() string {
 		fmt.Fprintf(&text, "shard %d should be on %v\n", i, placed.Members)
 		for _, n := range w.streams {
 			if r := n.replicas[i]; r != nil {
-				fmt.Fprintf(&text, "  %s: %+v, %d holders\n", n.addr, r.Log.Status(), r.Holders())
+				fmt.Fprintf(&text, "  %s: %+v, %d holders\n", n.addr, r.Log.Status(), len(r.Holders()))
 			}
 		}
 	}

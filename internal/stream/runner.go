@@ -195,7 +195,7 @@ func (r *runner) collect(spent []event) (events []event) {
 func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	status := replica.Log.Status()
 	next := report{
-		segment: replica.Segment(), leader: status.Leader, holders: replica.Holders(), logBytes: status.RetainedBytes,
+		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		dismissed: replica.Dismissed(now),
 	}

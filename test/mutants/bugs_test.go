@@ -1,0 +1,99 @@
+package mutants
+
+// bug is one mistake, the promise that it breaks, and who must notice.
+type bug struct {
+	promise int
+	name    string
+	checker string // a scenario of the fault suite, or one of the two below
+	edits   []edit
+}
+
+// edit replaces text that occurs exactly once in a file under internal/.
+type edit struct{ file, right, wrong string }
+
+const (
+	simulator = "simulator"
+	stories   = "stories" // the simulator's, for what its seeds seldom reach
+	// otherRule stands for a rule that has no number. Any failure catches its bugs.
+	otherRule = 0
+)
+
+func in(file, right, wrong string) []edit { return []edit{{file, right, wrong}} }
+
+// The mistakes that more than one bug makes.
+var (
+	earlyAck    = in("shardlog/write.go", "d.held[n].write <= d.synced", "true")
+	loseEvicted = in("indexer/compact.go", "Block: evicted}", "}; _ = evicted")
+	noQuorum    = in("shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
+	oldBarrier  = in("snapshot/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
+	noToken     = in("snapshot/snapshot.go", "h == nil || h.time < want.Token", "h == nil")
+	noLeaseWait = in("shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
+	trustDisk   = in("shardlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
+	overlap     = edit{"gateway/search.go", "results[i], err = shard.Read(s.mask.frontier,", "floor, _ := shard.Bounds(); results[i], err = shard.Read(floor,"}
+)
+
+var bugs = []bug{
+	{1, "acknowledge while the sync runs", "lost-majority", earlyAck},
+	{1, "compaction loses the rows it evicts", "handoff-races", loseEvicted},
+	{1, "acknowledge while the sync runs", simulator, earlyAck},
+	{1, "never sync", simulator, in("shardlog/wal.go", "err = file.Sync()", "err = nil")},
+	{1, "trim unsealed writes", simulator, in("shard/trim.go", "r.marks[n].time < needed", "needed > 0")},
+	{1, "compaction loses the rows it evicts", simulator, loseEvicted},
+
+	{2, "join a barrier that began 20 ms ago", "handoff-races", oldBarrier},
+	{2, "compaction keeps dead rows", "handoff-races", in("segment/track.go", "!t.dead[n+i]", "true")},
+	{2, "answer without a quorum", "stranded-leader", noQuorum},
+	{2, "join a barrier that began 20 ms ago", simulator, oldBarrier},
+	{2, "answer without a quorum", stories, noQuorum},
+
+	{3, "ignore a bound under the default", "stranded-gateway",
+		in("milvus/options.go", "o.bound = time.Duration(ms) * time.Millisecond", "o.bound = max(o.bound, time.Duration(ms)*time.Millisecond)")},
+	{3, "ignore the session token", "handoff-races", noToken},
+	{3, "trust a token that tracks no reads", "stranded-gateway", in("milvus/options.go", "o.tracksReads && guarantee != 0", "guarantee != 0")},
+	{3, "ignore the bound", simulator,
+		in("snapshot/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-h.began)", "want.Bound = max(want.Bound, time.Second)")},
+	{3, "ignore the session token", simulator, noToken},
+
+	{4, "overlap the two sides without the guard", "handoff-races", []edit{overlap, {"gateway/merge.go", "; twice {", "; twice && false {"}}},
+	{4, "overlap the two sides behind the guard", "handoff-races", []edit{overlap}},
+	{4, "keep a row that a delta replaces", simulator, in("segment/track.go", "r.key == c.Key", "r.key == c.Key && r.row%8 != 7")},
+
+	{5, "acknowledge an insert once proposed", "stranded-leader", in("shard/leader.go", "l.stamped, l.proposals = e.time,",
+		"for _, w := range p.waiters { if !w.takedown { l.tell(w.gateway, w.outcome) } }; l.stamped, l.proposals = e.time,")},
+	{5, "never say that a write was refused", "lost-majority", in("snapshot/write.go", "return p.doubts > 0", "return p.doubts >= 0")},
+	{5, "call a doubtful write refused", simulator,
+		in("snapshot/write.go", "outcome.Verdict > protocol.InDoubt", "outcome.Verdict >= protocol.InDoubt")},
+
+	{6, "acknowledge a delete at once", "delete-lag", noLeaseWait},
+	{6, "answer after the lease has ended", "stranded-gateway",
+		in("snapshot/snapshot.go", "(now < h.leased || want.Bound > DefaultBound)", "true")},
+	{6, "show rows deleted after the snapshot", "delete-lag", in("gateway/merge.go", "return fate.Takedown != 0 ||", "return")},
+	{6, "a region misses the deletes during its compaction", "delete-lag",
+		in("sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
+	{6, "acknowledge a delete at once", simulator, noLeaseWait},
+	{6, "a new leader does not wait", simulator, in("shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
+	{6, "lease before the log has the gateway", simulator, in("shard/lease.go", "g.standing == registered &&", "")},
+	{6, "leave a gateway out of the log", simulator,
+		in("shard/leader.go", "e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)", "p.joined = append(p.joined, g)")},
+	{6, "use a lease before its feed", simulator, in("snapshot/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
+	{6, "count a lease from its arrival", simulator, in("snapshot/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now")},
+
+	{7, "report the wall clock as the snapshot", "handoff-races",
+		in("gateway/read.go", "Snapshot: shared.snapshot,", "Snapshot: hlc.At(time.Now()),")},
+	{7, "show a sealed row that was replaced", "handoff-races", in("gateway/merge.go", "|| sealed && fate.Changed", "")},
+	{7, "skip a gap in the feed", simulator, in("snapshot/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
+
+	{8, "tag a whole call by its first row", "handoff-races", in("gateway/route.go", "Nearest(rows.Row(i).Vector)", "Nearest(rows.Row(0).Vector)")},
+	{8, "trust the tag of a rewritten region", "handoff-races", in("gateway/route.go", "v.atlas.Find(hint); ok", "v.atlas.Find(hint); ok || true")},
+
+	{9, "hold elections after 2 s", "time-tick-stall", in("shardlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
+	{9, "wait 2 s for a silent leader", simulator, in("snapshot/link.go", "patience = 200 *", "patience = 2000 *")},
+
+	{10, "trust an old disk", "old-disk-majority", trustDisk},
+	{10, "found a shard again on an empty disk", "old-disk-majority",
+		in("shardlog/open.go", "recorded, err = r.cfg.Store.Get(ctx, name)", "first, err = true, nil")},
+	{10, "trust an old disk", simulator, trustDisk},
+
+	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
+	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(n)")},
+}
