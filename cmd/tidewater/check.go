@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/history"
 )
 
@@ -22,7 +23,8 @@ func checkCommand() *cobra.Command {
 		Short: "Check every promise against a running cluster, while you break it",
 		Long: "Put a new collection under load through every gateway, record each call, and check the\n" +
 			"record against the promises. Cause any faults meanwhile, and heal them by the end, when\n" +
-			"every row is read back. The exit status is not zero if a promise was broken.",
+			"every row is read back. The exit status is not zero if a promise was broken.\n" +
+			"For a secured cluster, set TIDEWATER_CA and an admin TIDEWATER_TOKEN.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			var h *history.History
@@ -62,6 +64,10 @@ func checkCommand() *cobra.Command {
 func record(ctx context.Context, out io.Writer, config history.Config, duration, healing time.Duration) (*history.History, error) {
 	if config.Seed == 0 {
 		config.Seed = rand.Uint64()
+	}
+	var err error
+	if config.Caller, err = access.CallerFromEnv(); err != nil {
+		return nil, err
 	}
 	r, err := history.Record(ctx, config)
 	if err != nil {

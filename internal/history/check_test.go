@@ -50,6 +50,7 @@ func with(c *Call, change func(*Call)) *Call { change(c); return c }
 
 func refused(c *Call) { c.Outcome, c.Timestamp = Refused, 0 }
 func unknown(c *Call) { c.Outcome, c.Timestamp = Unknown, 0 }
+func even(c *Call)    { c.Sieve = Sieve{2, 0} }
 func ownRead(c *Call) { c.Client = 1 }
 
 // probesOf returns a probe every 100 ms for 5 s. Those in the stall fail.
@@ -83,6 +84,7 @@ func TestHandMadeHistories(t *testing.T) {
 		{"bounded may lag", 0, whole, calls{put(10, 5, 1), get(Bounded, 2000, 4)}},
 		{"eventually opts out of takedowns", 0, whole, calls{put(10, 5, 1), call(Delete, 30, 7, 1), get(Eventually, 50, 6, 10)}},
 		{"a right search", 0, whole, calls{put(10, 5, 1, 9, 2), find(Exact, 2, 1, 9), find(Search, 2, 1, 2), count(3)}},
+		{"a replaced row no longer passes", 0, whole, calls{put(10, 5, 1), put(31, 6, 1), with(get(Strong, 50, 6), even), with(count(0), even)}},
 		{"a short stall", 0, single, probesOf(Get, Strong, 1400)},
 
 		{"the audit lacks a row", Durability | StrongReads | Snapshots, whole, calls{put(10, 5, 1), with(get(Strong, 30, 5), func(c *Call) { c.Audit = true })}},
@@ -109,6 +111,8 @@ func TestHandMadeHistories(t *testing.T) {
 		{"a bounded query fails", Recovery, single, probesOf(Get, Bounded, 100)},
 		{"deletes stall", Recovery, single, probesOf(Delete, "", 3100)},
 		{"an old disk answers", StrongReads | OldDisks, badDisk, calls{put(10, 5, 1), get(Strong, 30, 4)}},
+		{"a filter passes the replaced version", StrongReads | Snapshots, whole, calls{put(10, 5, 1), put(31, 6, 1), with(get(Strong, 50, 6, 10), even)}},
+		{"a filter is ignored", RightRows, whole, calls{put(11, 5, 1), with(get(Strong, 50, 6, 11), even)}},
 		{"a row from nowhere", RightRows, whole, calls{get(Strong, 30, 4, 10)}},
 		{"a wrong score", RightRows, whole, calls{put(10, 5, 1, 2), with(find(Search, 2, 1, 2), func(c *Call) { c.Rows[1].Score *= 1.02 })}},
 		{"scores out of order", RightRows, whole, calls{put(10, 5, 1, 2), find(Search, 2, 2, 1)}},

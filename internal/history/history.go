@@ -78,7 +78,8 @@ type Call struct {
 	Version  int64         `json:",omitempty"` // unique to an insert, and stored in its rows
 	ByFilter bool          `json:",omitempty"` // a delete that finds its keys by a filter
 	From, To int64         `json:",omitempty"` // a read's range of keys; all of them if To is 0
-	Near     Row           `json:",omitzero"`  // the row whose vector a search asks for
+	Sieve    Sieve         `json:",omitzero"`
+	Near     Row           `json:",omitzero"` // the row whose vector a search asks for
 	K        int           `json:",omitempty"`
 	Level    Level         `json:",omitempty"`
 	Bound    time.Duration `json:",omitempty"`
@@ -90,6 +91,10 @@ type Call struct {
 	Rows           []Row  `json:",omitempty"`
 	Count          int64  `json:",omitempty"`
 }
+
+// Sieve is a filter on the version, which makes a row pass or not as it is
+// replaced. The zero value passes everything.
+type Sieve struct{ Modulus, Remainder int64 }
 
 // Row is a row in a reply.
 type Row struct {
@@ -129,6 +134,9 @@ func (c *Call) String() string {
 		what = fmt.Sprintf("%s %s", c.Level, what)
 	case c.Version != 0:
 		what = fmt.Sprintf("%s v%d", what, c.Version)
+	}
+	if c.Sieve.Modulus != 0 {
+		what += " where " + c.filter()
 	}
 	return fmt.Sprintf("%s [client %d, gateway %d, %.4fs to %.4fs, %s, ts %d.%d]", what, c.Client, c.Gateway+1,
 		c.Sent.Seconds(), c.Returned.Seconds(), c.Outcome, c.Timestamp>>18, c.Timestamp&(1<<18-1))

@@ -168,5 +168,11 @@ func (c *Call) states(to, writes []*write) []*write {
 	return to
 }
 
-func isDelete(w *write) bool { return w.Kind == Delete }
+// selects reports whether a write leaves a row that passes the read's sieve.
+func (c *Call) selects(w *write) bool {
+	return isInsert(w) && (c.Sieve.Modulus == 0 || w.Version%c.Sieve.Modulus == c.Sieve.Remainder)
+}
+
+func (c *Call) omits(w *write) bool { return !c.selects(w) }
+
 func isInsert(w *write) bool { return w.Kind == Insert }

@@ -38,7 +38,7 @@ func (j *judge) read(c *Call) {
 	case Get:
 		for key := range j.asked(c) {
 			if !listed[key] {
-				j.explain(c, key, "lacks", isDelete)
+				j.explain(c, key, "lacks", c.omits)
 			}
 		}
 	case Exact, Search:
@@ -81,9 +81,9 @@ func (j *judge) row(c *Call, row Row) {
 		truth := target.distance(&w.vector)
 		return c.Kind == Get || math.Abs(float64(row.Score)-truth) <= c.tolerance()*truth+1e-9
 	}
-	made := func(w *write) bool { return isInsert(w) && w.Version == row.Version }
+	made := func(w *write) bool { return c.selects(w) && w.Version == row.Version }
 	if row.Version == 0 { // the score alone tells which version this is
-		made = func(w *write) bool { return isInsert(w) && scored(w) }
+		made = func(w *write) bool { return c.selects(w) && scored(w) }
 	} else if w := j.insert(row.Key, row.Version); w != nil && !scored(w) {
 		j.report(RightRows, c, "scores key %d v%d as %g, not %g", row.Key, row.Version, row.Score, target.distance(&w.vector))
 	}
@@ -169,7 +169,7 @@ func (j *judge) leftOut(c *Call, listed map[int64]bool) {
 		reach = float64(c.Rows[len(c.Rows)-1].Score) * (1 - 2*c.tolerance())
 	}
 	target := vectorOf(c.Near.Key, c.Near.Version)
-	within := func(w *write) bool { return isInsert(w) && target.distance(&w.vector) < reach }
+	within := func(w *write) bool { return c.selects(w) && target.distance(&w.vector) < reach }
 	excuses := func(w *write) bool { return !within(w) }
 	for key := range j.asked(c) {
 		writes := j.writes(key)
@@ -191,7 +191,7 @@ func (j *judge) leftOut(c *Call, listed map[int64]bool) {
 // freshness counts an ordinary search for a row that it surely had to see.
 func (j *judge) freshness(c *Call, listed map[int64]bool) {
 	w := j.insert(c.Near.Key, c.Near.Version)
-	if c.Kind != Search || c.To != 0 || w == nil || w.Returned < c.Sent-justWritten {
+	if c.Kind != Search || c.To != 0 || w == nil || c.omits(w) || w.Returned < c.Sent-justWritten {
 		return
 	}
 	if j.scratch = c.states(j.scratch[:0], j.writes(c.Near.Key)); len(j.scratch) == 1 && j.scratch[0] == w {
@@ -207,10 +207,10 @@ func (j *judge) count(c *Call) {
 	var least, most int64
 	for key := range j.asked(c) {
 		j.scratch = c.states(j.scratch[:0], j.writes(key))
-		if !slices.ContainsFunc(j.scratch, isDelete) {
+		if !slices.ContainsFunc(j.scratch, c.omits) {
 			least++
 		}
-		if slices.ContainsFunc(j.scratch, isInsert) {
+		if slices.ContainsFunc(j.scratch, c.selects) {
 			most++
 		}
 	}

@@ -12,11 +12,13 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 // Config describes the load.
 type Config struct {
 	Gateways []string
+	Caller   access.Caller // needs the right to create and drop
 	Seed     uint64
 	Shards   int // of the collection that the recorder creates; 3 if zero
 	Rows     int // to load first, and then keep live; 4,000 if zero
@@ -74,13 +76,13 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 func (r *Recorder) prepare(ctx context.Context) (listings *client.Collection[int64], err error) {
 	name := fmt.Sprintf("history_%016x", rand.Uint64())
 	for _, address := range r.config.Gateways {
-		g, err := dial(address, name)
+		g, err := dial(address, name, r.config.Caller)
 		if err != nil {
 			return nil, err
 		}
 		r.gateways = append(r.gateways, g)
 	}
-	if r.library, err = client.Dial(r.config.Gateways...); err != nil {
+	if r.library, err = client.DialTLS(r.config.Caller.TLS, r.config.Caller.Token, r.config.Gateways...); err != nil {
 		return nil, err
 	}
 	if err := r.gateways[0].create(ctx, r.config.Shards); err != nil {

@@ -90,6 +90,10 @@ func (s *session) look(ctx context.Context, gateway int, level Level, rows []Row
 		reach := pick[int64](s.rand, 4, 40, 400)
 		c.From, c.To = max(0, near.Key-reach), near.Key+reach
 	}
+	if s.rand.IntN(4) == 0 {
+		modulus := pick[int64](s.rand, 2, 10, 100)
+		c.Sieve = Sieve{modulus, near.Version % modulus}
+	}
 	if c.Kind == Get && c.To == 0 {
 		c.Keys = keysOf(rows)
 	}

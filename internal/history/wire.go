@@ -16,8 +16,9 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 // gateway turns calls into the requests that stock Milvus clients send.
@@ -27,12 +28,12 @@ type gateway struct {
 	collection string
 }
 
-func dial(address, collection string) (*gateway, error) {
+func dial(address, collection string, caller access.Caller) (*gateway, error) {
 	eager := grpc.ConnectParams{ // so that a restarted gateway is soon under load again
 		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
 		MinConnectTimeout: 2 * time.Second,
 	}
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(eager), grpc.WithNoProxy())
+	conn, err := grpc.NewClient(address, append(caller.DialOptions(), grpc.WithConnectParams(eager), grpc.WithNoProxy())...)
 	return &gateway{conn, milvuspb.NewMilvusServiceClient(conn), collection}, err
 }
 
@@ -69,18 +70,22 @@ func (g *gateway) create(ctx context.Context, shards int) error {
 	return err
 }
 
-// filter returns the expression for the keys that a call covers.
+// filter returns the expression for the rows that a call covers.
 func (c *Call) filter() string {
-	list := strings.ReplaceAll(fmt.Sprint(c.Keys), " ", ",")
-	switch {
-	case c.ByFilter:
-		return "version > 0 and id in " + list
-	case c.Keys != nil:
-		return "id in " + list
-	case c.To != 0:
-		return fmt.Sprintf("id >= %d and id < %d", c.From, c.To)
+	var terms []string
+	if c.ByFilter {
+		terms = append(terms, "version > 0")
 	}
-	return ""
+	if c.Sieve.Modulus != 0 {
+		terms = append(terms, fmt.Sprintf("version %% %d == %d", c.Sieve.Modulus, c.Sieve.Remainder))
+	}
+	if c.Keys != nil {
+		terms = append(terms, "id in "+strings.ReplaceAll(fmt.Sprint(c.Keys), " ", ","))
+	}
+	if c.To != 0 {
+		terms = append(terms, fmt.Sprintf("id >= %d and id < %d", c.From, c.To))
+	}
+	return strings.Join(terms, " and ")
 }
 
 func longs(name string, values []int64) *schemapb.FieldData {

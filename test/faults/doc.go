@@ -8,8 +8,9 @@
 //	go test ./test/faults -suite quick                   those that CI runs
 //	go test ./test/faults -suite full -run /delete-lag   one, by name
 //
-// -binary names a program to test in place of this tree's, and -seed repeats a
-// run's random choices, though not its timing. A failed scenario leaves its
+// -binary names a program to test in place of this tree's, -tls secures the
+// clusters, and -seed repeats a run's random choices, though not its timing.
+// A failed scenario leaves its
 // history and its nodes' logs under -keep.
 //
 // When a scenario fails, fix the system. Its limits, timing, load and seed stay.

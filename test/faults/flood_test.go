@@ -15,7 +15,7 @@ const floodLimit = 2 << 30
 func flood(r *run) {
 	const dim, perCall = 4096, 128
 	ctx := r.Context()
-	c, err := client.Dial(r.Gateways...)
+	c, err := client.DialTLS(r.admin.TLS, r.admin.Token, r.Gateways...)
 	r.must(err)
 	defer c.Close()
 	big, err := client.Create[int64](ctx, c, client.Spec{Name: "flood", Dim: dim, Shards: 1})

@@ -3,7 +3,9 @@ package faults
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -118,8 +120,6 @@ func stopped(n *local.Node) bool {
 	return err != nil || !n.Running() || strings.Contains(string(stat), ") T ")
 }
 
-var web = http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
 func url(n *local.Node, path string) string { return strings.TrimSuffix(n.StatusURL, "status") + path }
 
 // put sets a failpoint. It gives up once the node has stopped.
@@ -130,7 +130,7 @@ func (r *run) put(n *local.Node, point, action string) {
 		}
 		request, err := http.NewRequest(http.MethodPut, url(n, "failpoints/"+point), strings.NewReader(action))
 		r.must(err)
-		reply, err := web.Do(request)
+		reply, err := r.web.Do(request)
 		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
 	})
 }
@@ -145,8 +145,8 @@ func (r *run) set(n *local.Node, point, action string) {
 }
 
 // samples returns the values of a node's metrics that start with prefix.
-func samples(n *local.Node, prefix string) (values []float64) {
-	reply, err := web.Get(url(n, "metrics"))
+func (r *run) samples(n *local.Node, prefix string) (values []float64) {
+	reply, err := r.web.Get(url(n, "metrics"))
 	if err != nil {
 		return nil
 	}
@@ -163,11 +163,23 @@ func samples(n *local.Node, prefix string) (values []float64) {
 // metric adds up such values over nodes.
 func (r *run) metric(prefix string, list ...*local.Node) (sum float64) {
 	for _, n := range list {
-		for _, value := range samples(n, prefix) {
+		for _, value := range r.samples(n, prefix) {
 			sum += value
 		}
 	}
 	return sum
+}
+
+// saveDiagnostics keeps what each node that answers is doing, beside its log.
+func (r *run) saveDiagnostics() {
+	for _, n := range r.Nodes {
+		for suffix, path := range map[string]string{".metrics": "metrics", ".goroutines": "debug/pprof/goroutine?debug=1"} {
+			if reply, err := r.admin.HTTP().Get(url(n, path)); err == nil {
+				body, _ := io.ReadAll(reply.Body) // part is better than none
+				r.must(errors.Join(reply.Body.Close(), os.WriteFile(filepath.Join(r.dir, "logs", n.Name+suffix), body, 0o644)))
+			}
+		}
+	}
 }
 
 // watchMachine logs the moments when the machine itself stalls, until stop is

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/history"
 	"github.com/parcelbright/tidewater/internal/local"
 )
@@ -35,6 +37,8 @@ type run struct {
 	*testing.T
 	*local.Cluster
 	dir    string
+	admin  access.Caller
+	web    *http.Client // for status ports
 	load   *history.Recorder
 	rand   *rand.Rand
 	faults int
@@ -76,12 +80,20 @@ func (r *run) start(s scenario) {
 	}
 	s.options.Dir, s.options.Binary = dir, *binary
 	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=" + cmp.Or(s.seal, tinySeals), "GOMAXPROCS=2"}
+	if *secure {
+		s.options.Security = filepath.Join(dir, "security")
+		r.must(access.Create(s.options.Security, nil))
+	}
+	r.admin, err = access.CallerIn(s.options.Security, access.Admin)
+	r.must(err)
+	r.web = r.admin.HTTP()
+	r.web.Timeout = time.Second
 	ctx, cancel := context.WithTimeout(r.Context(), 2*recoveryTime)
 	defer cancel()
 	r.Cluster, err = local.Start(ctx, s.options)
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
-	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards})
+	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards})
 	r.must(err)
 }
 
@@ -101,6 +113,9 @@ func (r *run) note(format string, args ...any) {
 // check stops the load and judges the record. It runs after a fatal error too.
 func (r *run) check(totals *totals) {
 	r.release()
+	if r.Failed() {
+		r.saveDiagnostics()
+	}
 	h := r.load.Finish()
 	if r.current.Name != "" { // it never healed
 		r.current.Healed, r.current.Until = max(r.current.Healed, r.current.Struck), h.End

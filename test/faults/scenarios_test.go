@@ -253,7 +253,7 @@ func spareReplica(r *run) {
 		r.retire(victim[0])
 		r.await("the three stream nodes left to hold every shard", func() bool {
 			return !slices.ContainsFunc(r.shuffled("stream"), func(n *local.Node) bool {
-				return len(samples(n, "tidewater_stream_log_bytes")) < 3 || !r.ready(n)
+				return len(r.samples(n, "tidewater_stream_log_bytes")) < 3 || !r.ready(n)
 			})
 		})
 	}})

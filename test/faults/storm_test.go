@@ -72,7 +72,7 @@ func (r *run) mend(b blow) {
 func passingCollection(ctx context.Context, r *run) {
 	ctx, cancel := context.WithTimeout(ctx, hold)
 	defer cancel()
-	c, err := client.Dial(r.Gateways...)
+	c, err := client.DialTLS(r.admin.TLS, r.admin.Token, r.Gateways...)
 	if err != nil {
 		return
 	}

@@ -22,6 +22,7 @@ var (
 	suite    = flag.String("suite", "", `"full", "quick" (the part that CI runs) or "race" (the storms, with the race detector)`)
 	binary   = flag.String("binary", "", "the tidewater program (default: built from this tree)")
 	seed     = flag.Uint64("seed", 0, "of every random choice (default: a fresh one)")
+	secure   = flag.Bool("tls", false, "run with TLS and tokens")
 	keep     = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
 	clusters = flag.Int("clusters", max(1, runtime.NumCPU()/4), "how many run side by side; one keeps about three cores busy")
 )
