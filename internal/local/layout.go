@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/access"
 )
@@ -167,7 +168,7 @@ func (l layout) uses(port int) bool {
 func freePorts(n int, taken func(int) bool) int {
 	for {
 		first, free := 2048+rand.IntN(30000), 0
-		for free < n && !taken(first+free) && canListen(first+free) {
+		for free < n && !taken(first+free) && claim(first+free) {
 			free++
 		}
 		if free == n {
@@ -176,7 +177,14 @@ func freePorts(n int, taken func(int) bool) int {
 	}
 }
 
-func canListen(port int) bool {
+// claimed holds the ports that this process has given out. A port whose node has
+// yet to start, or is down, looks free, and must not go to another cluster.
+var claimed sync.Map
+
+func claim(port int) bool {
+	if _, taken := claimed.LoadOrStore(port, true); taken {
+		return false
+	}
 	l, err := net.Listen("tcp", loopback(port))
 	return err == nil && l.Close() == nil
 }
