@@ -1,17 +1,13 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -37,8 +33,8 @@ func forceCommand() *cobra.Command {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", forceWarning)
 				return errors.New("nothing was done; to go ahead, add --accept-data-loss")
 			}
-			forced, err := force(strings.TrimSuffix(node, "/status") + "/force/" + args[0])
-			if err != nil {
+			var forced protocol.Forced
+			if err := askNode(http.MethodPost, node, "/force/"+args[0], &forced); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Shard %s carries on from this replica, and has fenced %v.\n"+
@@ -51,23 +47,4 @@ func forceCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))
 	return cmd
-}
-
-func force(url string) (forced protocol.Forced, err error) {
-	caller, err := access.CallerFromEnv()
-	if err != nil {
-		return forced, err
-	}
-	web := caller.HTTP()
-	web.Timeout = 30 * time.Second
-	reply, err := web.Post(url, "", nil)
-	if err != nil {
-		return forced, err
-	}
-	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(reply.Body)
-		return forced, errors.New(strings.TrimSpace(string(why)))
-	}
-	return forced, json.NewDecoder(reply.Body).Decode(&forced)
 }

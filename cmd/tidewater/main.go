@@ -19,7 +19,7 @@ func main() {
 	}
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
-	root.AddCommand(forceCommand())
+	root.AddCommand(statusCommand(), forceCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

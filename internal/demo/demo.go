@@ -54,7 +54,8 @@ func Run(ctx context.Context, binary string, out io.Writer) error {
 		return err
 	}
 	defer d.cluster.Stop()
-	d.say("Any Milvus client can connect to %s.\n\nLoading %d synthetic listings of %d dimensions.", d.cluster.Gateways[0], listings, dim)
+	d.say("Watch it at %s, or connect any Milvus client to %s.", d.cluster.ConsoleURL(), d.cluster.Gateways[0])
+	d.say("\nLoading %d synthetic listings of %d dimensions.", listings, dim)
 	b, err := d.load(ctx)
 	if err != nil {
 		return err

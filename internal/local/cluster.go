@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -73,6 +74,11 @@ func Start(ctx context.Context, o Options) (c *Cluster, err error) {
 // WithRole returns the nodes that have a role.
 func (c *Cluster) WithRole(role string) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !slices.Contains(n.Roles, role) })
+}
+
+// ConsoleURL returns the address of the first gateway's web console.
+func (c *Cluster) ConsoleURL() string {
+	return strings.TrimSuffix(c.WithRole("gateway")[0].StatusURL, "status") + "console/"
 }
 
 // Launch starts the process of a node that is not running.

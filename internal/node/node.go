@@ -19,6 +19,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/console"
+	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -34,6 +36,8 @@ type node struct {
 
 // parts are the pieces of a started node.
 type parts struct {
+	gateway *gateway.Gateway // or nil
+	console *console.Console
 	network *transport.Network
 	state   *cluster.State
 	meta    *meta.Client
@@ -101,6 +105,7 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.addRoles(p, env); err != nil {
 		return err
 	}
+	p.console = console.New(env, p.gateway, n.status, n.metrics)
 	network.Serve(protocol.KindRefresh, 64, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -43,8 +43,8 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 			p.roles = append(p.roles, indexer.New(env))
 
 		case cluster.Gateway:
-			g := gateway.New(env, n.LogReplicas)
-			p.roles = append(p.roles, g, &api{addr: n.API, guard: n.guard, gateway: g})
+			p.gateway = gateway.New(env, n.LogReplicas)
+			p.roles = append(p.roles, p.gateway, &api{addr: n.API, guard: n.guard, gateway: p.gateway})
 		}
 	}
 	return nil

@@ -27,7 +27,9 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(n.status()) // fails only if the asker has gone
 	})
-	mux.HandleFunc("GET /members", n.members)
+	mux.Handle("GET /members", n.onceStarted(members))
+	mux.Handle("GET /console/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.console.ServeHTTP(w, r) }))
+	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 	admin := http.NewServeMux()
 	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -48,13 +50,19 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	return nil
 }
 
-// members lists the cluster's nodes, as this one knows them.
-func (n *node) members(w http.ResponseWriter, _ *http.Request) {
-	p := n.parts.Load()
-	if p == nil {
-		http.Error(w, "this node is still starting", http.StatusServiceUnavailable)
-		return
+// onceStarted serves a request that needs the node's parts.
+func (n *node) onceStarted(serve func(*parts, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if p := n.parts.Load(); p != nil {
+			serve(p, w, r)
+		} else {
+			http.Error(w, "this node is still starting", http.StatusServiceUnavailable)
+		}
 	}
+}
+
+// members lists the cluster's nodes, as this one knows them.
+func members(p *parts, w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(p.meta.Members()) // fails only if the asker has gone
 }

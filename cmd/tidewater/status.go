@@ -1,0 +1,54 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/console"
+)
+
+func statusCommand() *cobra.Command {
+	var node string
+	cmd := &cobra.Command{
+		Use:   "status --node STATUS_URL",
+		Short: "Show the nodes, shards and collections; fail if a shard is stalled",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var o console.Overview
+			if err := askNode(http.MethodGet, node, "/console/overview", &o); err != nil {
+				return err
+			}
+			return printOverview(cmd.OutOrStdout(), o)
+		},
+	}
+	cmd.Flags().StringVar(&node, "node", "http://127.0.0.1:7531", "the status URL of any node, or the folder of a local cluster")
+	return cmd
+}
+
+func printOverview(out io.Writer, o console.Overview) (err error) {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tSTATE")
+	for _, n := range o.Nodes {
+		if n.Vitals != nil && n.Vitals.Coordinator {
+			n.State += ", coordinating"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", n.Name, strings.Join(n.Roles, ","), n.Addr, n.State)
+	}
+	for _, c := range o.Collections {
+		fmt.Fprintf(w, "\n%s: %d dimensions, %s; view %d has %d regions and %d deltas\n", c.Name, c.Dim, c.Metric, c.View, len(c.Regions), c.Deltas)
+		fmt.Fprintln(w, "SHARD\tLEADER\tREPLICAS\tUNSEALED")
+		for _, s := range c.Shards {
+			if s.Stalled {
+				s.Leader, err = "STALLED", errors.Join(err, fmt.Errorf("shard %s is stalled", s.Name))
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d\n", s.Name, s.Leader, strings.Join(s.Replicas, ","), s.Growing)
+		}
+	}
+	return errors.Join(w.Flush(), err)
+}
