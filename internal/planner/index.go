@@ -11,7 +11,8 @@ import (
 const (
 	// maxWave bounds the cuts that are indexed at once, and that one view adds. A bulk
 	// load moves a wave in the time that it takes to index, load and publish one cut.
-	maxWave = 8
+	// Two waves of the largest cuts are about what eight shards may leave unsealed.
+	maxWave = 12
 	// regionsPerCut keeps a young collection's waves from swamping its few regions.
 	regionsPerCut = 4
 	// maxRerouted bounds the bytes that regions gain while they are being compacted.
