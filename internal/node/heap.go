@@ -5,7 +5,10 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
 )
 
 // The Go runtime collects only when the heap grows, or every two minutes, and
@@ -18,10 +21,11 @@ const (
 	firstLull = 3 * time.Second
 	// spareHeap is not worth a collection.
 	spareHeap = 32 << 20
-	// A heap may double between collections until that means more than fullHeadroom,
-	// and beyond that grow by leastHeadroom percent. Large heaps are mostly vectors,
-	// which cost nothing to mark.
-	fullHeadroom, leastHeadroom = 256 << 20, 33
+	// A heap may double between collections until that means more than usualRoom, and
+	// beyond that grow by leastHeadroom percent. Large heaps are mostly vectors, which
+	// cost nothing to mark. A query node makes little garbage, and memory is its measure.
+	usualRoom, queryRoom = 256 << 20, 16 << 20
+	leastHeadroom        = 33
 )
 
 // heapReading is the state of the Go heap at one moment.
@@ -43,8 +47,8 @@ func readHeap() heapReading {
 }
 
 // headroom returns the percentage by which the heap should grow before a collection.
-func (h heapReading) headroom() int {
-	return int(min(100, max(leastHeadroom, 100*fullHeadroom/(h.live+1))))
+func (h heapReading) headroom(room uint64) int {
+	return int(min(100, max(leastHeadroom, 100*room/(h.live+1))))
 }
 
 // heapKeeper decides when memory should go back to the system.
@@ -76,7 +80,11 @@ func (k *heapKeeper) collected(before, after heapReading) {
 
 // keepHeap limits the garbage of a large heap, and gives back the memory that
 // bursts of work leave behind, until ctx ends.
-func keepHeap(ctx context.Context) {
+func (c *Config) keepHeap(ctx context.Context) {
+	room := uint64(usualRoom)
+	if slices.Equal(c.Roles, []string{cluster.Query}) {
+		room = queryRoom
+	}
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
 	k, headroom := heapKeeper{lull: firstLull}, 100
@@ -87,8 +95,8 @@ func keepHeap(ctx context.Context) {
 			return
 		}
 		h := readHeap()
-		if h.headroom() != headroom && os.Getenv("GOGC") == "" {
-			headroom = h.headroom()
+		if h.headroom(room) != headroom && os.Getenv("GOGC") == "" {
+			headroom = h.headroom(room)
 			debug.SetGCPercent(headroom)
 		}
 		if k.due(h) {

@@ -66,7 +66,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.serveStatus(running, status) })
 	group.Go(func() error { return n.run(running) })
-	group.Go(func() error { keepHeap(running); return nil })
+	group.Go(func() error { c.keepHeap(running); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -42,8 +42,8 @@ type keyTable struct {
 }
 
 // A table's load, in percent, stays between these bounds and is reset to the
-// middle one: about 11 bytes a row, and a miss reads one or two cache lines.
-const minLoad, freshLoad, maxLoad = 50, 65, 80
+// middle one: about 11 bytes a row, and a miss reads two or three cache lines.
+const minLoad, freshLoad, maxLoad = 62, 74, 85
 
 // lock returns the key's table, locked, and its hash as an entry holds it. It uses
 // the low half of the hash, because the high half chooses shards.
