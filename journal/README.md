@@ -4,12 +4,15 @@ One file for each key decision: the problem and how we knew, what we tried with 
 failed, and why we chose as we did. Figures are from the commit and machine that each entry names.
 
 - [The choice of API](api.md)
+- [Deletes and compaction](deletes-and-compaction.md)
 - [Where the growing rows are searched](growing-rows.md)
+- [Handoff, and what may be deleted](handoff.md)
 - [The log](log.md)
 - [An etcd that can be thrown away](metadata.md)
 - [The object store, and ledgers in it](object-store.md)
 - [Old, empty and damaged disks](old-disks.md)
 - [Past saturation, and the cost of waking up](overload.md)
+- [Which machines hold a region](placement.md)
 - [The query node](query-node.md)
 - [How hard to search](recall-tuning.md)
 - [The routing table](routing-table.md)

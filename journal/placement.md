@@ -1,0 +1,58 @@
+# Which machines hold a region
+
+## The problem
+
+On small machines a message costs more than a search, so a query should visit few of them. Loads
+must also stay level, a node that joins or dies should move only its share, and regions split all
+the time.
+
+## By hash, and by vector
+
+Both were built on one frame: start from where the copies are, and send a copy to the cheapest node
+that is within 15% of the mean load. They differ only in the cost. The first was a rendezvous hash
+(23f6a1b, removed in 5195113). The second is the distance from the region's middle to the mean of
+the node's rows. Each view carries that middle in 132 bytes, so a new coordinator reads no files.
+
+To get enough regions, cells were shrunk to 4 rows: 1M rows then make 1,464 regions and 230,000
+cells, the shape of about 64M. A query at effort 160 touches 32 regions. Machines visited, with two
+copies and a greedy choice of owners, over 1,000 queries (at 8c5e14f, with only outlying cells
+evicted; `BenchmarkChurn -rows 1000000 -shrink 64 -effort 160 -churn 0 -drift 0 -hosts 100`):
+
+| Machines | By hash | By vector | By hash, 95% of the cells | By vector, 95% of the cells |
+|---|---|---|---|---|
+| 3 | 1.96 | 1.60 | 1.87 | 1.34 |
+| 16 | 8.5 | 4.5 | 6.3 | 3.1 |
+| 100 | 20.2 | 10.0 | 15.0 | 6.6 |
+| 600 | 29.5 | 23.4 | 22.6 | 17.3 |
+
+Placing by vector halves the visits at 16 and 100 machines. At 600 each has only five regions, and
+little is left to gain; with 2,053 regions it was 20.7 against 31.7. Most of the saving against
+visiting everybody comes from regions being neighbourhoods at all, which the hash shares.
+
+The table places all regions at once. Growing from nothing on 100 machines, with each split placed
+as it came, gave 9.4, and moved 0.3 rows for each loaded. The fullest machine had 1.15 of the mean.
+
+**A wrong hope.** With three machines and two copies, I expected one owner to cover most queries. It
+covers 39% at this size (4% by hash), and 9 to 28% at 1.5M real rows, where a query touches nearly
+half of the 35 regions. Each machine lacks a third of the space, and in 24 intrinsic dimensions most
+queries are near all three thirds. Two always suffice. Visiting one more often would take dropping
+the last few cells, or a third copy.
+
+## Staying put
+
+- A compaction's outputs must be loaded somewhere anyway, so that is where most re-placing happens,
+  for free. They keep their parent's owners unless those are full or another node is 10% nearer.
+- Otherwise copies move to repair, to level the load, or to gather neighbours. Gathering was eager at
+  first, and a change of one node in ten moved 139 copies where a node held 80. Without it, regions
+  lay half as far again from their nodes as the test allows. It now runs only when it would save 4%
+  of the whole layout's cost.
+- Regions of identical rows have identical middles, and rounding sent them from node to node for
+  ever: 3,640 views in two idle minutes, found by a test that was looking for endless compaction.
+  Every cost now includes the sketch's own blur.
+
+## Hot regions
+
+Query nodes count the cells probed in each region. A region gains copies when one copy would take
+more than half of a node's fair share of all probes, and gives them up at a quarter. Below 2,000
+probes a second it never does. This is tested as a story, but has not been measured under load.
+Loads are levelled by rows alone, so a machine can hold several warm neighbours and run hot.
