@@ -87,11 +87,13 @@ var bugs = []bug{
 	{8, "trust the tag of a rewritten region", "handoff-races", in("gateway/route.go", "v.atlas.Find(hint); ok", "v.atlas.Find(hint); ok || true")},
 
 	{9, "hold elections after 2 s", "time-tick-stall", in("shardlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
+	{9, "hedge a search after 2 s", "one-of-each", in("gateway/scatter.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},
 	{9, "wait 2 s for a silent leader", simulator, in("snapshot/link.go", "patience = 200 *", "patience = 2000 *")},
 
 	{10, "trust an old disk", "old-disk-majority", trustDisk},
 	{10, "found a shard again on an empty disk", "old-disk-majority",
 		in("shardlog/open.go", "recorded, err = r.cfg.Store.Get(ctx, name)", "first, err = true, nil")},
+	{10, "ignore a frame's checksum", simulator, in("shardlog/frame.go", "== crc32.Checksum(body, castagnoli)", "== crc32.Checksum(body, castagnoli) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
 	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
