@@ -23,8 +23,8 @@ func scenarios() []scenario {
 		{name: "storm-everywhere", options: spares, play: storm("stream", "stream", "gateway", "query", "meta", "index")},
 		{name: "storm-on-the-log", seal: rareSeals, play: storm("stream", "stream", "stream", "gateway")},
 		{name: "storm-on-the-sealed-side", play: storm("query", "query", "meta", "index")},
-		{name: "random-unsealed", seal: rareSeals, play: overlapping(10)},
-		{name: "random-large", seal: usualSeals, rows: 200_000, play: overlapping(6)},
+		{name: "random-unsealed", seal: rareSeals, play: overlapping(10, provoked(stops)...)},
+		{name: "random-large", seal: usualSeals, rows: 200_000, play: overlapping(6, provoked(stops)...)},
 		{name: "kill-at-each-step", play: inTurn(stopsAt("kill")...)},
 		{name: "pause-at-each-step", play: inTurn(stopsAt("pause")...)},
 		{name: "bad-disks", play: inTurn(badDiskFaults()...)},
@@ -120,6 +120,15 @@ func during(f fault, pause time.Duration, step func(context.Context, *run)) faul
 		strike(r, victims)
 	}
 	return f
+}
+
+// provoked makes the steps that stops wait for come round, where seals are not
+// tiny, by asking for compactions.
+func provoked(stops []fault) (faults []fault) {
+	for _, f := range stops {
+		faults = append(faults, during(f, 2*time.Second, func(ctx context.Context, r *run) { _ = r.load.Compact(ctx, 0) }))
+	}
+	return faults
 }
 
 // handoffRaces is the brief's first failure. Every shard seals several times a
