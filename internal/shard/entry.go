@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -69,8 +71,8 @@ func (e *entry) Decode(r *codec.Reader) {
 }
 
 func checkFormat(r *codec.Reader) {
-	if r.Byte() != format {
-		r.Fail("written by another version")
+	if v := r.Byte(); v != format {
+		r.Fail(fmt.Sprintf("the log's entry has version %d, and this program reads only %d", v, format))
 	}
 }
 

@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"fmt"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -55,8 +57,8 @@ func (e envelope) Encode(w *codec.Writer) {
 }
 
 func (e *envelope) Decode(r *codec.Reader) {
-	if r.Byte() != wireVersion {
-		r.Fail("unknown version of the log's protocol")
+	if v := r.Byte(); v != wireVersion {
+		r.Fail(fmt.Sprintf("the log's message has version %d, and this program reads only %d", v, wireVersion))
 	}
 	e.epoch = r.Uint()
 	switch r.Byte() {

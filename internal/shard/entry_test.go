@@ -1,0 +1,16 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+)
+
+func TestAnUnknownVersionIsRefused(t *testing.T) {
+	for _, v := range []codec.Decoder{&entry{}, &memory{}} {
+		if err := codec.Unmarshal([]byte{format + 1}, v); err == nil || !strings.Contains(err.Error(), "has version 2") {
+			t.Errorf("%T: %v", v, err)
+		}
+	}
+}
