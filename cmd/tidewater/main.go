@@ -19,7 +19,8 @@ func main() {
 	}
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
-	root.AddCommand(statusCommand(), forceCommand())
+	root.AddCommand(statusCommand(), drainCommand(), forceCommand())
+	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

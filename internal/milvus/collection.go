@@ -93,6 +93,7 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 		created: hlc.Timestamp(created), released: def.Notes[noteReleased] != "",
 	}
 	err := protojson.Unmarshal([]byte(def.Notes[noteSchema]), c.declared)
+	c.declared.Name = def.Name // which differs if it was restored under another
 	for key, note := range def.Notes {
 		if name, ok := strings.CutPrefix(key, noteIndex); ok {
 			var x index

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/console"
@@ -43,6 +45,7 @@ type parts struct {
 	meta    *meta.Client
 	etcd    *meta.Server // or nil
 	roles   []role
+	admin   http.Handler
 	stream  interface{ LeaderOf() []string } // or nil
 }
 
@@ -102,10 +105,12 @@ func (n *node) run(ctx context.Context) error {
 	}
 	p.network, p.state = network, state
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
-	if err := n.addRoles(p, env); err != nil {
+	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
+	if err := n.addRoles(p, env, operator); err != nil {
 		return err
 	}
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
+	p.admin = operator.Handler()
 	network.Serve(protocol.KindRefresh, 64, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
 
 	group, ctx := errgroup.WithContext(ctx)

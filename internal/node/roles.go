@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/coordinator"
 	"github.com/parcelbright/tidewater/internal/gateway"
@@ -23,7 +24,7 @@ type role interface {
 	Ready() bool
 }
 
-func (n *node) addRoles(p *parts, env cluster.Node) error {
+func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) error {
 	for _, name := range AllRoles {
 		if !n.has(name) {
 			continue
@@ -36,6 +37,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 		case cluster.Stream:
 			server := stream.New(env)
 			p.roles, p.stream = append(p.roles, server), server
+			operator.Replicas = server.Replicas
 
 		case cluster.Query:
 			p.roles = append(p.roles, query.New(env))
@@ -44,6 +46,7 @@ func (n *node) addRoles(p *parts, env cluster.Node) error {
 
 		case cluster.Gateway:
 			p.gateway = gateway.New(env, n.LogReplicas)
+			operator.Gateway = p.gateway
 			p.roles = append(p.roles, p.gateway, &api{addr: n.API, guard: n.guard, gateway: p.gateway})
 		}
 	}

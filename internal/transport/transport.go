@@ -78,6 +78,9 @@ func (r Request) answer(f frame) {
 // Self returns this node's address.
 func (n *Network) Self() Addr { return n.self }
 
+// Cluster returns the name that all the nodes share.
+func (n *Network) Cluster() string { return n.cluster }
+
 // Handle sets the handler of a kind of message or call. The handler runs on the
 // connection's reader, so it must not block.
 func (n *Network) Handle(kind Kind, handler func(Request)) { n.handlers[kind].Store(&handler) }

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/archive"
+	"github.com/parcelbright/tidewater/internal/backup"
+)
+
+func exportCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "export COLLECTION FILE", Short: "Write a collection to a Parquet file, as it is at one timestamp"}
+	transfer(cmd, func(job backup.Job, path string) error {
+		draft, err := os.Create(path + ".partial")
+		if err != nil {
+			return err
+		}
+		defer os.Remove(draft.Name())
+		at, rows, err := job.Export(cmd.Context(), draft)
+		if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+			return err
+		}
+		if err := os.Rename(draft.Name(), path); err != nil {
+			return err
+		}
+		say(cmd, "Exported %d rows, as of %s.", rows, when(at))
+		return nil
+	})
+	return cmd
+}
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import COLLECTION FILE",
+		Short: "Upsert the rows of a Parquet file",
+		Long: "Upsert the rows of a Parquet file, in order, matching columns to fields by name. Other columns\n" +
+			"become dynamic fields. If the file came from 'tidewater export', a missing collection is created.",
+	}
+	skip := cmd.Flags().Int64("skip", 0, "how many rows an earlier attempt has done")
+	transfer(cmd, func(job backup.Job, path string) error {
+		in, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		info, err := in.Stat()
+		if err != nil {
+			return err
+		}
+		file, err := archive.Open(in, info.Size())
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		done, err := job.Import(cmd.Context(), file, *skip)
+		if err != nil && done > 0 {
+			return fmt.Errorf("%w; to resume, add --skip %d", err, done)
+		} else if err != nil {
+			return err
+		}
+		say(cmd, "Imported %d rows.", done-*skip)
+		return nil
+	})
+	return cmd
+}

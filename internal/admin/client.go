@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/meta"
+)
+
+// Client talks to one node.
+type Client struct {
+	web *http.Client
+	url string
+}
+
+// NewClient returns a client of the node with that status URL.
+func NewClient(statusURL string, caller access.Caller) Client {
+	return Client{web: caller.HTTP()}.at(statusURL)
+}
+
+func (c Client) at(statusURL string) Client {
+	c.url = strings.TrimSuffix(strings.TrimSuffix(statusURL, "/"), "/status")
+	return c
+}
+
+// Find returns the first of the cluster's members that matches, and a client of it.
+func (c Client) Find(ctx context.Context, what string, match func(meta.Member) bool) (meta.Member, Client, error) {
+	var members []meta.Member
+	err := c.send(ctx, http.MethodGet, "/members", nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&members) })
+	var names []string
+	for _, m := range members {
+		if names = append(names, m.Name); match(m) {
+			return m, c.at(m.StatusURL), nil
+		}
+	}
+	if err == nil {
+		err = failure.NotFound.Errorf("there is no %s among %v", what, names)
+	}
+	return meta.Member{}, c, err
+}
+
+func (c Client) send(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := c.web.Do(request)
+	if err != nil {
+		return failure.Unavailable.Errorf("%w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return fmt.Errorf("%s: %s", c.url, bytes.TrimSpace(why))
+	}
+	return read(response.Body)
+}
+
+// call puts the reply's answer in *answer, and then shows visit each chunk of data.
+func (c Client) call(ctx context.Context, route string, request, answer any, visit func(chunk) error) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, http.MethodPost, root+version+"/"+route, body, func(body io.Reader) (err error) {
+		for in, first := gob.NewDecoder(body), true; err == nil; first = false {
+			var next chunk
+			switch err = in.Decode(&next); {
+			case err != nil:
+				return failure.Unknown.Errorf("the reply of %s broke off: %w", c.url, err)
+			case next.Err != "":
+				return next.Code.With(next.Err)
+			case next.End:
+				return nil
+			case first:
+				err = json.Unmarshal(next.Data, answer)
+			case visit != nil:
+				err = visit(next)
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+type drainRequest struct {
+	Node    meta.Member
+	Drained bool
+}
+
+// SetDrained begins to empty a node, or lets it be used again. It refuses a drain
+// that would leave anything with fewer copies.
+func (c Client) SetDrained(ctx context.Context, node meta.Member, drained bool) error {
+	return c.call(ctx, "drain", drainRequest{node, drained}, nil, nil)
+}
+
+func (s *Server) drain(ctx context.Context, r drainRequest, _ reply) error {
+	return s.State.Update(ctx, func(c *catalog.Catalog) error {
+		c.Drained = slices.DeleteFunc(c.Drained, func(node transport.Addr) bool { return node == r.Node.Addr })
+		if !r.Drained {
+			return nil
+		}
+		c.Drained = append(c.Drained, r.Node.Addr)
+		return checkRoom(c, r.Node, s.Meta.Members())
+	})
+}
+
+// checkRoom says why the cluster cannot do without a node that c drains.
+func checkRoom(c *catalog.Catalog, node meta.Member, members []meta.Member) error {
+	needed := map[string]int{cluster.Stream: 1, cluster.Query: 2, cluster.Index: 1, cluster.Gateway: 1}
+	for _, collection := range c.Collections {
+		for _, shard := range collection.Shards {
+			needed[cluster.Stream] = max(needed[cluster.Stream], len(shard.Members))
+		}
+	}
+	listed, staying := map[string]int{}, map[string]int{}
+	for _, m := range members {
+		for _, role := range m.Roles {
+			if listed[role]++; m.Alive && !c.Drains(m.Addr) {
+				staying[role]++
+			}
+		}
+	}
+	needed[cluster.Meta] = listed[cluster.Meta]/2 + 1
+	for _, role := range node.Roles {
+		if staying[role] < needed[role] {
+			return failure.Invalid.Errorf("without %s there would be %d %s nodes in service, and the cluster needs %d; start another first",
+				node.Name, staying[role], role, needed[role])
+		}
+	}
+	return nil
+}
+
+// Holdings is what the cluster still relies on a node for.
+type Holdings struct{ Regions, Replicas int }
+
+// Holdings asks the node what it holds.
+func (c Client) Holdings(ctx context.Context) (h Holdings, err error) {
+	err = c.call(ctx, "holdings", nil, &h, nil)
+	return h, err
+}
+
+func (s *Server) holdings(ctx context.Context, _ struct{}, out reply) error {
+	var h Holdings
+	for _, c := range s.State.Catalog().Collections {
+		// Until the newest view has all its copies, gateways may fall back on the oldest.
+		newest, err := view.Latest(ctx, s.Store, c.ID)
+		if err != nil {
+			return err
+		}
+		oldest, err := view.Get(ctx, s.Store, c.ID, newest.Oldest)
+		if err != nil {
+			return err
+		}
+		h.Regions += max(s.owned(newest), s.owned(oldest))
+	}
+	if s.Replicas != nil {
+		h.Replicas = s.Replicas()
+	}
+	return out.answer(h)
+}
+
+func (s *Server) owned(v *view.View) (n int) {
+	for _, r := range v.Regions {
+		if slices.Contains(r.Owners, s.Net.Self()) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,197 @@
+package admin
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// holdLife is how long a reader that has died keeps a collection's old files.
+	holdLife = 5 * time.Minute
+	// sealPatience outlasts a new coordinator's election, and a full backlog.
+	sealPatience = time.Minute
+	// regionsAtOnce share one pass over the deltas, and are in memory together.
+	regionsAtOnce = 4
+	// chunkBytes is about the most rows that one chunk carries.
+	chunkBytes = 32 << 20
+)
+
+// Snapshot says which rows a stream holds: all that were live at Time.
+type Snapshot struct {
+	Cluster    string
+	Collection *catalog.Collection
+	Time       hlc.Timestamp
+}
+
+// Snapshot fills in s, with a Time after every write acknowledged so far, and then
+// passes its rows to visit, along with the share of them that it has now had.
+func (c Client) Snapshot(ctx context.Context, name string, s *Snapshot, visit func(rows *schema.Rows, done float64) error) error {
+	return c.call(ctx, "snapshot", name, s, func(next chunk) error {
+		var rows schema.Rows
+		if err := codec.Unmarshal(next.Data, &rows); err != nil {
+			return err
+		}
+		return visit(&rows, next.Done)
+	})
+}
+
+func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
+	def, err := s.sealAll(ctx, name)
+	if err != nil {
+		return err
+	}
+	h := &hold{server: s, collection: def.ID}
+	defer h.release(ctx)
+	if err := h.renew(ctx); err != nil {
+		return err
+	}
+	v, err := view.Latest(ctx, s.Store, def.ID)
+	if err != nil {
+		return err
+	}
+	// Only a definition that is read now has reserved all the auto IDs in v.
+	if err := s.State.Refresh(ctx); err != nil {
+		return err
+	}
+	if def = s.State.Catalog().Get(def.ID); def == nil {
+		return failure.NotFound.Errorf("collection %q has been dropped", name)
+	}
+	if err := out.answer(Snapshot{s.ClusterID, def, v.Frontier}); err != nil {
+		return err
+	}
+	return s.sendRows(ctx, v, h, out)
+}
+
+func (s *Server) sendRows(ctx context.Context, v *view.View, h *hold, out reply) error {
+	var rows schema.Rows
+	size, read := 0, 0
+	send := func() error {
+		err := out.data(codec.Marshal(&rows), float64(read)/float64(len(v.Regions)))
+		if rows, size = (schema.Rows{}), 0; err != nil {
+			return err
+		}
+		return h.renew(ctx)
+	}
+	for regions := range slices.Chunk(v.Regions, regionsAtOnce) {
+		holdings, err := segment.Replay(ctx, s.Store, regions, v.Deltas)
+		for _, holding := range holdings {
+			for i := 0; i < holding.Len() && err == nil; i++ {
+				row := holding.Row(i)
+				rows.Append(row)
+				if size += len(row.Key.Str) + 4*len(row.Vector) + len(row.Attrs); size >= chunkBytes {
+					err = send()
+				}
+			}
+			read++
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if rows.Len() == 0 {
+		return nil
+	}
+	return send()
+}
+
+// sealAll waits until every write acknowledged so far is in a published view.
+func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection, error) {
+	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	def, err := s.Gateway.Collection(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	now, err := s.Gateway.Now(ctx, def.ID)
+	for err == nil {
+		var state protocol.UpkeepState
+		if state, err = s.Gateway.Upkeep(ctx, protocol.Upkeep{Collection: def.ID, Seal: now}); state.Sealed {
+			return def, nil
+		}
+		if Sleep(ctx, pause) != nil {
+			err = failure.Unavailable.Errorf("the writes to %q were not sealed within %v", name, sealPatience)
+		}
+	}
+	return nil, err
+}
+
+// hold keeps a collection's files from being deleted. If it lapses, a file may be
+// found missing, which fails the reader and never misleads it.
+type hold struct {
+	server     *Server
+	collection catalog.ID
+	files      []string
+	renewed    time.Time
+}
+
+func (h *hold) renew(ctx context.Context) error {
+	if time.Since(h.renewed) < holdLife/5 {
+		return nil
+	}
+	file := view.HoldFile(h.collection, time.Now().Add(holdLife), rand.Uint64())
+	if err := h.server.Store.Put(ctx, file, nil); err != nil {
+		return err
+	}
+	// The one before is left to expire: a listing under way might miss both.
+	h.files, h.renewed = append(h.files, file), time.Now()
+	return nil
+}
+
+func (h *hold) release(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	defer cancel()
+	for _, file := range h.files {
+		_ = h.server.Store.Delete(ctx, file) // it expires in any case
+	}
+}
+
+// Record says how complete a stream of takedowns is.
+type Record struct {
+	Cluster string
+	// The record has every delete after After that was sealed. If Sealed is not zero,
+	// that is every delete so far in the collection with that ID.
+	After  hlc.Timestamp
+	Sealed catalog.ID
+}
+
+type takedownsRequest struct {
+	Name  string
+	After hlc.Timestamp
+}
+
+// Takedowns passes to visit the deletes since after in collections of that name.
+func (c Client) Takedowns(ctx context.Context, name string, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Record, err error) {
+	err = c.call(ctx, "takedowns", takedownsRequest{name, after}, &r, func(next chunk) error {
+		entries, err := takedown.Unmarshal(next.Data)
+		if err != nil {
+			return err
+		}
+		return visit(entries)
+	})
+	return r, err
+}
+
+func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
+	record := Record{Cluster: s.ClusterID, After: max(r.After, hlc.At(time.Now().Add(-takedown.Retention)))}
+	if def, err := s.sealAll(ctx, r.Name); err == nil { // one that is gone or stuck still has a record
+		record.Sealed = def.ID
+	}
+	if err := out.answer(record); err != nil {
+		return err
+	}
+	return takedown.Scan(ctx, s.Store, r.Name, r.After, func(entries []takedown.Entry) error {
+		return out.data(takedown.Marshal(entries), 0)
+	})
+}

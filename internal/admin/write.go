@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// Describe returns a collection's definition, or an error that matches failure.NotFound.
+func (c Client) Describe(ctx context.Context, name string) (def *catalog.Collection, err error) {
+	err = c.call(ctx, "describe", name, &def, nil)
+	return def, err
+}
+
+func (s *Server) describe(ctx context.Context, name string, out reply) error {
+	def, err := s.Gateway.Collection(ctx, name)
+	if err != nil {
+		return err
+	}
+	return out.answer(def)
+}
+
+// Create makes an empty collection that is like another in all but its name.
+func (c Client) Create(ctx context.Context, name string, like catalog.Collection) (def *catalog.Collection, err error) {
+	like.Name = name
+	err = c.call(ctx, "create", like, &def, nil)
+	return def, err
+}
+
+func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
+	err := schema.CheckName("collection", def.Name)
+	if err == nil {
+		err = def.Schema.Check()
+	}
+	if err == nil {
+		err = s.Gateway.Create(ctx, def, len(def.Shards))
+	}
+	if err != nil {
+		return err
+	}
+	return s.describe(ctx, def.Name, out)
+}
+
+type writeRequest struct {
+	Collection catalog.ID
+	Rows       []byte
+	Retry      snapshot.Retry
+}
+
+const (
+	// writePatience outlasts a failover, and a wait for a full backlog to be sealed.
+	writePatience = time.Minute
+	// pause separates two attempts, or two polls.
+	pause = 100 * time.Millisecond
+)
+
+// Write upserts rows, which must be valid. Its attempts share an ID, so none
+// can apply after another and undo a delete.
+func (c Client) Write(ctx context.Context, id catalog.ID, rows *schema.Rows) error {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	request := writeRequest{id, codec.Marshal(rows), snapshot.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}}
+	rand.Read(request.Retry.ID[:])
+	for {
+		err := c.call(ctx, "write", request, nil, nil)
+		passing := []failure.Code{failure.Overloaded, failure.Unavailable, failure.Unknown}
+		if !slices.Contains(passing, failure.CodeOf(err)) || Sleep(ctx, pause) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
+	m, def := gateway.Mutation{Retry: r.Retry}, s.State.Catalog().Get(r.Collection)
+	if def == nil {
+		return failure.NotFound.Errorf("the collection has been dropped")
+	}
+	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
+		return failure.Invalid.Errorf("these are not rows of collection %q", def.Name)
+	}
+	_, err := s.Gateway.Write(ctx, def.ID, m)
+	return err
+}
+
+// Sleep waits for d, unless ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
