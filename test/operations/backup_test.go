@@ -1,0 +1,124 @@
+package operations
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/local"
+)
+
+var small = local.Options{Stream: 1, Query: 1, Index: 1}
+
+func timestampIn(out string) client.Timestamp {
+	t, _ := strconv.ParseUint(regexp.MustCompile(`timestamp (\d+)`).FindStringSubmatch(out)[1], 10, 64)
+	return client.Timestamp(t)
+}
+
+// without returns the rows at t, less those whose keys were deleted in (t, until].
+func (r rows) without(t, until client.Timestamp, changes []change) rows {
+	r = r.at(t, changes)
+	for _, c := range changes {
+		if c.version == 0 && c.at > t && c.at <= until {
+			delete(r, c.key)
+		}
+	}
+	return r
+}
+
+func TestBackupsUnderChurnAndTheTakedownsSince(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	c := s.create("listings")
+	filled := s.fill(c, 3000)
+	stop := s.churn(c, 3000)
+	out := s.run("backup", "listings", place)
+	first, name := timestampIn(out), regexp.MustCompile(`Backup (\S+)`).FindStringSubmatch(out)[1]
+	s.check(c.Compact(t.Context()))
+	second := timestampIn(s.run("backup", "listings", place))
+	s.check(c.Compact(t.Context()))
+	changes := stop()
+
+	// A key that is used again must not bring back the row that was taken down.
+	deleted, err := c.Delete(t.Context(), 7)
+	s.check(err)
+	inserted, err := c.Insert(t.Context(), row(7, 1))
+	s.check(err)
+	changes = append(changes, change{deleted, 7, 0}, change{inserted, 7, 1})
+	restore := func(s *site, as string, want rows, warning string, args ...string) {
+		t.Helper()
+		out := s.run(append(args, "restore", "listings", place, "--backup", name, "--as", as)...)
+		if s.expect(as, want); strings.Contains(out, "WARNING") != (warning != "") || !strings.Contains(out, warning) {
+			t.Fatalf("the warning should be %q", warning)
+		}
+	}
+	s.refuses("exists", "restore", "listings", place)
+	restore(s, "replayed", filled.without(first, math.MaxUint64, changes), "")
+	restore(s, "exact", filled.at(first, changes), "you asked", "--replay-until="+hlc.Timestamp(first).Time().Format(time.RFC3339Nano))
+	s.check(s.client.Drop(t.Context(), "listings"))
+	restore(s, "listings", filled.without(first, math.MaxUint64, changes), "before the collection was dropped")
+
+	// With the cluster lost, only the second backup knows of any takedowns.
+	s.Stop()
+	s = start(t, small)
+	out = s.run("restore", "listings", place, "--backup", name)
+	if known := timestampIn(out); known != second || !strings.Contains(out, "not this one") {
+		t.Fatalf("it should warn of the time after %d", second)
+	}
+	found, err := client.Open[int64](t.Context(), s.client, "listings")
+	s.check(err)
+	for _, c := range changes {
+		if c.version == 0 && c.at > first && c.at <= second {
+			if result, err := found.Get(t.Context(), []int64{c.key}, client.Options{Level: client.Strong}); err != nil || len(result.Hits) > 0 {
+				t.Fatalf("key %d has come back: %v", c.key, err)
+			}
+		}
+	}
+
+	folder := filepath.Join(place, "listings", name)
+	s.check(os.WriteFile(filepath.Join(folder, "rows-00000.parquet"), []byte("rot"), 0o644))
+	s.refuses("damaged", "restore", "listings", place, "--backup", name, "--as", "other")
+	s.check(os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(`{"Version": 2}`), 0o644))
+	s.refuses("has version 2", "restore", "listings", place, "--as", "other")
+}
+
+func TestExportAndImport(t *testing.T) {
+	t.Parallel()
+	s, file := start(t, small), filepath.Join(t.TempDir(), "rows.parquet")
+	c := s.create("listings")
+	s.run("export", "listings", file)
+	s.run("import", "empty", file)
+	s.expect("empty", rows{})
+
+	filled := s.fill(c, 3000)
+	stop := s.churn(c, 3000)
+	at := timestampIn(s.run("export", "listings", file))
+	want := filled.at(at, stop())
+	for range 2 {
+		s.run("import", "copy", file)
+		s.expect("copy", want)
+	}
+
+	type foreign struct {
+		ID     int64     `parquet:"id"`
+		Vector []float32 `parquet:"vector,list"`
+		Colour string    `parquet:"colour"`
+	}
+	s.check(parquet.WriteFile(file, []foreign{{1, []float32{1, 0, 0, 0}, "red"}, {2, []float32{2, 0, 0, 0}, "red"}, {2, []float32{3, 0, 0, 0}, "blue"}}))
+	s.refuses("create it first", "import", "shoes", file)
+	shoes := s.create("shoes")
+	s.run("import", "shoes", file, "--skip", "1")
+	s.expect("shoes", rows{2: 3})
+	if blue, err := shoes.Count(t.Context(), client.Options{Level: client.Strong, Filter: `colour == "blue"`}); err != nil || blue.Count != 1 {
+		t.Fatalf("%d rows are blue: %v", blue.Count, err)
+	}
+}

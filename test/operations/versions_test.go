@@ -1,0 +1,57 @@
+package operations
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// The formats that are private to one package are tested there: docs/operations.md lists them.
+func TestFilesOfAnUnknownVersionAreRefusedByName(t *testing.T) {
+	ctx, store := t.Context(), blob.NewMemory(time.Now)
+	refused := func(_ any, err error) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), " 2, and this") {
+			t.Errorf("got %v, which should name version 2", err)
+		}
+	}
+	check := (&site{t: t}).check
+	summed := func(b []byte) []byte {
+		return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
+	}
+	for _, kind := range "SBD" {
+		check(store.Put(ctx, string(kind), summed([]byte("TIDE"+string(kind)+"\x02\x00\x00\x01\x00\x00\x00"))))
+	}
+	refused(segment.ReadSeal(ctx, store, "S"))
+	refused(segment.OpenBase(ctx, store, "B"))
+	refused(segment.OpenDelta(ctx, store, "D"))
+
+	check(blob.NewLedger(store, "catalog/").Publish(ctx, 1, []byte(`{"Format": 2}`)))
+	refused(catalog.NewLedger(store).Latest(ctx))
+	check(blob.NewLedger(store, catalog.ID(1).Folder()+"views/").Publish(ctx, 1, []byte(`{"Version": 2}`)))
+	refused(view.Latest(ctx, store, 1))
+
+	records, err := store.List(ctx, "catalog/")
+	check(err)
+	check(store.Delete(ctx, records[0].Name))
+	check(store.Put(ctx, records[0].Name, summed([]byte("\x02\x01\x00\x00\x00\x00\x00\x00\x00"))))
+	refused(blob.NewLedger(store, "catalog/").Get(ctx, 1))
+}
+
+func TestACommandOfAnUnknownVersionIsRefused(t *testing.T) {
+	reply := httptest.NewRecorder()
+	(&admin.Server{}).Handler().ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/admin/v2/drain", nil))
+	if reply.Code == http.StatusOK || !strings.Contains(reply.Body.String(), "version v1") {
+		t.Error(reply.Body)
+	}
+}
