@@ -38,6 +38,15 @@ swamped the query nodes, had its samples refused along with everything else, and
 It answered 167 queries a second for the whole run, at a recall of 0.996. Now the blind effort is
 about twice what the synthetic data needs, and samples bypass the gate of [overload.md](overload.md).
 
+**It still could not.** On a slower machine (AVX2, 8M rows, 8,000 queries/s from cold) recall sat at
+0.98 for 150 s, and the cluster answered half of what it was offered. There were two causes. A sample's
+eight searches went one after another through saturated queues, so samples came seconds apart. And the
+bound from two dozen samples called for more effort than the blind guess had, so the first thing the
+tuner learned made matters worse. Now a sample's searches go out together, doubt can multiply the effort
+by 1.6 at most, and a gateway *rehearses*: whenever it has too few samples, it takes 128 from the
+collection's own rows, without waiting for traffic. Each real query's sample then displaces one. So the
+option that we had rejected as the answer is useful as the first guess.
+
 **Old samples.** At first a sample was dropped once the collection had grown by a quarter. Under the
 benchmark a 1M-row collection does that every fifteen seconds, so by arithmetic the tuner would never
 have settled. Samples now last until it doubles, and effort is scaled meanwhile as the same power of
@@ -45,6 +54,5 @@ the cell count: the cube root or so for real data, nearly linear for noise.
 
 ## What is left
 
-Data much harder than SIFT, in a collection of more than 50,000 rows, gets the blind effort for its
-first two dozen samples on each gateway. That is a second or so of traffic, and recall can be under
-the target during it. Filtered searches are not tuned: they visit every cell.
+If real queries are much harder than the collection's own rows, recall can be under the target until
+their samples have displaced the rehearsals: a few seconds of steady traffic on each gateway.

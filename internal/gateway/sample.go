@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 	searchesPerSample = 800
 	// sampleAtLeastEvery keeps a quiet gateway's curve from growing old.
 	sampleAtLeastEvery = 500 * time.Millisecond
+	// sampleRest keeps sampling to a part of one core while the curve settles.
+	sampleRest = 10 * time.Millisecond
 	// referenceFactor is how much harder the search is that stands in for the
 	// truth. It misses about a thirtieth as much, and unlike an exact search it
 	// costs no more in a larger collection.
@@ -36,6 +39,8 @@ type gauge struct {
 	tuner    recall.Tuner // for Gateway.takeSamples alone
 }
 
+func (c *collection) gauge(limit int) *gauge { return &c.gauges[bits.Len(uint(limit))] }
+
 // tune gives a routable search the effort that its recall needs, and now and
 // then has it sampled.
 func (s *search) tune(target float64) {
@@ -43,9 +48,13 @@ func (s *search) tune(target float64) {
 	if s.request.Mode != read.Nearest || s.request.Filter != nil || s.request.Metric != s.view.metric || cells <= 1 {
 		return
 	}
-	g := &s.gauges[bits.Len(uint(s.request.Limit))]
+	g := s.gauge(s.request.Limit)
 	curve := g.curve.Load()
-	s.setEffort(max(curve.Effort(target, cells), leastEffort))
+	effort := curve.Effort(target, cells)
+	if !curve.Knows(recall.Rehearsals/4, cells) { // Effort grows as about the cube root of the limit.
+		effort = max(effort, s.gauge(usualLimit).curve.Load().Effort(target, cells)*math.Cbrt(float64(s.request.Limit)/usualLimit))
+	}
+	s.setEffort(max(effort, leastEffort))
 
 	now := elapsed()
 	if curve.Settled(cells) && g.searches.Add(1) < searchesPerSample && now < g.sampled.Load()+int64(sampleAtLeastEvery) {
@@ -53,62 +62,96 @@ func (s *search) tune(target float64) {
 	}
 	c, request := s.collection, read.Request{Metric: s.request.Metric, Vector: slices.Clone(s.request.Vector), Limit: s.request.Limit}
 	select {
-	case s.g.samples <- func(ctx context.Context) { c.sample(ctx, g, request, max(target, recall.Default)) }:
+	case s.g.samples <- func(ctx context.Context) { c.sample(ctx, g, request, max(target, recall.Default), false) }:
 		g.searches.Store(0)
 		g.sampled.Store(now)
 	default: // One is under way.
 	}
 }
 
-// takeSamples takes one sample at a time, and rests for as long as each took.
+// takeSamples takes one sample at a time, of a real query if one is offered.
 func (g *Gateway) takeSamples(ctx context.Context) {
+	idle := time.NewTimer(rehearseEvery)
+	defer idle.Stop()
 	for {
 		select {
 		case sample := <-g.samples:
-			began := time.Now()
 			sample(ctx)
-			_ = sleep(ctx, min(time.Since(began), time.Second))
+			_ = sleep(ctx, sampleRest)
+		case <-idle.C:
+			if idle.Reset(rehearseEvery); g.rehearse(ctx) {
+				idle.Reset(sampleRest)
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// sample repeats a search at doubling efforts, and teaches g what each missed.
-// One that fails teaches nothing.
-func (c *collection) sample(ctx context.Context, g *gauge, request read.Request, target float64) {
-	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Eventually})
-	v := c.views()[0]
-	cells := v.atlas.Table.Cells()
-	if err != nil || cells == 0 || v.metric != request.Metric {
-		return
+// sample repeats a search at doubling efforts, and teaches g what each missed. A
+// rehearsal's vector is a row's own, which does not count as found. It reports
+// whether it learned anything.
+func (c *collection) sample(ctx context.Context, g *gauge, request read.Request, target float64, rehearsed bool) bool {
+	s, ok := c.background(ctx, request)
+	if !ok {
+		return false
 	}
-	v.readers.Add(1)
-	defer v.readers.Add(-1)
-	s := search{collection: c, view: v, mask: newMask(v, at), request: request}
-	hardest := min(referenceFactor*max(g.curve.Load().Effort(target, cells), leastEffort), float64(cells))
+	defer s.view.readers.Add(-1)
+	cells := s.view.atlas.Table.Cells()
+	usual := max(g.curve.Load().Effort(target, cells), leastEffort)
+	hardest := min(referenceFactor*usual, float64(cells))
 	truth, err := s.reference(ctx, hardest)
 	if err != nil {
-		return
+		return false
 	}
-	sample := recall.Sample{Cells: cells}
-	for effort := 1.0; effort < hardest; effort *= 2 {
-		s.setEffort(effort)
-		found, err := s.run(ctx)
-		if err != nil {
-			return
-		}
-		missed := truth.missed(found.Hits)
-		if missed == 0 {
-			break
-		}
-		sample.Missed = append(sample.Missed, missed)
+	missed, err := s.ladder(ctx, truth, usual, hardest)
+	if err != nil {
+		return false
 	}
-	curve := g.tuner.Add(sample)
+	if rehearsed && truth.rows > 1 {
+		for i := range missed {
+			missed[i] = min(1, missed[i]*float64(truth.rows)/float64(truth.rows-1))
+		}
+	}
+	curve := g.tuner.Add(recall.Sample{Cells: cells, Missed: missed, Rehearsed: rehearsed})
 	g.curve.Store(curve)
 	effort := curve.Effort(recall.Default, cells)
 	c.g.metrics.effort.Set(effort)
 	c.g.metrics.recall.Set(curve.Measured(effort))
+	return true
+}
+
+// background returns a search of the newest view, which the caller must unpin,
+// unless that view cannot be routed by the request's metric.
+func (c *collection) background(ctx context.Context, request read.Request) (search, bool) {
+	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Eventually})
+	v := c.views()[0]
+	if err != nil || v.atlas.Table.Cells() == 0 || v.metric != request.Metric {
+		return search{}, false
+	}
+	v.readers.Add(1)
+	return search{collection: c, view: v, mask: newMask(v, at), request: request}, true
+}
+
+// ladder returns what the search misses at efforts of 1, 2, 4 and so on, until it
+// misses nothing. The efforts up to about the usual one go out together: on a
+// saturated cluster, where samples matter most, each round trip is slow.
+func (s search) ladder(ctx context.Context, truth reference, usual, hardest float64) (missed []float64, err error) {
+	for rungs := bits.Len(uint(usual)); float64(int(1)<<len(missed)) < hardest && !slices.Contains(missed, 0); rungs = 1 {
+		first := len(missed)
+		missed = append(missed, make([]float64, rungs)...)
+		err = each(ctx, rungs, func(ctx context.Context, i int) error {
+			rung := s
+			rung.setEffort(float64(int(1) << (first + i)))
+			found, err := rung.run(ctx)
+			missed[first+i] = truth.missed(found.Hits)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return missed, nil
 }
 
 // reference is the true answer to a search, as nearly as can be afforded.

@@ -58,21 +58,24 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	request, pace := s.request, s.pace()
 	parts, cells := s.route()
 	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
-	sealed := scatter{s.g, pace, func(w *codec.Writer, parts []part) {
-		m := protocol.ReadSealed{Collection: s.view.Collection, Stamp: s.view.Stamp, Request: request}
+	if found.sealed, err = s.g.scatter(s.view, request, pace).ask(ctx, parts, nil); err != nil {
+		return found, err
+	}
+	request.Exclude = excludeGrown
+	found.grown, err = s.askGrowing(ctx, &request, cells, found.reach(), pace)
+	return found, err
+}
+
+// scatter returns the means to put a request to the regions of a view.
+func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter {
+	return &scatter{g, pace, func(w *codec.Writer, parts []part) {
+		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {
 			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells}
 		}
 		m.Encode(w)
 	}}
-	if found.sealed, err = sealed.ask(ctx, parts, nil); err != nil {
-		return found, err
-	}
-	grown := request // a copy, since a hedge that lost may still be encoding the other
-	grown.Exclude = excludeGrown
-	found.grown, err = s.askGrowing(ctx, &grown, cells, found.reach(), pace)
-	return found, err
 }
 
 // pace says whether the search reads a few rows or all of them.

@@ -26,6 +26,12 @@ const (
 	margin = 0.9
 	// outgrown is the growth in cells at which a sample says too little.
 	outgrown = 2
+	// caution is the most by which doubt multiplies the effort that the mean calls
+	// for. It covers two standard errors of the fewest samples that are used.
+	caution = 1.6
+	// Rehearsals is how many stand-ins it takes to come within a quarter of the
+	// settled effort.
+	Rehearsals = 128
 )
 
 // Sample is what one query missed at efforts of 1, 2, 4 and so on.
@@ -34,6 +40,9 @@ type Sample struct {
 	// Missed holds the share of the true neighbours not found at each effort.
 	// Beyond its end, none were missed.
 	Missed []float64
+	// Rehearsed says that the query was one of the collection's rows, standing in
+	// until there are real ones.
+	Rehearsed bool
 }
 
 func (s Sample) missed(rung int) float64 {
@@ -53,6 +62,9 @@ func (t *Tuner) Add(s Sample) *Curve {
 	t.samples = slices.DeleteFunc(append(t.samples, s), func(old Sample) bool {
 		return s.Cells > outgrown*old.Cells
 	})
+	if i := slices.IndexFunc(t.samples, func(old Sample) bool { return old.Rehearsed }); i >= 0 && !s.Rehearsed {
+		t.samples = slices.Delete(t.samples, i, i+1)
+	}
 	keep := min(len(t.samples), window)
 	if t.hardened() {
 		keep = recent
@@ -70,6 +82,7 @@ func (t *Tuner) Add(s Sample) *Curve {
 		n := float64(len(t.samples))
 		// Two standard errors, and one bad query that the samples may lack.
 		curve.missed = append(curve.missed, mean+2*deviation/math.Sqrt(n)+0.2/n)
+		curve.mean = append(curve.mean, mean+0.2/n)
 	}
 	return curve
 }
@@ -102,33 +115,43 @@ func moments(samples []Sample, rung int) (mean, deviation float64) {
 // nil Curve knows nothing.
 type Curve struct {
 	missed  []float64 // at efforts of 1, 2, 4 and so on
+	mean    []float64 // the same, without the standard errors
 	samples int
 	cells   float64 // the mean that the samples saw
 }
 
 // Settled reports whether sampling may slow down, in a collection of so many cells.
-func (c *Curve) Settled(cells int) bool {
-	return c != nil && c.samples >= window/2 && float64(cells) <= outgrown*c.cells
+func (c *Curve) Settled(cells int) bool { return c.Knows(window/2, cells) }
+
+// Knows reports whether the curve rests on n samples from a collection of about so many cells.
+func (c *Curve) Knows(n, cells int) bool {
+	return c != nil && c.samples >= n && float64(cells) <= outgrown*c.cells
 }
 
 // Effort returns how many cells to probe for a recall, in a collection of so many.
 func (c *Curve) Effort(recall float64, cells int) float64 {
 	allowed := margin * (1 - recall)
-	if c == nil || c.samples < recent || float64(cells) > outgrown*c.cells {
+	if !c.Knows(recent, cells) {
 		return min(float64(cells), blindEffort(cells)*max(1, margin*(1-Default)/allowed))
 	}
-	rung := slices.IndexFunc(c.missed, func(missed float64) bool { return missed <= allowed })
-	if rung < 0 {
-		return float64(cells)
-	}
-	position := float64(rung)
-	if rung > 0 { // misses fall roughly as a power of the effort
-		position -= math.Log(allowed/c.missed[rung]) / math.Log(c.missed[rung-1]/c.missed[rung])
-	}
+	position := min(solve(c.missed, allowed), solve(c.mean, allowed)+math.Log2(caution))
 	// In a collection that has grown, effort stays the same power of the size:
 	// about the cube root for real data, and nearly in proportion for noise.
 	growth := max(1, math.Log(float64(cells)+1)/math.Log(c.cells+1))
 	return min(float64(cells), math.Exp2(position*growth))
+}
+
+// solve returns the logarithm of the least effort that misses no more than allowed.
+func solve(missed []float64, allowed float64) float64 {
+	rung := slices.IndexFunc(missed, func(m float64) bool { return m <= allowed })
+	switch {
+	case rung < 0:
+		return math.Inf(1)
+	case rung == 0:
+		return 0
+	}
+	// Misses fall roughly as a power of the effort.
+	return float64(rung) - math.Log(allowed/missed[rung])/math.Log(missed[rung-1]/missed[rung])
 }
 
 // blindEffort serves until there are samples. It is at least twice what data as

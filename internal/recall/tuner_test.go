@@ -91,3 +91,13 @@ func TestForgetsASmallerCollection(t *testing.T) {
 		t.Errorf("effort is %v", got)
 	}
 }
+
+func TestRealQueriesDisplaceRehearsals(t *testing.T) {
+	w, tuner := world{rand.New(rand.NewPCG(1, 0)), 10, 40000}, &Tuner{}
+	for range Rehearsals {
+		tuner.Add(Sample{Cells: w.cells, Rehearsed: true}) // which miss nothing
+	}
+	if got := w.recall(w.feed(tuner, Rehearsals).Effort(Default, w.cells)); got < Default {
+		t.Errorf("recall is %.4f", got)
+	}
+}
