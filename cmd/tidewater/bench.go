@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/bench"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
@@ -175,16 +176,19 @@ func (o *benchOptions) resolveTarget(ctx context.Context) error {
 	target := &o.config.Target
 	target.Addresses = o.addresses
 	cores := target.Cores
-	var err error
+	caller, err := access.CallerFromEnv()
+	if err != nil {
+		return err
+	}
 	if o.cluster != "" {
 		*target, err = bench.ReadCluster(o.cluster)
 	} else if o.discover != "" {
-		*target, err = bench.Discover(ctx, o.discover)
+		*target, err = bench.Discover(ctx, caller, o.discover)
 	}
 	if err != nil {
 		return err
 	}
-	target.Cores = cmp.Or(cores, target.Cores)
+	target.Caller, target.Cores = caller, cmp.Or(cores, target.Cores)
 	for _, pid := range o.pids {
 		target.Processes = append(target.Processes, bench.Process{Role: "server", PID: pid})
 	}

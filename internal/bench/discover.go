@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
@@ -20,11 +21,15 @@ const discoveryTimeout = time.Minute
 // Discover returns the live nodes of the cluster in which one node serves its
 // status at address. It takes each to have its machine's cores to itself,
 // unless the node was given fewer.
-func Discover(ctx context.Context, address string) (Target, error) {
+func Discover(ctx context.Context, caller access.Caller, address string) (Target, error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
+	target, scheme := Target{Caller: caller}, "http://"
+	if caller.TLS != nil {
+		scheme = "https://"
+	}
 	var members []meta.Member
-	if err := getJSON(ctx, "http://"+address+"/members", &members); err != nil {
+	if err := target.getJSON(ctx, scheme+address+"/members", &members); err != nil {
 		return Target{}, err
 	}
 	statuses := make([]protocol.Status, len(members))
@@ -32,13 +37,12 @@ func Discover(ctx context.Context, address string) (Target, error) {
 	askers.SetLimit(64)
 	for i, m := range members {
 		if m.Alive {
-			askers.Go(func() error { return getJSON(ctx, m.StatusURL, &statuses[i]) })
+			askers.Go(func() error { return target.getJSON(ctx, m.StatusURL, &statuses[i]) })
 		}
 	}
 	if err := askers.Wait(); err != nil {
 		return Target{}, err
 	}
-	var target Target
 	for i, m := range members {
 		if !m.Alive {
 			continue
@@ -54,8 +58,8 @@ func Discover(ctx context.Context, address string) (Target, error) {
 	return target, nil
 }
 
-func getJSON(ctx context.Context, url string, into any) error {
-	response, err := get(ctx, url)
+func (t Target) getJSON(ctx context.Context, url string, into any) error {
+	response, err := t.get(ctx, url)
 	if err != nil {
 		return err
 	}
@@ -66,10 +70,10 @@ func getJSON(ctx context.Context, url string, into any) error {
 	return nil
 }
 
-func get(ctx context.Context, url string) (*http.Response, error) {
+func (t Target) get(ctx context.Context, url string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	return http.DefaultClient.Do(request)
+	return t.Caller.HTTP().Do(request)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -51,9 +50,8 @@ func dial(config Config) (*driver, error) {
 	d.sessionParams = jsonText(params)
 	for range connectionsPerAddress {
 		for _, address := range config.Target.Addresses {
-			connection, err := grpc.NewClient(address,
-				grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDisableRetry(),
-				grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))
+			connection, err := grpc.NewClient(address, append(config.Target.Caller.DialOptions(), grpc.WithDisableRetry(),
+				grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))...)
 			if err != nil {
 				return nil, errors.Join(err, d.close())
 			}

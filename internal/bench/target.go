@@ -9,12 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 // Target is the server under test.
 type Target struct {
 	// Addresses are its gRPC endpoints.
 	Addresses []string
+	// Caller is what its API and metrics need, if it is secured.
+	Caller access.Caller
 	// Processes are all that count towards its cost. Without them a run reports
 	// only latency and recall.
 	Processes []Process

@@ -64,7 +64,7 @@ func (t Target) read(ctx context.Context) []reading {
 		readers.Go(func() {
 			var err error
 			if readings[i], err = readProcess(p.PID); err != nil {
-				readings[i], _ = scrape(ctx, p.MetricsURL) // Interval.Unread counts the failures
+				readings[i], _ = t.scrape(ctx, p.MetricsURL) // Interval.Unread counts the failures
 			}
 		})
 	}
@@ -106,8 +106,8 @@ func allowedCores(pid int) (cores []int) {
 }
 
 // scrape reads the standard process metrics from a Prometheus endpoint.
-func scrape(ctx context.Context, url string) (reading, error) {
-	metrics, err := readMetrics(ctx, url)
+func (t Target) scrape(ctx context.Context, url string) (reading, error) {
+	metrics, err := t.readMetrics(ctx, url)
 	if err != nil {
 		return reading{}, err
 	}
@@ -122,7 +122,7 @@ func scrape(ctx context.Context, url string) (reading, error) {
 // to the object store, or 0 unless all of them answer.
 func (t Target) written(ctx context.Context) (bytes float64) {
 	for _, p := range t.Processes {
-		metrics, err := readMetrics(ctx, p.MetricsURL)
+		metrics, err := t.readMetrics(ctx, p.MetricsURL)
 		if err != nil {
 			return 0
 		}
@@ -131,10 +131,10 @@ func (t Target) written(ctx context.Context) (bytes float64) {
 	return bytes
 }
 
-func readMetrics(ctx context.Context, url string) (map[string]float64, error) {
+func (t Target) readMetrics(ctx context.Context, url string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	response, err := get(ctx, url)
+	response, err := t.get(ctx, url)
 	if err != nil {
 		return nil, err
 	}
