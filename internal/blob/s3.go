@@ -104,20 +104,27 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	// would cost more than the transfer.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	return s.do(ctx, name, func(c minio.Core) error {
-		put := func() error {
-			_, err := c.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", "", options)
-			return err
-		}
-		err := put()
+	if len(data) > 2*partBytes {
+		return s.putInParts(ctx, name, data, options)
+	}
+	return s.do(ctx, name, s.withBucket(ctx, func(c minio.Core) error {
+		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", "", options)
+		return err
+	}))
+}
+
+// withBucket has a request make the bucket, if it finds none.
+func (s *s3Store) withBucket(ctx context.Context, request func(minio.Core) error) func(minio.Core) error {
+	return func(c minio.Core) error {
+		err := request(c)
 		if minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
 			made := c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{})
-			if err = put(); minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
+			if err = request(c); minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
 				return fmt.Errorf("bucket %s is missing and could not be made: %v", s.bucket, made)
 			}
 		}
 		return err
-	})
+	}
 }
 
 // read fills the buffer that the reply's size leads to.
@@ -154,6 +161,11 @@ func (s *s3Store) ReadAt(ctx context.Context, name string, p []byte, offset int6
 	var options minio.GetObjectOptions
 	if offset < 0 { // S3 would count it from the end
 		return fmt.Errorf("read at %d of %s: negative offset", offset, name)
+	}
+	if len(p) > partBytes {
+		return inParts(ctx, p, func(ctx context.Context, i int, part []byte) error {
+			return s.ReadAt(ctx, name, part, offset+int64(i)*partBytes)
+		})
 	}
 	if len(p) > 0 {
 		if err := options.SetRange(offset, offset+int64(len(p))-1); err != nil {

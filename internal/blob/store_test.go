@@ -74,6 +74,7 @@ func checkRoundTrip(t *testing.T, open func() Store) {
 		rand.NewChaCha8([32]byte{}).Read(data)
 		must(t, store.Put(ctx, name, data))
 		wantError(t, store.Put(ctx, name, []byte("usurper")), ErrExists)
+		wantError(t, store.Put(ctx, name, make([]byte, size)), ErrExists)
 		if got, err := open().Get(ctx, name); err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("put %d bytes, got %d and %v", size, len(got), err)
 		}
