@@ -43,7 +43,7 @@ func (s *study) host(kind transport.Kind, share *view.View) (prepared protocol.P
 	c.homes = append(c.homes, make([]schema.Tag, int(s.next)-len(c.homes))...)
 	c.deleted = append(c.deleted, make([]bool, int(s.next)-len(c.deleted))...)
 	for _, d := range share.DeltasAfter(c.frontier) {
-		s.countDelta(must(segment.OpenDelta(s.Context(), s.store, d.File)))
+		s.countDelta(must(segment.ReadShare(s.Context(), s.store, d.File, func(view.RegionID) bool { return true })))
 		c.frontier, s.tally.deltas = d.Through, max(s.tally.deltas, len(share.Deltas))
 	}
 	for _, r := range share.Regions {
@@ -56,21 +56,23 @@ func (s *study) host(kind transport.Kind, share *view.View) (prepared protocol.P
 	return prepared
 }
 
-func (s *study) countDelta(delta *segment.Delta) {
+func (s *study) countDelta(delta *segment.Share) {
 	c, dead, stored := &s.census, 0, 0
 	for _, r := range s.planner.View().Regions {
 		dead, stored = dead+c.dead[r.ID], stored+r.Rows+r.Added
 	}
 	s.tally.dead = max(s.tally.dead, float64(dead)/float64(max(stored-dead, 1)))
-	s.check(delta.Changed(s.Context(), func(batch []segment.Changed) {
+	for _, batch := range delta.Changed {
 		for _, changed := range batch {
 			if home := c.homes[changed.Key.Int]; home.Region != 0 {
 				c.deleted[changed.Key.Int] = true
 				c.dead[view.RegionID(home.Region)]++
 			}
 		}
-	}))
-	s.check(delta.Sections(s.Context(), func(view.RegionID) bool { return true }, c.add))
+	}
+	for _, section := range delta.Sections {
+		s.check(c.add(section.Region, &section.Block))
+	}
 }
 
 func (c *census) add(id view.RegionID, b *segment.Block) error {

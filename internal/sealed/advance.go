@@ -10,6 +10,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
+// deltasAtOnce are fetched together. Each takes several requests in a row, and a
+// bulk load's view adds several, while a region that is loaded cold needs hundreds.
+const deltasAtOnce = 4
+
 // Advance applies to the regions whichever of v's deltas they lack. The view must
 // be the one whose frontier is published, or have a higher number than that one.
 // A region that v does not list yet takes only the deletes.
@@ -27,12 +31,36 @@ func (s *Shelf) Advance(ctx context.Context, regions []*Region, v *view.View, pu
 		}
 	}
 	a := appender{pacer: s.host.newPacer()}
-	for _, delta := range v.Deltas {
+	deltas, wanted := needs(v, climbers)
+	fetch := func(ctx context.Context, delta view.Delta) (*segment.Share, error) {
+		return segment.ReadShare(ctx, s.host.store, delta.File, func(id view.RegionID) bool {
+			from, ok := wanted[id]
+			return ok && from < delta.Through
+		})
+	}
+	_ = segment.Ahead(ctx, deltas, deltasAtOnce, fetch, func(delta view.Delta, share *segment.Share, failed error) error {
 		if c := s.newClimb(delta, climbers); len(c.bySlot) > 0 {
-			err = errors.Join(err, c.apply(ctx, &a, published))
+			if failed == nil {
+				failed = c.apply(ctx, &a, share, published)
+			}
+			err = errors.Join(err, failed)
+		}
+		return nil // regions that are past this delta can carry on
+	})
+	return err
+}
+
+// needs returns the deltas that any of the climbers lacks, and where each of
+// those that take sections starts from.
+func needs(v *view.View, climbers []*climber) (deltas []view.Delta, from map[view.RegionID]hlc.Timestamp) {
+	lowest := hlc.Max
+	from = make(map[view.RegionID]hlc.Timestamp, len(climbers))
+	for _, r := range climbers {
+		if lowest = min(lowest, r.at.through); r.listed {
+			from[r.id] = r.at.through
 		}
 	}
-	return err
+	return v.DeltasAfter(lowest), from
 }
 
 func regionIDs(v *view.View) map[string]view.RegionID {
@@ -93,26 +121,19 @@ func inSlot[T any](table []*T, i slot) *T {
 
 // apply kills rows, and then adds each region's section. A region keeps its new
 // version as soon as it has its section, so a retry never appends one twice.
-func (c *climb) apply(ctx context.Context, a *appender, published hlc.Timestamp) error {
-	file, err := segment.OpenDelta(ctx, c.shelf.host.store, c.delta.File)
-	if err != nil {
-		return err
-	}
-	err = file.Changed(ctx, func(batch []segment.Changed) {
+func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, published hlc.Timestamp) error {
+	for _, batch := range share.Changed {
 		for _, changed := range batch {
 			c.kill(changed)
 			a.step()
 		}
-	})
-	if err != nil {
-		return err
 	}
-	wanted := func(id view.RegionID) bool { return c.byID[id] != nil }
-	err = file.Sections(ctx, wanted, func(id view.RegionID, section *segment.Block) error {
-		return c.add(ctx, a, c.byID[id], section, published)
-	})
-	if err != nil {
-		return err
+	for i := range share.Sections {
+		if r := c.byID[share.Sections[i].Region]; r != nil {
+			if err := c.add(ctx, a, r, &share.Sections[i].Block, published); err != nil {
+				return err
+			}
+		}
 	}
 	for _, r := range c.bySlot {
 		if r != nil && r.draft != nil {

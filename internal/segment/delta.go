@@ -45,49 +45,27 @@ func WriteDelta(ctx context.Context, store blob.Store, name string, changed []Ch
 	return b.put(ctx, store, name)
 }
 
-// Delta is a delta file, of which only the directory has been read.
-type Delta struct{ file *file }
+// Share is what one delta holds for some regions.
+type Share struct {
+	Changed  [][]Changed
+	Sections []Section
+}
 
-// OpenDelta reads a delta file's directory.
-func OpenDelta(ctx context.Context, store blob.Store, name string) (*Delta, error) {
+// ReadShare reads a delta's changed keys, and the sections that want approves.
+func ReadShare(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*Share, error) {
 	f, err := open(ctx, store, name, deltaFile)
 	if err != nil {
 		return nil, err
 	}
-	return &Delta{f}, nil
-}
-
-// Changed passes the changed keys to visit, which owns them, a batch at a time.
-func (d *Delta) Changed(ctx context.Context, visit func([]Changed)) error {
-	lists := d.parts(func(label uint32) bool { return label == changedLabel })
-	return d.file.read(ctx, lists, func(_ part, r *codec.Reader) error {
-		changed := decodeChanged(r)
-		if err := d.file.finish(r); err != nil {
-			return err
+	var s Share
+	parts := slices.DeleteFunc(f.parts, func(p part) bool { return p.label != changedLabel && !want(view.RegionID(p.label)) })
+	err = f.read(ctx, parts, func(p part, r *codec.Reader) error {
+		if p.label == changedLabel {
+			s.Changed = append(s.Changed, decodeChanged(r))
+		} else {
+			s.Sections = append(s.Sections, Section{view.RegionID(p.label), *decodeBlock(r)})
 		}
-		visit(changed)
-		return nil
+		return f.finish(r)
 	})
-}
-
-// Sections reads the sections of the regions that want approves, and passes each
-// to visit, which owns it. It stops at the first error.
-func (d *Delta) Sections(ctx context.Context, want func(view.RegionID) bool, visit func(view.RegionID, *Block) error) error {
-	sections := d.parts(func(label uint32) bool { return label != changedLabel && want(view.RegionID(label)) })
-	return d.file.read(ctx, sections, func(p part, r *codec.Reader) error {
-		block := decodeBlock(r)
-		if err := d.file.finish(r); err != nil {
-			return err
-		}
-		return visit(view.RegionID(p.label), block)
-	})
-}
-
-func (d *Delta) parts(want func(label uint32) bool) (parts []part) {
-	for _, p := range d.file.parts {
-		if want(p.label) {
-			parts = append(parts, p)
-		}
-	}
-	return parts
+	return &s, err
 }

@@ -156,36 +156,42 @@ func (f *file) readAt(ctx context.Context, offset, size int64) ([]byte, error) {
 
 // Parts are fetched together when they lie close, because a request to an object
 // store costs about as much as reading maxGap more bytes. A reader holds only
-// maxSpan bytes at a time, unless one part is larger.
+// spansAtOnce times maxSpan bytes at a time, unless one part is larger.
 const (
-	maxGap  = 128 << 10
-	maxSpan = 4 << 20
+	maxGap      = 128 << 10
+	maxSpan     = 4 << 20
+	spansAtOnce = 4
 )
+
+// spans divides parts, which must be in file order, into those that share a request.
+func spans(parts []part) (spans [][]part) {
+	for len(parts) > 0 {
+		n := 1
+		for n < len(parts) && parts[n].offset-parts[n-1].end() <= maxGap && parts[n].end()-parts[0].offset <= maxSpan {
+			n++
+		}
+		spans, parts = append(spans, parts[:n]), parts[n:]
+	}
+	return spans
+}
 
 // read verifies the parts, which must be in file order, and passes each to
 // visit, which must read all of it and may keep references into it.
 func (f *file) read(ctx context.Context, parts []part, visit func(part, *codec.Reader) error) error {
-	for len(parts) > 0 {
-		start, n := parts[0].offset, 1
-		for n < len(parts) && parts[n].offset-parts[n-1].end() <= maxGap && parts[n].end()-start <= maxSpan {
-			n++
-		}
-		span, err := f.readAt(ctx, start, parts[n-1].end()-start)
-		if err != nil {
-			return err
-		}
-		for _, p := range parts[:n] {
-			data := span[p.offset-start:][:p.size]
+	fetch := func(ctx context.Context, span []part) ([]byte, error) {
+		return f.readAt(ctx, span[0].offset, span[len(span)-1].end()-span[0].offset)
+	}
+	return Ahead(ctx, spans(parts), spansAtOnce, fetch, func(span []part, fetched []byte, err error) error {
+		for i := 0; i < len(span) && err == nil; i++ {
+			p := span[i]
+			data := fetched[p.offset-span[0].offset:][:p.size]
 			if checksum(data) != p.sum {
 				return f.damaged("the part at offset %d fails its checksum", p.offset)
 			}
-			if err := visit(p, codec.NewReader(data)); err != nil {
-				return err
-			}
+			err = visit(p, codec.NewReader(data))
 		}
-		parts = parts[n:]
-	}
-	return nil
+		return err
+	})
 }
 
 // finish reports whether a part decoded cleanly.

@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -83,50 +81,25 @@ func (p *replay) kill(c Changed) {
 
 // apply plays deltas in order, and shows note the keys that they change.
 func (p *replay) apply(ctx context.Context, store blob.Store, deltas []view.Delta, note func([]Changed)) error {
-	for some := range slices.Chunk(deltas, fetchesAtOnce) {
-		shares := make([]share, len(some))
-		var group errgroup.Group
-		for i, delta := range some {
-			group.Go(func() error { return p.fetch(ctx, store, delta, &shares[i]) })
-		}
-		if err := group.Wait(); err != nil {
+	fetch := func(ctx context.Context, delta view.Delta) (*Share, error) {
+		return ReadShare(ctx, store, delta.File, func(id view.RegionID) bool {
+			i, ok := p.trackOf[id]
+			return ok && delta.Through > p.tracks[i].base
+		})
+	}
+	return Ahead(ctx, deltas, fetchesAtOnce, fetch, func(_ view.Delta, s *Share, err error) error {
+		if err != nil {
 			return err
 		}
-		for _, s := range shares {
-			for _, batch := range s.changed {
-				note(batch)
-				for _, c := range batch {
-					p.kill(c)
-				}
-			}
-			for i := range s.sections {
-				p.add(p.trackOf[s.sections[i].Region], &s.sections[i].Block)
+		for _, batch := range s.Changed {
+			note(batch)
+			for _, c := range batch {
+				p.kill(c)
 			}
 		}
-	}
-	return nil
-}
-
-// share is what one delta holds for the regions of a replay.
-type share struct {
-	changed  [][]Changed
-	sections []Section
-}
-
-func (p *replay) fetch(ctx context.Context, store blob.Store, delta view.Delta, s *share) error {
-	file, err := OpenDelta(ctx, store, delta.File)
-	if err != nil {
-		return err
-	}
-	if err := file.Changed(ctx, func(batch []Changed) { s.changed = append(s.changed, batch) }); err != nil {
-		return err
-	}
-	wanted := func(id view.RegionID) bool {
-		i, ok := p.trackOf[id]
-		return ok && delta.Through > p.tracks[i].base
-	}
-	return file.Sections(ctx, wanted, func(id view.RegionID, b *Block) error {
-		s.sections = append(s.sections, Section{id, *b})
+		for i := range s.Sections {
+			p.add(p.trackOf[s.Sections[i].Region], &s.Sections[i].Block)
+		}
 		return nil
 	})
 }
