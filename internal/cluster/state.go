@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -25,6 +26,9 @@ const (
 	// pollEvery is how long news can take when no notice comes. It is shorter
 	// than the grace period of an old view, so a node that has lost etcd keeps up.
 	pollEvery = 1500 * time.Millisecond
+	// staleAfter is how long a node can fail to read the store, and still tell others
+	// what is new.
+	staleAfter = 2 * pollEvery
 	// storePatience bounds one round of reading.
 	storePatience = 5 * time.Second
 	catalogTopic  = "catalog"
@@ -40,6 +44,8 @@ type State struct {
 	log      *slog.Logger
 	wake     chan struct{}
 	known    atomic.Pointer[known]
+	lastRead atomic.Pointer[time.Time]                                      // when all of the store's news was last read
+	askNews  func(context.Context, protocol.AskNews) (protocol.News, error) // or nil
 
 	mu          sync.Mutex // serialises changes to known, and the subscribers' calls
 	subscribers []func(context.Context)
@@ -47,14 +53,16 @@ type State struct {
 
 // known is immutable.
 type known struct {
-	catalog *catalog.Catalog
-	views   map[catalog.ID]*view.View
+	catalog  *catalog.Catalog
+	views    map[catalog.ID]*view.View
+	replaced chan struct{} // closed when there is a newer one
 }
 
 // NewState returns a State that knows nothing until Refresh or Run.
 func NewState(store blob.Store, notices Notices, log *slog.Logger) *State {
 	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: make(chan struct{}, 1)}
-	s.known.Store(&known{&catalog.Catalog{}, map[catalog.ID]*view.View{}})
+	s.known.Store(&known{&catalog.Catalog{}, map[catalog.ID]*view.View{}, make(chan struct{})})
+	s.lastRead.Store(&time.Time{})
 	return s
 }
 
@@ -111,7 +119,7 @@ func (s *State) learnCatalog(ctx context.Context, c *catalog.Catalog) {
 	if old := s.known.Load(); c.Version > old.catalog.Version {
 		views := maps.Clone(old.views)
 		maps.DeleteFunc(views, func(id catalog.ID, _ *view.View) bool { return c.Dropped(id) })
-		s.set(ctx, &known{c, views})
+		s.set(ctx, c, views)
 		s.Poll() // for the views of new collections
 	}
 }
@@ -123,12 +131,12 @@ func (s *State) learnView(ctx context.Context, v *view.View) {
 	if have := old.views[v.Collection]; (have == nil || v.Number > have.Number) && !old.catalog.Dropped(v.Collection) {
 		views := maps.Clone(old.views)
 		views[v.Collection] = v
-		s.set(ctx, &known{old.catalog, views})
+		s.set(ctx, old.catalog, views)
 	}
 }
 
-func (s *State) set(ctx context.Context, k *known) {
-	s.known.Store(k)
+func (s *State) set(ctx context.Context, c *catalog.Catalog, views map[catalog.ID]*view.View) {
+	close(s.known.Swap(&known{c, views, make(chan struct{})}).replaced)
 	for _, f := range s.subscribers {
 		f(ctx)
 	}
@@ -137,14 +145,17 @@ func (s *State) set(ctx context.Context, k *known) {
 // Run follows the store until ctx ends.
 func (s *State) Run(ctx context.Context) error {
 	s.mu.Lock()
-	s.set(ctx, s.known.Load())
+	s.set(ctx, s.Catalog(), s.known.Load().views)
 	s.mu.Unlock()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	ledgers := map[catalog.ID]*view.Ledger{}
 	for everything, failing := true, false; ; {
 		heard, more := s.notices.Notices()
-		err := s.read(ctx, ledgers, heard, everything)
+		var err error
+		if !s.readShares(ctx, heard) {
+			err = s.read(ctx, ledgers, heard, everything)
+		}
 		if err != nil && !failing && ctx.Err() == nil {
 			s.log.Warn("cannot follow the object store", "err", err)
 		}
@@ -183,6 +194,9 @@ func (s *State) read(ctx context.Context, ledgers map[catalog.ID]*view.Ledger, h
 			s.learnView(ctx, v)
 		}
 		err = errors.Join(err, readErr)
+	}
+	if everything && err == nil {
+		s.lastRead.Store(new(time.Now()))
 	}
 	return err
 }

@@ -70,7 +70,7 @@ type Region struct {
 func (c *Console) overview(ctx context.Context) Overview {
 	o := Overview{Nodes: c.survey(ctx), Collections: []Collection{}}
 	for _, def := range c.node.State.Catalog().Collections {
-		if v := c.node.State.View(def.ID); v != nil {
+		if v := c.node.State.WholeView(ctx, def.ID); v != nil {
 			o.Collections = append(o.Collections, c.describe(ctx, o.Nodes, def, v))
 		}
 	}

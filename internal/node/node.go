@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,11 @@ func (n *node) run(ctx context.Context) error {
 	state := cluster.NewState(store, p.meta, n.log)
 	if err := n.persist(ctx, state.Refresh); err != nil {
 		return err
+	}
+	if n.has(cluster.Meta) {
+		state.ServeShares(network)
+	} else if slices.Equal(n.Roles, []string{cluster.Query}) {
+		state.AskShares(network, p.meta.Members)
 	}
 	p.network, p.state = network, state
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}

@@ -50,4 +50,6 @@ const (
 	KindRefresh transport.Kind = 51
 	// KindVitals is a call from any node's console to any node: nothing, console.Vitals.
 	KindVitals transport.Kind = 60
+	// KindNews is a call from a query node to a meta node: AskNews, News.
+	KindNews transport.Kind = 61
 )

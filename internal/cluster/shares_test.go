@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+type silence struct{}
+
+func (silence) Announce(string, uint64)                       {}
+func (silence) Notices() (map[string]uint64, <-chan struct{}) { return nil, nil }
+
+func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	store, log := blob.NewMemory(time.Now), slog.New(slog.DiscardHandler)
+	server, asker := NewState(store, silence{}, log), NewState(store, silence{}, log)
+	serverNet, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
+	must(err)
+	askerNet, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
+	must(err)
+	defer askerNet.Close()
+	server.ServeShares(serverNet)
+	asker.AskShares(askerNet, func() []meta.Member {
+		return []meta.Member{{Addr: serverNet.Self(), Roles: []string{Meta}, Alive: true}}
+	})
+
+	const id = 1
+	must(server.Update(t.Context(), func(c *catalog.Catalog) error {
+		c.Collections = append(c.Collections, &catalog.Collection{ID: id})
+		return nil
+	}))
+	first := &view.View{Collection: id, Number: 1, LastRegion: 2, Regions: []view.Region{
+		{ID: 1, File: view.FilePrefix(id, 0, 1), Owners: []transport.Addr{"another"}},
+		{ID: 2, File: view.FilePrefix(id, 0, 2), Owners: []transport.Addr{"another", askerNet.Self()}},
+	}}
+	views := view.NewLedger(store, id)
+	must(views.Publish(t.Context(), &view.View{Collection: id}, first))
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	await := func(s *State, n view.Number) *view.View {
+		for k := s.known.Load(); ; k = s.known.Load() {
+			if v := k.views[id]; v != nil && v.Number == n {
+				return v
+			}
+			<-k.replaced
+		}
+	}
+	must(server.read(ctx, map[catalog.ID]*view.Ledger{}, nil, true))
+	running.Go(func() { _ = asker.Run(ctx) })
+	if share := await(asker, 1); len(share.Regions) != 1 || share.Regions[0].ID != 2 {
+		t.Errorf("its share is %+v", share.Regions)
+	}
+
+	serverNet.Close()
+	second := *first
+	second.Number++
+	must(views.Publish(ctx, first, &second))
+	await(asker, 2)
+}
