@@ -113,3 +113,10 @@ live row, before counting regions that are held twice while they are being repla
 Every query node reads every changed key, and a compaction reads all the keys since its region's
 base. That is the cost that grows with the write rate and not with a node's share. A filter of known
 keys on each shard would keep new ones off the list.
+
+## Compactions trickle while there are searches
+
+At 11,000 queries/s on eight cores, a benchmark saw 21 regions rewritten within one interval, and its
+throughput halved. An index node runs at low priority, but each output is also loaded by two query
+nodes. While a collection is being searched the planner now runs one job for each two index nodes, and
+adds more only as the most urgent region falls overdue. A bulk load with no searches keeps them all.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// jobsPerIndexer bounds the compaction jobs running. A node with fewer cores
 	// than this refuses the excess.
 	jobsPerIndexer = 4
+	// searchedAbove is the probes a second on each query node, about 5% of a core,
+	// from which compaction gives way to searches.
+	searchedAbove = 20_000
 	// waitingPerJob bounds the finished ones that wait for a seal, whose outputs
 	// take memory on query nodes beside their inputs.
 	waitingPerJob = 3
@@ -66,21 +70,34 @@ func (p *Planner) forgetCompactions(of *cut) {
 // compact moves compactions along, and starts the most urgent if there is room.
 func (p *Planner) compact() {
 	s, slots := &p.compactions, jobsPerIndexer*len(p.indexers)
-	room := slots
+	running := 0
 	for _, c := range s.all {
 		if !c.finished {
-			room--
+			running++
 		} else if !c.ready && !c.since.IsZero() && (len(c.loading) == 0 || p.due(c.since.Add(secondLoadWait))) {
 			c.ready, p.sealing.nextPoll = true, p.now
 		}
 	}
-	if room = min(room, (1+waitingPerJob)*slots-len(s.all)); room <= 0 || len(p.healthy()) == 0 || !p.due(s.notBefore) {
+	room := min(slots-running, (1+waitingPerJob)*slots-len(s.all))
+	if room <= 0 || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
 	}
-	due := p.dueRegions()
-	for _, r := range due[:min(room, len(due))] {
+	due, urgency := p.dueRegions()
+	room = min(room, len(due), p.pace(urgency)-running)
+	for _, r := range due[:max(room, 0)] {
 		p.beginCompaction(r)
 	}
+}
+
+// pace returns how many jobs should run at once. While the collection is being
+// searched they trickle, since each also takes the query nodes' time to load its
+// output, and they speed up only as the most urgent region falls overdue.
+func (p *Planner) pace(urgency float64) int {
+	perIndexer := float64(jobsPerIndexer)
+	if p.regions.totalHeat(p.view) > searchedAbove*float64(len(p.hosts.all)) {
+		perIndexer = min(perIndexer, 0.5+jobsPerIndexer*math.Floor(8*(urgency-1))/8)
+	}
+	return int(math.Ceil(perIndexer * float64(len(p.indexers))))
 }
 
 func (p *Planner) beginCompaction(input view.Region) {

@@ -33,8 +33,9 @@ const (
 	crowdedCell, addedWhenCrowded = 4, 0.15
 )
 
-// dueRegions returns the regions that should be rewritten, most urgent first.
-func (p *Planner) dueRegions() (due []view.Region) {
+// dueRegions returns the regions that should be rewritten, most urgent first, and
+// the urgency of the first.
+func (p *Planner) dueRegions() (due []view.Region, most float64) {
 	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
 	urgency := map[view.RegionID]float64{}
 	for _, r := range p.view.Regions {
@@ -42,11 +43,11 @@ func (p *Planner) dueRegions() (due []view.Region) {
 			continue
 		}
 		if urgency[r.ID] = p.urgency(r, oldest); urgency[r.ID] >= 1 {
-			due = append(due, r)
+			due, most = append(due, r), max(most, urgency[r.ID])
 		}
 	}
 	slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(urgency[b.ID], urgency[a.ID]) })
-	return due
+	return due, most
 }
 
 // urgency is 1 or more if a region is due.
