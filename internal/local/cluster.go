@@ -114,33 +114,54 @@ func (c *Cluster) AwaitReady(ctx context.Context, nodes ...*Node) error {
 				return fmt.Errorf("%s exited before it was ready; the end of %s:\n%s", n.Name, n.log, n.LogTail())
 			case <-ctx.Done():
 				return fmt.Errorf("%s is not ready: %w; the end of %s:\n%s", n.Name, ctx.Err(), n.log, n.LogTail())
-			case <-time.After(25 * time.Millisecond):
+			case <-time.After(pollEvery):
 			}
 		}
 	}
 	return nil
 }
 
-// stopGrace is how long a node gets to stop by itself.
-const stopGrace = 5 * time.Second
+const (
+	pollEvery = 25 * time.Millisecond
+	// stopGrace is how long a node gets to stop by itself.
+	stopGrace = 5 * time.Second
+)
 
 // Stop ends every node and waits for it.
 func (c *Cluster) Stop() {
 	var wg sync.WaitGroup
 	for _, n := range c.Nodes {
-		wg.Go(func() {
-			n.Signal(syscall.SIGTERM)
-			n.Signal(syscall.SIGCONT)
-			if n.Running() {
-				select {
-				case <-n.exited:
-				case <-time.After(stopGrace):
-					n.Kill()
-				}
-			}
-		})
+		wg.Go(n.stop)
 	}
 	wg.Wait()
+}
+
+func (n *Node) stop() {
+	if !n.Running() {
+		n.stopSuccessor()
+		return
+	}
+	n.Signal(syscall.SIGTERM)
+	n.Signal(syscall.SIGCONT)
+	select {
+	case <-n.exited:
+	case <-time.After(stopGrace):
+		n.Kill()
+	}
+}
+
+// stopSuccessor ends the process that somebody else started from the node's Argv,
+// if there is one. Left running, it would keep the cluster from resuming.
+func (n *Node) stopSuccessor() {
+	ctx, cancel := context.WithTimeout(context.Background(), stopGrace)
+	defer cancel()
+	for {
+		status, err := n.Status(ctx)
+		if err != nil || status.Dir != n.Dir || syscall.Kill(status.PID, syscall.SIGTERM) != nil {
+			return
+		}
+		time.Sleep(pollEvery)
+	}
 }
 
 // Running reports whether the node's process is alive, if only paused.

@@ -77,7 +77,7 @@ func (n *node) administer(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) status() protocol.Status {
-	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, PID: os.Getpid(), Cores: runtime.GOMAXPROCS(0), LeaderOf: []string{}}
+	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: runtime.GOMAXPROCS(0), LeaderOf: []string{}}
 	if n.has(cluster.Gateway) {
 		status.API = n.publicAPI()
 	}

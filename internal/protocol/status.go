@@ -5,6 +5,7 @@ type Status struct {
 	Name  string   `json:"name"`
 	Roles []string `json:"roles"`
 	Addr  string   `json:"addr"`
+	Dir   string   `json:"dir"`
 	PID   int      `json:"pid"`
 	// Cores is how many the node may keep busy.
 	Cores int `json:"cores"`
