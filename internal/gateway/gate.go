@@ -50,10 +50,11 @@ func (g *gate) enter(ctx context.Context) error {
 	if !<-turn {
 		return errCrowded
 	}
-	if ctx.Err() != nil {
+	err := ctx.Err() // once only: a turn would be lost if ctx ended between two looks
+	if err != nil {
 		g.leave()
 	}
-	return ctx.Err()
+	return err
 }
 
 func (g *gate) leave() { g.pass(time.Duration(elapsed())) }

@@ -57,8 +57,10 @@ func (v *heldView) Retag(hint schema.Tag, vec []float32) schema.Tag {
 func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
 	cells := v.grown[i].Load()
 	if cells == nil || cells.Segment() != mirror {
-		cells = growing.NewCells(mirror, v.Frontier, v)
-		v.grown[i].Store(cells)
+		old := cells
+		if cells = growing.NewCells(mirror, v.Frontier, v); !v.grown[i].CompareAndSwap(old, cells) {
+			return v.filed(i, mirror) // searches that race must share one, or each would file every row
+		}
 	}
 	return cells
 }

@@ -101,7 +101,10 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 	}
 	results := make([]read.Result, len(s.mask.shards))
 	for i, shard := range s.mask.shards {
-		var err error
+		err := ctx.Err() // a long backlog is not worth reading for a caller that has left
+		if err != nil {
+			return nil, err
+		}
 		if cells == nil {
 			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
 		} else {

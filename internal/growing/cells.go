@@ -47,6 +47,7 @@ type filed struct {
 
 // NewCells returns an index of the rows of s above frontier.
 func NewCells(s *Segment, frontier hlc.Timestamp, tagger Tagger) *Cells {
+	s.retagged.forget(frontier)
 	return &Cells{segment: s, frontier: frontier, tagger: tagger, through: frontier, rows: make([]filed, 1)}
 }
 
@@ -113,12 +114,8 @@ func (x *Cells) catchUp(through hlc.Timestamp) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, c := range x.segment.since(x.through) {
-		for i := range c.Rows.Len() {
-			f := filed{vector: c.Rows.Row(i).Vector, change: c, row: int32(i)}
-			if c.Tags != nil {
-				f.cell = c.Tags[i]
-			}
-			f.cell = x.tagger.Retag(f.cell, f.vector)
+		for i, cell := range x.segment.retagged.tags(c, x.tagger) {
+			f := filed{vector: c.Rows.Row(i).Vector, cell: cell, change: c, row: int32(i)}
 			last := &x.last[chain(f.cell)]
 			f.prev, *last = *last, int32(len(x.rows))
 			x.rows = append(x.rows, f)

@@ -35,6 +35,8 @@ func (c *Change) Decode(r *codec.Reader) {
 
 // Segment is a growing segment. It has one writer and any number of readers.
 type Segment struct {
+	retagged retagged
+
 	mu            sync.RWMutex // guards the fields below, but not what a Change holds
 	floor, newest hlc.Timestamp
 	changes       []*Change // by rising time; never overwritten, so a slice of it is a snapshot

@@ -132,3 +132,36 @@ func TestCellsHoldTheLiveRowsFiledThere(t *testing.T) {
 		}
 	}
 }
+
+// oneRegion is a view with a single region. It counts the rows that it has to route.
+type oneRegion struct {
+	id     uint32
+	routed *int
+}
+
+func (v oneRegion) Retag(hint schema.Tag, _ []float32) schema.Tag {
+	if hint.Region != v.id {
+		*v.routed++
+	}
+	return schema.Tag{Region: v.id}
+}
+
+func TestARowIsRoutedOncePerRewriteOfItsRegion(t *testing.T) {
+	const newest = 50
+	rng, s, rows := rand.New(rand.NewPCG(3, 3)), New(0), 0
+	for now := hlc.Timestamp(1); now <= newest; now++ {
+		c := randomChange(rng, now)
+		s.Append(c)
+		rows += c.Rows.Len()
+	}
+	routed := 0
+	for _, region := range []uint32{7, 7, 7, 8, 8} { // five views, and two rewrites
+		q := &read.Request{Vector: []float32{0}, Limit: testKeys}
+		if got, err := NewCells(s, 0, oneRegion{region, &routed}).Nearest(newest, []schema.Tag{{Region: region}}, 1, q); err != nil || len(got.Hits) == 0 {
+			t.Fatalf("got %v, %v", got, err)
+		}
+	}
+	if routed != 2*rows {
+		t.Errorf("%d rows were routed %d times", rows, routed)
+	}
+}
