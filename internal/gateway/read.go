@@ -59,8 +59,11 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 			return Answer{}, g.explain(id, err)
 		}
 		answer, err := c.answer(ctx, at, q)
-		if err == nil {
-			err = c.logs.Check(at)
+		if err == nil && c.logs.Check(at) != nil {
+			// The read takes longer than its bound, as an exact search may. A snapshot
+			// from after it arrived satisfies any bound, however long it takes.
+			q.Freshness.Level = snapshot.Strong
+			continue
 		}
 		if err == nil {
 			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
