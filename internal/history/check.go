@@ -44,6 +44,7 @@ func Check(h *History) *Report {
 		r.Faults = append(r.Faults, FaultGaps{fault.Name, gaps})
 		f.checkAcknowledgements(fault, calls)
 		f.checkRecovery(fault, gaps)
+		f.checkWaits(fault, calls)
 	}
 	r.Violations = f.violations
 	slices.SortStableFunc(r.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })

@@ -114,3 +114,15 @@ func (f *findings) checkRecovery(fault Fault, gaps Gaps) {
 		}
 	}
 }
+
+// checkWaits holds each query to the same limits. A gap ends when any later probe
+// succeeds, so it does not show the few queries that are stuck on one node.
+func (f *findings) checkWaits(fault Fault, calls []*Call) {
+	for _, c := range calls {
+		covered := c.isRead() && !c.Audit && (c.Level == Strong || c.Level == Bounded && c.Bound == 0)
+		during := fault.Single && c.Sent >= fault.From && c.Sent <= fault.Healed && !slices.Contains(fault.Gateways, c.Gateway)
+		if limit := recoveryLimits[c.service()]; covered && during && c.Returned-c.Sent > limit {
+			f.report(Recovery, c, "waited longer than %v during %q", limit, fault.Name)
+		}
+	}
+}
