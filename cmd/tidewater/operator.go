@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/backup"
 	"github.com/parcelbright/tidewater/internal/cluster"
@@ -16,13 +15,13 @@ import (
 
 // operate gives cmd a --node flag, and has it run with a client of that node.
 func operate(cmd *cobra.Command, run func(node admin.Client, args []string) error) {
-	url := cmd.Flags().String("node", "http://127.0.0.1:7531", "the status URL of any node of the cluster")
+	node := cmd.Flags().String("node", "http://127.0.0.1:7531", nodeHelp)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		caller, err := access.CallerFromEnv()
+		url, caller, err := locate(*node)
 		if err != nil {
 			return err
 		}
-		return run(admin.NewClient(*url, caller), args)
+		return run(admin.NewClient(url, caller), args)
 	}
 }
 

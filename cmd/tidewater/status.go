@@ -27,7 +27,7 @@ func statusCommand() *cobra.Command {
 			return printOverview(cmd.OutOrStdout(), o)
 		},
 	}
-	cmd.Flags().StringVar(&node, "node", "http://127.0.0.1:7531", "the status URL of any node, or the folder of a local cluster")
+	cmd.Flags().StringVar(&node, "node", "http://127.0.0.1:7531", nodeHelp)
 	return cmd
 }
 
@@ -35,6 +35,9 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tSTATE")
 	for _, n := range o.Nodes {
+		if n.Drained {
+			n.State += ", drained"
+		}
 		if n.Vitals != nil && n.Vitals.Coordinator {
 			n.State += ", coordinating"
 		}

@@ -34,8 +34,9 @@ type Overview struct {
 // Node is one member.
 type Node struct {
 	meta.Member
-	State  string  `json:"state"`  // "ready", "catching up", "silent", "dead", or "alive" if not asked
-	Vitals *Vitals `json:"vitals"` // nil unless it answered
+	State   string  `json:"state"`  // "ready", "catching up", "silent", "dead", or "alive" if not asked
+	Vitals  *Vitals `json:"vitals"` // nil unless it answered
+	Drained bool    `json:"drained"`
 }
 
 // Collection is one collection's two sides.
@@ -86,7 +87,7 @@ func (c *Console) survey(ctx context.Context) []Node {
 	var asking sync.WaitGroup
 	for i, m := range members {
 		n := &nodes[i]
-		if *n = (Node{Member: m, State: "dead"}); m.Alive {
+		if *n = (Node{Member: m, State: "dead", Drained: c.node.State.Catalog().Drains(m.Addr)}); m.Alive {
 			n.State = "alive"
 		}
 		if len(members) > askAllUpTo && !m.Has(cluster.Gateway) && !m.Has(cluster.Stream) && !m.Has(cluster.Meta) {

@@ -32,7 +32,7 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 	admin := http.NewServeMux()
-	admin.HandleFunc("/admin/", n.administer)
+	admin.Handle("/admin/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.admin.ServeHTTP(w, r) }))
 	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -66,14 +66,6 @@ func (n *node) onceStarted(serve func(*parts, http.ResponseWriter, *http.Request
 func members(p *parts, w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(p.meta.Members()) // fails only if the asker has gone
-}
-
-func (n *node) administer(w http.ResponseWriter, r *http.Request) {
-	if p := n.parts.Load(); p != nil {
-		p.admin.ServeHTTP(w, r)
-		return
-	}
-	http.Error(w, "this node is still starting", http.StatusServiceUnavailable)
 }
 
 func (n *node) status() protocol.Status {
