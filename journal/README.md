@@ -22,3 +22,4 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Snapshots and ticks](snapshots-and-ticks.md)
 - [Takedown leases](takedown-leases.md)
 - [Messages between nodes](transport.md)
+- [Backups, takedowns and erasure](backups-and-erasure.md)

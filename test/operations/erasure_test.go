@@ -30,8 +30,8 @@ func (s *site) holding(marks ...[]byte) (files []string) {
 	return files
 }
 
-// One row in thousands is too few for any other trigger of compaction, and
-// nothing is written after the delete.
+// In the idle collection two rows in thousands are too few for any other trigger of
+// compaction, and nothing is written after their delete. The busy one never rests.
 func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for three minutes")
@@ -57,6 +57,13 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 	}
 	insert(batch...)
 	insert(marked("the new row", 0.321))
+	busy := s.create("busy")
+	s.fill(busy, 3000)
+	s.churn(busy, 3000)
+	r := marked("the busy row", 0.213)
+	_, err = busy.Insert(t.Context(), client.Row[int64]{Key: -1, Vector: r.Vector, Fields: r.Fields})
+	s.check(err)
+	s.check(busy.Flush(t.Context()))
 	before := strings.Join(s.holding(marks...), " ")
 	for _, kind := range []string{".wal", ".seal", ".delta", ".base", ".originals"} {
 		if !strings.Contains(before, kind) {
@@ -66,6 +73,8 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 
 	began := time.Now()
 	_, err = c.Delete(t.Context(), "the key of the old row", "the key of the new row")
+	s.check(err)
+	_, err = busy.Delete(t.Context(), -1)
 	s.check(err)
 	last := map[string]time.Duration{}
 	s.until(eraseWithin, func() []string {

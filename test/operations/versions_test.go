@@ -34,7 +34,8 @@ func TestFilesOfAnUnknownVersionAreRefusedByName(t *testing.T) {
 	}
 	refused(segment.ReadSeal(ctx, store, "S"))
 	refused(segment.OpenBase(ctx, store, "B"))
-	refused(segment.OpenDelta(ctx, store, "D"))
+	_, _, err := segment.MergeDeltas(ctx, store, nil, []view.Delta{{File: "D"}})
+	refused(nil, err)
 
 	check(blob.NewLedger(store, "catalog/").Publish(ctx, 1, []byte(`{"Format": 2}`)))
 	refused(catalog.NewLedger(store).Latest(ctx))

@@ -1,0 +1,97 @@
+# Prometheus rules for Tidewater. Scrape every node's /metrics as job "tidewater".
+# The promise label is a number in the list of promises; operations.md says what to do.
+groups:
+  - name: tidewater
+    rules:
+      - alert: NodeDown
+        expr: up{job="tidewater"} == 0
+        for: 1m
+        labels: {severity: warning, promise: "9"}
+        annotations: {summary: "{{ $labels.instance }} is down"}
+
+      - alert: LogReplicaMissing # the 3 is --log-replicas
+        expr: count by (shard) (tidewater_stream_tick_age_seconds < 5) < 3
+        for: 2m
+        labels: {severity: warning, promise: "1"}
+        annotations: {summary: "Shard {{ $labels.shard }} has only {{ $value }} current replicas"}
+
+      - alert: ShardStalled
+        expr: min by (shard) (tidewater_stream_tick_age_seconds) > 3
+        for: 15s
+        labels: {severity: critical, promise: "5"}
+        annotations: {summary: "Shard {{ $labels.shard }} commits nothing, and refuses writes"}
+
+      - alert: ReplicaBehind
+        expr: tidewater_stream_tick_age_seconds > 5 and on (shard) min by (shard) (tidewater_stream_tick_age_seconds) < 3
+        for: 2m
+        labels: {severity: warning, promise: "10"}
+        annotations: {summary: "{{ $labels.instance }} has not caught up with {{ $labels.shard }}"}
+
+      - alert: ReadsFailing # a read that cannot be as fresh as it asked fails, and is never wrong
+        expr: >
+          sum(rate(tidewater_api_failures_total{method=~"Search|Query", code=~"unavailable|overloaded|not served here|internal error"}[2m]))
+          > 0.01 * sum(rate(tidewater_api_seconds_count{method=~"Search|Query"}[2m]))
+        for: 1m
+        labels: {severity: critical, promise: "2"}
+        annotations: {summary: Over 1% of reads fail}
+
+      - alert: WritesFailing
+        expr: >
+          sum(rate(tidewater_api_failures_total{method=~"Insert|Upsert|Delete", code=~"unavailable|overloaded|outcome unknown|internal error"}[2m]))
+          > 0.01 * sum(rate(tidewater_api_seconds_count{method=~"Insert|Upsert|Delete"}[2m]))
+        for: 1m
+        labels: {severity: critical, promise: "9"}
+        annotations: {summary: Over 1% of writes fail}
+
+      - alert: SnapshotsOld
+        expr: histogram_quantile(0.99, rate(tidewater_snapshot_age_seconds_bucket[2m])) > 1
+        for: 2m
+        labels: {severity: warning, promise: "3"}
+        annotations: {summary: "Reads at {{ $labels.instance }} are near the 2 s bound"}
+
+      - alert: DuplicateRows
+        expr: increase(tidewater_merge_duplicates_total[10m]) > 0
+        labels: {severity: critical, promise: "4"}
+        annotations: {summary: "{{ $labels.instance }} met a row twice, which is a bug"}
+
+      - alert: TakedownsSlow
+        expr: histogram_quantile(0.99, rate(tidewater_stream_delete_wait_seconds_bucket[2m])) > 0.5
+        for: 3m
+        labels: {severity: warning, promise: "6"}
+        annotations: {summary: "Deletes at {{ $labels.instance }} wait for a slow gateway"}
+
+      - alert: RegionsNotServed
+        expr: tidewater_query_regions{state="missing"} > 0 or tidewater_view_lag > 30
+        for: 5m
+        labels: {severity: warning, promise: "7"}
+        annotations: {summary: "A copy of {{ $labels.collection }} is not keeping up with its views"}
+
+      - alert: LoneRegions
+        expr: tidewater_view_lone_regions > 0
+        for: 5m
+        labels: {severity: warning, promise: "9"}
+        annotations: {summary: "{{ $value }} regions of {{ $labels.collection }} have one copy"}
+
+      - alert: RecallLow # the gauge is 0 until a search has been sampled
+        expr: 0 < tidewater_search_recall < 0.95
+        for: 10m
+        labels: {severity: warning, promise: "8"}
+        annotations: {summary: "Recall at {{ $labels.instance }} may be as low as {{ $value }}"}
+
+      - alert: BacklogGrowing # inserts are refused at 256 MiB
+        expr: max by (shard) (tidewater_stream_backlog_bytes) > 128 * 2^20
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Sealing is not keeping up with {{ $labels.shard }}"}
+
+      - alert: StoreFailing
+        expr: sum by (instance) (rate(tidewater_blob_requests_total{result="error"}[2m])) > 0.1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot use the object store"}
+
+      - alert: ErasureLate # rewriting begins at half the limit
+        expr: tidewater_view_unerased_age_seconds > on (instance) group_left 0.75 * tidewater_coordinator_erase_within_seconds
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Deleted rows of {{ $labels.collection }} may outstay their limit"}

@@ -1,0 +1,63 @@
+# Backups, takedowns and erasure
+
+Three wishes pull against each other. A backup needs old files to stay, erasure needs them to go, and
+a restore must know what was erased. I built one design for each. The alternatives below were weighed
+on paper and not measured.
+
+## One timestamp
+
+A published view is already a snapshot, but its files are deleted about ten seconds after it is
+replaced. Pinning that view alone needs a handshake with a collector that may have already chosen what
+to delete, and a retry when it loses. Instead a reader writes an empty *hold* file, and only then reads
+the newest view. A collector that sees a hold does nothing; one that missed it had chosen a view no
+newer than the reader's, and so spares its files. The hold lies in the folder that the collector lists
+anyway, so it costs no request, and its name has an expiry, so a dead reader cannot stop erasure for long.
+The price is that all garbage waits while a backup runs.
+
+Copying the view's files would be quicker than writing Parquet, but they hold dead rows, which would
+then be in backups made *after* their takedown. Parquet also makes a restore just an import with a
+filter, and lets other programs read a backup. The cost is that a restore indexes everything again.
+
+## What was deleted since
+
+- *The deltas* list changed keys, but do not tell a delete from an insert, and must go to erase those keys.
+- *Comparing with the live collection* needs no record at all. It fails after a drop, which is when
+  people restore, and it brings back a taken-down listing whose key was used again.
+- *A record of its own* is what I built. The stream node writes it beside each seal file, because only
+  there is a delete followed by an insert still visible. That is one more small put for each shard
+  and seal, in parallel, and none if there was no delete. Nothing is added to the path of a write.
+
+It holds 16 bytes of SHA-256 and not the key, or it would defeat erasure. It is filed by name and not
+by ID, so that it outlives a drop and goes on after a restore. It is kept for 7 days; at 5,000 deletes a
+second that would be about 50 GB, which is why it is not longer. Each backup copies the part since the
+last, so the chain reaches further back, and survives the cluster.
+
+## Erasure
+
+One delete among thousands of rows met no trigger, and stayed for ever. Rewriting only the region that
+holds it is not enough: its key is in a delta, which stays until every region has passed it. So each
+delta now says when its earliest change was, and at half the limit all older regions are rewritten.
+The deadline is in the view, so a new coordinator keeps it. Compaction's own deltas have no changes,
+so an idle collection comes to rest; a test checks that.
+
+With a limit of 5 minutes, on real processes, the marker was last seen in a seal file after 9 s, a log
+after 32 s, a query node's cache after 152 s, a base file after 154 s and a delta after 159 s.
+
+## Under load
+
+One run, on a shared machine at load 125, with 500,000 rows of 128 dimensions and the benchmark at 300
+queries a second. During it I made two backups to SeaweedFS and an export, and drained a stream node
+(7 s) and a query node (5 s; both include 4 s of waiting to be sure). None of 27,063 calls failed or
+was wrong. The p99 of writes was about 12 ms in most 5 s steps, but 180 and 117 ms in two, at about the
+ends of the first backup and of the export; I did not find out whether that was their syncs on the shared
+disk. The run missed the benchmark's condition that compaction run in the window, as it would at that rate.
+
+| | Seconds | Rows a second |
+|---|---|---|
+| Backup to S3 | 12.5 | 41,000 |
+| Export | 8.8 | 58,000 |
+| Restore from S3, leaving out 9,249 later deletes (no other load) | 13.5 | 37,000 |
+| Import (no other load) | 12.4 | 42,000 |
+
+The benchmark's own loader did 178,000 rows a second. An import has one batch in flight, to keep the
+file's order, and nothing here has been tuned. Files were exchanged both ways with pyarrow by hand.
