@@ -7,7 +7,6 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -21,7 +20,7 @@ const (
 	defaultPartition = "_default"
 )
 
-func checkDatabase(ctx context.Context, request proto.Message) error {
+func checkDatabase(ctx context.Context, request any) error {
 	name := ""
 	if r, ok := request.(interface{ GetDbName() string }); ok {
 		name = r.GetDbName()

@@ -140,10 +140,7 @@ func readSize(stream wire) (int64, error) {
 
 // failed returns a reply that holds nothing but err.
 func (e *endpoint) failed(err error) proto.Message {
-	code := failure.CodeOf(err)
-	e.server.failures.WithLabelValues(e.name, code.Error()).Inc()
-	e.server.log.Debug("call failed", "method", e.name, "error", err)
-
+	e.server.countFailure(e.name, err)
 	status := statusOf(err, e.changes)
 	field := e.reply.Descriptor().Fields().ByName("status")
 	if field == nil {
@@ -152,6 +149,11 @@ func (e *endpoint) failed(err error) proto.Message {
 	reply := e.reply.New()
 	reply.Set(field, protoreflect.ValueOfMessage(status.ProtoReflect()))
 	return reply.Interface()
+}
+
+func (s *server) countFailure(method string, err error) {
+	s.failures.WithLabelValues(method, failure.CodeOf(err).Error()).Inc()
+	s.log.Debug("call failed", "method", method, "error", err)
 }
 
 func decode(body []byte, into proto.Message) error {

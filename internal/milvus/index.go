@@ -40,20 +40,27 @@ func parseMetric(name string) (vector.Metric, error) {
 }
 
 func (s *server) createIndex(ctx context.Context, r *milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
-	if proto.Size(r) > maxDefinition {
-		return nil, invalid("the index's parameters are over the limit of %d bytes", maxDefinition)
-	}
-	params := make(map[string]string)
-	if err := s.eachParam(r.ExtraParams, func(p param) error { params[p.key] = p.value; return nil }); err != nil {
-		return nil, err
-	}
-	params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
-		return c.addIndex(cmp.Or(r.IndexName, r.FieldName), index{Field: r.FieldName, Params: maps.Clone(params)})
-	})
+	return success, s.alter(ctx, r.CollectionName, func(c *collection) error { return s.addIndexes(c, r) })
 }
 
-// addIndex edits a definition that is being altered.
+// addIndexes edits a definition that is being created or altered.
+func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequest) error {
+	for _, r := range requests {
+		if proto.Size(r) > maxDefinition {
+			return invalid("the index's parameters are over the limit of %d bytes", maxDefinition)
+		}
+		params := make(map[string]string)
+		if err := s.eachParam(r.ExtraParams, func(p param) error { params[p.key] = p.value; return nil }); err != nil {
+			return err
+		}
+		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
+		if err := c.addIndex(cmp.Or(r.IndexName, r.FieldName), index{Field: r.FieldName, Params: params}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *collection) addIndex(name string, x index) (err error) {
 	types := scalarIndexes
 	if x.Field == c.Schema.Vector {
@@ -78,7 +85,7 @@ func (c *collection) addIndex(name string, x index) (err error) {
 		}
 	}
 	note, err := json.Marshal(x)
-	c.Notes[noteIndex+name] = string(note)
+	c.indexes[name], c.Notes[noteIndex+name] = x, string(note)
 	return err
 }
 

@@ -26,6 +26,11 @@ import (
 const maxDefinition = 64 << 10
 
 func (s *server) createCollection(ctx context.Context, r *milvuspb.CreateCollectionRequest) (*commonpb.Status, error) {
+	return s.createIndexed(ctx, r, nil)
+}
+
+// createIndexed creates a collection and its indexes in one step.
+func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollectionRequest, indexes []*milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
 	declared, err := declaredSchema(r)
 	if err != nil {
 		return nil, err
@@ -42,12 +47,18 @@ func (s *server) createCollection(ctx context.Context, r *milvuspb.CreateCollect
 		noteSchema: string(note), noteLevel: r.ConsistencyLevel.String(),
 		noteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10),
 	}
+	c, err := newCollection(&def)
+	if err == nil {
+		err = s.addIndexes(c, indexes...)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if err := s.gateway.Create(ctx, def, int(r.ShardsNum)); !errors.Is(err, failure.Exists) {
 		return success, err
 	}
 	// Creating the same collection twice succeeds, so that it is safe to retry.
-	c, err := s.collection(ctx, r.CollectionName)
-	if err != nil {
+	if c, err = s.collection(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}
 	wanted := &schemapb.CollectionSchema{}
@@ -55,7 +66,10 @@ func (s *server) createCollection(ctx context.Context, r *milvuspb.CreateCollect
 		c.level != r.ConsistencyLevel || r.ShardsNum != 0 && int(r.ShardsNum) != len(c.Shards) {
 		return nil, failure.Exists.Errorf("collection %q was created with different parameters", c.Name)
 	}
-	return success, nil
+	if len(indexes) > 0 {
+		err = s.alter(ctx, c.Name, func(c *collection) error { return s.addIndexes(c, indexes...) })
+	}
+	return success, err
 }
 
 func declaredSchema(r *milvuspb.CreateCollectionRequest) (*schemapb.CollectionSchema, error) {
@@ -178,16 +192,23 @@ func (s *server) loadingProgress(ctx context.Context, r *milvuspb.GetLoadingProg
 }
 
 func (s *server) loadState(ctx context.Context, r *milvuspb.GetLoadStateRequest) (*milvuspb.GetLoadStateResponse, error) {
-	reply := &milvuspb.GetLoadStateResponse{Status: success, State: commonpb.LoadState_LoadStateLoaded}
+	reply := &milvuspb.GetLoadStateResponse{Status: success}
 	switch c, err := s.collection(ctx, r.CollectionName); {
 	case errors.Is(err, failure.NotFound):
 		reply.State = commonpb.LoadState_LoadStateNotExist
 	case err != nil:
 		return nil, err
-	case c.released:
-		reply.State = commonpb.LoadState_LoadStateNotLoad
+	default:
+		reply.State = c.loadState()
 	}
 	return reply, checkScope("", r.PartitionNames...)
+}
+
+func (c *collection) loadState() commonpb.LoadState {
+	if c.released {
+		return commonpb.LoadState_LoadStateNotLoad
+	}
+	return commonpb.LoadState_LoadStateLoaded
 }
 
 func (s *server) statistics(ctx context.Context, r *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {

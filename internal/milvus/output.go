@@ -109,9 +109,7 @@ func (o *output) vectorsOf(hits []read.Hit) *schemapb.VectorField {
 	for i := range hits {
 		floats = append(floats, hits[i].Vector...)
 	}
-	return &schemapb.VectorField{
-		Dim: int64(o.Schema.Dim), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}},
-	}
+	return vectorColumn(o.Schema.Dim, floats)
 }
 
 func (o *output) value(f *field, row schema.Row) schema.Value {

@@ -16,6 +16,8 @@ import (
 
 const countField = "count(*)"
 
+func isCount(field string) bool { return strings.EqualFold(strings.TrimSpace(field), countField) }
+
 // query returns rows in the order of their keys, or counts them. A get is a
 // query whose filter lists keys.
 func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
@@ -38,7 +40,7 @@ func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(r.OutputFields, func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), countField) }) {
+	if !slices.ContainsFunc(r.OutputFields, isCount) {
 		return s.scan(ctx, c, freshness, read.Request{Filter: which}, r.OutputFields, o)
 	}
 	if len(r.OutputFields) > 1 || o.limit != unset || o.offset != 0 {

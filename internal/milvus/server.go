@@ -1,5 +1,5 @@
-// Package milvus serves Milvus's gRPC protocol on top of a gateway, so that
-// stock clients work unchanged. docs/compatibility.md lists what it covers.
+// Package milvus serves Milvus's gRPC and REST protocols on top of a gateway, so
+// that stock clients work unchanged. docs/compatibility.md lists what it covers.
 //
 // Invariant: a request is checked in full before any of it is applied, and is
 // either honoured or answered with a Status that says why not. Nothing that
@@ -10,13 +10,12 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/parcelbright/tidewater/internal/access"
@@ -89,12 +88,14 @@ func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometh
 
 // Serve answers clients on listener until ctx ends, and then returns nil.
 func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer) error {
-	creds := insecure.NewCredentials()
-	if guard != nil {
-		creds = credentials.NewTLS(guard.Public())
-	}
+	s, shared := newServer(g, guard, log, metrics), newPort(ctx, listener.Addr(), guard.Public())
+	var rest sync.WaitGroup
+	rest.Go(func() { s.serveREST(shared) })
+	defer rest.Wait()
+	defer shared.Close()
+
 	rpc := grpc.NewServer(
-		grpc.Creds(creds),
+		grpc.Creds(shared),
 		// Stock clients ping idle connections every 5 or 10 s, which gRPC's default
 		// policy punishes. Our own pings free what a vanished client holds.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -109,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.
 		grpc.UnknownServiceHandler(refuseUnknown),
 		grpc.WaitForHandlers(true),
 	)
-	rpc.RegisterService(newServer(g, guard, log, metrics).service(), nil)
+	rpc.RegisterService(s.service(), nil)
 
 	served := make(chan error, 1)
 	go func() { served <- rpc.Serve(listener) }()

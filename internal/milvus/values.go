@@ -87,6 +87,10 @@ func columnOf(values []schema.Value, t schema.Type) *schemapb.ScalarField {
 	return column
 }
 
+func vectorColumn(dim int, floats []float32) *schemapb.VectorField {
+	return &schemapb.VectorField{Dim: int64(dim), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}}
+}
+
 // idsOf lists keys of type t, taking one from each item.
 func idsOf[T any](t schema.Type, items []T, key func(T) schema.Key) *schemapb.IDs {
 	if t == schema.String {

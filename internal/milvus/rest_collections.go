@@ -1,0 +1,115 @@
+package milvus
+
+import (
+	"context"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+)
+
+func (s *server) restDrop(ctx context.Context, r inCollection) (restReply, error) {
+	return done(s.dropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: r.CollectionName}))
+}
+
+func (s *server) restLoad(ctx context.Context, r inCollection) (restReply, error) {
+	return done(s.loadCollection(ctx, &milvuspb.LoadCollectionRequest{CollectionName: r.CollectionName}))
+}
+
+func (s *server) restRelease(ctx context.Context, r inCollection) (restReply, error) {
+	return done(s.releaseCollection(ctx, &milvuspb.ReleaseCollectionRequest{CollectionName: r.CollectionName}))
+}
+
+func (s *server) restFlush(ctx context.Context, r inCollection) (restReply, error) {
+	return done(s.flush(ctx, &milvuspb.FlushRequest{CollectionNames: []string{r.CollectionName}}))
+}
+
+func (s *server) restHas(ctx context.Context, r inCollection) (restReply, error) {
+	reply, err := s.hasCollection(ctx, &milvuspb.HasCollectionRequest{CollectionName: r.CollectionName})
+	return restReply{Data: record{"has": reply.GetValue()}}, err
+}
+
+func (s *server) restList(ctx context.Context, _ inDatabase) (restReply, error) {
+	reply, err := s.showCollections(ctx, &milvuspb.ShowCollectionsRequest{})
+	return restReply{Data: append([]string{}, reply.GetCollectionNames()...)}, err
+}
+
+func (s *server) restStatistics(ctx context.Context, r inCollection) (restReply, error) {
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return restReply{}, err
+	}
+	rows, err := s.liveRows(ctx, c)
+	return restReply{Data: record{"rowCount": rows}}, err
+}
+
+func (s *server) restLoadState(ctx context.Context, r struct {
+	inCollection
+	PartitionNames []string
+}) (restReply, error) {
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return restReply{}, err
+	}
+	state := record{"loadState": c.loadState().String()}
+	if !c.released {
+		state["loadProgress"] = 100
+	}
+	return restReply{Data: state}, checkScope("", r.PartitionNames...)
+}
+
+func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, error) {
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return restReply{}, err
+	}
+	fields := make([]record, len(c.declared.Fields))
+	for i, f := range c.declared.Fields {
+		fields[i] = record{
+			"id": f.FieldID, "name": f.Name, "type": f.DataType.String(), "description": f.Description,
+			"primaryKey": f.IsPrimaryKey, "autoId": f.AutoID, "nullable": f.Nullable, "partitionKey": false, "clusteringKey": false,
+			"params": convert(f.TypeParams, pairRecord),
+		}
+		if placed := c.fields[i]; !placed.fallback.Null() {
+			fields[i]["defaultValue"] = spellerOf(ctx).spell(placed.fallback, placed.Type)
+		}
+	}
+	return restReply{Data: record{
+		"collectionName": c.Name, "collectionID": c.ID, "description": c.declared.Description,
+		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields,
+		"indexes": convert(c.indexNames("", ""), c.indexRecord), "load": c.loadState().String(),
+		"shardsNum": len(c.Shards), "partitionsNum": 1, "consistencyLevel": c.level.String(),
+		"aliases": []string{}, "properties": convert(c.declared.Properties, pairRecord),
+	}}, nil
+}
+
+func pairRecord(p *commonpb.KeyValuePair) record { return record{"key": p.Key, "value": p.Value} }
+
+func (c *collection) indexRecord(name string) record {
+	x := c.indexes[name]
+	return record{"indexName": name, "fieldName": x.Field, "indexType": x.Params["index_type"], "metricType": x.Params["metric_type"]}
+}
+
+func (s *server) restListIndexes(ctx context.Context, r inCollection) (restReply, error) {
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return restReply{}, err
+	}
+	return restReply{Data: append([]string{}, c.indexNames("", "")...)}, nil
+}
+
+func (s *server) restDescribeIndex(ctx context.Context, r struct {
+	inCollection
+	IndexName string
+}) (restReply, error) {
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return restReply{}, err
+	}
+	reply, err := s.describeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: c.Name, IndexName: r.IndexName})
+	return restReply{Data: convert(reply.GetIndexDescriptions(), func(d *milvuspb.IndexDescription) record {
+		x := c.indexRecord(d.IndexName)
+		x["totalRows"], x["indexedRows"], x["pendingRows"] = d.TotalRows, d.IndexedRows, d.PendingIndexRows
+		x["indexState"], x["failReason"] = d.State.String(), ""
+		return x
+	})}, err
+}

@@ -1,0 +1,296 @@
+package milvus
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/grpc"
+
+	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// post calls a route. In body, a leading "{@" opens an object that names the stub's collection.
+func post(t testing.TB, s *server, route, body string, headers ...string) (status int, reply restReply) {
+	body = strings.Replace(body, "{@", `{"collectionName":"items",`, 1)
+	request := httptest.NewRequest("POST", restPrefix+route, strings.NewReader(body))
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	recorder := httptest.NewRecorder()
+	s.restHandler().ServeHTTP(recorder, request)
+	if err := json.Unmarshal(recorder.Body.Bytes(), &reply); err != nil && recorder.Code != http.StatusForbidden {
+		t.Fatalf("%v in %s", err, recorder.Body)
+	}
+	return recorder.Code, reply
+}
+
+var restRefusals = []struct{ route, body, words string }{
+	{"entities/hybrid_search", `{}`, "not supported"},
+	{"entities/search?limit=1", `{@"data":[[1,2]]}`, "URL"},
+	{"entities/search", `{@"data":[[1,2]],"groupingField":"n"}`, `"groupingField" is not supported`},
+	{"entities/search", `{@"data":[[1,2]],"searchParams":{"params":{"exakt":true}}}`, "exakt"},
+	{"entities/search", `{@"data":[[1,2]],"searchParams":{"metricType":"IP"}}`, "metric type not match"},
+	{"entities/search", `{@"data":[[1,2]],"consistencyLevel":"strong"}`, "no consistency level"},
+	{"entities/search", `{@"data":[[1,2]],"dbName":"other"}`, "database"},
+	{"entities/search", `{@"data":[[1,2]],"partitionNames":["p"]}`, "partition"},
+	{"entities/search", `{@"data":[[1,2]],"limit":0}`, "limit"},
+	{"entities/search", `{@"data":[[1,null]]}`, "not a vector"},
+	{"entities/search", `{@"data":[[1,1e39]]}`, "not a vector"},
+	{"entities/search", `{@"data":[[1]]}`, "dimension"},
+	{"entities/search", `{@"data":[]} {}`, "more after"},
+	{"entities/query", `{@"filter":"id in {x}","exprParams":{"x":[1,"2"]}}`, "exprParams"},
+	{"entities/query", `{@"filter":"id == {x}","exprParams":{"x":null}}`, "exprParams"},
+	{"entities/get", `{@"id":[1.5]}`, "Int64"},
+	{"entities/get", `{@"outputFields":["id"]}`, "needs an id"},
+	{"entities/delete", `{@"filter":""}`, "needs a filter"},
+	{"entities/delete", `{@"filter":"id > 0","limit":1}`, `"limit" is not supported`},
+	{"entities/delete", "{@\"filter\":\"title == '\xff'\"}", "UTF-8"},
+	{"entities/upsert", `{@"data":[{"id":1,"vector":[1,2]}],"partialUpdate":true}`, "partialUpdate"},
+	{"entities/insert", `{@"data":[]}`, "0 rows"},
+	{"entities/insert", `{@"data":[7]}`, "not a JSON object"},
+	{"entities/insert", `{@"data":[{"id":9223372036854775808,"vector":[1,2]}]}`, "Int64"},
+	{"entities/insert", `{@"data":[{"id":1,"vector":[1,2]},{"vector":[1,2]}]}`, "row 1"},
+	{"entities/insert", `{@"data":[{"id":1,"vector":[1,2]},{"id":2}]}`, "missing"},
+	{"entities/insert", `{@"data":[{"id":1,"vector":[1]},{"id":2,"vector":[1,2,3]}]}`, "dimension"},
+	{"entities/insert", `{@"data":[{"id":1,"vector":[1,2],"title":"longer"}]}`, "max_length"},
+	{"entities/insert", `{@"data":[{"id":1,"vector":[1,2],"$meta":{}}]}`, "dynamic"},
+	{"entities/insert", `{@"data":[` + strings.Repeat("0,", maxBatch) + `0]}`, "entries"},
+	{"collections/has", `{"collectionName":"` + strings.Repeat("x", 4*maxDefinition) + `"}`, "too large"},
+	{"collections/create", `{"collectionName":"c"}`, "dimension"},
+	{"collections/create", `{"collectionName":"c","dimension":2,"metricType":"HAMMING"}`, "HAMMING"},
+	{"collections/create", `{"collectionName":"c","dimension":2,"params":{"ttlSeconds":5}}`, "ttlSeconds"},
+	{"collections/create", `{"collectionName":"c","metricType":"IP","schema":{}}`, "either"},
+	{"collections/create", `{"collectionName":"c","schema":{"fields":[{"fieldName":"n","dataType":"Int32","defaultValue":4294967296}]}}`, "Int32"},
+	{"indexes/create", `{@"indexParams":[{"fieldName":"vector","metricType":"IP"},{"fieldName":"vector","indexName":"again"}]}`, "different index"},
+}
+
+func TestRESTRefusalsChangeNothing(t *testing.T) {
+	for _, c := range restRefusals {
+		g, s := newStub(t)
+		before := slices.Clone(g.catalog.Collections)
+		_, reply := post(t, s, c.route, c.body)
+		if reply.Code == 0 || reply.Outcome != "refused" || !strings.Contains(reply.Message, c.words) {
+			t.Errorf("%s %.100s: got %+v, want a refusal with %q", c.route, c.body, reply, c.words)
+		}
+		if g.mutation != nil || !slices.Equal(before, g.catalog.Collections) || s.reads.bytes.Load()+s.inserts.bytes.Load()+s.others.bytes.Load() != 0 {
+			t.Errorf("%s %.100s left something behind", c.route, c.body)
+		}
+	}
+}
+
+func TestRESTWritesWhatGRPCDoes(t *testing.T) {
+	g, s := newStub(t)
+	if _, err := s.insert(t.Context(), validInsert(nil)); err != nil {
+		t.Fatal(err)
+	}
+	want := g.mutation
+	_, reply := post(t, s, "entities/insert", `{@"data":[{"id":1,"vector":[1,2],"title":"a"},{"id":"2","vector":[3,4],"title":"b","n":1}]}`)
+	if reply.Code != 0 || !reflect.DeepEqual(g.mutation, want) {
+		t.Errorf("%+v: wrote %+v, want %+v", reply, g.mutation, want)
+	}
+}
+
+func TestRESTReadsAtTheLevelAsked(t *testing.T) {
+	g, s := newStub(t)
+	for name, want := range map[string]snapshot.Level{
+		"": snapshot.Bounded, "Strong": snapshot.Strong, "Session": snapshot.Strong, "Bounded": snapshot.Bounded, "Eventually": snapshot.Eventually,
+	} {
+		for route, options := range map[string]string{"search": `"data":[[1,2]]`, "query": `"limit":1`, "get": `"id":1`} {
+			_, reply := post(t, s, "entities/"+route, `{@`+options+`,"consistencyLevel":"`+name+`"}`)
+			if got := g.query.Freshness.Level; reply.Code != 0 || got != want {
+				t.Errorf("%s at %q: %+v at %v", route, name, reply, got)
+			}
+		}
+	}
+}
+
+func TestRESTSharesLanesAndOutcomes(t *testing.T) {
+	g, s := newStub(t)
+	s.inserts.bytes.Store(s.inserts.maxBytes)
+	if _, reply := post(t, s, "entities/insert", `{@"data":{"id":1,"vector":[1,2]}}`); reply.Code != 8 {
+		t.Errorf("an insert into a full lane: %+v", reply)
+	}
+	g.onWrite = func(m gateway.Mutation) error {
+		if m.Retry.ID[0] != 0xab {
+			t.Errorf("the retry ID is %x", m.Retry.ID)
+		}
+		return failure.Unknown
+	}
+	_, reply := post(t, s, "entities/delete", `{@"filter":"id in [1]"}`, "Tidewater-Retry-Id", strings.Repeat("ab", 16), "Tidewater-Retry-Expiry", "1")
+	if reply.Outcome != "unknown" || reply.Data != nil {
+		t.Errorf("a delete that was lost: %+v", reply)
+	}
+}
+
+func TestRESTRefusesOtherSitesPages(t *testing.T) {
+	g, s := newStub(t)
+	if status, _ := post(t, s, "entities/delete", `{@"filter":"id in [1]"}`, "Sec-Fetch-Site", "cross-site"); status != http.StatusForbidden || g.mutation != nil {
+		t.Errorf("status %d, having written %v", status, g.mutation)
+	}
+}
+
+func secured(t *testing.T) (dir string, guard *access.Guard) {
+	dir = t.TempDir()
+	err := access.Create(dir, nil)
+	if err == nil {
+		guard, err = access.Open(dir)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir, guard
+}
+
+func TestRESTGoesByTheToken(t *testing.T) {
+	_, s := newStub(t)
+	var dir string
+	dir, s.guard = secured(t)
+	for route := range s.routes() {
+		need := access.Read
+		switch _, verb, _ := strings.Cut(route, "/"); verb {
+		case "insert", "upsert", "delete", "load", "flush":
+			need = access.Write
+		case "create", "drop", "release":
+			need = access.Admin
+		}
+		for level := range access.Admin + 1 {
+			caller, _ := access.CallerIn(dir, level) // at 0 it has no token
+			want := http.StatusOK
+			if level == 0 {
+				want = http.StatusUnauthorized
+			} else if level < need {
+				want = http.StatusForbidden
+			}
+			if status, reply := post(t, s, route, "", "Authorization", "Bearer "+caller.Token); status != want {
+				t.Errorf("%s at level %d: status %d, want %d: %+v", route, level, status, want, reply)
+			}
+		}
+	}
+}
+
+func TestOnePortSpeaksBothProtocols(t *testing.T) {
+	dir, guard := secured(t)
+	caller, _ := access.CallerIn(dir, access.Read)
+	t.Run("plain", func(t *testing.T) { testPort(t, nil, access.Caller{}) })
+	t.Run("TLS", func(t *testing.T) { testPort(t, guard, caller) })
+}
+
+func testPort(t *testing.T, guard *access.Guard, caller access.Caller) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, _ := newStub(t)
+	ctx, stop := context.WithCancel(t.Context())
+	addr, served := listener.Addr().String(), make(chan error, 1)
+	go func() { served <- Serve(ctx, listener, g, guard, slog.New(slog.DiscardHandler), nil) }()
+	var silent []net.Conn
+	for _, opening := range []string{"", "P", "POST /v2"} {
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		io.WriteString(conn, opening)
+		silent = append(silent, conn)
+	}
+
+	conn, err := grpc.NewClient(addr, caller.DialOptions()...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if reply, err := milvuspb.NewMilvusServiceClient(conn).GetVersion(ctx, &milvuspb.GetVersionRequest{}); reply.GetVersion() != version {
+		t.Errorf("gRPC: %v, %v", reply, err)
+	}
+	for _, offerHTTP2 := range []bool{false, true} {
+		client := http.Client{Transport: &http.Transport{TLSClientConfig: caller.TLS.Clone(), ForceAttemptHTTP2: offerHTTP2}}
+		request, _ := http.NewRequest("POST", guard.Scheme()+"://"+addr+restPrefix+"collections/list", nil)
+		request.Header.Set("Authorization", "Bearer "+caller.Token)
+		response, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body, _ := io.ReadAll(response.Body); string(body) != `{"code":0,"data":["items"]}`+"\n" {
+			t.Errorf("REST: %s", body)
+		}
+	}
+
+	if stop(); <-served != nil {
+		t.Error("Serve failed")
+	}
+	for _, conn := range silent {
+		io.Copy(io.Discard, conn) // which ends once the server has hung up
+	}
+}
+
+func TestGRPCGetsTheBareSocket(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	io.WriteString(client, "P")
+	socket, _ := listener.Accept()
+	defer socket.Close()
+	go func() { io.WriteString(client, "RI *"); client.Close() }()
+	conn, _, err := newPort(t.Context(), nil, nil).ServerHandshake(socket)
+	if text, _ := io.ReadAll(socket); err != nil || conn != socket || string(text) != "PRI *" {
+		t.Errorf("gRPC got a %T that holds %q: %v", conn, text, err)
+	}
+}
+
+func FuzzREST(f *testing.F) {
+	_, s := newStub(f)
+	routes := slices.Sorted(maps.Keys(s.routes()))
+	add := func(route, body string) {
+		if i := slices.Index(routes, route); i >= 0 && len(body) < 1000 {
+			f.Add(uint8(i), body)
+		}
+	}
+	for _, c := range restRefusals {
+		add(c.route, c.body)
+	}
+	add("entities/upsert", `{@"data":[{"id":1,"vector":[1,2],"title":null,"n":{"a":[1]}}]}`)
+	add("entities/search", `{@"data":[[1,2]],"outputFields":["*"],"filter":"n > {n}","exprParams":{"n":1.5},"offset":0}`)
+	add("entities/query", `{@"outputFields":["count(*)"]}`)
+	add("collections/create", `{"collectionName":"c","schema":{"fields":[{"fieldName":"k","dataType":"Int64","isPrimary":true},
+		{"fieldName":"v","dataType":"FloatVector","elementTypeParams":{"dim":2}},{"fieldName":"j","dataType":"JSON","defaultValue":{}}]}}`)
+	f.Fuzz(func(t *testing.T, route uint8, body string) {
+		g, s := newStub(t)
+		g.hits = []read.Hit{{Row: schema.Row{Vector: []float32{1, 2}, Attrs: schema.AppendAttrs(nil, []schema.Value{{}, jsonValue([]byte(`{"n":1}`))})}}}
+		before := slices.Clone(g.catalog.Collections)
+		_, reply := post(t, s, routes[int(route)%len(routes)], body)
+		if reply.Code != 0 && (reply.Outcome != "refused" || g.mutation != nil || !slices.Equal(before, g.catalog.Collections)) {
+			t.Fatalf("%+v, having written %v", reply, g.mutation)
+		}
+		if m := g.mutation; m != nil && (len(m.Rows.Vectors) != 2*m.Rows.Len() || len(m.Rows.Attrs) != m.Rows.Len()) {
+			t.Fatalf("ragged rows were written: %v", m.Rows)
+		}
+		for _, def := range g.catalog.Collections {
+			if _, reply := post(t, s, "collections/describe", `{"collectionName":"`+def.Name+`"}`); reply.Code != 0 {
+				t.Fatalf("the catalog holds %+v: %+v", def, reply)
+			}
+		}
+	})
+}
