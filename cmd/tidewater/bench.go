@@ -37,6 +37,7 @@ type benchOptions struct {
 	metric     string
 	search     bool
 	sweep      []float64
+	filters    []string
 	json       bool
 }
 
@@ -97,6 +98,8 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.BoolVar(&o.search, "search", false, "find the highest rate that passes, starting from --rate")
 	flags.Float64SliceVar(&o.sweep, "sweep", nil, "run at each of these `rates` in turn, on the same collection")
 	flags.BoolVar(&o.load.Soak, "soak", false, "delete as much as is inserted, by default until the catalogue is replaced three times")
+	flags.StringSliceVar(&o.filters, "filter", nil,
+		"give the rows attributes, and run with each `kind:share` of filter in turn (price, own, other or opposite), or none")
 	flags.IntVar(&o.load.K, "k", 10, "rows a query asks for")
 	flags.DurationVar(&o.load.WarmUp, "warm-up", 15*time.Second, "load before the measured window")
 	flags.DurationVar(&o.load.Duration, "duration", time.Minute, "the measured window")
@@ -113,6 +116,13 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 	if err := errors.Join(o.resolveTarget(ctx), o.resolveMetric()); err != nil {
 		return err
 	}
+	filters := make([]bench.Filter, max(1, len(o.filters)))
+	for i, text := range o.filters {
+		if filters[i], err = bench.ParseFilter(text); err != nil {
+			return err
+		}
+	}
+	o.config.Catalogue.Attributes = len(o.filters) > 0
 	o.config.Catalogue.Seed = cmp.Or(o.config.Catalogue.Seed, uint64(rand.Uint32()))
 	debug.SetGCPercent(generatorGCPercent)
 	began := time.Now()
@@ -127,6 +137,17 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, b.Close()) }()
+	for _, o.load.Filter = range filters {
+		if failed := o.measure(ctx, b, out, log); errors.Is(failed, errConditionsMissed) {
+			err = failed
+		} else if failed != nil {
+			return failed
+		}
+	}
+	return err
+}
+
+func (o *benchOptions) measure(ctx context.Context, b *bench.Bench, out, log io.Writer) error {
 	if o.search {
 		return o.runSearch(ctx, b, out, log)
 	}

@@ -45,6 +45,8 @@ type Catalogue struct {
 	Metric vector.Metric `json:"-"`
 	// Hard chooses the harder synthetic data.
 	Hard bool `json:"hard,omitempty"`
+	// Attributes gives each row the fields that a Filter tests.
+	Attributes bool `json:"attributes,omitempty"`
 	// File, if set, holds the vectors, and decides Dim.
 	File string `json:"file,omitempty"`
 }
@@ -109,6 +111,7 @@ type Bench struct {
 	part     Part
 	meeting  *meeting
 	source   workload.Source
+	attrs    *attributes // nil if the rows have none
 	driver   *driver
 	restored bool    // from a state file
 	loaded   int     // how many of the part's first rows the server has
@@ -145,6 +148,9 @@ func (b *Bench) open(ctx context.Context) error {
 		return err
 	}
 	b.source, b.config.Catalogue.Dim = partSource{source, b.part}, source.Dim()
+	if b.attrs, err = newAttributes(b.config.Catalogue, source, b.part); err != nil {
+		return err
+	}
 	if b.driver, err = dial(b.config); err != nil {
 		return err
 	}

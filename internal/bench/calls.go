@@ -47,7 +47,7 @@ func (r *run) send(ctx context.Context, c call, ids []int64) (hlc.Timestamp, err
 	for _, n := range c.rows {
 		vectors = r.source.AppendRow(vectors, uint64(n))
 	}
-	return r.driver.put(ctx, ids, vectors, c.kind == replaceCall)
+	return r.driver.put(ctx, ids, vectors, r.attrs.columns(c.rows, vectors), c.kind == replaceCall)
 }
 
 // findsItself reports whether a row is its own nearest neighbour. By inner
@@ -59,7 +59,7 @@ func (r *run) findsItself() bool { return r.config.Catalogue.Metric != vector.IP
 func (r *run) awaitVisible(ctx context.Context, n uint32, acked time.Duration) {
 	query := r.source.AppendRow(nil, uint64(n))
 	for r.ledger.end(n) == neverSent {
-		a, _ := r.driver.search(ctx, query, r.load.K, boundedQuery, 0) // a failure finds nothing
+		a, _ := r.driver.search(ctx, query, band{}, r.load.K, boundedQuery, 0) // a failure finds nothing
 		waited := r.now() - acked
 		if slices.Contains(a.ids, r.part.key(n)) {
 			r.tally.visibility.record(waited)
@@ -77,6 +77,7 @@ type exchange struct {
 	answer
 	level   kind
 	query   []float32
+	filter  band
 	sent    time.Duration
 	horizon horizon
 	// floor is the oldest snapshot that the level allows.
@@ -89,12 +90,14 @@ func (r *run) query(ctx context.Context, c call) {
 	if sought != nil {
 		c.session = sought.session
 		e.query = r.source.AppendRow(nil, uint64(sought.rows[0]))
+		e.filter = r.attrs.around(r.load.Filter, sought.rows[0], e.query)
 	} else {
 		e.query = r.source.AppendQuery(nil, c.query, uint64(r.ledger.rowCount.Load()))
+		e.filter = r.attrs.forQuery(r.load.Filter, c.query, e.query)
 	}
 	token := r.expect(e, c.session)
 	var err error
-	e.answer, err = r.driver.search(ctx, e.query, r.load.K, c.kind, token)
+	e.answer, err = r.driver.search(ctx, e.query, e.filter, r.load.K, c.kind, token)
 	r.record(c, err)
 	if err != nil {
 		return

@@ -24,6 +24,7 @@ const (
 	wrongCount    = "not k rows"
 	unsorted      = "unsorted scores"
 	wrongScore    = "wrong score"
+	filteredRow   = "row that fails the filter"
 	missedRow     = "just-written row not found"
 )
 
@@ -129,7 +130,10 @@ func (r *run) checkID(e *exchange, id int64) string {
 
 func (r *run) checkScore(e *exchange, i int) {
 	metric := r.config.Catalogue.Metric
-	_, distance, _ := r.identify(e, i)
+	n, distance, _ := r.identify(e, i)
+	if e.filter != (band{}) && !r.attrs.pass(e.filter, n, r.source.AppendRow(nil, uint64(n))) {
+		r.found(filteredRow, e, "ID %d is outside %s", e.ids[i], e.filter.expression())
+	}
 	want := float64(metric.Score(distance))
 	// A score near zero is the difference of much larger sums, and float32 rounds those.
 	rounding := 1e-6

@@ -28,10 +28,10 @@ func (d *driver) recreate(ctx context.Context) error {
 		}
 	}
 	dim := []*commonpb.KeyValuePair{{Key: "dim", Value: strconv.Itoa(d.config.Catalogue.Dim)}}
-	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: name, Fields: []*schemapb.FieldSchema{
+	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: name, Fields: append([]*schemapb.FieldSchema{
 		{Name: idField, DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
 		{Name: vectorField, DataType: schemapb.DataType_FloatVector, TypeParams: dim},
-	}})
+	}, d.config.Catalogue.attributeFields()...)})
 	if err != nil {
 		return err
 	}

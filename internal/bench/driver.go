@@ -90,11 +90,9 @@ func failure(status *commonpb.Status, err error) error {
 
 // put writes rows. Milvus keeps both rows if an existing ID is inserted, so
 // the caller must say when any of them may exist.
-func (d *driver) put(ctx context.Context, ids []int64, vectors []float32, mayExist bool) (hlc.Timestamp, error) {
+func (d *driver) put(ctx context.Context, ids []int64, vectors []float32, attrs []*schemapb.FieldData, mayExist bool) (hlc.Timestamp, error) {
 	columns := []*schemapb.FieldData{
-		{FieldName: idField, Type: schemapb.DataType_Int64, Field: &schemapb.FieldData_Scalars{
-			Scalars: &schemapb.ScalarField{Data: &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: ids}}},
-		}},
+		integers(idField, ids),
 		{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
 			Vectors: &schemapb.VectorField{
 				Dim:  int64(d.config.Catalogue.Dim),
@@ -102,6 +100,7 @@ func (d *driver) put(ctx context.Context, ids []int64, vectors []float32, mayExi
 			},
 		}},
 	}
+	columns = append(columns, attrs...)
 	name, rows := d.config.Collection, uint32(len(ids))
 	if mayExist {
 		return written(d.stub().Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: name, FieldsData: columns, NumRows: rows}))
@@ -131,7 +130,7 @@ type answer struct {
 }
 
 // search asks for the k rows nearest to query. Only a Session query uses token.
-func (d *driver) search(ctx context.Context, query []float32, k int, level kind, token hlc.Timestamp) (answer, error) {
+func (d *driver) search(ctx context.Context, query []float32, filter band, k int, level kind, token hlc.Timestamp) (answer, error) {
 	// A guarantee of 0 is Milvus's word for Strong, 1 for any snapshot, and 2 for Bounded.
 	consistency, guarantee, params := commonpb.ConsistencyLevel_Strong, hlc.Timestamp(0), d.plainParams
 	switch level {
@@ -147,6 +146,7 @@ func (d *driver) search(ctx context.Context, query []float32, k int, level kind,
 	reply, err := d.stub().Search(ctx, &milvuspb.SearchRequest{
 		CollectionName:     d.config.Collection,
 		SearchInput:        &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
+		Dsl:                filter.expression(),
 		DslType:            commonpb.DslType_BoolExprV1,
 		Nq:                 1,
 		ConsistencyLevel:   consistency,

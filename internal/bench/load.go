@@ -130,15 +130,18 @@ func (b *Bench) followLoad(ctx context.Context, loaded *atomic.Int64, sent <-cha
 // loadBatch writes count rows, backing off while the server pushes back.
 func (b *Bench) loadBatch(ctx context.Context, first, count int) error {
 	ids, vectors := make([]int64, count), make([]float32, 0, count*b.source.Dim())
+	rows := make([]uint32, count)
 	for i := range ids {
-		ids[i] = b.part.key(uint32(first + i))
+		rows[i] = uint32(first + i)
+		ids[i] = b.part.key(rows[i])
 		vectors = b.source.AppendRow(vectors, uint64(first+i))
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := b.driver.put(ctx, ids, vectors, b.restored)
+	attrs := b.attrs.columns(rows, vectors)
+	_, err := b.driver.put(ctx, ids, vectors, attrs, b.restored)
 	for pause := 20 * time.Millisecond; err != nil && sleep(ctx, pause) == nil; pause = min(2*pause, time.Second) {
-		_, err = b.driver.put(ctx, ids, vectors, true)
+		_, err = b.driver.put(ctx, ids, vectors, attrs, true)
 	}
 	return err
 }

@@ -24,6 +24,7 @@ type sample struct {
 	Keys                       []int64
 	Sent, AckedBefore, Replied time.Duration
 	Snapshot                   hlc.Timestamp
+	Filter                     band
 }
 
 // exchange returns the sample as a part sees it whose run began up to skew
@@ -31,7 +32,7 @@ type sample struct {
 func (s sample) exchange(skew time.Duration) *exchange {
 	return &exchange{
 		answer: answer{ids: s.Keys, scores: s.Scores, snapshot: s.Snapshot},
-		level:  s.Level, query: s.Query, sent: s.Sent - skew,
+		level:  s.Level, query: s.Query, filter: s.Filter, sent: s.Sent - skew,
 		horizon: horizon{ackedBefore: s.AckedBefore - skew, snapshot: s.Snapshot, replied: s.Replied + skew},
 	}
 }
@@ -43,7 +44,7 @@ func (r *run) keep(e *exchange, number uint64) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		h := e.horizon
-		r.kept = append(r.kept, sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot})
+		r.kept = append(r.kept, sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter})
 	}
 }
 
@@ -196,7 +197,8 @@ func (s *scan) block(first uint32) bool {
 	for i, e := range s.samples {
 		s.config.Catalogue.Metric.Distances(distances, e.query, s.vectors)
 		for j, distance := range distances {
-			if s.nearest[i].admits(distance, k) && s.ledger.surelyLive(e.horizon, s.numbers[j]) {
+			if s.nearest[i].admits(distance, k) && s.attrs.pass(e.filter, s.numbers[j], s.vectors[j*len(e.query):][:len(e.query)]) &&
+				s.ledger.surelyLive(e.horizon, s.numbers[j]) {
 				s.nearest[i].offer(distance, k)
 			}
 		}

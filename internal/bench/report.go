@@ -10,6 +10,7 @@ type Report struct {
 	Catalogue Catalogue `json:"catalogue"`
 	Metric    string    `json:"metric"`
 	K         int       `json:"k"`
+	Filter    Filter    `json:"filter,omitzero"`
 	// OfferedRate is the queries a second asked for. Arrivals are random, so the
 	// number sent differs a little.
 	OfferedRate float64 `json:"offered_rate"`
@@ -80,7 +81,7 @@ func (r *run) summarise(series []Interval) *Report {
 	length := r.load.Duration.Seconds()
 	report := &Report{
 		Catalogue: r.config.Catalogue, Metric: r.config.Catalogue.Metric.String(), K: r.load.K,
-		OfferedRate: r.load.Rate,
+		Filter: r.load.Filter, OfferedRate: r.load.Rate,
 		CoresGiven:  r.config.Target.cores(),
 		Window:      r.period(series, 0, length, r.tally.thirds[:]...),
 		Visibility:  latencyOf(r.tally.visibility),

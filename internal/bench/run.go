@@ -23,6 +23,8 @@ type Load struct {
 	Rate float64
 	// K is how many rows a query asks for.
 	K int
+	// Filter is what the queries filter by. It needs a Catalogue with Attributes.
+	Filter Filter
 	// WarmUp comes before Duration, the window that is measured.
 	WarmUp, Duration time.Duration
 	// Interval is the step of the time series and of progress reports.
@@ -74,6 +76,9 @@ type run struct {
 func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if err := load.validate(); err != nil {
 		return nil, err
+	}
+	if load.Filter.Kind != "" && b.attrs == nil {
+		return nil, errors.New("the collection was loaded without the attributes that filters test")
 	}
 	if err := b.discardState(); err != nil {
 		return nil, err

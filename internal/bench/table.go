@@ -32,6 +32,9 @@ func (r *Report) Headline() string {
 	if !r.Passed {
 		outcome = "FAIL (" + strings.Join(missed, ", ") + ")"
 	}
+	if r.Filter.Kind != "" {
+		outcome += fmt.Sprintf(" with the filter %s:%v", r.Filter.Kind, r.Filter.Share)
+	}
 	cost := ""
 	if r.CoresGiven > 0 {
 		cost = fmt.Sprintf(" on %d cores = %.1f queries/s a core (%.1f a busy core), %.0f B of memory and %.0f B of disk a row",
