@@ -37,7 +37,12 @@ type Options struct {
 	Fields       []string      // what to return beside the key; "*" for everything
 	Exact        bool          // makes a search compare with every row
 	Recall       float64       // that a search aims for; at least 0.95 if zero
+	Range        *Range        // limits the scores that a search returns
 }
+
+// Range is the scores from Best up to but not including Worst. Under L2 the lower
+// is the better, and under the other metrics the higher.
+type Range struct{ Best, Worst float64 }
 
 // Hit is a row that a read found.
 type Hit[K Key] struct {
@@ -152,6 +157,9 @@ func (o Options) params(params ...string) []*commonpb.KeyValuePair {
 	}
 	if o.Exact {
 		params = append(params, "exact", "true")
+	}
+	if o.Range != nil {
+		params = append(params, "range_filter", strconv.FormatFloat(o.Range.Best, 'g', -1, 64), "radius", strconv.FormatFloat(o.Range.Worst, 'g', -1, 64))
 	}
 	if o.Recall != 0 {
 		params = append(params, "recall", strconv.FormatFloat(o.Recall, 'g', -1, 64))

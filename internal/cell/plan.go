@@ -41,7 +41,9 @@ func (s *Searcher) makePlan() {
 	p.distances = kernel.PadLanes(p.distances)
 	p.order = kernel.Order(p.order, p.distances, len(s.probes))
 	for _, i := range p.order {
-		p.blocks = s.appendBlocks(p.blocks, &s.probes[i])
+		if !s.probes[i].sparse() {
+			p.blocks = s.appendBlocks(p.blocks, &s.probes[i])
+		}
 	}
 	if n := len(p.blocks); n > 0 {
 		for range lookAhead {

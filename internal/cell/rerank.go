@@ -40,16 +40,13 @@ func (s *Searcher) rerankWaiting() {
 			continue
 		}
 		source := w.probe.source
-		if accept := s.sources[source].accept; accept != nil && !accept(w.record.row) {
-			continue
-		}
 		s.work.Reranked++
 		distance, sigma := s.fineDistance(w.probe, w.record)
 		c := candidate{distance: distance, sigma: sigma, reported: distance, source: int32(source), row: w.record.row}
 		if s.metric == vector.Cosine {
 			c.reported = distance/rightAngle - 1
 		}
-		if s.best.wants(c) {
+		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			s.best.add(c)
 		}
 	}

@@ -45,13 +45,19 @@ func (s *Searcher) scanProbes() {
 	}
 	for _, i := range s.plan.order {
 		p := &s.probes[i]
+		if p.sparse() {
+			s.queuePicked(p)
+			continue
+		}
 		s.aim(p)
 		for first := 0; first < p.rows; first += batchRows {
 			rows := min(batchRows, p.rows-first)
 			bounds := sc.bounds[:kernel.WholeLanes(rows)]
 			n := len(bounds) / kernel.Lanes
 			sc.signs.Scan(bounds, blocks[:n], blocks[lookAhead:])
-			blocks = blocks[n:]
+			if blocks = blocks[n:]; p.picked != nil {
+				p.keepPicked(bounds[:rows], first)
+			}
 			s.rerankWaiting()
 			s.sift(p, first, rows)
 		}
@@ -65,11 +71,10 @@ func (s *Searcher) scanProbes() {
 func (s *Searcher) aim(p *probe) {
 	if query := s.queryIn(p.source); s.metric == vector.IP {
 		s.scanner.signs.AimIP(query, p.centre, s.scanner.sigmas)
-		p.noise = roundoff * sqrt(kernel.Dot(p.centre, p.centre))
 	} else {
 		s.scanner.signs.AimL2(query, p.centre, s.scanner.sigmas)
-		p.noise = roundoff * s.sources[p.source].length / sqrt(float32(s.width))
 	}
+	p.noise = s.noise(p)
 }
 
 // sift picks the suspects out of a batch of rows that begins at first.
@@ -113,11 +118,7 @@ func (s *Searcher) suspectTheRest(p *probe, first, rows int, done []uint32) {
 }
 
 func (s *Searcher) queue(p *probe, n int, bound float32) {
-	i := 0
-	for i+1 < len(p.runs) && p.runs[i+1].first <= n {
-		i++
-	}
-	r := s.record(p.runs[i], n)
+	r := s.recordIn(p.runs, n)
 	s.prefetch(r)
 	s.scanner.waiting = append(s.scanner.waiting, suspect{p, r, bound})
 }

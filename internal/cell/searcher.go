@@ -39,10 +39,12 @@ type Searcher struct {
 	work     Work
 
 	probed, cells int // cells named, out of those that the sources have
+	insisted      bool
 
 	sources []source
 	rotated []float32 // the query in the coordinates of each source
 	probes  []probe   // not yet scanned
+	picked  []uint32  // the places that they have picked
 	plan    plan
 	scanner scanner
 	best    shortlist
@@ -65,7 +67,8 @@ type probe struct {
 	centre []float32
 	rows   int // with runs, the cell as it stood when the scan was planned
 	runs   []run
-	noise  float32 // the error that float32 adds to a fine code's, in the same units
+	picked []uint32 // the places still to search; nil means all
+	noise  float32  // the error that float32 adds to a fine code's, in the same units
 }
 
 // Reset begins a search for the k rows nearest to query.
@@ -77,7 +80,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.length = sqrt(kernel.Dot(s.placed, s.placed))
 	clear(s.sources)
 	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
-	s.probed, s.cells = 0, 0
+	s.probed, s.cells, s.insisted, s.picked = 0, 0, false, s.picked[:0]
 	s.best.reset(k)
 }
 
@@ -114,13 +117,7 @@ func (s *Searcher) queryIn(source int) []float32 { return s.rotated[source*s.wid
 // to score or rank. A caller who wants more may Scan further cells and Finish
 // again. The result is valid until the next call of any method.
 func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
-	if s.best.k > 0 {
-		for _, src := range s.sources {
-			src.index.mustBeOpen()
-		}
-		s.rotateQuery()
-		s.scanProbes()
-	}
+	s.Flush()
 	if err := s.settle(read); err != nil {
 		return nil, err
 	}
@@ -139,7 +136,7 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 // up to 0.7%. Such a search takes no chances on short codes, and settles every
 // close call. An ordinary one probes about 100 cells, 4% of its indexes'.
 func (s *Searcher) thorough() bool {
-	return s.probed == s.cells || s.probed > 300 && 5*s.probed > s.cells
+	return s.insisted || s.probed == s.cells || s.probed > 300 && 5*s.probed > s.cells
 }
 
 // Work returns the work done since Reset.

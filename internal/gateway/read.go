@@ -111,14 +111,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
 		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i]}
-		s.tune(cmp.Or(float64(q.Recall), recall.Default))
-		if s.pace() == quick {
-			if err := c.g.gate.enter(ctx); err != nil {
-				return err
-			}
-			defer c.g.gate.leave()
-		}
-		answer.Results[i], err = s.run(ctx)
+		answer.Results[i], err = s.answerAbove(ctx, cmp.Or(float64(q.Recall), recall.Default))
 		return err
 	}
 	if err := each(ctx, len(searches), run); err != nil {
@@ -128,6 +121,18 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 		answer.Token = max(answer.Token, searches[i].mask.token)
 	}
 	return answer, shared.intact()
+}
+
+// answer runs the search for a recall, when the gate lets it.
+func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
+	s.effort = 0
+	if s.tune(target); s.pace() == quick {
+		if err := s.g.gate.enter(ctx); err != nil {
+			return read.Result{}, err
+		}
+		defer s.g.gate.leave()
+	}
+	return s.run(ctx)
 }
 
 // each calls f for 0 to n-1, a few at once, and stops at the first error.

@@ -25,11 +25,15 @@ func (s *search) route() ([]part, []schema.Tag) {
 		return s.view.regions, nil
 	}
 	probes := s.view.atlas.Table.Route(s.request.Vector, s.effort, make([]router.Probe, 0, 256))
+	return s.view.parts(probes), s.view.tags(probes)
+}
+
+func (v *heldView) tags(probes []router.Probe) []schema.Tag {
 	cells := make([]schema.Tag, len(probes))
 	for i, probe := range probes {
-		cells[i] = s.view.atlas.Tag(probe)
+		cells[i] = v.atlas.Tag(probe)
 	}
-	return s.view.parts(probes), cells
+	return cells
 }
 
 // tag returns the cell for each of rows, or nil if the view has none. It is worked
@@ -69,8 +73,11 @@ func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
 func (v *heldView) parts(probes []router.Probe) []part {
 	type tally struct{ region, cells int }
 	tallies, which := make([]tally, 0, 64), make([]int, 0, 512)
+	i := -1
 	for _, probe := range probes {
-		i := slices.IndexFunc(tallies, func(t tally) bool { return t.region == probe.Region })
+		if i < 0 || tallies[i].region != probe.Region {
+			i = slices.IndexFunc(tallies, func(t tally) bool { return t.region == probe.Region })
+		}
 		if i < 0 {
 			i, tallies = len(tallies), append(tallies, tally{region: probe.Region})
 		}

@@ -42,10 +42,11 @@ type gauge struct {
 func (c *collection) gauge(limit int) *gauge { return &c.gauges[bits.Len(uint(limit))] }
 
 // tune gives a routable search the effort that its recall needs, and now and
-// then has it sampled.
+// then has it sampled, without its filter.
 func (s *search) tune(target float64) {
 	cells := s.view.atlas.Table.Cells()
-	if s.request.Mode != read.Nearest || s.request.Filter != nil || s.request.Metric != s.view.metric || cells <= 1 {
+	_, byKey, _ := s.request.Filter.Keys()
+	if s.request.Mode != read.Nearest || byKey || s.request.Metric != s.view.metric || cells <= 1 {
 		return
 	}
 	g := s.gauge(s.request.Limit)

@@ -56,9 +56,16 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 // ask has each side give its best limit rows, less those excluded.
 func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (found findings, err error) {
 	request, pace := s.request, s.pace()
-	parts, cells := s.route()
 	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
-	if found.sealed, err = s.g.scatter(s.view, request, pace).ask(ctx, parts, nil); err != nil {
+	var cells []schema.Tag
+	if s.sifted() {
+		found.sealed, cells, err = s.askSifted(ctx, request)
+	} else {
+		var parts []part
+		parts, cells = s.route()
+		found.sealed, err = s.g.scatter(s.view, request, pace).ask(ctx, parts, nil)
+	}
+	if err != nil {
 		return found, err
 	}
 	request.Exclude = excludeGrown
@@ -105,10 +112,13 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 		if err != nil {
 			return nil, err
 		}
-		if cells == nil {
-			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
-		} else {
+		switch {
+		case cells != nil:
 			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, reach, request)
+		case s.sifted():
+			results[i], err = s.view.filed(i, shard).Passing(s.mask.snapshot, reach, request)
+		default:
+			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
 		}
 		if err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package growing
 import (
 	"sync"
 
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -25,8 +26,9 @@ type Cells struct {
 
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
-	last    [1 << chainBits]int32 // each chain's newest entry in rows
-	rows    []filed               // entry 0 ends every chain
+	last    [1 << chainBits]int32    // each chain's newest entry in rows
+	rows    []filed                  // entry 0 ends every chain
+	ranks   map[string][]filter.Rank // of the first rows, by operand
 }
 
 // chainBits gives most cells a chain of their own, at any rate that one shard can take.
@@ -63,7 +65,11 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32
 	if _, err := x.segment.Changes(x.frontier, through); err != nil {
 		return read.Result{}, err
 	}
-	found, r := x.find(make([]*filed, 0, 512), through, cells), x.segment.newReading(through, q)
+	return x.nearestOf(x.find(make([]*filed, 0, 512), through, cells), through, bound, q)
+}
+
+func (x *Cells) nearestOf(found []*filed, through hlc.Timestamp, bound float32, q *read.Request) (read.Result, error) {
+	r := x.segment.newReading(through, q)
 	for i, f := range found {
 		if i+fetchAhead < len(found) {
 			kernel.Prefetch(found[i+fetchAhead].vector)

@@ -86,7 +86,7 @@ func (r *reading) scan(changes []*Change) {
 // offer takes row i of c if it is wanted, and live at the snapshot.
 func (r *reading) offer(c *Change, i int, distance float32) {
 	row := c.Rows.Row(i)
-	if r.exclude[row.Key] || !r.q.Filter.Match(row.Key, row.Attrs) {
+	if r.exclude[row.Key] || !r.q.Floor.Admits(distance) || !r.q.Filter.Match(row.Key, row.Attrs) {
 		return
 	}
 	if v := r.version(row.Key); v == nil || v.change != c || v.row != i {

@@ -74,6 +74,7 @@ type options struct {
 	exact, tracksReads      bool
 	iterator                bool
 	recall                  float64
+	radius, rangeFilter     scoreBound
 	bound                   time.Duration
 }
 
@@ -111,6 +112,10 @@ func (o *options) set(p param) (err error) {
 		var ms int64
 		ms, err = p.integer(0, math.MaxInt64/int64(time.Millisecond))
 		o.bound = time.Duration(ms) * time.Millisecond
+	case "radius":
+		o.radius, err = p.scoreBound()
+	case "range_filter":
+		o.rangeFilter, err = p.scoreBound()
 	case "recall":
 		if o.recall, err = strconv.ParseFloat(p.value, 64); err != nil || !(o.recall > 0 && o.recall <= 1) {
 			err = invalid("recall must be over 0 and at most 1, not %.40q", p.value)

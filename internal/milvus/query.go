@@ -32,6 +32,9 @@ func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb
 	if err != nil {
 		return nil, err
 	}
+	if o.radius.set || o.rangeFilter.set {
+		return nil, invalid("radius and range_filter belong to a search, not a query")
+	}
 	freshness, err := c.freshness(r, o)
 	if err != nil {
 		return nil, err

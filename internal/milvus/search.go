@@ -67,6 +67,9 @@ func (out *output) searchQuery(r *milvuspb.SearchRequest, o options) (q gateway.
 	if q.Recall = float32(o.recall); o.exact || out.exact || o.recall == 1 {
 		request.Mode = read.Exact
 	}
+	if request.Floor, err = o.floor(out.Metric); err != nil {
+		return q, err
+	}
 	if q.Freshness, err = out.freshness(r, o); err != nil {
 		return q, err
 	}
@@ -135,7 +138,7 @@ func (out *output) searchResult(results []read.Result, o options) *schemapb.Sear
 	}
 	var all []read.Hit
 	for i, result := range results {
-		hits := skip(result.Hits, o.offset)
+		hits := skip(o.within(out.Metric, result.Hits), o.offset)
 		data.Topks[i], data.TopK = int64(len(hits)), max(data.TopK, int64(len(hits)))
 		if i == 0 {
 			all = slices.Clip(hits)

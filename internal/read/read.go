@@ -32,11 +32,25 @@ type Request struct {
 	Vector []float32
 	Limit  int
 	Filter *filter.Expr
+	// Quota lets a filtered Nearest stop once the cells that it has searched, the
+	// nearest first, have so much Yield.Worth. Zero means no limit.
+	Quota float32
+	// Floor leaves the nearest rows out of an Exact.
+	Floor Floor
 	// Exclude lists, without repeats, keys whose rows the asker knows to be stale.
 	Exclude []schema.Key
 	// WantAttrs and WantVector say what a Hit carries beside its key.
 	WantAttrs, WantVector bool
 }
+
+// Floor is the least distance that a row may have. The zero value admits all.
+type Floor struct {
+	Set      bool
+	Distance float32
+}
+
+// Admits reports whether a row may be so near.
+func (f Floor) Admits(distance float32) bool { return !f.Set || distance >= f.Distance }
 
 // Hit is one row of an answer.
 type Hit struct {
@@ -56,6 +70,7 @@ func Compare(a, b Hit) int {
 type Result struct {
 	Hits  []Hit
 	Count int64
+	Yield Yield // of the cells that a filtered Nearest searched
 }
 
 // Encode implements codec.Encoder.
@@ -68,6 +83,9 @@ func (q *Request) Encode(w *codec.Writer) {
 	schema.EncodeKeys(w, q.Exclude)
 	w.Bool(q.WantAttrs)
 	w.Bool(q.WantVector)
+	w.Float32(q.Quota)
+	w.Bool(q.Floor.Set)
+	w.Float32(q.Floor.Distance)
 }
 
 // Decode implements codec.Decoder.
@@ -75,15 +93,19 @@ func (q *Request) Decode(r *codec.Reader) {
 	*q = Request{
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
+		Quota: r.Float32(), Floor: Floor{r.Bool(), r.Float32()},
 	}
-	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*MaxLimit {
-		r.Fail("mode, metric or limit out of range")
+	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*MaxLimit || !(q.Quota >= 0) {
+		r.Fail("mode, metric, limit or quota out of range")
 	}
 }
 
 // Encode implements codec.Encoder.
 func (a *Result) Encode(w *codec.Writer) {
 	w.Int(a.Count)
+	w.Uint(uint64(a.Yield.Cells))
+	w.Float32(a.Yield.Shares)
+	w.Float32(a.Yield.Worth)
 	w.Count(len(a.Hits))
 	for i := range a.Hits {
 		hit := &a.Hits[i]
@@ -96,7 +118,7 @@ func (a *Result) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (a *Result) Decode(r *codec.Reader) {
-	a.Count = r.Int()
+	a.Count, a.Yield = r.Int(), Yield{int(r.Uint()), r.Float32(), r.Float32()}
 	a.Hits = make([]Hit, r.Count(8))
 	for i := range a.Hits {
 		hit := &a.Hits[i]

@@ -77,8 +77,8 @@ func (d *descent) home() Probe {
 	return d.probe(argMin(d.scores, d.chosen))
 }
 
-// appendProbes carries on from home, and appends about n cells.
-func (d *descent) appendProbes(buf []Probe, n int) []Probe {
+// gather carries on from home, and scores the n likeliest cells.
+func (d *descent) gather(n int) {
 	breadth := routeBreadth * n
 	if d.table.metric == vector.IP {
 		d.turnToProducts()
@@ -86,6 +86,11 @@ func (d *descent) appendProbes(buf []Probe, n int) []Probe {
 	}
 	d.open(d.table.regionsHolding(breadth))
 	d.rerank(kernel.Cutoff(d.bounds, n, n/8))
+}
+
+// appendProbes appends about n cells.
+func (d *descent) appendProbes(buf []Probe, n int) []Probe {
+	d.gather(n)
 	limit := d.limit(n)
 	if d.rerank(limit) {
 		limit = d.limit(n)

@@ -7,12 +7,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
-// These are how many cells make about a slice of work. A filter that few rows pass
-// is asked about every row, which costs more than scanning its code.
-const (
-	sliceCells         = 2048
-	sliceCellsFiltered = 512
-)
+// sliceCells is how many cells make about a slice of work.
+const sliceCells = 2048
 
 // nearest searches the cells that the read names.
 func (r *Reader) nearest(ctx context.Context) error {
@@ -21,10 +17,10 @@ func (r *Reader) nearest(ctx context.Context) error {
 	}
 	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
 	r.scanned = r.scanned[:0]
-	budget, pending := sliceCells, 0
 	if r.q.Filter != nil {
-		budget = sliceCellsFiltered
+		return r.filtered(ctx)
 	}
+	pending := 0
 	for _, s := range r.sources[:r.asked] {
 		if s.region.metric != r.q.Metric { // so its codes are of no use
 			if err := r.scan(ctx, s); err != nil {
@@ -40,13 +36,18 @@ func (r *Reader) nearest(ctx context.Context) error {
 		r.searcher.Scan(s.codes.Index, cells, s.accept)
 		r.scanned = append(r.scanned, s)
 		s.region.probes.Add(uint64(len(cells)))
-		if pending += len(cells); pending > budget {
+		if pending += len(cells); pending > sliceCells {
 			if err := r.finishSlice(ctx); err != nil {
 				return err
 			}
 			pending = 0
 		}
 	}
+	return r.collect()
+}
+
+// collect offers the rows that the searcher finds.
+func (r *Reader) collect() error {
 	hits, err := r.searcher.Finish(r.original)
 	for _, hit := range hits {
 		r.offer(r.scanned[hit.Source], hit.Row, hit.Distance)

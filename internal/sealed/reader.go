@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -47,6 +48,7 @@ type Reader struct {
 	original cell.ReadOriginal
 	cells    []uint32 // 0, 1, 2 and so on
 	named    bitmap   // of cells
+	walk     walk
 	places   []place
 	rows     []uint32
 	floats   []float32
@@ -60,6 +62,7 @@ type source struct {
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
 	accept  func(row uint32) bool
+	sifter  filter.Sifter
 }
 
 // Read answers m from a snapshot of the view that m names. The result is valid
@@ -67,6 +70,7 @@ type source struct {
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
 	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
+	r.walk.yield, r.walk.matches, r.walk.coded = read.Yield{}, 0, 0
 	r.top.Reset(max(q.Limit, 1))
 	if r.Patient {
 		r.pacer = r.shelf.host.newPacer()
@@ -92,7 +96,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	if err := r.fillVectors(hits); err != nil {
 		return read.Result{}, err
 	}
-	return read.Result{Hits: hits, Count: r.count}, nil
+	return read.Result{Hits: hits, Count: r.count, Yield: r.walk.yield}, nil
 }
 
 // Fetches returns how many times the last Read went to the local disk.
@@ -127,6 +131,7 @@ func (r *Reader) forget() {
 	for _, s := range r.sources[:r.asked] {
 		if s.codes != nil {
 			s.codes.unpin()
+			s.sifter.Forget()
 		}
 		r.bySlot[s.region.slot], s.part, s.visible, s.codes = nil, nil, nil, nil
 	}
@@ -203,7 +208,7 @@ func (r *Reader) passes(s *source, row uint32) bool {
 func (r *Reader) offer(s *source, row uint32, distance float32) {
 	if r.q.Mode == read.Count {
 		r.count++
-	} else if r.top.Admits(distance) {
+	} else if r.top.Admits(distance) && r.q.Floor.Admits(distance) {
 		hit := read.Hit{Distance: distance}
 		if r.q.WantAttrs {
 			hit.Key, hit.Attrs = s.columns.row(row)

@@ -21,7 +21,8 @@ const (
 // codes is a region's index, which Shed replaces while searches are using it.
 type codes struct {
 	*cell.Index
-	pins atomic.Int32
+	pins    atomic.Int32
+	scalars scalars
 }
 
 // pinCodes returns the region's index, which stays open until unpin.

@@ -160,6 +160,12 @@ class Pymilvus(unittest.TestCase):
             found = other.search(self.name, [[0.0, 0.0]], consistency_level=level, search_params={"params": {"max_staleness_ms": 500, "recall": 0.99}})
             self.assertAlmostEqual((found.get_session_ts() >> 18) / 1000, time.time(), delta=60)
 
+    def test_range_search(self):
+        client.create_collection(self.name, dimension=2, metric_type="L2", consistency_level="Strong")
+        client.insert(self.name, [{"id": i, "vector": [float(i), 0.0]} for i in range(10)])
+        for params, want in [({"radius": 9}, [0, 1, 2]), ({"radius": 25, "range_filter": 4}, [2, 3, 4])]:
+            self.assertEqual(ids(client.search(self.name, [[0.0, 0.0]], search_params={"params": params})[0]), want)
+
     def test_refusals(self):
         vector = list(self.fill(1)[0])
         self.refused("dimension", client.search, self.name, [[1.0]])
@@ -167,7 +173,7 @@ class Pymilvus(unittest.TestCase):
         self.refused("topk", client.search, self.name, [vector], limit=10**6)
         self.refused("metric", client.search, self.name, [vector], search_params={"metric_type": "L2"})
         self.refused("expected", client.delete, self.name, filter="id in [0")
-        self.refused("radius", client.search, self.name, [vector], search_params={"params": {"radius": 0.5}})
+        self.refused("radius", client.search, self.name, [vector], search_params={"params": {"radius": 0.5, "range_filter": 0.2}})
         self.refused("group_by_field", client.search, self.name, [vector], group_by_field="n")
         self.refused("partition", client.search, self.name, [vector], partition_names=["p"])
         self.refused("partial", client.upsert, self.name, {"id": 0, "n": 1}, partial_update=True)

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// These are in efforts of an unfiltered search. See journal/filters.md for their trials.
+const (
+	// firstWidth makes one round enough if two fifths of the rows nearby pass.
+	firstWidth = 1.4
+	// evenQuota is the yield that later rounds seek. They do not taper, so need more.
+	evenQuota = 1.15
+	// unevenQuota is for a filter that goes with the vectors. The rows that pass may
+	// then all be far away, where one cell is about as likely as the next.
+	unevenQuota = 2
+	// Beyond maxWidth, naming the cells costs more than having the scalar indexes find them.
+	maxWidth = 10
+)
+
+// widthMargin covers the chance that farther cells yield less than those seen.
+const widthMargin = 1.1
+
+// sifted reports whether the search is one that widens until enough rows pass.
+func (s *search) sifted() bool { return s.request.Filter != nil && s.effort > 0 }
+
+// askSifted asks the sealed side about ever more cells, until they yield as much as
+// those of an unfiltered search would. Nothing is assumed about the filter: each
+// round is sized by the rows that passed in the one before. If few did, it asks
+// every region, and returns no cells.
+func (s *search) askSifted(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
+	table := s.view.atlas.Table
+	probes := table.Route(request.Vector, firstWidth*s.effort, make([]router.Probe, 0, 256))
+	width := float64(len(probes))
+	for quota := width / firstWidth; ; {
+		request.Quota = float32(quota)
+		found, err := s.g.scatter(s.view, request, quick).ask(ctx, s.view.parts(probes), nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		var yield read.Yield
+		for _, result := range found {
+			yield.Add(result.Yield)
+		}
+		if !yield.Even() {
+			quota = unevenQuota * s.effort
+		}
+		if yield.Worth >= float32(quota) {
+			return found, s.view.tags(probes), nil
+		}
+		s.g.metrics.widenings.Inc()
+		quota = max(quota, evenQuota*s.effort)
+		width = widthMargin * max(quota*float64(yield.Cells)/float64(yield.Worth), width+1)
+		if yield.Worth == 0 || width > min(maxWidth*s.effort, float64(table.Cells())/2) {
+			break
+		}
+		probes = table.Closest(request.Vector, int(width), make([]router.Probe, 0, int(width)+1))
+	}
+	request.Quota = float32(unevenQuota * s.effort)
+	found, err := s.g.scatter(s.view, request, slow).ask(ctx, s.view.regions, nil)
+	return found, nil, err
+}

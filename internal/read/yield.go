@@ -1,0 +1,36 @@
+package read
+
+import "math"
+
+// evenness is the least that chance gives, with one row in a hundred passing.
+const evenness = 0.8
+
+// Yield sums up the cells that a filtered Nearest has searched.
+type Yield struct {
+	Cells int
+	// Shares is the sum of the fractions of their rows that passed.
+	Shares float32
+	// Worth is the sum of the cube roots of those. The k nearest of a share s of the
+	// rows lie among the k/s nearest of all, and the cells needed grow as the cube
+	// root of that number. So cells worth the effort give an unfiltered search's recall.
+	Worth float32
+}
+
+// Count adds a cell.
+func (y *Yield) Count(passing, rows int) {
+	if y.Cells++; passing > 0 {
+		share := float32(passing) / float32(rows)
+		y.Shares, y.Worth = y.Shares+share, y.Worth+float32(math.Cbrt(float64(share)))
+	}
+}
+
+// Add adds the cells of another Yield.
+func (y *Yield) Add(other Yield) {
+	y.Cells, y.Shares, y.Worth = y.Cells+other.Cells, y.Shares+other.Shares, y.Worth+other.Worth
+}
+
+// Even reports whether the rows that passed were spread over the cells as if the
+// filter had nothing to do with the vectors. That spread has the greatest worth.
+func (y Yield) Even() bool {
+	return float64(y.Worth) >= evenness*math.Cbrt(float64(y.Shares)*float64(y.Cells)*float64(y.Cells))
+}

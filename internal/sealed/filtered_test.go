@@ -1,0 +1,79 @@
+package sealed
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Searches of old and new views share the scalar indexes, while deltas extend them,
+// outgrow their bounds, and have the codes repacked under them.
+func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
+	const cells, base, step = 4, 6000, 500
+	spread := func(from, to int) segment.Block {
+		b := rows(from, to)
+		for i := range b.Cells {
+			b.Cells[i] = uint32(i * cells / len(b.Cells))
+		}
+		return b
+	}
+	store, def := blob.NewMemory(time.Now), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: dim}
+	shelf := NewHost(store, t.TempDir()).NewShelf(def)
+	v := view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "a", Base: 1}}}
+	must(t, segment.WriteBase(t.Context(), store, "a", &segment.Region{Centres: rows(0, cells).Vectors, Block: spread(0, base)}))
+	region, err := shelf.Load(t.Context(), &v.Regions[0], vector.L2)
+	must(t, err)
+	regions := []*Region{region}
+	defer shelf.Close(regions)
+
+	compare := func(snapshot *Snapshot, source string) {
+		e, err := filter.Parse(source, def, nil)
+		var keys [2][]int64
+		for i, mode := range []read.Mode{read.Nearest, read.Exact} {
+			m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Mode: mode, Vector: data.Query(1), Limit: 10, Filter: e}}
+			result, readErr := (&Reader{Patient: true}).Read(t.Context(), snapshot, m)
+			if err != nil || readErr != nil {
+				t.Error(err, readErr)
+			}
+			for _, hit := range result.Hits {
+				keys[i] = append(keys[i], hit.Key.Int)
+			}
+			slices.Sort(keys[i])
+		}
+		if !slices.Equal(keys[0], keys[1]) {
+			t.Errorf("%s finds %v, want %v", source, keys[0], keys[1])
+		}
+	}
+	snapshots := []*Snapshot{shelf.Snapshot(regions, &v)}
+	var searches sync.WaitGroup
+	for round := range 8 {
+		first, next := base+round*step, v.Frontier+1
+		for _, snapshot := range snapshots {
+			for _, source := range []string{"id % 2 == 0", "id % 97 == 3", fmt.Sprint("id >= ", first-5), "id < 3000 and id % 7 > id % 5"} {
+				searches.Go(func() { compare(snapshot, source) })
+			}
+		}
+		var changed []segment.Changed
+		for key := round * 150; key < (round+1)*150; key++ {
+			changed = append(changed, segment.Changed{Key: schema.Key{Int: int64(key)}, Time: next})
+		}
+		delta := view.Delta{File: fmt.Sprint("d", round), After: v.Frontier, Through: next}
+		must(t, segment.WriteDelta(t.Context(), store, delta.File, changed, []segment.Section{{Region: 1, Block: spread(first, first+step)}}))
+		v.Frontier, v.Deltas = next, append(v.Deltas, delta)
+		must(t, shelf.Advance(t.Context(), regions, &v, next))
+		shelf.Shed(regions, snapshots)
+		searches.Wait()
+		snapshots = []*Snapshot{snapshots[len(snapshots)-1], shelf.Snapshot(regions, &v)}
+	}
+}
