@@ -19,7 +19,7 @@ import (
 
 var (
 	seed  = flag.Uint64("seed", 1, "chooses the operations, though not their timing")
-	steps = flag.Int("steps", 600, "operations for each cluster")
+	steps = flag.Int("steps", 800, "operations for each cluster")
 )
 
 const (
@@ -78,6 +78,7 @@ func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
 	}{
 		{"insert", 60, d.insert}, {"delete", 25, d.delete}, {"delete by filter", 4, d.deleteGroup},
 		{"search", 50, d.search}, {"count", 25, d.count}, {"scan", 20, d.scan}, {"get", 10, d.get},
+		{"ordinary search", 50, d.searchRoughly}, {"range search", 20, d.searchRange},
 		{"flush", 4, func() { d.must(d.session().Flush(t.Context())) }},
 		{"compact", 2, func() { d.must(d.session().Compact(t.Context())) }},
 		{"kill or restart", 4, d.killOrRestart},
@@ -95,6 +96,7 @@ func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
 		d.killOrRestart()
 	}
 	requireNoDuplicates(t, nodes.WithRole(cluster.Gateway)...)
+	d.requireRecall()
 	t.Log(d.done)
 }
 
@@ -139,7 +141,7 @@ func (d *driver[K]) insert() {
 	var values []*value
 	for _, key := range keys {
 		v := &value{vector: d.vector(), group: d.IntN(groups), version: fmt.Sprint(d.Uint32())}
-		rows = append(rows, client.Row[K]{Key: key, Vector: v.vector, Fields: map[string]any{"group": v.group, "version": v.version}})
+		rows = append(rows, client.Row[K]{Key: key, Vector: v.vector, Fields: map[string]any{"group": v.group, "version": v.version, "lean": v.lean()}})
 		values = append(values, v)
 	}
 	at, err := d.session().Insert(d.Context(), rows...)

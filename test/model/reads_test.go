@@ -1,7 +1,6 @@
 package model_test
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -14,10 +13,9 @@ import (
 func (d *driver[K]) read(filtered bool, do func(*client.Collection[K], client.Options) (client.Result[K], error)) (client.Result[K], map[K]*value) {
 	o := client.Options{Level: []client.Level{client.Strong, client.Session, client.Bounded}[d.IntN(3)], Exact: true}
 	o.Fields = [][]string{nil, {"version"}, {"*"}}[d.IntN(3)]
-	below := groups
-	if filtered && d.IntN(2) == 0 {
-		below = d.IntN(groups)
-		o.Filter = fmt.Sprint("group < ", below)
+	passes := func(*value) bool { return true }
+	if filtered && d.IntN(3) > 0 {
+		o.Filter, passes = d.filter()
 	}
 	for session := d.session(); ; o.Level = client.Strong {
 		token := session.Token()
@@ -33,7 +31,7 @@ func (d *driver[K]) read(filtered bool, do func(*client.Collection[K], client.Op
 			d.done["reads of the past"]++
 		}
 		rows := d.model.at(result.Snapshot)
-		maps.DeleteFunc(rows, func(_ K, v *value) bool { return v.group >= below })
+		maps.DeleteFunc(rows, func(_ K, v *value) bool { return !passes(v) })
 		d.checkHits(result, o, rows)
 		return result, rows
 	}
