@@ -39,6 +39,7 @@ type history struct {
 type write struct {
 	snapshot.Write
 	number       int
+	made         time.Duration
 	applied      []hlc.Timestamp // by shard
 	open         int             // attempts that have not been refused
 	refused      bool
@@ -72,7 +73,7 @@ const markers = 1000
 // in a negative key that it deletes.
 func (m *model) newWrite(deletes, inserts []schema.Key) *write {
 	n := len(m.logs)
-	x := &write{number: len(m.writes), applied: make([]hlc.Timestamp, n)}
+	x := &write{number: len(m.writes), made: m.w.now, applied: make([]hlc.Timestamp, n)}
 	x.Parts = make([]schema.Write, n)
 	for _, key := range deletes {
 		part := &x.Parts[key.Shard(n)]
@@ -188,6 +189,9 @@ func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
 	for shard := range x.Parts {
 		if m.source(&x.Parts[shard]) != nil && (x.applied[shard] == 0 || x.applied[shard] > t) {
 			m.w.fail("promise 1: write %d was acknowledged at %v, but its shards applied it at %v", x.number, t, x.applied)
+		}
+		if x.applied[shard] != 0 && m.w.syncedSince(shard, x.made) <= replicas/2 {
+			m.w.fail("promise 1: write %d was acknowledged before a majority of shard %d could have synced it", x.number, shard)
 		}
 		m.logs[shard].acknowledged = max(m.logs[shard].acknowledged, x.applied[shard])
 	}

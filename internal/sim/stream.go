@@ -24,11 +24,13 @@ type streamNode struct {
 	backup   []*shardlog.MemFS // an earlier copy of disks
 	slowness time.Duration     // added to each write
 	replicas []*replica        // by shard; nil if none is open
+	synced   []time.Duration   // by shard: when the last write to reach the disk began
 }
 
 type replica struct {
 	*shard.Replica
 	writing *shardlog.Write // handed out and not yet done
+	began   time.Duration   // when writing was
 	// owes is the newest write acknowledged before it started.
 	owes hlc.Timestamp
 	// checked is how far the model has seen segment.
@@ -38,6 +40,7 @@ type replica struct {
 
 func newStreamNode(w *world, number int) *streamNode {
 	n := &streamNode{disks: make([]*shardlog.MemFS, w.shape.shards), replicas: make([]*replica, w.shape.shards)}
+	n.synced = make([]time.Duration, w.shape.shards)
 	n.process, n.backup = w.newProcess(cluster.Stream, number, n), slices.Clone(n.disks)
 	return n
 }
@@ -51,7 +54,7 @@ func (n *streamNode) halt() {
 	for i, r := range n.replicas {
 		if r != nil && r.writing != nil {
 			n.disks[i].FailAfter(n.rand.IntN(4))
-			r.writing.Do()
+			n.finishWrite(r)
 			n.disks[i].FailAfter(-1)
 		}
 	}
@@ -126,13 +129,27 @@ func (n *streamNode) step() {
 }
 
 func (n *streamNode) write(r *replica, write *shardlog.Write) {
-	r.writing = write
+	r.writing, r.began = write, n.now
 	n.later(n.upTo(n.shape.sync)+n.slowness, func() {
-		write.Do()
-		r.writing = nil
+		n.finishWrite(r)
 		r.Log.Written(write)
 		n.wakeSoon()
 	})
+}
+
+func (n *streamNode) finishWrite(r *replica) {
+	r.writing.Do()
+	r.writing, n.synced[r.ID.Index] = nil, r.began
+}
+
+// syncedSince counts the nodes whose disks could hold what a shard was given at some moment.
+func (w *world) syncedSince(shard int, moment time.Duration) (count int) {
+	for _, n := range w.streams {
+		if n.synced[shard] >= moment {
+			count++
+		}
+	}
+	return count
 }
 
 // Elected implements shard.Observer.
