@@ -19,8 +19,8 @@ var plant = flag.Bool("plant", false, "run the fault suite and the simulator aga
 
 const (
 	root = "../.."
-	// seeds is how many the simulator gets to catch a bug: a tenth of a full run.
-	seeds = "1000"
+	// seeds is how many the simulator gets to catch a bug. The rarest shows in one of about 500.
+	seeds = "3000"
 )
 
 func (b bug) String() string { return fmt.Sprintf("%d %s, by %s", b.promise, b.name, b.checker) }
