@@ -13,6 +13,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Old, empty and damaged disks](old-disks.md)
 - [Past saturation, and the cost of waking up](overload.md)
 - [Which machines hold a region](placement.md)
+- [Planted bugs: do the checks work?](planted-bugs.md)
 - [The query node](query-node.md)
 - [How hard to search](recall-tuning.md)
 - [The routing table](routing-table.md)
