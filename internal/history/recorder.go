@@ -36,12 +36,13 @@ type Recorder struct {
 	mu      sync.Mutex // guards the rest
 	history History
 	clients int
+	flying  *sync.WaitGroup // the calls sent since the last Note
 }
 
 // Record creates a collection, loads it, and starts the clients. They run until Finish.
 func Record(ctx context.Context, config Config) (*Recorder, error) {
 	config.Shards, config.Rows = cmp.Or(config.Shards, 3), cmp.Or(config.Rows, 4000)
-	r := &Recorder{config: config, history: History{Start: time.Now(), Gateways: config.Gateways}}
+	r := &Recorder{config: config, flying: new(sync.WaitGroup), history: History{Start: time.Now(), Gateways: config.Gateways}}
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	r.stop = stop
 	listings, err := r.prepare(ctx)
@@ -129,17 +130,26 @@ func every(period time.Duration, step func(context.Context)) func(context.Contex
 // Now returns the time on the history's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.history.Start) }
 
-// Note adds a fault to the history.
+// Note adds a fault that is over to the history. It waits for the calls in
+// flight, so that what the next fault does to them is not blamed on this one.
 func (r *Recorder) Note(f Fault) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.history.Faults = append(r.history.Faults, f)
+	flying := r.flying
+	r.flying = new(sync.WaitGroup)
+	r.mu.Unlock()
+	flying.Wait()
 }
 
 // record times a call and adds it to the history.
 func (r *Recorder) record(ctx context.Context, c *Call, patience time.Duration, do func(context.Context)) *Call {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	r.mu.Lock()
+	flying := r.flying
+	flying.Add(1)
+	r.mu.Unlock()
+	defer flying.Done()
 	c.Sent = r.Now()
 	do(ctx)
 	c.Returned = r.Now()
