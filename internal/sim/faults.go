@@ -149,12 +149,13 @@ func spoilDisk(p *process) func() {
 	if !ok || p.damaged != nil && p.damaged != n {
 		return undo
 	}
-	p.damaged = n
+	p.damaged, n.rotten = n, false
 	p.counts["spoilt disks"]++
 	switch p.rand.IntN(3) {
 	case 0:
 		clear(n.disks)
 	case 1:
+		n.rotten = true
 		p.eachDisk(func(disk *shardlog.MemFS) { disk.Flip(p.rand) })
 	default:
 		copy(n.disks, n.backup)

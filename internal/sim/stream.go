@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,7 @@ type streamNode struct {
 	*process
 	disks    []*shardlog.MemFS // by shard; nil if there is no folder
 	backup   []*shardlog.MemFS // an earlier copy of disks
+	rotten   bool              // when it was last damaged, that was by flipped bits
 	slowness time.Duration     // added to each write
 	replicas []*replica        // by shard; nil if none is open
 	synced   []time.Duration   // by shard: when the last write to reach the disk began
@@ -114,6 +116,9 @@ func (n *streamNode) receive(from transport.Addr, kind transport.Kind, body []by
 }
 
 func (n *streamNode) step() {
+	if n.rotten && n.damaged == n {
+		defer n.blameRot()
+	}
 	next := noAlarm
 	for _, r := range n.replicas {
 		if r == nil {
@@ -126,6 +131,18 @@ func (n *streamNode) step() {
 		n.model.observe(n.addr, r)
 	}
 	n.wakeAt(next)
+}
+
+// blameRot names the promise that a node breaks by crashing on its rotten disk,
+// when it should have set the disk aside and caught up.
+func (n *streamNode) blameRot() {
+	switch cause := recover().(type) {
+	case nil:
+	case violation:
+		panic(cause)
+	default:
+		n.fail("promise 10: %s crashed on a damaged disk: %v\n%s", n.addr, cause, debug.Stack())
+	}
 }
 
 func (n *streamNode) write(r *replica, write *shardlog.Write) {

@@ -93,10 +93,11 @@ var bugs = []bug{
 	{10, "trust an old disk", "old-disk-majority", trustDisk},
 	{10, "found a shard again on an empty disk", "old-disk-majority",
 		in("shardlog/open.go", "recorded, err = r.cfg.Store.Get(ctx, name)", "first, err = true, nil")},
+	{10, "ignore a frame's checksum", simulator,
+		in("shardlog/frame.go", "== crc32.Checksum(body, castagnoli)", "== crc32.Checksum(body, castagnoli) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
 	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
-	{otherRule, "ignore a frame's checksum", simulator,
-		in("shardlog/frame.go", "== crc32.Checksum(body, castagnoli)", "== crc32.Checksum(body, castagnoli) || true")},
+	{otherRule, "answer without a quorum", simulator, noQuorum},
 	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(n)")},
 }
