@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 var (
@@ -120,7 +121,7 @@ func (c *Client) call(ctx context.Context, method string, effect effect, request
 			c.current.CompareAndSwap(i, (i+1)%uint32(len(c.gateways)))
 		}
 		again := failed.passing && !(doubt && effect == once) && time.Since(began) < retryFor
-		if again && sleep(ctx, rand.N(10*time.Millisecond<<round)) == nil {
+		if again && wait.Sleep(ctx, rand.N(10*time.Millisecond<<round)) == nil {
 			continue
 		}
 		failed.doubt, failed.cancelled = doubt, ctx.Err()
@@ -128,11 +129,11 @@ func (c *Client) call(ctx context.Context, method string, effect effect, request
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, gateway *grpc.ClientConn, wait time.Duration, method string, request, reply proto.Message) *callError {
+func (c *Client) attempt(ctx context.Context, gateway *grpc.ClientConn, patience time.Duration, method string, request, reply proto.Message) *callError {
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	defer time.AfterFunc(quiet, func() {
-		for answers(ctx, gateway, wait) && sleep(ctx, quiet) == nil {
+		for answers(ctx, gateway, patience) && wait.Sleep(ctx, quiet) == nil {
 		}
 		abandon()
 	}).Stop()
@@ -155,8 +156,8 @@ func (c *Client) attempt(ctx context.Context, gateway *grpc.ClientConn, wait tim
 }
 
 // answers tells a slow call from a paused or unreachable gateway.
-func answers(ctx context.Context, gateway *grpc.ClientConn, wait time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+func answers(ctx context.Context, gateway *grpc.ClientConn, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, err := milvuspb.NewMilvusServiceClient(gateway).GetVersion(ctx, &milvuspb.GetVersionRequest{})
 	return err == nil
@@ -200,13 +201,4 @@ func (e *callError) Unwrap() error { return e.cancelled }
 // refuse reports a mistake that was found before anything was sent.
 func refuse(format string, args ...any) error {
 	return &callError{reason: fmt.Sprintf(format, args...)}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

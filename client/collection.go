@@ -11,6 +11,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Key is the type of a collection's keys.
@@ -138,7 +140,7 @@ func (c *Collection[K]) Compact(ctx context.Context) error {
 }
 
 func (c *Collection[K]) poll(ctx context.Context, method string, request, reply proto.Message) error {
-	if err := sleep(ctx, 50*time.Millisecond); err != nil {
+	if err := wait.Sleep(ctx, 50*time.Millisecond); err != nil {
 		return err
 	}
 	return c.client.call(ctx, method, reads, request, reply)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/history"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 func checkCommand() *cobra.Command {
@@ -74,10 +75,7 @@ func record(ctx context.Context, out io.Writer, config history.Config, duration,
 		return nil, err
 	}
 	fmt.Fprintf(out, "Recording for %v with seed %d.\n", duration, config.Seed)
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
+	_ = wait.Sleep(ctx, duration) // Ctrl-C only brings the audit forward.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healing)
 	defer cancel()
 	r.Stop()

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // emptyFor outlasts the grace in which a gateway may still use an older view.
@@ -57,7 +58,7 @@ func awaitEmpty(cmd *cobra.Command, node admin.Client) error {
 			shown = h
 			cmd.PrintErrf("%d regions and %d log replicas left\n", h.Regions, h.Replicas)
 		}
-		if err := admin.Sleep(cmd.Context(), 250*time.Millisecond); err != nil {
+		if err := wait.Sleep(cmd.Context(), 250*time.Millisecond); err != nil {
 			return err
 		}
 		if h != (admin.Holdings{}) {

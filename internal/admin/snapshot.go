@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -120,7 +121,7 @@ func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection,
 		if state, err = s.Gateway.Upkeep(ctx, protocol.Upkeep{Collection: def.ID, Seal: now}); state.Sealed {
 			return def, nil
 		}
-		if Sleep(ctx, pause) != nil {
+		if wait.Sleep(ctx, pause) != nil {
 			err = failure.Unavailable.Errorf("the writes to %q were not sealed within %v", name, sealPatience)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Describe returns a collection's definition, or an error that matches failure.NotFound.
@@ -73,7 +74,7 @@ func (c Client) Write(ctx context.Context, id catalog.ID, rows *schema.Rows) err
 	for {
 		err := c.call(ctx, "write", request, nil, nil)
 		passing := []failure.Code{failure.Overloaded, failure.Unavailable, failure.Unknown}
-		if !slices.Contains(passing, failure.CodeOf(err)) || Sleep(ctx, pause) != nil {
+		if !slices.Contains(passing, failure.CodeOf(err)) || wait.Sleep(ctx, pause) != nil {
 			return err
 		}
 	}
@@ -89,14 +90,4 @@ func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
 	}
 	_, err := s.Gateway.Write(ctx, def.ID, m)
 	return err
-}
-
-// Sleep waits for d, unless ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -17,6 +17,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // s3Attempts is how often a request is made before its error is returned, each
@@ -87,10 +89,8 @@ func (s *s3Store) do(ctx context.Context, name string, request func(minio.Core) 
 		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
 			delivered = true
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, time.Duration(attempt)*100*time.Millisecond) != nil {
 			return ctx.Err()
-		case <-time.After(time.Duration(attempt) * 100 * time.Millisecond):
 		}
 	}
 	return fmt.Errorf("%s: %w", name, err)

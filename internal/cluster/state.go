@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Notices spreads the news that something has been published. It is a hint.
@@ -42,7 +43,7 @@ type State struct {
 	catalogs *catalog.Ledger
 	notices  Notices
 	log      *slog.Logger
-	wake     chan struct{}
+	wake     wait.Signal
 	known    atomic.Pointer[known]
 	lastRead atomic.Pointer[time.Time]                                      // when all of the store's news was last read
 	askNews  func(context.Context, protocol.AskNews) (protocol.News, error) // or nil
@@ -60,7 +61,7 @@ type known struct {
 
 // NewState returns a State that knows nothing until Refresh or Run.
 func NewState(store blob.Store, notices Notices, log *slog.Logger) *State {
-	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: make(chan struct{}, 1)}
+	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: wait.NewSignal()}
 	s.known.Store(&known{&catalog.Catalog{}, map[catalog.ID]*view.View{}, make(chan struct{})})
 	s.lastRead.Store(&time.Time{})
 	return s
@@ -106,12 +107,7 @@ func (s *State) Published(v *view.View) {
 }
 
 // Poll has the object store read again soon, for a caller that suspects news.
-func (s *State) Poll() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *State) Poll() { s.wake.Raise() }
 
 func (s *State) learnCatalog(ctx context.Context, c *catalog.Catalog) {
 	s.mu.Lock()

@@ -9,10 +9,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // repairReplicas replaces the log replicas of dead or drained stream nodes.
-func (s *Server) repairReplicas(ctx context.Context, catalogChanged signal) {
+func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal) {
 	var replicas planner.Replicas
 	for {
 		membersChanged := s.node.Meta.Changed()
@@ -59,24 +60,22 @@ const (
 )
 
 // sweepDropped deletes what dropped collections have left in the object store.
-func (s *Server) sweepDropped(ctx context.Context, catalogChanged signal) {
-	for wait := sweepEvery; ; {
+func (s *Server) sweepDropped(ctx context.Context, catalogChanged wait.Signal) {
+	for due := sweepEvery; ; {
 		select {
 		case <-catalogChanged:
-		case <-time.After(wait):
+		case <-time.After(due):
 		case <-ctx.Done():
 			return
 		}
 		c := s.node.State.Catalog()
-		select {
-		case <-time.After(sweepDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, sweepDelay) != nil {
 			return
 		}
-		wait = sweepEvery
+		due = sweepEvery
 		if err := sweep(ctx, s.node.Store, c); err != nil && ctx.Err() == nil {
 			s.node.Log.Warn("cannot delete a dropped collection's files", "error", err)
-			wait = retryPause
+			due = retryPause
 		}
 	}
 }
@@ -105,12 +104,7 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 const pruneEvery = time.Hour
 
 func (s *Server) pruneTakedowns(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(pruneEvery):
-		case <-ctx.Done():
-			return
-		}
+	for wait.Sleep(ctx, pruneEvery) == nil {
 		round, cancel := context.WithTimeout(ctx, pruneEvery)
 		if err := takedown.Prune(round, s.node.Store, time.Now()); err != nil && ctx.Err() == nil {
 			s.node.Log.Warn("cannot prune the record of takedowns", "error", err)

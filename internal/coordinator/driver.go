@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // driver runs one collection's planner against the real network, store and clock.
@@ -27,7 +28,7 @@ type driver struct {
 	metrics    *metrics
 	log        *slog.Logger
 
-	changed signal // the collection's definition or newest view may have changed
+	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
 }
 
@@ -46,7 +47,7 @@ func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, po
 	ctx, stop := context.WithCancel(ctx)
 	return &driver{
 		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
-		metrics: m, log: node.Log.With("collection", c.Name), changed: newSignal(), upkeeps: make(chan upkeep),
+		metrics: m, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
 	}
 }
 
@@ -56,10 +57,7 @@ func (d *driver) run() {
 		if err := d.plan(); d.ctx.Err() == nil {
 			d.log.Warn("starting again from the newest view", "error", err)
 		}
-		select {
-		case <-time.After(retryPause):
-		case <-d.ctx.Done():
-		}
+		_ = wait.Sleep(d.ctx, retryPause)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 type Server struct {
 	node    cluster.Node
 	metrics *metrics
-	changed signal // the catalog or a view may have changed
+	changed wait.Signal // the catalog or a view may have changed
 
 	mu      sync.Mutex // guards drivers
 	drivers map[catalog.ID]*driver
@@ -40,9 +41,9 @@ type Server struct {
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{node: node, changed: newSignal(), drivers: map[catalog.ID]*driver{}}
+	s := &Server{node: node, changed: wait.NewSignal(), drivers: map[catalog.ID]*driver{}}
 	s.metrics = newMetrics(node.Metrics, s.published)
-	node.State.Subscribe(func(context.Context) { s.changed.raise() })
+	node.State.Subscribe(func(context.Context) { s.changed.Raise() })
 	protocol.Answer(node.Net, protocol.KindUpkeep, maxUpkeeps, s.upkeep)
 	return s
 }
@@ -73,7 +74,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer s.follow(ctx, &catalog.Catalog{}, policy, &running)
-	repair, sweep := newSignal(), newSignal()
+	repair, sweep := wait.NewSignal(), wait.NewSignal()
 	running.Go(func() { s.repairReplicas(ctx, repair) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
 	running.Go(func() { s.pruneTakedowns(ctx) })
@@ -81,8 +82,8 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 		c := s.node.State.Catalog()
 		if s.follow(ctx, c, policy, &running); c.Version != version {
 			version = c.Version
-			repair.raise()
-			sweep.raise()
+			repair.Raise()
+			sweep.Raise()
 		}
 		select {
 		case <-s.changed:
@@ -97,7 +98,7 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, d := range s.drivers {
-		if d.changed.raise(); c.Get(id) == nil {
+		if d.changed.Raise(); c.Get(id) == nil {
 			d.stop()
 			delete(s.drivers, id)
 		}
@@ -120,16 +121,4 @@ func (s *Server) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.Upkeep
 		return protocol.UpkeepState{}, failure.Unavailable.Errorf("%s does not coordinate collection %d", s.node.Name, u.Collection)
 	}
 	return d.upkeep(ctx, u)
-}
-
-// signal wakes one goroutine, however many times it is raised meanwhile.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -40,9 +41,7 @@ func (d *demo) play(ctx context.Context) error {
 		}
 	}
 	for _, scene := range []func(context.Context) error{s.takedown, s.failover} {
-		select {
-		case <-time.After(intermission):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, intermission) != nil {
 			return ctx.Err()
 		}
 		if err := scene(ctx); err != nil {

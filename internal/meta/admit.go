@@ -14,6 +14,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -101,7 +103,7 @@ func (s *Server) join(ctx context.Context, leader string) (*etcd, error) {
 	// The leader ends its reply when it has promoted us or has given up.
 	go func() {
 		io.Copy(io.Discard, admission)
-		if pause(ctx, heartbeat) {
+		if wait.Sleep(ctx, heartbeat) == nil {
 			cancel()
 		}
 	}()

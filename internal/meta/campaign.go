@@ -3,6 +3,8 @@ package meta
 import (
 	"context"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Campaign stands for coordinator until ctx ends, and calls coordinate each
@@ -31,7 +33,7 @@ func (c *Client) holdOffice(ctx context.Context, coordinate func(context.Context
 	c.log.Info("elected coordinator")
 	defer c.log.Info("no longer coordinator")
 	defer background(ctx, func(ctx context.Context) {
-		for coordinate(ctx); pause(ctx, heartbeat); {
+		for coordinate(ctx); wait.Sleep(ctx, heartbeat) == nil; {
 			coordinate(ctx)
 		}
 	})()
@@ -62,5 +64,5 @@ func (c *Client) stand(standing bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.campaigning = standing
-	c.poke()
+	c.wake.Raise()
 }

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // startPoll is how often a starting member, or its sponsor, checks on it.
@@ -72,7 +73,7 @@ func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token 
 		if token != "" && e.Server.Leader() == 0 {
 			e.campaign(ctx)
 		}
-		if !pause(ctx, startPoll) {
+		if wait.Sleep(ctx, startPoll) != nil {
 			e.close()
 			return nil, errors.New("etcd did not become a voter")
 		}
@@ -148,7 +149,7 @@ func (e *etcd) replace(ctx context.Context, learner *membership.Member) (string,
 
 // promote makes a learner a voter as soon as etcd finds that it has caught up.
 func (e *etcd) promote(ctx context.Context, learner types.ID) {
-	for pause(ctx, startPoll) && e.leads() {
+	for wait.Sleep(ctx, startPoll) == nil && e.leads() {
 		attempt, cancel := context.WithTimeout(ctx, heartbeat)
 		e.Server.PromoteMember(attempt, uint64(learner))
 		cancel()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func (m Member) Has(role string) bool { return slices.Contains(m.Roles, role) }
 type Client struct {
 	self Member
 	log  *slog.Logger
-	wake chan struct{} // tells the session that there is something to write
+	wake wait.Signal // tells the session that there is something to write
 	stop func()
 
 	mu          sync.Mutex // guards the rest
@@ -55,10 +56,10 @@ type Client struct {
 	members     map[string]Member
 	sorted      []Member // members by name; nil when out of date
 	coordinator Member
-	changed     signal // of the four fields above
+	changed     broadcast // of the four fields above
 	notices     map[string]uint64
 	announced   map[string]uint64 // the notices that this node gave
-	noticed     signal
+	noticed     broadcast
 	campaigning bool
 	leaseEnd    time.Time // the earliest that etcd could expire this node
 }
@@ -68,7 +69,7 @@ type Client struct {
 func Join(ctx context.Context, endpoints []string, secure *tls.Config, self Member, log *slog.Logger) *Client {
 	self.Incarnation, self.Alive = rand.Uint64N(1<<53), true // exact in any JSON reader
 	c := &Client{
-		self: self, log: log, wake: make(chan struct{}, 1),
+		self: self, log: log, wake: wait.NewSignal(),
 		members: map[string]Member{}, notices: map[string]uint64{}, announced: map[string]uint64{},
 	}
 	c.stop = background(ctx, (&session{Client: c, endpoints: endpoints, secure: secure}).run)
@@ -124,7 +125,7 @@ func (c *Client) Announce(topic string, number uint64) {
 	defer c.mu.Unlock()
 	c.announced[topic] = max(c.announced[topic], number)
 	c.notice(topic, number)
-	c.poke()
+	c.wake.Raise()
 }
 
 // Notices returns the highest number announced for each topic, and a channel
@@ -142,24 +143,17 @@ func (c *Client) notice(topic string, number uint64) {
 	}
 }
 
-func (c *Client) poke() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
+// broadcast wakes any number of waiters. Its owner's mutex guards it.
+type broadcast struct{ ch chan struct{} }
 
-// signal wakes any number of waiters. Its owner's mutex guards it.
-type signal struct{ ch chan struct{} }
-
-func (s *signal) next() <-chan struct{} {
+func (s *broadcast) next() <-chan struct{} {
 	if s.ch == nil {
 		s.ch = make(chan struct{})
 	}
 	return s.ch
 }
 
-func (s *signal) raise() {
+func (s *broadcast) raise() {
 	if s.ch != nil {
 		close(s.ch)
 		s.ch = nil
@@ -175,13 +169,4 @@ func background(ctx context.Context, run func(context.Context)) (stop func()) {
 		cancel()
 		running.Wait()
 	}
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

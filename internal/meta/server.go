@@ -14,6 +14,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -135,9 +136,9 @@ func (s *Server) run(ctx context.Context) {
 		}
 		if !errors.Is(err, errKeepSeeking) && ctx.Err() == nil {
 			s.Log.Warn("etcd member is starting afresh", "error", err)
-			pause(ctx, 4*seekPause)
+			_ = wait.Sleep(ctx, 4*seekPause)
 		}
-		pause(ctx, seekPause)
+		_ = wait.Sleep(ctx, seekPause)
 	}
 }
 

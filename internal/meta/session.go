@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // redialPause is the wait before trying the next endpoint. Every node must be
@@ -56,7 +57,7 @@ func (s *session) run(ctx context.Context) {
 		if err := s.attend(ctx); s.mirror.revision > 0 && ctx.Err() == nil {
 			s.log.Warn("lost etcd member", "endpoint", s.endpoint, "error", err)
 		}
-		pause(ctx, redialPause)
+		_ = wait.Sleep(ctx, redialPause)
 	}
 }
 
@@ -230,8 +231,7 @@ func (s *session) unwritten() map[string]uint64 {
 }
 
 // leaveIfDone gives up the lease and says goodbye if the Client is closing.
-// It does not try
-// hard, since the lease will run out anyway.
+// It does not try hard, since the lease will run out anyway.
 func (s *session) leaveIfDone(ctx context.Context) {
 	if ctx.Err() != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), heartbeat/4)

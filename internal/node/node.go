@@ -27,6 +27,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 type node struct {
@@ -180,9 +181,6 @@ func (n *node) persist(ctx context.Context, step func(context.Context) error) er
 			return err
 		}
 		n.log.Warn("waiting for the object store", "err", err)
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, time.Second)
 	}
 }

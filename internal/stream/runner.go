@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -37,7 +38,7 @@ type runner struct {
 	collection string
 	name       string
 	log        *slog.Logger
-	wake       chan struct{}
+	wake       wait.Signal
 	cancel     context.CancelFunc
 	done       chan struct{}
 
@@ -67,7 +68,7 @@ type report struct {
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
-		log: s.Log.With("shard", c.ShardName(index)), wake: make(chan struct{}, 1), done: make(chan struct{}),
+		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
@@ -101,9 +102,7 @@ func (r *runner) open(ctx context.Context, founders []transport.Addr) *shardlog.
 		if !warned {
 			r.log.Warn("cannot open the log, and will keep trying", "err", err)
 		}
-		select {
-		case <-time.After(reopenEvery):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, reopenEvery) != nil {
 			return nil
 		}
 	}
@@ -167,7 +166,7 @@ func (r *runner) offer(size int, e event) {
 		r.inbox, r.inboxBytes = append(r.inbox, e), r.inboxBytes+size
 	}
 	r.mu.Unlock()
-	signal(r.wake)
+	r.wake.Raise()
 }
 
 func (r *runner) place(p placement) {
@@ -202,7 +201,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if next.dismissed && !r.last.dismissed {
-		signal(r.server.wake)
+		r.server.wake.Raise()
 	}
 	if r.last = next; r.stepped != nil {
 		close(r.stepped)

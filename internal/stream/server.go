@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Server is the stream role of one node.
@@ -29,7 +30,7 @@ type Server struct {
 	cluster.Node
 	metrics *metrics
 	origin  time.Time // of elapsed time
-	wake    chan struct{}
+	wake    wait.Signal
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
 	// runners is replaced, never changed, and only by Run.
@@ -38,7 +39,7 @@ type Server struct {
 
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{Node: node, origin: time.Now(), wake: make(chan struct{}, 1), summons: make(chan catalog.ShardID, 16)}
+	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.metrics = newMetrics(node.Metrics, s.all)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
@@ -46,15 +47,8 @@ func New(node cluster.Node) *Server {
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
-	node.State.Subscribe(func(context.Context) { signal(s.wake) })
+	node.State.Subscribe(func(context.Context) { s.wake.Raise() })
 	return s
-}
-
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }
 
 func (s *Server) all() map[catalog.ShardID]*runner { return *s.runners.Load() }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ type conn struct {
 	metrics  *laneMetrics
 	ctx      context.Context
 	close    context.CancelCauseFunc
-	wake     chan struct{} // tells the writer that the queue is no longer empty
+	wake     wait.Signal   // tells the writer that the queue is no longer empty
 	dialler  hello         // inbound only
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
@@ -67,7 +68,7 @@ type conn struct {
 func (n *Network) newConn(r route) *conn {
 	c := &conn{
 		route: r, network: n, metrics: &n.metrics[r.lane],
-		wake: make(chan struct{}, 1), finished: make(chan struct{}), calls: map[uint64]func([]byte, error){},
+		wake: wait.NewSignal(), finished: make(chan struct{}), calls: map[uint64]func([]byte, error){},
 	}
 	c.ctx, c.close = context.WithCancelCause(n.ctx)
 	return c
@@ -91,10 +92,7 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 	c.queued.asked = c.queued.asked || f.verb == verbRequest
 	c.mu.Unlock()
 	if first {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		c.wake.Raise()
 	}
 	return f.call, nil
 }
@@ -162,8 +160,8 @@ func (c *conn) writeAll(w io.Writer) error {
 			return nil
 		case <-c.wake:
 		}
-		if wait := time.Until(nextWrite); wait > 0 {
-			time.Sleep(wait)
+		if left := time.Until(nextWrite); left > 0 {
+			time.Sleep(left)
 		}
 		c.mu.Lock()
 		batch, c.queue = c.queue, batch[:0]

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -157,10 +159,8 @@ func (n *Network) reach(c *conn) (net.Conn, error) {
 			n.log.Warn("peer refused this node", "peer", c.peer, "error", err)
 		}
 		c.refuse(err)
-		select {
-		case <-n.ctx.Done():
+		if wait.Sleep(n.ctx, redialPause) != nil {
 			return nil, errClosed
-		case <-time.After(redialPause):
 		}
 		if c.wanted.Swap(false) {
 			wanted = time.Now()

@@ -19,7 +19,7 @@ const module = "github.com/parcelbright/tidewater/"
 // or at the top. A package may import only from earlier lines, and from its own
 // folder. The roles share a line, so they can meet only through messages.
 var layers = []string{
-	"codec failpoint failure hlc recall vector",
+	"codec failpoint failure hlc recall vector wait",
 	"access blob cell router schema transport workload",
 	"catalog filter meta shardlog takedown",
 	"archive read view",
@@ -31,7 +31,7 @@ var layers = []string{
 	"backup client local node",
 	"bench history",
 	"demo sim",
-	"cmd integration test tools",
+	"cmd test tools",
 }
 
 var repository = os.DirFS("../..")
