@@ -65,14 +65,6 @@ func (r *Replica) ReadIndex(token uint64) error {
 	return nil
 }
 
-// ShareCommit tells followers now of commits that they would otherwise learn
-// from the next append, read or Tick. It costs one message each, and no reply.
-func (r *Replica) ShareCommit() {
-	if r.office != nil {
-		r.office.share = true
-	}
-}
-
 // StepDown hands the lead to the best-placed follower, if there is one.
 func (r *Replica) StepDown() {
 	if r.office != nil {

@@ -130,12 +130,12 @@ func TestMessagesPerCommit(t *testing.T) {
 	t.Logf("%d messages in %v", c.sent, c.now-began)
 }
 
-func TestShareCommit(t *testing.T) {
+func TestATickSharesTheCommit(t *testing.T) {
 	c := running(t, 0, 3, 0)
 	leader, a, b := c.roles()
 	for range 20 {
 		c.commit(1)
-		c.tell(leader, leader.Replica, leader.ShareCommit)
+		c.tell(leader, leader.Replica, func() { leader.Tick(0) })
 		if !c.within(3*c.delay, func() bool { return a.index == leader.index && b.index == leader.index }) {
 			c.fail("the followers have not heard of the commit")
 		}
