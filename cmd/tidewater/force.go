@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,12 +33,12 @@ func forceCommand() *cobra.Command {
 				return errors.New("nothing was done; to go ahead, add --accept-data-loss")
 			}
 			var forced protocol.Forced
-			if err := askNode(http.MethodPost, node, "/force/"+args[0], &forced); err != nil {
+			if err := askNode(cmd.Context(), http.MethodPost, node, "/force/"+args[0], &forced); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Shard %s carries on from this replica, and has fenced %v.\n"+
-				"Every write up to %s (timestamp %d) is kept. Later ones may be lost:\nrepeat them, the takedowns first. Restart the gateways, which may still show them.\n",
-				args[0], forced.Fenced, forced.Certain.Time().UTC().Format(time.RFC3339Nano), uint64(forced.Certain))
+				"Every write up to %s is kept. Later ones may be lost:\nrepeat them, the takedowns first. Restart the gateways, which may still show them.\n",
+				args[0], forced.Fenced, when(forced.Certain))
 			return nil
 		},
 	}

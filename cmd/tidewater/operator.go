@@ -1,27 +1,68 @@
 package main
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/backup"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/meta"
 )
 
+// These describe a flag that is passed to dialNode.
+const (
+	nodeHelp    = "the status URL of any node, or the folder of a local cluster"
+	defaultNode = "http://127.0.0.1:7531"
+)
+
+// askPatience bounds a request that a node answers by itself.
+const askPatience = 30 * time.Second
+
+// dialNode returns a client of the node with that status URL or, given a local
+// cluster's folder, of its last gateway.
+func dialNode(node string) (admin.Client, error) {
+	if data, err := os.ReadFile(filepath.Join(node, "cluster.json")); err == nil {
+		var manifest local.Manifest
+		if err := json.Unmarshal(data, &manifest); err != nil || len(manifest.Nodes) == 0 {
+			return admin.Client{}, errors.Join(errors.New("cluster.json lists no nodes"), err)
+		}
+		node = manifest.Nodes[len(manifest.Nodes)-1].StatusURL
+	}
+	caller, err := access.CallerFromEnv()
+	return admin.NewClient(node, caller), err
+}
+
+// askNode makes one request of a node's status port, and decodes the reply.
+func askNode(ctx context.Context, method, node, path string, answer any) error {
+	client, err := dialNode(node)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	return client.Ask(ctx, method, path, answer)
+}
+
 // operate gives cmd a --node flag, and has it run with a client of that node.
 func operate(cmd *cobra.Command, run func(node admin.Client, args []string) error) {
-	node := cmd.Flags().String("node", "http://127.0.0.1:7531", nodeHelp)
+	node := cmd.Flags().String("node", defaultNode, nodeHelp)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		url, caller, err := locate(*node)
+		client, err := dialNode(*node)
 		if err != nil {
 			return err
 		}
-		return run(admin.NewClient(url, caller), args)
+		return run(client, args)
 	}
 }
 

@@ -21,13 +21,13 @@ func statusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var o console.Overview
-			if err := askNode(http.MethodGet, node, "/console/overview", &o); err != nil {
+			if err := askNode(cmd.Context(), http.MethodGet, node, "/console/overview", &o); err != nil {
 				return err
 			}
 			return printOverview(cmd.OutOrStdout(), o)
 		},
 	}
-	cmd.Flags().StringVar(&node, "node", "http://127.0.0.1:7531", nodeHelp)
+	cmd.Flags().StringVar(&node, "node", defaultNode, nodeHelp)
 	return cmd
 }
 

@@ -59,7 +59,7 @@ func TestUpStopsARestartedNodeTooAndResumes(t *testing.T) {
 	restarted := start(t, victim.Argv...)
 	await(t, "the node to be ready", func() bool {
 		var status struct{ Ready bool }
-		return askNode("GET", victim.StatusURL, "/status", &status) == nil && status.Ready
+		return askNode(t.Context(), "GET", victim.StatusURL, "/status", &status) == nil && status.Ready
 	})
 	stop(first, restarted)
 

@@ -34,7 +34,7 @@ func (c Client) at(statusURL string) Client {
 // Find returns the first of the cluster's members that matches, and a client of it.
 func (c Client) Find(ctx context.Context, what string, match func(meta.Member) bool) (meta.Member, Client, error) {
 	var members []meta.Member
-	err := c.send(ctx, http.MethodGet, "/members", nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&members) })
+	err := c.Ask(ctx, http.MethodGet, "/members", &members)
 	var names []string
 	for _, m := range members {
 		if names = append(names, m.Name); match(m) {
@@ -45,6 +45,12 @@ func (c Client) Find(ctx context.Context, what string, match func(meta.Member) b
 		err = failure.NotFound.Errorf("there is no %s among %v", what, names)
 	}
 	return meta.Member{}, c, err
+}
+
+// Ask makes a request that has no body, of any path on the status port, and
+// decodes the JSON reply into answer.
+func (c Client) Ask(ctx context.Context, method, path string, answer any) error {
+	return c.send(ctx, method, path, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(answer) })
 }
 
 func (c Client) send(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
