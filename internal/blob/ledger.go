@@ -243,7 +243,7 @@ func unframe(n uint64, b []byte) ([]byte, error) {
 	case end < recordHeader || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]):
 		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	case b[0] != recordVersion:
-		return nil, fmt.Errorf("record has version %d, and this build reads only %d", b[0], recordVersion)
+		return nil, fmt.Errorf("record has version %d, and this program reads only %d", b[0], recordVersion)
 	case binary.LittleEndian.Uint64(b[1:]) != n:
 		return nil, fmt.Errorf("%w: it holds number %d", ErrDamaged, binary.LittleEndian.Uint64(b[1:]))
 	}

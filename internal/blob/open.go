@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -10,14 +11,14 @@ import (
 //
 //	s3://bucket/prefix?endpoint=http://10.0.0.1:8333&region=us-east-1
 //
-// Repeating endpoint spreads requests over several gateways of one store;
+// Repeating endpoint spreads requests over several servers of one store;
 // leaving it out means Amazon's. Keys come from the usual AWS variables and
 // files. A missing directory or bucket is created.
 func Open(location string) (Store, error) {
 	scheme, rest, isURL := strings.Cut(location, "://")
 	switch {
 	case location == "":
-		return nil, fmt.Errorf("no object store given: name a directory or an s3:// URL")
+		return nil, errors.New("no object store given: name a directory or an s3:// URL")
 	case !isURL:
 		return openDir(location)
 	case scheme == "file":

@@ -74,7 +74,7 @@ func (w *world) search(t *testing.T, query []float32, k int, accept func(uint32)
 	return hits
 }
 
-// check holds a search to the contract, and returns its recall, counting ties.
+// check holds a search to what Finish promises, and returns its recall, counting ties.
 func (w *world) check(t *testing.T, query []float32, k int, accept func(uint32) bool) float64 {
 	t.Helper()
 	var truth []float32

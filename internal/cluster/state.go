@@ -153,7 +153,7 @@ func (s *State) Run(ctx context.Context) error {
 			err = s.read(ctx, ledgers, heard, everything)
 		}
 		if err != nil && !failing && ctx.Err() == nil {
-			s.log.Warn("cannot follow the object store", "err", err)
+			s.log.Warn("cannot follow the object store", "error", err)
 		}
 		failing = err != nil
 		select {

@@ -2,7 +2,7 @@
 // moment. Points are inert until set, and a node accepts settings only if it
 // was started with TIDEWATER_FAILPOINTS=1 in its environment.
 //
-// The registry is the project's one piece of global state: a point must be
+// The registry is global on purpose: a point must be
 // reachable from anywhere without showing in any signature.
 package failpoint
 

@@ -1,5 +1,6 @@
 // Package growing holds the writes to one shard that are above the frontier,
-// and reads them as of any timestamp.
+// and reads them as of any timestamp. A shard's replicas hold a Segment to feed
+// and seal from, and every gateway mirrors it to answer queries.
 //
 // Invariant: a Segment holds every write to its shard in (Floor, Newest], with
 // no gap, and answers only about intervals inside that one.

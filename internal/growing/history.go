@@ -8,7 +8,7 @@ import (
 )
 
 // history lists what happened to each key of a segment. Readers bring it up to
-// date, so a replica that nobody reads pays nothing for it.
+// date, so only a gateway's mirror pays for it, and a replica does not.
 type history struct {
 	mu      sync.RWMutex // guards the fields below, and every version's prev
 	latest  map[schema.Key]*version

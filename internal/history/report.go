@@ -9,7 +9,7 @@ import (
 // Promises is a set of promises.
 type Promises uint16
 
-// The ten numbered promises, in order, and then the contract's other rules.
+// The ten numbered promises, in order, and then the other rules of docs/guarantees.md.
 const (
 	Durability Promises = 1 << iota
 	StrongReads

@@ -180,7 +180,7 @@ func (n *node) persist(ctx context.Context, step func(context.Context) error) er
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		n.log.Warn("waiting for the object store", "err", err)
+		n.log.Warn("waiting for the object store", "error", err)
 		_ = wait.Sleep(ctx, time.Second)
 	}
 }

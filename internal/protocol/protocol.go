@@ -48,6 +48,7 @@ const (
 	// KindRefresh is a call to any node, which replies once it has acted on the
 	// newest catalog. Neither has a body.
 	KindRefresh transport.Kind = 51
+
 	// KindVitals is a call from any node's console to any node: nothing, console.Vitals.
 	KindVitals transport.Kind = 60
 	// KindNews is a call from a query node to a meta node: AskNews, News.

@@ -128,7 +128,7 @@ type Outcome struct {
 	Time    hlc.Timestamp // of the write, if it is Applied
 }
 
-// Verdict is a kind of Outcome. All but the first two are refusals.
+// Verdict is a kind of Outcome. All but Applied and InDoubt are refusals.
 type Verdict uint8
 
 // The verdicts.

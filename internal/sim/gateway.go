@@ -120,7 +120,7 @@ func (g *gatewayNode) query(want snapshot.Freshness, done func(answer, error)) {
 	})
 }
 
-// read works out the design's formula: the sealed rows, less the keys changed
+// read works out the formula of ARCHITECTURE.md: the sealed rows, less the keys changed
 // since, with the growing rows, and less any row deleted after the snapshot.
 func (g *gatewayNode) read(v *view.View, at snapshot.Snapshot) (answer, error) {
 	t := max(at.Time, v.Frontier)

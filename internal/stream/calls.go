@@ -127,7 +127,7 @@ func (s *Server) force(ctx context.Context, force protocol.Force) (protocol.Forc
 		loss, err := replica.Log.Force()
 		_, newest := replica.Segment().Bounds()
 		forced = protocol.Forced{Kept: loss.Kept, Committed: loss.Committed, Certain: newest, Fenced: loss.Fenced}
-		r.log.Warn("forced to carry on alone", "kept", loss.Kept, "fenced", loss.Fenced, "err", err)
+		r.log.Warn("forced to carry on alone", "kept", loss.Kept, "fenced", loss.Fenced, "error", err)
 		done <- err
 	})
 	select {

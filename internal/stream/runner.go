@@ -76,7 +76,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		if log := r.open(ctx, c.Shards[index].Founders); log != nil {
 			r.run(ctx, log)
 			if err := log.Close(); err != nil {
-				r.log.Warn("cannot close the log", "err", err)
+				r.log.Warn("cannot close the log", "error", err)
 			}
 		}
 	})
@@ -100,7 +100,7 @@ func (r *runner) open(ctx context.Context, founders []transport.Addr) *shardlog.
 			return log
 		}
 		if !warned {
-			r.log.Warn("cannot open the log, and will keep trying", "err", err)
+			r.log.Warn("cannot open the log, and will keep trying", "error", err)
 		}
 		if wait.Sleep(ctx, reopenEvery) != nil {
 			return nil

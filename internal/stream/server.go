@@ -61,7 +61,7 @@ func (s *Server) handleRaft(req transport.Request) {
 	if r := s.all()[m.Shard]; r != nil {
 		r.offer(len(req.Body), func(replica *shard.Replica, now shard.Now) {
 			if err := replica.Raft(now, req.From, &m); err != nil {
-				r.log.Warn("dropped a log message", "from", req.From, "err", err)
+				r.log.Warn("dropped a log message", "from", req.From, "error", err)
 			}
 		})
 		return
@@ -142,7 +142,7 @@ func (s *Server) discard(id catalog.ShardID) {
 		s.runners.Store(&runners)
 	}
 	if err := os.RemoveAll(s.folder(id)); err != nil {
-		s.Log.Warn("cannot remove a shard's log", "err", err)
+		s.Log.Warn("cannot remove a shard's log", "error", err)
 	}
 }
 

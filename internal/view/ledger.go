@@ -88,7 +88,7 @@ func (l *Ledger) decode(n Number, data []byte) (*View, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%w: view %d of collection %d: %w", ErrInvalid, n, l.collection, err)
 	case r.Version != formatVersion:
-		return nil, fmt.Errorf("view %d of collection %d has version %d, and this build reads only %d", n, l.collection, r.Version, formatVersion)
+		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only %d", n, l.collection, r.Version, formatVersion)
 	case r.View == nil || r.View.Number != n || r.View.Collection != l.collection:
 		return nil, fmt.Errorf("%w: the record is not view %d of collection %d", ErrInvalid, n, l.collection)
 	}
