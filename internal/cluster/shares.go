@@ -64,19 +64,22 @@ func (k *known) reaches(wanted map[catalog.ID]view.Number) bool {
 	return true
 }
 
+// shareOf returns v with other nodes' regions cut down to their names. Those must
+// stay: a node may be loading one that is about to move to it, and takes a region
+// that the published view does not name to have no sections in the deltas.
 func shareOf(v *view.View, owner transport.Addr) *view.View {
 	share := *v
-	share.Regions = nil
-	for i := range v.Regions {
-		if slices.Contains(v.Regions[i].Owners, owner) {
-			share.Regions = append(share.Regions, v.Regions[i])
+	share.Regions = slices.Clone(v.Regions)
+	for i, r := range v.Regions {
+		if !slices.Contains(r.Owners, owner) {
+			share.Regions[i] = view.Region{ID: r.ID, File: r.File}
 		}
 	}
 	return &share
 }
 
 // AskShares has s follow the meta nodes, and the store only when they fail. Its
-// views may then list only this node's regions. It must be called before Run.
+// views may then describe only this node's regions. It must be called before Run.
 func (s *State) AskShares(net *transport.Network, members func() []meta.Member) {
 	turn := xxhash.Sum64String(string(net.Self())) // stays with one node until it fails
 	s.askNews = func(ctx context.Context, ask protocol.AskNews) (news protocol.News, err error) {
@@ -126,7 +129,7 @@ func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
 		err = s.Refresh(ctx)
 	}
 	for _, v := range news.Shares {
-		if v != nil && v.Validate() == nil {
+		if v != nil { // the meta node validated the whole
 			s.learnView(ctx, v)
 		}
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -64,7 +65,8 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 	}
 	must(server.read(ctx, map[catalog.ID]*view.Ledger{}, nil, true))
 	running.Go(func() { _ = asker.Run(ctx) })
-	if share := await(asker, 1); len(share.Regions) != 1 || share.Regions[0].ID != 2 {
+	// Without the other's name, a region that moved here would miss its new rows.
+	if share := await(asker, 1); !reflect.DeepEqual(share.Regions, []view.Region{{ID: 1, File: first.Regions[0].File}, first.Regions[1]}) {
 		t.Errorf("its share is %+v", share.Regions)
 	}
 

@@ -16,6 +16,6 @@ type AskNews struct {
 // News is what has been published.
 type News struct {
 	Catalog uint64 // its version
-	// Shares are the newer views, each with only the regions of the node that asked.
+	// Shares are the newer views, with only the ID and file of other nodes' regions.
 	Shares []*view.View
 }
