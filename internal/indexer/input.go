@@ -3,7 +3,12 @@ package indexer
 import (
 	"context"
 
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -11,26 +16,24 @@ import (
 
 // borrowAbove is how many times its own size a region's deltas must weigh before
 // its rows are borrowed. Replaying reads every key that the whole collection has
-// changed, so it costs each region in proportion to the number of regions. The
-// ratio is passed at some tens of millions of rows. Below that the files are
-// preferred, as a check on the query nodes.
+// changed, so it costs each region in proportion to the number of regions. A
+// region of the usual size gets there at some tens of millions of rows, and a nearly
+// empty one much sooner. Otherwise the files are preferred, as a check on the query nodes.
 const borrowAbove = 256
 
 // Lender fetches a page of rows from a query node.
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
 
-// holding returns what a region holds in a view: by asking an owner, who has
-// applied the deltas already, if that is much cheaper and one can tell.
+// holding returns what a region holds in a view: by asking its owners, who have
+// applied the deltas already, if that is much cheaper and they can tell.
 func (w *Worker) holding(ctx context.Context, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
 	deltaBytes := 0
 	for _, d := range v.DeltasAfter(r.Base) {
 		deltaBytes += d.Bytes
 	}
-	if w.Lender != nil && deltaBytes > borrowAbove*(r.Bytes+4*dim*r.Added) {
-		for _, owner := range r.Owners {
-			if h, err := w.borrow(ctx, owner, v, r, dim); err == nil {
-				return h, nil
-			}
+	if w.Lender != nil && len(r.Owners) >= 2 && deltaBytes > borrowAbove*(r.Bytes+4*dim*r.Added) {
+		if h := w.borrow(ctx, v, r, dim); h != nil {
+			return h, nil
 		}
 	}
 	holdings, err := segment.Replay(ctx, w.store, []view.Region{r}, v.Deltas)
@@ -40,24 +43,50 @@ func (w *Worker) holding(ctx context.Context, v *view.View, r view.Region, dim i
 	return holdings[0], nil
 }
 
-// borrow leaves every row in cell zero, since compaction draws the cells again.
-func (w *Worker) borrow(ctx context.Context, owner transport.Addr, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
-	rows := newBlock(r.Rows+r.Added, dim)
-	for ask := (protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}); ; {
-		page, err := w.Lender(ctx, owner, ask)
-		if err != nil {
-			return nil, err
-		}
-		for i := range page.Rows.Len() {
-			rows.Add(page.Rows.Row(i), 0)
-		}
-		if ask.Cursor = page.Next; ask.Cursor == 0 {
-			break
-		}
+// borrow returns nil unless two owners give the very same rows: one node's mistake,
+// which loading again would cure, must not become a base file. It leaves every row
+// in cell zero, since compaction draws the cells again.
+func (w *Worker) borrow(ctx context.Context, v *view.View, r view.Region, dim int) *segment.Holding {
+	rows, ask := newBlock(r.Rows+r.Added, dim), protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}
+	var first, second uint64
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		first, err = w.readPages(ctx, r.Owners[0], ask, func(row schema.Row) { rows.Add(row, 0) })
+		return err
+	})
+	group.Go(func() (err error) {
+		second, err = w.readPages(ctx, r.Owners[1], ask, func(schema.Row) {})
+		return err
+	})
+	if group.Wait() != nil || first != second {
+		return nil
 	}
 	base, err := segment.OpenBase(ctx, w.store, r.File)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	return &segment.Holding{Region: segment.Region{Centres: base.Centres, Block: rows}, Dropped: max(0, r.Rows+r.Added-rows.Len())}, nil
+	return &segment.Holding{Region: segment.Region{Centres: base.Centres, Block: rows}, Dropped: max(0, r.Rows+r.Added-rows.Len())}
+}
+
+// readPages passes an owner's rows to take, and returns a digest that ignores their order.
+func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protocol.AskPage, take func(schema.Row)) (digest uint64, err error) {
+	var encoded codec.Writer
+	for {
+		page, err := w.Lender(ctx, owner, ask)
+		if err != nil {
+			return 0, err
+		}
+		for i := range page.Rows.Len() {
+			row := page.Rows.Row(i)
+			encoded.Buf = encoded.Buf[:0]
+			row.Key.Encode(&encoded)
+			encoded.Floats(row.Vector)
+			encoded.Bytes(row.Attrs)
+			digest += xxhash.Sum64(encoded.Buf)
+			take(row)
+		}
+		if ask.Cursor = page.Next; ask.Cursor == 0 {
+			return digest, nil
+		}
+	}
 }

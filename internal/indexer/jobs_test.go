@@ -136,26 +136,33 @@ func TestTheSameJobGivesTheSameFiles(t *testing.T) {
 	}
 }
 
-func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndAnOwnerHasThemAll(t *testing.T) {
+func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndTwoOwnersAgree(t *testing.T) {
 	f, eastern, _ := newFixture(t, vector.L2)
-	f.view.Regions[0].Owners = []transport.Addr{"flaky", "sound"}
-	lent := map[transport.Addr]bool{}
+	a, b, other := f.near(east, 30, nil).Rows, f.near(east, 30, nil).Rows, f.near(east, 30, nil).Rows
+	stale := schema.Rows{Keys: b.Keys, Vectors: other.Vectors, Attrs: b.Attrs}
+	pages := map[transport.Addr][]schema.Rows{
+		"sound": {a, b}, "reordered": {b, a}, "lacking": {a, {}}, "stale": {a, stale}, "flaky": {a},
+	}
 	f.Lender = func(_ context.Context, owner transport.Addr, ask protocol.AskPage) (protocol.Page, error) {
-		if ask.Cursor > 0 && !lent[owner] {
+		if int(ask.Cursor) == len(pages[owner]) {
 			return protocol.Page{}, failure.NotServed
 		}
-		return protocol.Page{Rows: f.near(east, 30, nil).Rows, Next: (ask.Cursor + 1) % 2}, nil
+		return protocol.Page{Rows: pages[owner][ask.Cursor], Next: (ask.Cursor + 1) % 2}, nil
 	}
-	expect := func(want int) {
+	const borrowed, replayed = 60, 100
+	expect := func(want int, owners ...transport.Addr) {
 		t.Helper()
-		if got := f.compact(eastern); got.Regions[0].Rows+got.Remnant.Rows != want || got.Dropped != 100-want {
-			t.Errorf("want %d rows, got %+v", want, got)
+		f.view.Regions[0].Owners = owners
+		if got := f.compact(eastern); got.Regions[0].Rows+got.Remnant.Rows != want || got.Dropped != replayed-want {
+			t.Errorf("owners %v: want %d rows, got %+v", owners, want, got)
 		}
 	}
-	lent["sound"] = true
-	expect(100)
+	expect(replayed, "sound", "reordered")
 	f.view.Deltas[len(f.view.Deltas)-1].Bytes = 1 << 30
-	expect(60)
-	lent["sound"] = false
-	expect(100)
+	expect(borrowed, "sound", "reordered")
+	expect(replayed, "sound")
+	for _, wrong := range []transport.Addr{"lacking", "stale", "flaky"} {
+		expect(replayed, wrong, "sound")
+		expect(replayed, "sound", wrong)
+	}
 }
