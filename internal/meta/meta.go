@@ -80,9 +80,6 @@ func Join(ctx context.Context, endpoints []string, secure *tls.Config, self Memb
 // others at once.
 func (c *Client) Close() { c.stop() }
 
-// Self returns this node as the others see it.
-func (c *Client) Self() Member { return c.self }
-
 // Ready reports whether this node has ever registered and read the members.
 func (c *Client) Ready() bool {
 	c.mu.Lock()

@@ -15,26 +15,32 @@ import (
 
 const module = "github.com/parcelbright/tidewater/"
 
-// layers lists the packages from the ground up, by their folder under internal/
-// or at the top. A package may import only from earlier lines, and from its own
-// folder. The roles share a line, so they can meet only through messages.
-var layers = []string{
-	"codec failpoint failure hlc recall vector wait",
-	"access blob cell router schema transport workload",
-	"catalog filter meta shardlog takedown",
-	"archive read view",
-	"growing",
-	"placement protocol segment",
-	"atlas cluster planner sealed shard snapshot",
-	"coordinator gateway indexer query stream",
-	"admin console milvus",
-	"backup client local node",
-	"bench history",
-	"demo sim",
-	"cmd test tools",
+var (
+	repository = os.DirFS("../..")
+	layerLine  = regexp.MustCompile("(?m)^\\|((?: `\\w+`)+) \\|")
+)
+
+func read(t *testing.T, name string) string {
+	t.Helper()
+	text, err := fs.ReadFile(repository, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
 }
 
-var repository = os.DirFS("../..")
+// layers maps each folder, under internal/ or at the top, to its line in the table
+// of packages in ARCHITECTURE.md. The roles share a line, so they can meet only
+// through messages.
+func layers(t *testing.T) map[string]int {
+	layer := map[string]int{}
+	for i, line := range layerLine.FindAllStringSubmatch(read(t, "ARCHITECTURE.md"), -1) {
+		for _, folder := range strings.Fields(strings.ReplaceAll(line[1], "`", "")) {
+			layer[folder] = i + 1
+		}
+	}
+	return layer
+}
 
 // files calls visit with each of the repository's files that has the suffix.
 func files(t *testing.T, suffix string, visit func(name string, text []byte)) {
@@ -57,15 +63,14 @@ func files(t *testing.T, suffix string, visit func(name string, text []byte)) {
 	}
 }
 
-// place returns the folder that a file or package belongs to, and its layer or -1.
-func place(name string) (folder string, layer int) {
-	folder, _, _ = strings.Cut(strings.TrimPrefix(name, "internal/"), "/")
-	return folder, slices.IndexFunc(layers, func(line string) bool {
-		return slices.Contains(strings.Fields(line), folder)
-	})
+// folderOf returns the folder that a file or package belongs to.
+func folderOf(name string) string {
+	folder, _, _ := strings.Cut(strings.TrimPrefix(name, "internal/"), "/")
+	return folder
 }
 
 func TestImportsFlowOneWay(t *testing.T) {
+	layer, unseen := layers(t), layers(t)
 	files(t, ".go", func(name string, text []byte) {
 		if strings.HasSuffix(name, "_test.go") {
 			return
@@ -74,18 +79,21 @@ func TestImportsFlowOneWay(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		folder, layer := place(name)
-		if layer < 0 {
-			t.Errorf("%s: add %q to the table of layers", name, folder)
+		folder := folderOf(name)
+		if delete(unseen, folder); layer[folder] == 0 {
+			t.Errorf("%s: add %q to the table in ARCHITECTURE.md", name, folder)
 			return
 		}
 		for _, spec := range file.Imports {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
-			if other, its := place(imported); ours && other != folder && its >= layer {
+			if other := folderOf(imported); ours && other != folder && layer[other] >= layer[folder] {
 				t.Errorf("%s imports %s, which is not in a lower layer", name, imported)
 			}
 		}
 	})
+	for folder := range unseen {
+		t.Errorf("ARCHITECTURE.md lists %q, which has no code", folder)
+	}
 }
 
 var (
