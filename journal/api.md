@@ -24,7 +24,7 @@ collection, and nothing is remembered. A ticket is input like any other: it is c
 barrier, or a forged one could make the logs tick into the future.
 
 **Unknown search parameters are refused**, apart from a list of Milvus's tuning knobs. Ignoring them
-is friendlier, but then a misspelt `exact` or an unsupported `radius` gives a wrong answer silently.
+is friendlier, but then a misspelt `exact` or an unsupported `group_by_field` gives a wrong answer silently.
 
 **Auto IDs come in blocks of 2^32 from the catalog**, one write for each gateway process. Clocks or
 random numbers need no write, but an insert of an existing key replaces it, so a collision would lose a

@@ -49,8 +49,9 @@ next checkpoint rewrites the whole log.
 
 Stock Raft follows each commit with an empty append to each follower, which replies: eight messages an
 entry for three replicas. We drop empty appends unless a follower has been stuck for a tick. The commit
-index rides on the next append or heartbeat, or goes one way on the next tick or `ShareCommit`. A thousand
-commits in a row took 4,174 messages, heartbeats included.
+index rides on the next append or heartbeat, or goes one way on the next tick. A thousand commits in a row
+took 4,174 messages, heartbeats included. A call that sent it at once lost its use when followers stopped
+answering queries ([growing-rows.md](growing-rows.md)), and was removed in d8e66e1.
 
 `BenchmarkCommit` runs three replicas in one process, one entry at a time, with no overlap between entries:
 

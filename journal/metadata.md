@@ -57,7 +57,7 @@ One bug so far. In one of those 8 runs a member logged that it had no leader and
 although a quorum was never lost. The wait was measured by the clock, so a member that woke from a pause and
 found no leader for an instant would count the whole pause. It now counts ticks.
 
-Not done: TLS; a partition between members is covered only by a table test of the founding rule; and etcd
+Not done: a partition between members is covered only by a table test of the founding rule, and etcd
 itself ends the process if its disk fills while it runs.
 
 ## A waking leader revokes every lease
