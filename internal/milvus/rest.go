@@ -97,6 +97,10 @@ func decodeJSON(body []byte, into any) error {
 		if name, unknown := strings.CutPrefix(err.Error(), "json: unknown field "); unknown {
 			return unsupported("the option %.80s", name)
 		}
+		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok { // whose own text names our types
+			option := wrong.Field[strings.LastIndex(wrong.Field, ".")+1:]
+			return invalid("%s cannot be the JSON %.40s", cmp.Or(option, "the request"), wrong.Value)
+		}
 		return invalid("malformed JSON: %.200v", err)
 	}
 	if _, err := decoder.Token(); err != io.EOF {
@@ -141,7 +145,8 @@ func (s *server) restHandler() http.Handler {
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		send(w, http.StatusNotFound, refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false))
+		_, text := refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false)
+		send(w, http.StatusNotFound, text)
 	})
 	// Without this, any web page could drop the collections of a cluster on loopback.
 	return http.NewCrossOriginProtection().Handler(mux)
@@ -157,20 +162,25 @@ type restEndpoint struct {
 	bulky   bool // it carries rows, vectors or filters
 }
 
-// ServeHTTP answers 200 as Milvus does, whatever the code, unless the token is at fault.
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
+	var text []byte
 	reply, err := e.answer(r)
-	if err != nil {
-		e.server.countFailure(e.rpc, err)
-		if reply = refusal(err, e.changes); errors.Is(err, access.ErrStranger) {
-			status, reply.Code = http.StatusUnauthorized, notAuthenticated
-		} else if errors.Is(err, failure.Denied) {
-			status = http.StatusForbidden
+	if err == nil {
+		text, err = json.Marshal(reply)
+	}
+	// Rows are larger as text, and are held for as long as the client takes to read them.
+	if _, rows := reply.Data.(table); rows && err == nil {
+		if err = e.server.results.enter(int64(len(text))); err == nil {
+			defer e.server.results.leave(int64(len(text)))
 		}
 	}
+	if err != nil {
+		e.server.countFailure(e.rpc, err)
+		status, text = refusal(err, e.changes)
+	}
 	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
-	send(w, status, reply)
+	send(w, status, text)
 }
 
 func (e *restEndpoint) answer(r *http.Request) (restReply, error) {
@@ -220,18 +230,26 @@ func (e *restEndpoint) admit(source io.Reader) (body []byte, held int64, err err
 	return nil, held, invalid("the request is too large: over the limit of %d bytes; send smaller batches", limit)
 }
 
-func refusal(err error, changes bool) restReply {
-	status := statusOf(err, changes)
-	return restReply{Code: status.Code, Message: status.Reason, Outcome: status.ExtraInfo["outcome"]}
+// refusal reports err. As in Milvus, the status is 200 unless the token is at fault.
+func refusal(err error, changes bool) (status int, text []byte) {
+	if wrapped, ok := errors.AsType[*json.MarshalerError](err); ok {
+		err = wrapped.Err
+	}
+	told := statusOf(err, changes)
+	switch status = http.StatusOK; {
+	case errors.Is(err, access.ErrStranger):
+		status, told.Code = http.StatusUnauthorized, notAuthenticated
+	case errors.Is(err, failure.Denied):
+		status = http.StatusForbidden
+	}
+	text, _ = json.Marshal(restReply{Code: told.Code, Message: told.Reason, Outcome: told.ExtraInfo["outcome"]}) // it cannot fail
+	return status, text
 }
 
-func send(w http.ResponseWriter, status int, reply restReply) {
-	text, err := json.Marshal(reply)
-	if err != nil {
-		text, _ = json.Marshal(refusal(err, false)) // strings and numbers always can be
-	}
+func send(w http.ResponseWriter, status int, text []byte) {
 	w.Header().Set("Content-Type", "application/json")
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTime))
 	w.WriteHeader(status)
-	w.Write(append(text, '\n'))
+	w.Write(text)
+	io.WriteString(w, "\n")
 }

@@ -67,6 +67,9 @@ func (b *columnBuilder) take(c *collection, f *field, row object) error {
 	return err
 }
 
+// maxTable bounds the text of a reply's rows, which the encoder copies twice.
+const maxTable = maxResult / 4
+
 // table is the rows of a reply, still in their columns.
 type table struct {
 	speller
@@ -98,7 +101,9 @@ func (t table) MarshalJSON() ([]byte, error) {
 		if i > 0 {
 			text = append(text, ',')
 		}
-		text = append(text, encoded...)
+		if text = append(text, encoded...); len(text) > maxTable {
+			return nil, invalid("the result is over %d MiB as JSON; give a lower limit or fewer fields, or use gRPC", maxTable>>20)
+		}
 	}
 	return append(text, ']'), nil
 }

@@ -50,6 +50,7 @@ var restRefusals = []struct{ route, body, words string }{
 	{"entities/search", `{@"data":[[1,2]],"dbName":"other"}`, "database"},
 	{"entities/search", `{@"data":[[1,2]],"partitionNames":["p"]}`, "partition"},
 	{"entities/search", `{@"data":[[1,2]],"limit":0}`, "limit"},
+	{"entities/search", `{@"data":[[1,2]],"limit":"a"}`, ": Limit cannot be the JSON string"},
 	{"entities/search", `{@"data":[[1,null]]}`, "not a vector"},
 	{"entities/search", `{@"data":[[1,1e39]]}`, "not a vector"},
 	{"entities/search", `{@"data":[[1]]}`, "dimension"},
@@ -125,6 +126,11 @@ func TestRESTSharesLanesAndOutcomes(t *testing.T) {
 	s.inserts.bytes.Store(s.inserts.maxBytes)
 	if _, reply := post(t, s, "entities/insert", `{@"data":{"id":1,"vector":[1,2]}}`); reply.Code != 8 {
 		t.Errorf("an insert into a full lane: %+v", reply)
+	}
+	g.hits = []read.Hit{{Row: schema.Row{Vector: []float32{1, 2}, Attrs: schema.AppendAttrs(nil, []schema.Value{{}, jsonValue([]byte(`{"n":"` + strings.Repeat("x", 1000) + `"}`))})}}}
+	s.results.bytes.Store(s.results.maxBytes - 500) // room for the hit as a search guesses it, but not for its text
+	if _, reply := post(t, s, "entities/search", `{@"data":[[1,2]],"limit":1,"outputFields":["n"]}`); reply.Code != 8 {
+		t.Errorf("a reply with no room: %+v", reply)
 	}
 	g.onWrite = func(m gateway.Mutation) error {
 		if m.Retry.ID[0] != 0xab {
