@@ -1,4 +1,4 @@
-# Needs Go, Python 3 and npm; the race detector needs a C compiler too.
+# Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
 # Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
 
 TOOLS := $(CURDIR)/.tools
@@ -9,7 +9,7 @@ PARALLEL := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
 # The test cache cannot see the program that those build, so it is turned off.
 GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
 
-.PHONY: build test race faults mutants lint tools clean
+.PHONY: build test race faults mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
@@ -28,6 +28,9 @@ faults: ## break real clusters under load, and check every promise; SUITE=quick 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
 	cd test/mutants && go test -v -timeout 0 -parallel $(PARALLEL) -run Caught -plant
 
+vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
+	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
+
 lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other machines
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
@@ -36,7 +39,7 @@ lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other ma
 	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
-tools: $(TOOLS)/weed $(TOOLS)/venv/installed test/sdk/node_modules/installed
+tools: $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/venv/installed test/sdk/node_modules/installed
 
 clean:
 	rm -rf bin $(TOOLS) test/sdk/node_modules
@@ -50,7 +53,13 @@ $(TOOLS)/staticcheck: tools/staticcheck/go.mod
 	go -C tools/staticcheck build -o $@ honnef.co/go/tools/cmd/staticcheck
 	@touch $@
 
+$(TOOLS)/goclient.test: $(wildcard test/sdk/goclient/*)
+	CGO_ENABLED=0 go -C test/sdk/goclient test -c -vet=off -o $@
+	@touch $@
+
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
+$(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt
+$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	@touch $@

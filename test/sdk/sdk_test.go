@@ -3,13 +3,17 @@ package sdk_test
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 )
@@ -18,10 +22,13 @@ import (
 const (
 	python  = "../../.tools/venv/bin/python"
 	nodeSDK = "node_modules/@zilliz/milvus2-sdk-node"
+	goSDK   = "../../.tools/goclient.test"
 )
 
+var vectorDBBench = flag.String("vectordbbench", "", "the Python that has VectorDBBench; without it, that test is skipped")
+
 func TestStockClients(t *testing.T) {
-	require(t, python, nodeSDK)
+	require(t, python, nodeSDK, goSDK)
 	gateways := localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1}).Gateways
 
 	t.Run("pymilvus", func(t *testing.T) {
@@ -32,13 +39,58 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		run(t, gateways, "node", "--test", "node.test.js")
 	})
+	t.Run("go", func(t *testing.T) {
+		t.Parallel()
+		run(t, gateways, goSDK)
+	})
+	t.Run("langchain", func(t *testing.T) {
+		t.Parallel()
+		run(t, gateways, python, "-m", "unittest", "-v", "langchain_test")
+	})
+	t.Run("curl", func(t *testing.T) {
+		t.Parallel()
+		testREST(t, gateways, "http")
+		testCurlExample(t, gateways)
+	})
+	t.Run("REST under load", func(t *testing.T) {
+		t.Parallel()
+		testRESTUnderLoad(t, gateways)
+	})
 	t.Run("readme", func(t *testing.T) {
 		t.Parallel()
-		example, want := readmeExample(t)
+		example, want := documented(t, "README.md", "python", `(?m)^print\(.*# (.*\n)`)
 		if got := run(t, gateways, python, "-c", strings.ReplaceAll(example, "127.0.0.1:19530", gateways[0])); got != want {
 			t.Errorf("the example prints\n%s\nbut its comments say\n%s", got, want)
 		}
 	})
+}
+
+func TestStockClientsWithTLSAndTokens(t *testing.T) {
+	require(t, python)
+	dir := t.TempDir()
+	created := access.Create(dir, nil)
+	admin, err := access.CallerIn(dir, access.Admin)
+	if err := errors.Join(created, err); err != nil {
+		t.Fatal(err)
+	}
+	gateways := localtest.Start(t, local.Options{Security: dir, Meta: 1, Query: 2, Index: 1}).Gateways
+
+	t.Setenv("TIDEWATER_SECURITY", dir)
+	run(t, gateways, python, "-m", "unittest", "-v", "secured_test")
+	testREST(t, gateways, "https", "--cacert", filepath.Join(dir, access.CAFile), "-H", "Authorization: Bearer "+admin.Token)
+}
+
+func TestVectorDBBench(t *testing.T) {
+	if *vectorDBBench == "" {
+		t.Skip(`"make vectordbbench" installs it and runs this`)
+	}
+	gateways := localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1}).Gateways
+	for _, name := range []string{"search", "label_filter", "streaming"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("TIDEWATER_SCRATCH", t.TempDir())
+			t.Log(run(t, gateways, *vectorDBBench, "-m", "unittest", "vectordbbench_test.VectorDBBench.test_"+name))
+		})
+	}
 }
 
 func require(t *testing.T, paths ...string) {
@@ -53,7 +105,7 @@ func require(t *testing.T, paths ...string) {
 
 // run runs a program against the cluster, and returns what it prints.
 func run(t *testing.T, gateways []string, program string, args ...string) string {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, program, args...)
@@ -66,17 +118,18 @@ func run(t *testing.T, gateways []string, program string, args ...string) string
 	return string(stdout)
 }
 
-// readmeExample returns the README's Python, and what its comments say it prints.
-func readmeExample(t *testing.T) (example, output string) {
-	readme, err := os.ReadFile("../../README.md")
+// documented returns a document's first example in a language, and what the
+// comments that match a pattern say it prints.
+func documented(t *testing.T, document, language, comment string) (example, output string) {
+	text, err := os.ReadFile(filepath.Join("../..", document))
 	if err != nil {
 		t.Fatal(err)
 	}
-	block := regexp.MustCompile("(?s)```python\n(.*?)```").FindSubmatch(readme)
+	block := regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(text)
 	if block == nil {
-		t.Fatal("the README has no Python example")
+		t.Fatalf("%s has no example in %s", document, language)
 	}
-	for _, line := range regexp.MustCompile(`(?m)^print\(.*# (.*\n)`).FindAllSubmatch(block[1], -1) {
+	for _, line := range regexp.MustCompile(comment).FindAllSubmatch(block[1], -1) {
 		output += string(line[1])
 	}
 	return string(block[1]), output
