@@ -56,7 +56,7 @@ func (s *views) serves(stamp uint64, regions []view.Region) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	v := s.byStamp[stamp]
-	return !slices.ContainsFunc(regions, func(r view.Region) bool { return v == nil || !v.Serves(r.ID) })
+	return v != nil && !slices.ContainsFunc(regions, func(r view.Region) bool { return !v.Serves(r.ID) })
 }
 
 // has reports whether a view is being served, from just these regions, by rising ID.
