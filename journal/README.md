@@ -4,10 +4,12 @@ One file for each key decision: the problem and how we knew, what we tried with 
 failed, and why we chose as we did. Figures are from the commit and machine that each entry names.
 
 - [The choice of API](api.md)
+- [Bulk load](bulk-load.md)
 - [Deletes and compaction](deletes-and-compaction.md)
 - [Where the growing rows are searched](growing-rows.md)
 - [Handoff, and what may be deleted](handoff.md)
 - [The log](log.md)
+- [Memory a live row](memory.md)
 - [An etcd that can be thrown away](metadata.md)
 - [The object store, and ledgers in it](object-store.md)
 - [Old, empty and damaged disks](old-disks.md)

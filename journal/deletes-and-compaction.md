@@ -98,6 +98,7 @@ for 75 to 90 µs a row. The view never had more than 35 deltas in any run.
 The ceiling on dead rows holds only while compaction keeps up. In the shrunken runs the peak was
 0.12 to 0.13. At real size, deleting 3.2% of the collection a second, it was 0.20, or 223 bytes a
 live row, before counting regions that are held twice while they are being replaced.
+The ceiling has since gone, and regions wait for 15 to 55% dead: see [Memory a live row](memory.md).
 
 ## Bugs and near misses
 
@@ -112,7 +113,8 @@ live row, before counting regions that are held twice while they are being repla
 
 Every query node reads every changed key, and a compaction reads all the keys since its region's
 base. That is the cost that grows with the write rate and not with a node's share. A filter of known
-keys on each shard would keep new ones off the list.
+keys on each shard would keep new ones off the list. Large collections' compactions now avoid
+the lists: see [Bulk load](bulk-load.md).
 
 ## Compactions trickle while there are searches
 

@@ -89,7 +89,7 @@ collector's headroom would double it. The process's resident size was 210 bytes 
 
 In a whole cluster at 2M live rows, with as many deletes as inserts, the same count moved between 193 and 230 bytes a *live* row as dead rows built up to 15% and compaction removed them. Resident size was 275 to 297.
 The gap of about 150 MB did not grow with the rows stored: 70 to 100 MB of Go heap, and the rest presumably the program and free pages in the codes' slabs, left by the bulk load. So the target of 220 is
-missed at 2M rows a node, and at any size it needs compaction to keep dead rows under about 10%.
+missed at 2M rows a node, and at any size it needs compaction to keep dead rows under about 10%. [Memory a live row](memory.md) tells what was done about it.
 
 ## The local disk
 
