@@ -51,11 +51,12 @@ it is only a few percent. By arithmetic, the last doubling to 300M rows has 3,00
 It begins only where a region's deltas outweigh it 256 times, which for a region of the usual size is at some tens of millions of rows. With the threshold set to zero, `test/model` and
 three fault scenarios passed. It has not run at a size where it pays.
 
-### Borrowing made a bug permanent
+### A near miss
 
-The known price was that a query node's mistake, which reloading would cure, could be written into a base file. The first version (`628c1ee`) accepted that, and took the rows from one owner, believing
-that small collections would never borrow. Both were wrong. Nearly empty regions pass the threshold at any size, and within half an hour another change (`f45c157`, mended in `b3fd9f4`) made a node drop a moved
-region's new rows. Compaction borrowed from such nodes, and the fault suite found acknowledged rows lost, even after a full restart. The planner's count of live rows was no check, since it came from the owners too.
+The known price was that a query node's mistake, which reloading would cure, could be written into a base file. The first version (`628c1ee`) accepted that, and took the rows from one owner. Within half an
+hour another change (`f45c157`, mended in `b3fd9f4`) made a node drop a moved region's new rows, and the fault suite caught it. Those runs' files turned out to be sound, since their compactions replayed; the
+message of `5d95182`, written before that was known, says otherwise. A large collection would have lost rows for good. The planner's count of live rows is a weak check, since it comes from an owner too, and
+a nearly empty region passes the threshold at any size.
 
 Now two owners must give identical rows, or the files are replayed (`5d95182`). That doubles the transfer. It does not help against a mistake that both owners make alike.
 
