@@ -106,6 +106,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
+// The fake pays no heed to filters.
+func TestAnIgnoredFilterIsCaught(t *testing.T) {
+	t.Parallel()
+	config, load := smallConfig(t, vector.L2, bugs{}), shortLoad
+	config.Catalogue.Attributes, load.Filter = true, Filter{"price", 0.5}
+	if report := runOnce(t, config, load); report.Findings[filteredRow].Count == 0 || verdictOf(report, "answers") != Missed {
+		t.Errorf("want %q found and the answers missed:\n%v", filteredRow, report)
+	}
+}
+
 func TestRecallCountsMissedNeighbours(t *testing.T) {
 	t.Parallel()
 	skipsTwo := bugs{spoil: func(h []hit) []hit { return slices.Delete(h, 2, 4) }}

@@ -51,7 +51,7 @@ var conditions = []struct {
 	{"recall", trial.recall},
 	{"promises", func(t trial) (Verdict, string) { return t.none(duplicateID, unknownID, deletedRow, staleSnapshot) }},
 	{"takedowns", func(t trial) (Verdict, string) { return t.none(deletedRow, lateTakedown) }},
-	{"answers", func(t trial) (Verdict, string) { return t.none(wrongCount, unsorted, wrongScore) }},
+	{"answers", func(t trial) (Verdict, string) { return t.none(wrongCount, unsorted, wrongScore, filteredRow) }},
 	{"freshness", trial.freshness},
 	{"steady", trial.steady},
 	{"compaction", trial.compaction},
