@@ -224,11 +224,9 @@ func (o *benchOptions) resolveTarget(ctx context.Context) error {
 }
 
 func (o *benchOptions) resolveMetric() error {
-	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
-		if strings.EqualFold(o.metric, metric.String()) {
-			o.config.Catalogue.Metric = metric
-			return nil
-		}
+	if metric, ok := vector.ParseMetric(o.metric); ok {
+		o.config.Catalogue.Metric = metric
+		return nil
 	}
 	return fmt.Errorf("--metric must be L2, IP or COSINE, not %q", o.metric)
 }

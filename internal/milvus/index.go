@@ -31,10 +31,8 @@ var (
 )
 
 func parseMetric(name string) (vector.Metric, error) {
-	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
-		if strings.EqualFold(name, metric.String()) {
-			return metric, nil
-		}
+	if metric, ok := vector.ParseMetric(name); ok {
+		return metric, nil
 	}
 	return 0, unsupported("the metric type %.40q, or any but L2, IP and COSINE,", name)
 }

@@ -4,6 +4,7 @@ package vector
 
 import (
 	"math"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
@@ -20,6 +21,16 @@ const (
 
 // String returns the name by which Milvus clients know m.
 func (m Metric) String() string { return [...]string{"L2", "IP", "COSINE"}[m] }
+
+// ParseMetric is the inverse of String, in any case.
+func ParseMetric(name string) (m Metric, ok bool) {
+	for m := L2; m <= Cosine; m++ {
+		if strings.EqualFold(name, m.String()) {
+			return m, true
+		}
+	}
+	return 0, false
+}
 
 // Distance compares a and b so that smaller is nearer under every metric: the
 // squared distance for L2, and the negated similarity for the others.
