@@ -9,13 +9,13 @@ Milvus too ([peers.md](peers.md)), and a failure cannot hide inside a client lib
 Storing 32M vectors to check answers would take 16 GB, so a row is a pure function of the seed and its number. It
 took 22 µs to make with plain Go kernels and 8 µs with SIMD, on a busy machine.
 
-The contract wants data at least as hard as SIFT: 48 or more of 4,096 k-means lists probed for a recall@10 of 0.95
+We want data at least as hard as SIFT: 48 or more of 4,096 k-means lists probed for a recall@10 of 0.95
 on 1M rows. Faiss trained the lists (10 rounds, 100 points a list). For each true neighbour of 2,000 queries we took
 the rank of its list among the query's nearest; the 95th percentile of that rank is the probes needed. One seed a line:
 
 | 1M rows | Queries drawn like rows | The benchmark's Zipf queries |
 |---|---|---|
-| The contract's recipe | 57 | 60 |
+| The standard recipe | 57 | 60 |
 | The third million, under drift | 74 | 60 |
 | `--hard`, first try: 48 latent dimensions, noise 0.1 | 52 | 51 |
 | `--hard`: 36 latent dimensions, spread 1.2, noise 0.1 | 125 | 133 |

@@ -52,7 +52,7 @@ other work used during the whole command, load included. Each line is one run.
 
 - `proxy.timeTickInterval` is 20 ms, not 200. A Strong query waits for the next tick, so the default cannot meet 80 ms.
   At 20 its median is about 33 ms.
-- `common.gracefulTime` is 2,000 ms, the contract's bound.
+- `common.gracefulTime` is 2,000 ms, Tidewater's default bound.
 - `segment.maxSize`, `expansionRate` and `compaction.max.segment` make the million rows one full segment. That is the
   cheapest to search, and compaction no longer rebuilds its index to squeeze a small segment in, as it did in the first
   runs with small seals. Scale `maxSize` with the rows.

@@ -1,6 +1,6 @@
 # Planted bugs: do the checks work?
 
-A suite that passes says nothing until it has been seen to fail. `test/mutants` holds 46 bugs as exact-text
+A suite that passes says nothing until it has been seen to fail. `test/mutants` holds 47 bugs as exact-text
 replacements, which `go build -overlay` applies without touching the tree. It was written by someone who wrote
 neither the system nor its checks.
 
@@ -59,8 +59,8 @@ at 94bded5. Three bugs (5, 7 and 8 below) were run again alone after it. Those i
 | 6 | Count a lease from its arrival; use one before its feed | 235; 942 |
 | 7 | Skip a gap in the feed | 1 |
 | 9 | Wait 2 s for a silent leader | 12 |
-| 10 | Trust an old disk | 65 |
-| none | Forget retry IDs at an election; stamp by the wall clock; **ignore a frame's checksum** | 1; 1; 0 |
+| 10 | Trust an old disk; **ignore a frame's checksum** | 65; 0 (at 7c4a435) |
+| none | Forget retry IDs at an election; stamp by the wall clock; answer without a quorum | 1; 1; 1,241 (at 7c4a435) |
 
 ## What the survivors showed
 
@@ -81,7 +81,7 @@ None was a bug in the system, which passes every stronger check.
 6. **A lease for an unregistered gateway** does harm only if the entry is lost while heartbeats pass, and the leader
    then fails. 1,000 seeds never did that, so the model now checks each grant itself.
 7. **An ignored checksum** failed 92 seeds of 1,000, but never as promise 10: those that we read were replicas
-   panicking on the rot. We changed no check, and moved the bug to those that break no numbered promise.
+   panicking on the rot. We first moved the bug to those that break no numbered promise; see the last table.
 8. **An early acknowledgement** was named as promise 1 by seed 239 on one commit, and by none of 1,000 on the next:
    it needs a power cut in a window of milliseconds. The model now checks, at each acknowledgement, that a
    majority's disks have finished a write that began after the call. 1,500 seeds pass that with no bug.
@@ -102,7 +102,7 @@ Where the first version was never committed, we judged the test by planting the 
 | `TestForce` cut its ledger at `Loss.Kept` | **No.** It believed the code under test: dropping the survivor's tail, or misreporting either index, passed. It now cuts at what the survivor held, and fails all three (0d8f9ec). |
 | The log's once-failing seeds became stories (0e36ced) | Yes. With either old bug put back, its story fails. |
 | `-short` runs a tenth of the log's seeds, and 8 of the simulator's | Yes. Only `make race` passes it; `make test` runs them all. |
-| pymilvus: 1% on approximate scores, rounding on exact ones | Yes, and the 1% is the contract's. But pymilvus rounds by itself, so neither version tested the server. `TestScoresAreRounded` does (13bf4a4). |
+| pymilvus: 1% on approximate scores, rounding on exact ones | Yes, and the 1% is what is promised. But pymilvus rounds by itself, so neither version tested the server. `TestScoresAreRounded` does (13bf4a4). |
 | pymilvus: the database name goes to the client's constructor | Yes. It fails if the header is ignored; `refusal_test.go` covers the request's field. |
 | Node: `get` returns dynamic fields under `$meta` | Yes. The SDK's `query` does not unpack that column, and the whole row is still compared. |
 | `stream`'s `expect` reads a seal (1584dd7) | Yes: the same replica, gate and snapshot, and every key. It fails if a seal keeps a deleted row. |
@@ -115,3 +115,21 @@ Where the first version was never committed, we judged the test by planting the 
 
 On the way we found that `go test` served cached results for the tests that build the program, whatever had
 changed in it. `make test` now passes `-count 1`.
+
+## The changes above, checked in their turn
+
+Whoever strengthens a check is also its author. So somebody who wrote none of these read each against the code
+around it, and asked whether anything that failed before could now pass.
+
+| Change | As strict? |
+|---|---|
+| Judge the writes sent without a majority; strand nodes (324a504) | Stricter. `Struck` moves earlier only for a lost majority, which widens the interval judged. Scenarios and a client were added, and none removed. |
+| Move the simulator's bugs to `test/mutants` (c1d47e0) | **Not quite.** All 19 are there, and 17 must now be named, but the seeds were no longer required to catch a grant without a quorum: a story written for it was. The seeds must again (7c4a435), and seed 1,241 does. |
+| 3,000 seeds for a bug, after 1,000 (bd31d43) | Yes, against the table before it moved, which had 3,000. It is looser than c1d47e0, and the catch above needs it. |
+| Stops at each step in the two large scenarios (1465dde) | Stricter than 511736b. The larger pool changes which faults a seed draws, as it had before. |
+| Hold each query to promise 9 (dfca0d0) | The new check only adds. But **no** for the rest of that commit: the ignored checksum, which the simulator had not named as promise 10, was asked only to fail somehow. Now a node that crashes on its rotten disk is blamed for promise 10, and the bug must be named again (7c4a435). |
+| A majority could have synced (2fd1652) | Stricter. It adds a check and draws no random number, so every seed runs as it did. |
+| Calls in flight return before the next fault (4104074) | Yes. Each call is judged as before. The calm between faults grows by the slowest call then in flight, and the load goes on, so the next fault still meets calls under way. |
+
+The same reading found that the benchmark counted rows that fail a query's filter, but passed the run all the
+same. They now miss its `answers` condition.

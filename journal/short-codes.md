@@ -5,7 +5,7 @@ read for each of those decides the cost of the sealed search, and what is kept
 for each decides how many rows a node holds. Query nodes encode rows as they
 load them, and keep appending, so encoding has to be quick as well.
 
-All figures are from `test/searchbench` on the contract's data, 128 dimensions,
+All figures are from `test/searchbench` on the benchmark's data, 128 dimensions,
 one thread of an Emerald Rapids virtual machine. Eight other jobs shared it, at
 a load of 10 to 70 on 32 cores. Counts and recall repeat exactly. Times do not:
 the same search took from 140 to 250 µs within one hour.
@@ -63,7 +63,7 @@ harder catalogue, and 7,000 for k = 1,000.
 ## When the original is read
 
 The fine code's error has a known size, about 0.1% of an ordinary distance. The
-original is read if 5.5 times that could pass the contract's 1%, as for a
+original is read if 5.5 times that could pass the promised 1%, as for a
 duplicate or a cosine near zero, or if over k/2 + 6 rows tie for the last place,
 as in a burst of near-duplicates. Ordinary queries read 0.02 rows each. A query
 into a burst reads the whole burst, up to 16,384 rows, until compaction gives the

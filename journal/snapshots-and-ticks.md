@@ -23,7 +23,7 @@ load it passes a session's token without a barrier.
 
 A commit costs three syncs and about a dozen messages whatever it carries. The first version (85dc32f)
 allowed one round every 5 ms at both ends, after a burst of four. We changed the constant and ran the
-contract's workload at 2,000 queries/s for 15 s: one shard, two gateways, eight cores of a machine whose
+standard workload at 2,000 queries/s for 15 s: one shard, two gateways, eight cores of a machine whose
 load average was over 100. The tails there are the machine's, so only medians are given.
 
 | Pause | Cores, all three stream nodes | Strong | Insert | Delete |

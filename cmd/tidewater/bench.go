@@ -23,7 +23,7 @@ import (
 // be charged to the server as latency.
 const generatorGCPercent = 400
 
-var errConditionsMissed = errors.New("the run missed the contract's conditions")
+var errConditionsMissed = errors.New("the run missed some of its conditions")
 
 // benchOptions holds the flags of the bench command.
 type benchOptions struct {
@@ -47,9 +47,9 @@ func benchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Measure queries a second per core under churn",
 		Long: `Bench loads a collection, then sends queries, inserts and deletes at a fixed
-rate, checks every answer, and judges the run against the contract. It uses only
-Milvus's public API, so it can measure Milvus too. It replaces any collection of
-the same name, and fails if a condition is missed.`,
+rate, checks every answer, and judges the run by the conditions in
+docs/performance.md. It uses only Milvus's public API, so it can measure Milvus
+too. It replaces any collection of the same name, and fails if a condition is missed.`,
 		Example: `  tidewater bench --cluster /tmp/tidewater --rows 1000000 --rate 2000
   tidewater bench --cluster /tmp/tidewater --rate 2000 --search --json
   tidewater bench --discover meta-1:7531 --parts 4 --part 2 --meet load-1:7600 --rows 50000000 --rate 20000

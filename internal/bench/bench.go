@@ -16,7 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/workload"
 )
 
-// The contract's workload and limits.
+// The standard workload and its limits, which docs/performance.md states.
 const (
 	insertsPerQuery = 2.4
 	deletesPerQuery = 0.6
@@ -72,8 +72,8 @@ type Config struct {
 	Collection string
 	// Shards is the collection's shard count, or 0 for the server's default.
 	Shards int
-	// IndexParams and SearchParams tune a server that needs it. The contract
-	// measures Tidewater without any.
+	// IndexParams and SearchParams tune a server that needs it. Tidewater
+	// is measured without any.
 	IndexParams, SearchParams map[string]string
 	// StateFile, if set, is where Close records the collection's rows. If Open
 	// finds one, it carries on with that collection and its Catalogue, from

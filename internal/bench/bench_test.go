@@ -126,7 +126,7 @@ func TestRecallCountsMissedNeighbours(t *testing.T) {
 	}
 }
 
-func TestScheduleFollowsTheContract(t *testing.T) {
+func TestScheduleFollowsTheStandardWorkload(t *testing.T) {
 	for _, soak := range []bool{false, true} {
 		const loaded = 10_000
 		b := &Bench{part: Part{Count: 1}, config: Config{Catalogue: Catalogue{Seed: 1, Rows: loaded}}, ledger: newLedger(loaded)}

@@ -71,7 +71,7 @@ type run struct {
 	scores []score // of every part's samples, once the run is over
 }
 
-// Run puts the contract's workload on the collection and reports what happened.
+// Run puts the standard workload on the collection and reports what happened.
 // Failed calls and wrong answers are part of the report, not errors.
 func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if err := load.validate(); err != nil {

@@ -17,7 +17,7 @@ const (
 	Unknown Verdict = "unknown"
 )
 
-// Condition is one of the contract's conditions, judged.
+// Condition is one of the things that a run must meet, judged.
 type Condition struct {
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`

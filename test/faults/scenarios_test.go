@@ -131,7 +131,8 @@ func provoked(stops []fault) (faults []fault) {
 	return faults
 }
 
-// handoffRaces is the brief's first failure. Every shard seals several times a
+// handoffRaces tries to make a seal show a row twice, or not at all.
+// Every shard seals several times a
 // second, each step is stretched in turn, and all rows are read and counted throughout.
 func handoffRaces(r *run) {
 	readAll := func(ctx context.Context, r *run) { _ = r.load.Audit(ctx) } // the record is what counts
@@ -155,7 +156,8 @@ func handoffRaces(r *run) {
 	}
 }
 
-// deleteLag is the brief's second failure. Whatever could still hold a deleted
+// deleteLag tries to make a deleted row come back.
+// Whatever could still hold a deleted
 // row is held back, while compaction races the deletes and whole neighbourhoods go.
 func deleteLag(r *run) {
 	for i, f := range []fault{
@@ -170,7 +172,7 @@ func deleteLag(r *run) {
 	}
 }
 
-// timeTickStall is the brief's third failure.
+// timeTickStall stops a shard's ticks, for which every strong query waits.
 func timeTickStall(r *run) {
 	f := pause.to(leader)
 	f.name += " for 10 s"
