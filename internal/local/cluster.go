@@ -22,8 +22,9 @@ import (
 // Different nodes may be driven from different goroutines.
 type Cluster struct {
 	Manifest
-	Dir string
-	env []string
+	Dir     string
+	env     []string
+	claimed claims
 }
 
 // Start starts or resumes a cluster, waits until every node is ready, and then
@@ -45,12 +46,15 @@ func Start(ctx context.Context, o Options) (c *Cluster, err error) {
 	if err := os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o755); err != nil {
 		return nil, err
 	}
-	manifest, err := plan(o)
+	c = &Cluster{Dir: o.Dir, env: o.Env}
+	manifest, err := plan(o, &c.claimed)
 	if err != nil {
+		c.claimed.release()
 		return nil, err
 	}
-	c = &Cluster{Manifest: *manifest, Dir: o.Dir, env: o.Env}
+	c.Manifest = *manifest
 	if status, err := c.Nodes[0].Status(ctx); err == nil {
+		c.claimed.release()
 		return nil, fmt.Errorf("the cluster in %s is already running: %s is process %d", o.Dir, status.Name, status.PID)
 	}
 	path := filepath.Join(o.Dir, "cluster.json")
@@ -134,6 +138,7 @@ func (c *Cluster) Stop() {
 		wg.Go(n.stop)
 	}
 	wg.Wait()
+	c.claimed.release()
 }
 
 func (n *Node) stop() {

@@ -9,15 +9,12 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/parcelbright/tidewater/internal/access"
 )
@@ -62,12 +59,9 @@ type Node struct {
 // node's address is its identity.
 type layout map[string][]int
 
-// portsPerNode is how many consecutive ports a node may use.
-const portsPerNode = 4
-
 // plan returns the cluster that o describes, keeping the nodes that o.Dir has.
-func plan(o Options) (*Manifest, error) {
-	ports, err := loadLayout(o)
+func plan(o Options, claimed *claims) (*Manifest, error) {
+	ports, err := loadLayout(o, claimed)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +70,7 @@ func plan(o Options) (*Manifest, error) {
 		metas = append(metas, loopback(port))
 	}
 	if o.Port == 0 {
-		o.Port = freePorts(len(ports["gateway"]), ports.uses)
+		o.Port = claimed.take(len(ports["gateway"]), ports.uses)
 	}
 	operator, err := access.CallerIn(o.Security, access.Admin)
 	if err != nil {
@@ -124,7 +118,7 @@ func cores(role string, nodes int) int {
 }
 
 // loadLayout reads the saved layout, grows it to the counts in o, and saves it.
-func loadLayout(o Options) (layout, error) {
+func loadLayout(o Options, claimed *claims) (layout, error) {
 	path, ports := filepath.Join(o.Dir, "ports.json"), layout{}
 	if data, err := os.ReadFile(path); err == nil {
 		if err := json.Unmarshal(data, &ports); err != nil {
@@ -132,6 +126,11 @@ func loadLayout(o Options) (layout, error) {
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
+	}
+	for _, bases := range ports {
+		for _, base := range bases {
+			claimed.claim(base - base%blockPorts)
+		}
 	}
 	// Stay well clear of the gateways' ports, where a neighbour may soon start.
 	taken := func(port int) bool { return ports.uses(port) || max(port-o.Port, o.Port-port) < 200 }
@@ -145,7 +144,7 @@ func loadLayout(o Options) (layout, error) {
 			return nil, fmt.Errorf("%s has %d %s nodes and cannot change to %d", o.Dir, have, r.role, want)
 		}
 		for range want - have {
-			ports[r.role] = append(ports[r.role], freePorts(portsPerNode, taken))
+			ports[r.role] = append(ports[r.role], claimed.take(portsPerNode, taken))
 		}
 	}
 	return ports, writeJSON(path, ports)
@@ -160,33 +159,6 @@ func (l layout) uses(port int) bool {
 		}
 	}
 	return false
-}
-
-// freePorts returns the first of n consecutive free ports. They lie below the
-// range of outgoing connections, one of which could otherwise take the port of
-// a node that is restarting.
-func freePorts(n int, taken func(int) bool) int {
-	for {
-		first, free := 2048+rand.IntN(30000), 0
-		for free < n && !taken(first+free) && claim(first+free) {
-			free++
-		}
-		if free == n {
-			return first
-		}
-	}
-}
-
-// claimed holds the ports that this process has given out. A port whose node has
-// yet to start, or is down, looks free, and must not go to another cluster.
-var claimed sync.Map
-
-func claim(port int) bool {
-	if _, taken := claimed.LoadOrStore(port, true); taken {
-		return false
-	}
-	l, err := net.Listen("tcp", loopback(port))
-	return err == nil && l.Close() == nil
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
