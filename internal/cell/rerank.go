@@ -20,7 +20,7 @@ const (
 	// roundoff bounds the relative error of rotating in float32.
 	roundoff = 4e-7
 	// rightAngle is the squared distance between unit vectors of cosine 0.
-	// Cosine is searched as that distance, which keeps more precision.
+	// Cosine is searched as that distance, which is twice Metric.Distance.
 	rightAngle = 2
 )
 
@@ -42,10 +42,7 @@ func (s *Searcher) rerankWaiting() {
 		source := w.probe.source
 		s.work.Reranked++
 		distance, sigma := s.fineDistance(w.probe, w.record)
-		c := candidate{distance: distance, sigma: sigma, reported: distance, source: int32(source), row: w.record.row}
-		if s.metric == vector.Cosine {
-			c.reported = distance/rightAngle - 1
-		}
+		c := candidate{distance: distance, sigma: sigma, source: int32(source), row: w.record.row}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			s.best.add(c)
 		}
@@ -82,7 +79,7 @@ func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.best.drain()
 	closeCall := s.closeCall(contenders)
 	for _, c := range contenders {
-		if !s.best.wants(c) || s.metric == vector.L2 && s.best.limit == 0 {
+		if !s.best.wants(c) || s.metric != vector.IP && s.best.limit == 0 {
 			continue
 		}
 		if c.sigma > 0 && (c.distance+rankSigmas*c.sigma >= closeCall || !s.precise(c)) {
@@ -123,15 +120,17 @@ func (s *Searcher) precise(c candidate) bool {
 	return scoreSigmas*c.sigma <= scoreTolerance*size
 }
 
-// makeExact may overwrite original.
 func (s *Searcher) makeExact(c *candidate, original []float32) {
-	c.reported, c.sigma = s.metric.Distance(s.query, original), 0
-	if c.reported != c.reported { // infinities of both signs were summed
-		c.reported = infinity
+	c.distance, c.sigma = s.stretch()*s.metric.Distance(s.query, original), 0
+	if c.distance != c.distance { // infinities of both signs were summed
+		c.distance = infinity
 	}
-	c.distance = c.reported
+}
+
+// stretch returns the ratio of a candidate's distance to Metric.Distance.
+func (s *Searcher) stretch() float32 {
 	if s.metric == vector.Cosine {
-		vector.Normalize(original, original)
-		c.distance = kernel.SquaredL2(original, s.placed)
+		return rightAngle
 	}
+	return 1
 }

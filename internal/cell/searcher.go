@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -123,10 +122,7 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	}
 	s.hits = s.hits[:0]
 	for _, c := range s.best.top() {
-		s.hits = append(s.hits, Hit{int(c.source), c.row, c.reported})
-	}
-	if s.metric == vector.Cosine { // whose two forms can round into different orders
-		slices.SortStableFunc(s.hits, func(a, b Hit) int { return cmp.Compare(a.Distance, b.Distance) })
+		s.hits = append(s.hits, Hit{int(c.source), c.row, c.distance / s.stretch()})
 	}
 	return s.hits, nil
 }

@@ -12,7 +12,6 @@ const maxTies = 16384
 // candidate is an accepted row, whose distance is known to within a Gaussian error.
 type candidate struct {
 	distance, sigma float32
-	reported        float32 // as Metric.Distance
 	source          int32
 	row             uint32
 }

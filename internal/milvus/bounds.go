@@ -23,8 +23,15 @@ func (p param) scoreBound() (scoreBound, error) {
 	return scoreBound{true, float32(x)}, nil
 }
 
-// distance relies on Score being its own inverse.
-func (b scoreBound) distance(m vector.Metric) float32 { return m.Score(b.score) }
+// distance returns the least that gives the bound's score. It relies on Score being
+// its own inverse, but for cosines over a half, which are coarser than their distances.
+func (b scoreBound) distance(m vector.Metric) float32 {
+	const halfStep = 0x1p-25
+	if m == vector.Cosine && b.score > 0.5 {
+		return m.Score(b.score) - halfStep
+	}
+	return m.Score(b.score)
+}
 
 // floor returns the near end of the range, which is part of it.
 func (o options) floor(m vector.Metric) (read.Floor, error) {

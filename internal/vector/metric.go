@@ -33,7 +33,7 @@ func ParseMetric(name string) (m Metric, ok bool) {
 }
 
 // Distance compares a and b so that smaller is nearer under every metric: the
-// squared distance for L2, and the negated similarity for the others.
+// squared distance for L2, the negated product for IP, and one less the cosine.
 func (m Metric) Distance(a, b []float32) float32 {
 	switch m {
 	case L2:
@@ -41,15 +41,18 @@ func (m Metric) Distance(a, b []float32) float32 {
 	case IP:
 		return -Dot(a, b)
 	}
-	return -cosine(a, b, Dot(a, a))
+	return cosineDistance(a, b, Dot(a, a))
 }
 
 // Score turns a Distance into the figure that users expect.
 func (m Metric) Score(distance float32) float32 {
-	if m == L2 {
+	switch m {
+	case L2:
 		return distance
+	case IP:
+		return -distance
 	}
-	return -distance
+	return 1 - distance
 }
 
 // SquaredL2 returns the squared Euclidean distance between a and b.
@@ -70,15 +73,21 @@ func wideDot(a, b []float32) (sum float64) {
 	return sum
 }
 
-// cosine returns the cosine of the angle between a and b, or 0 if either is
-// zero, given the squared length of a.
-func cosine(a, b []float32, aa float32) float32 {
+// nearlyParallel is the cosine distance below which float32 sums, good to about
+// 1e-7, would rank near-duplicates by their rounding.
+const nearlyParallel = 1e-3
+
+// cosineDistance returns one less the cosine of the angle between a and b, given
+// the squared length of a. A zero vector is at right angles to all.
+func cosineDistance(a, b []float32, aa float32) float32 {
 	if bb := Dot(b, b); safeSquare(aa) && safeSquare(bb) {
-		return float32(float64(Dot(a, b)) / math.Sqrt(float64(aa)*float64(bb)))
+		if d := 1 - float64(Dot(a, b))/math.Sqrt(float64(aa)*float64(bb)); d > nearlyParallel {
+			return float32(d)
+		}
 	}
 	norms := math.Sqrt(wideDot(a, a) * wideDot(b, b))
 	if norms == 0 {
-		return 0
+		return 1
 	}
-	return float32(wideDot(a, b) / norms)
+	return float32(max(0, 1-wideDot(a, b)/norms))
 }

@@ -8,7 +8,7 @@ func (m Metric) Distances(out, query, rows []float32) {
 	dim, square := len(query), Dot(query, query)
 	for i := range out {
 		if row := rows[i*dim:][:dim]; m == Cosine {
-			out[i] = -cosine(query, row, square)
+			out[i] = cosineDistance(query, row, square)
 		} else {
 			out[i] = m.Distance(query, row)
 		}

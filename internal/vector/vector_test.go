@@ -10,9 +10,20 @@ func TestCosineAtAnyMagnitude(t *testing.T) {
 		a, b, out := []float32{3 * scale, 4 * scale}, []float32{1, 0, 0, 0}, make([]float32, 2)
 		Cosine.Distances(out, a, b)
 		Normalize(a, a)
-		if math.Abs(float64(out[0]+0.6)) > 1e-6 || out[1] != 0 || math.Abs(float64(a[0]-0.6)) > 1e-6 {
+		if math.Abs(float64(out[0]-0.4)) > 1e-6 || out[1] != 1 || math.Abs(float64(a[0]-0.6)) > 1e-6 {
 			t.Errorf("scale %g: distances %v, direction %v", scale, out, a)
 		}
+	}
+}
+
+func TestCosineRanksNearDuplicates(t *testing.T) {
+	query, nearer := []float32{3, 4, 0}, float32(-1)
+	for _, aside := range []float32{0, 1e-5, 2e-5, 1e-4, 1e-3} {
+		d := Cosine.Distance(query, []float32{3, 4, aside})
+		if want := float64(aside * aside / 50); d <= nearer || math.Abs(float64(d)-want) > want/1000 {
+			t.Errorf("%g aside is at distance %g, want %g", aside, d, want)
+		}
+		nearer = d
 	}
 }
 
