@@ -120,6 +120,8 @@ func (h *harness) check(w *world) {
 	defer func() { h.cells = nil }()
 	if owned := w.owned(); len(owned) > 0 {
 		h.checkPages(w, owned[int(w.Number)%len(owned)])
+	} else { // Nothing else waits for a view that gives the node no region.
+		h.await("an empty view", func() bool { _, err := h.read(w, nil, read.Request{Mode: read.Count}); return err == nil })
 	}
 	for mode := range read.Count + 1 {
 		regions := slices.DeleteFunc(w.owned(), func(view.RegionID) bool { return h.rand.IntN(5) == 0 })
