@@ -23,8 +23,8 @@ type collection struct {
 	logs *snapshot.Follower
 	def  atomic.Pointer[catalog.Collection]
 	held atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
-	// gauges measure recall, for limits of 1, 2 to 3, 4 to 7 and so on.
-	gauges [16]gauge
+	// gauges measure recall, for each metric and for limits of 1, 2 to 3, 4 to 7 and so on.
+	gauges [vector.Cosine + 1][16]gauge
 }
 
 // heldView is a view with what a gateway derives from it.

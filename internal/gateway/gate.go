@@ -13,6 +13,8 @@ const (
 	// searchesAtOnce is enough to fill a gateway's links, and few enough that the
 	// query nodes clear them all well inside the latency target.
 	searchesAtOnce = 192
+	// quietBelow is so few searches under way that each may take several times its share.
+	quietBelow = 8
 	// standing is how long a queue must last to be overload and not a burst.
 	standing = 50 * time.Millisecond
 	// gatePatience is how long a search may wait for its turn.
@@ -58,6 +60,12 @@ func (g *gate) enter(ctx context.Context) error {
 }
 
 func (g *gate) leave() { g.pass(time.Duration(elapsed())) }
+
+func (g *gate) quiet() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.inside < quietBelow
+}
 
 // join returns nil if the caller may enter at once.
 func (g *gate) join(now time.Duration) <-chan bool {

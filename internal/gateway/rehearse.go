@@ -23,10 +23,11 @@ const (
 // peak load then knows their effort already, and need not learn it while swamped.
 func (g *Gateway) rehearse(ctx context.Context) bool {
 	for _, c := range *g.open.Load() {
-		held, usual := c.views(), c.gauge(usualLimit)
+		held := c.views()
 		if len(held) == 0 {
 			continue
 		}
+		usual := c.gauge(held[0].metric, usualLimit)
 		if cells := held[0].atlas.Table.Cells(); cells <= rehearseAbove || usual.curve.Load().Knows(recall.Rehearsals, cells) {
 			continue
 		}

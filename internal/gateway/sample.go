@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 const (
@@ -39,7 +40,24 @@ type gauge struct {
 	tuner    recall.Tuner // for Gateway.takeSamples alone
 }
 
-func (c *collection) gauge(limit int) *gauge { return &c.gauges[bits.Len(uint(limit))] }
+func (c *collection) gauge(metric vector.Metric, limit int) *gauge {
+	return &c.gauges[metric][bits.Len(uint(limit))]
+}
+
+// effortFor returns what a search needs for a recall. While its own samples are too
+// few it goes by those of the usual limit, and without those by what can be spared.
+func (c *collection) effortFor(q *read.Request, target float64, cells int) float64 {
+	own, usual := c.gauge(q.Metric, q.Limit).curve.Load(), c.gauge(q.Metric, usualLimit).curve.Load()
+	effort, known := own.Effort(target, cells), own.Knows(recall.Rehearsals/4, cells)
+	// A sample of a few rows seldom misses any, so it takes many to be sure.
+	if !known || q.Limit < usualLimit/2 && !own.Settled(cells) { // Effort grows as about the cube root of the limit.
+		effort = max(effort, usual.Effort(target, cells)*math.Cbrt(max(1, float64(q.Limit)/usualLimit)))
+	}
+	if !known && !usual.Knows(recall.Rehearsals/4, cells) && c.g.gate.quiet() {
+		effort *= referenceFactor // as noise needs
+	}
+	return max(effort, leastEffort)
+}
 
 // tune gives a routable search the effort that its recall needs, and now and
 // then has it sampled, without its filter.
@@ -49,16 +67,11 @@ func (s *search) tune(target float64) {
 	if s.request.Mode != read.Nearest || byKey || s.request.Metric != s.view.metric || cells <= 1 {
 		return
 	}
-	g := s.gauge(s.request.Limit)
-	curve := g.curve.Load()
-	effort := curve.Effort(target, cells)
-	if !curve.Knows(recall.Rehearsals/4, cells) { // Effort grows as about the cube root of the limit.
-		effort = max(effort, s.gauge(usualLimit).curve.Load().Effort(target, cells)*math.Cbrt(float64(s.request.Limit)/usualLimit))
-	}
-	s.setEffort(max(effort, leastEffort))
+	s.setEffort(s.effortFor(&s.request, target, cells))
 
+	g := s.gauge(s.request.Metric, s.request.Limit)
 	now := elapsed()
-	if curve.Settled(cells) && g.searches.Add(1) < searchesPerSample && now < g.sampled.Load()+int64(sampleAtLeastEvery) {
+	if g.curve.Load().Settled(cells) && g.searches.Add(1) < searchesPerSample && now < g.sampled.Load()+int64(sampleAtLeastEvery) {
 		return
 	}
 	c, request := s.collection, read.Request{Metric: s.request.Metric, Vector: slices.Clone(s.request.Vector), Limit: s.request.Limit}
