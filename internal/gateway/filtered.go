@@ -37,7 +37,7 @@ func (s *search) askSifted(ctx context.Context, request read.Request) ([]read.Re
 	width := float64(len(probes))
 	for quota := width / firstWidth; ; {
 		request.Quota = float32(quota)
-		found, err := s.g.scatter(s.view, request, quick).ask(ctx, s.view.parts(probes), nil)
+		found, err := s.scatter(request, quick).ask(ctx, s.view.parts(probes), nil)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -60,6 +60,6 @@ func (s *search) askSifted(ctx context.Context, request read.Request) ([]read.Re
 		probes = table.Closest(request.Vector, int(width), make([]router.Probe, 0, int(width)+1))
 	}
 	request.Quota = float32(unevenQuota * s.effort)
-	found, err := s.g.scatter(s.view, request, slow).ask(ctx, s.view.regions, nil)
+	found, err := s.scatter(request, slow).ask(ctx, s.view.regions, nil)
 	return found, nil, err
 }

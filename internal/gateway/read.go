@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,8 @@ type Query struct {
 	Freshness snapshot.Freshness
 	Recall    float32 // 0 means the default
 	Requests  []read.Request
+
+	patience time.Duration // the least with a silent node, which grows as attempts fail
 }
 
 // Answer holds a result for each request of a Query.
@@ -72,6 +75,9 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 		if !passing(err) || time.Since(began) > readPatience {
 			return Answer{}, g.explain(id, giveUp(err))
 		}
+		// A node that is busy with a large answer is as silent as one that is gone.
+		spent := time.Since(began)
+		q.patience = min(2*spent, readPatience-spent)
 		g.metrics.restarts.Inc()
 		g.State.Poll()
 		if err := sleep(ctx, pause); err != nil {
@@ -108,10 +114,14 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	shared := newMask(v, at)
 	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
 	searches := make([]search, len(q.Requests))
+	var size atomic.Int64
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
-		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i]}
+		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience}
 		answer.Results[i], err = s.answerAbove(ctx, cmp.Or(float64(q.Recall), recall.Default))
+		if size.Add(answer.Results[i].Size()) > read.MaxBytes {
+			return read.ErrTooLarge
+		}
 		return err
 	}
 	if err := each(ctx, len(searches), run); err != nil {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -16,7 +17,8 @@ type search struct {
 	mask    mask
 	request read.Request
 	// effort is about how many cells to probe. Zero means every region, whole.
-	effort float64
+	effort   float64
+	patience time.Duration // as in Query
 }
 
 // run asks both sides, and asks again while the mask takes too much of what they
@@ -47,7 +49,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 		s.g.metrics.reasks.Inc()
 		if best.complete { // The cells probed hold too few rows.
 			s.setEffort(8 * s.effort)
-		} else if ask = min(4*ask, 2*read.MaxLimit); round > 0 {
+		} else if ask = min(4*ask, 2*max(limit, read.MaxLimit)); round > 0 {
 			sealed, grown = s.mask.all()
 		}
 	}
@@ -63,7 +65,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	} else {
 		var parts []part
 		parts, cells = s.route()
-		found.sealed, err = s.g.scatter(s.view, request, pace).ask(ctx, parts, nil)
+		found.sealed, err = s.scatter(request, pace).ask(ctx, parts, nil)
 	}
 	if err != nil {
 		return found, err
@@ -71,6 +73,11 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	request.Exclude = excludeGrown
 	found.grown, err = s.askGrowing(ctx, &request, cells, found.reach(), pace)
 	return found, err
+}
+
+func (s *search) scatter(request read.Request, pace pace) *scatter {
+	pace.patience = max(pace.patience, s.patience)
+	return s.g.scatter(s.view, request, pace)
 }
 
 // scatter returns the means to put a request to the regions of a view.
@@ -88,7 +95,8 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 // pace says whether the search reads a few rows or all of them.
 func (s *search) pace() pace {
 	_, byKey, _ := s.request.Filter.Keys()
-	if s.effort > 0 || byKey || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection {
+	few := s.effort > 0 || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
+	if byKey || few && len(s.view.strays) == 0 {
 		return quick
 	}
 	return slow

@@ -12,13 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-// maxResult bounds one read's hits. It has room for the largest limit at the
-// largest dimension.
-const maxResult = 512 << 20
-
-// hitBytes is about what a hit takes before its vector and attributes.
-const hitBytes = 128
-
 // output is the fields that a read returns.
 type output struct {
 	*collection
@@ -77,7 +70,7 @@ func (o *output) names() []string {
 
 // size guesses how many bytes that many hits will take.
 func (o *output) size(hits int64) int64 {
-	each := int64(hitBytes)
+	each := int64(read.HitBytes)
 	if o.wantVector {
 		each += 4 * int64(o.Schema.Dim)
 	}

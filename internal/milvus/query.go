@@ -8,6 +8,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -65,7 +66,7 @@ func (s *server) count(ctx context.Context, c *collection, f snapshot.Freshness,
 }
 
 // scan returns every row that the request selects, up to the limit if there is
-// one. It reports the first page's snapshot, since later pages reflect that too.
+// one.
 func (s *server) scan(ctx context.Context, c *collection, f snapshot.Freshness, request read.Request, fields []string, o options) (*milvuspb.QueryResults, error) {
 	out, err := c.output(fields)
 	if err != nil {
@@ -73,62 +74,48 @@ func (s *server) scan(ctx context.Context, c *collection, f snapshot.Freshness, 
 	}
 	out.add(c.key)
 	request.WantAttrs, request.WantVector = out.wantAttrs, out.wantVector
-	if o.limit != unset {
-		request.Limit = int(o.limit + o.offset)
+	var whole bool
+	if request.Mode = read.Scan; o.limit != unset {
+		request.Limit, whole = int(o.limit+o.offset), true
+	} else {
+		request.Limit, whole = firstLimit(request.Filter)
 	}
+	// Pages would each have a snapshot of their own, so a full answer is thrown
+	// away and a longer one asked for.
+	for most := int(read.MaxBytes / out.size(1)); ; request.Limit = min(scanGrowth*request.Limit, most) {
+		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: f, Requests: []read.Request{request}})
+		switch {
+		case err != nil:
+			return nil, err
+		case whole || len(answer.Results[0].Hits) < request.Limit:
+			return s.rowsReply(&out, answer, o.offset)
+		case request.Limit == most:
+			return nil, read.ErrTooLarge
+		}
+	}
+}
 
-	reply := &milvuspb.QueryResults{CollectionName: c.Name, OutputFields: out.names(), PrimaryFieldName: c.key.Name}
-	var hits []read.Hit
-	var held int64
-	defer func() { s.results.leave(held) }()
-	err = s.eachPage(ctx, c, f, request, func(page gateway.Answer) error {
-		if reply.Status = answered(page.Token); hits == nil {
-			reply.SessionTs = uint64(page.Snapshot)
-		}
-		hits = append(hits, page.Results[0].Hits...)
-		size := sizeOf(page.Results[0].Hits)
-		if held+size > maxResult {
-			return invalid("the result is over %d MiB; give a limit or a narrower filter, or use a query iterator", maxResult>>20)
-		}
-		if err := s.results.enter(size); err != nil {
-			return err
-		}
-		held += size
-		return nil
-	})
-	if err != nil {
+// scanGrowth keeps the rows thrown away to a fraction of a large result.
+const scanGrowth = 8
+
+// firstLimit returns the limit with which to begin a scan that has none, and whether
+// it is sure to be enough.
+func firstLimit(which *filter.Expr) (limit int, whole bool) {
+	if keys, limited, _ := which.Keys(); limited && len(keys) <= read.MaxLimit {
+		return max(len(keys), 1), true
+	}
+	return read.MaxLimit, false
+}
+
+func (s *server) rowsReply(out *output, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
+	rows := &answer.Results[0]
+	size := rows.Size()
+	if err := s.results.enter(size); err != nil {
 		return nil, err
 	}
-	reply.FieldsData = out.data(skip(hits, o.offset))
-	return reply, nil
-}
-
-func sizeOf(hits []read.Hit) (size int64) {
-	for i := range hits {
-		size += int64(hitBytes + len(hits[i].Key.Str) + 4*len(hits[i].Vector) + len(hits[i].Attrs))
-	}
-	return size
-}
-
-// eachPage scans in the order of keys: once if the request has a limit, and
-// otherwise to the end, each page at a snapshot no older than the one before.
-func (s *server) eachPage(ctx context.Context, c *collection, f snapshot.Freshness, request read.Request, visit func(gateway.Answer) error) error {
-	which, once := request.Filter, request.Limit > 0
-	if request.Mode = read.Scan; !once {
-		request.Limit = read.MaxLimit
-		if keys, limited, _ := which.Keys(); limited && len(keys) <= request.Limit {
-			request.Limit, once = max(len(keys), 1), true
-		}
-	}
-	for {
-		page, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: f, Requests: []read.Request{request}})
-		if err != nil {
-			return err
-		}
-		hits := page.Results[0].Hits
-		if err := visit(page); err != nil || once || len(hits) < request.Limit {
-			return err
-		}
-		f.Token, request.Filter = page.Token, which.After(&c.Schema, hits[len(hits)-1].Key)
-	}
+	defer s.results.leave(size)
+	return &milvuspb.QueryResults{
+		Status: answered(answer.Token), CollectionName: out.Name, SessionTs: uint64(answer.Snapshot),
+		OutputFields: out.names(), PrimaryFieldName: out.key.Name, FieldsData: out.data(skip(rows.Hits, offset)),
+	}, nil
 }

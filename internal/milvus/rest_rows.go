@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -68,7 +69,7 @@ func (b *columnBuilder) take(c *collection, f *field, row object) error {
 }
 
 // maxTable bounds the text of a reply's rows, which the encoder copies twice.
-const maxTable = maxResult / 4
+const maxTable = read.MaxBytes / 4
 
 // table is the rows of a reply, still in their columns.
 type table struct {

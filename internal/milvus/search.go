@@ -41,7 +41,7 @@ func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvus
 	}
 
 	size := out.size(int64(len(query.Requests)) * (o.limit + o.offset))
-	if size > maxResult {
+	if size > read.MaxBytes {
 		return nil, invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", len(query.Requests), o.limit)
 	}
 	if err := s.results.enter(size); err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -75,7 +76,7 @@ func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometh
 		inserts: lane{name: "inserts", maxBytes: 4 * maxRequest},
 		deletes: lane{name: "deletes", maxBytes: 2 * maxRequest},
 		others:  lane{name: "administrative calls", maxBytes: 2 * maxRequest},
-		results: lane{name: "results", maxBytes: 2 * maxResult},
+		results: lane{name: "results", maxBytes: 2 * read.MaxBytes},
 		latency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tidewater_api_seconds", Help: "Time to answer a client's call.",
 			Buckets: prometheus.ExponentialBuckets(0.000625, 2, 14), // one edge is the 80 ms target

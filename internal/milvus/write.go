@@ -144,11 +144,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time.
 func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry) (*milvuspb.MutationResult, error) {
 	result := &milvuspb.MutationResult{Status: success, Acknowledged: true}
-	err := s.eachPage(ctx, c, snapshot.Freshness{}, read.Request{Filter: which}, func(page gateway.Answer) error {
-		keys := convert(page.Results[0].Hits, keyOf)
-		if len(keys) == 0 {
-			return nil
-		}
+	err := s.eachPage(ctx, c, which, func(keys []schema.Key) error {
 		_, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Retry: retry})
 		if err == nil {
 			result.DeleteCnt += int64(len(keys))
@@ -167,4 +163,21 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
 	}
 	return result, err
+}
+
+// eachPage visits the keys of the matching rows in order, each page as of a Strong read.
+func (s *server) eachPage(ctx context.Context, c *collection, which *filter.Expr, visit func([]schema.Key) error) error {
+	limit, whole := firstLimit(which)
+	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
+	for {
+		page, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{request}})
+		if err != nil || len(page.Results[0].Hits) == 0 {
+			return err
+		}
+		keys := convert(page.Results[0].Hits, keyOf)
+		if err := visit(keys); err != nil || whole || len(keys) < limit {
+			return err
+		}
+		request.Filter = which.After(&c.Schema, keys[len(keys)-1])
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/sealed"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -150,6 +151,9 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
 	if err != nil {
 		f.noteFailure(err)
 		return err
+	}
+	if result.Size() > read.MaxBytes {
+		return read.ErrTooLarge
 	}
 	result.Encode(&w.reply)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"cmp"
 
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -24,6 +25,19 @@ const (
 
 // MaxLimit is the most rows that a client may ask for, as in Milvus.
 const MaxLimit = 16384
+
+const (
+	// MaxBytes bounds the Size of one call's results. It has room for MaxLimit rows
+	// of the largest dimension.
+	MaxBytes = 512 << 20
+	// HitBytes is about what a hit takes before its vector and attributes.
+	HitBytes = 128
+	// MaxScan is the Limit of a Scan for as many rows as MaxBytes can hold.
+	MaxScan = MaxBytes / HitBytes
+)
+
+// ErrTooLarge refuses a read whose results are over MaxBytes.
+var ErrTooLarge = failure.Invalid.Errorf("the result is over %d MiB; ask for fewer rows or fields, or use a query iterator", MaxBytes>>20)
 
 // Request is a question about the live rows that pass Filter, less those in Exclude.
 type Request struct {
@@ -73,6 +87,15 @@ type Result struct {
 	Yield Yield // of the cells that a filtered Nearest searched
 }
 
+// Size returns about how much memory a takes, which is more than its encoding does.
+func (a *Result) Size() (size int64) {
+	for i := range a.Hits {
+		hit := &a.Hits[i]
+		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs))
+	}
+	return size
+}
+
 // Encode implements codec.Encoder.
 func (q *Request) Encode(w *codec.Writer) {
 	w.Byte(byte(q.Mode))
@@ -95,7 +118,11 @@ func (q *Request) Decode(r *codec.Reader) {
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
 		Quota: r.Float32(), Floor: Floor{r.Bool(), r.Float32()},
 	}
-	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*MaxLimit || !(q.Quota >= 0) {
+	most := MaxLimit
+	if q.Mode == Scan {
+		most = MaxScan
+	}
+	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most || !(q.Quota >= 0) {
 		r.Fail("mode, metric, limit or quota out of range")
 	}
 }

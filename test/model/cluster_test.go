@@ -35,6 +35,19 @@ func awaitReady(t *testing.T, nodes *local.Cluster) {
 	}
 }
 
+func setFailpoint(t *testing.T, n *local.Node, name, action string) {
+	target, err := url.Parse(n.StatusURL)
+	must(t, err)
+	target.Path = "/failpoints/" + name
+	request, err := http.NewRequest(http.MethodPut, target.String(), strings.NewReader(action))
+	must(t, err)
+	response, err := http.DefaultClient.Do(request)
+	must(t, err)
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		t.Fatal(response.Status)
+	}
+}
+
 // requireNoDuplicates checks that the merge's last guard never had to act.
 func requireNoDuplicates(t *testing.T, gateways ...*local.Node) {
 	for _, n := range gateways {
