@@ -19,6 +19,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The query node](query-node.md)
 - [How hard to search](recall-tuning.md)
 - [REST on the gRPC port, and what stock clients found](rest-and-clients.md)
+- [What a fresh pair of eyes found](review.md)
 - [The routing table](routing-table.md)
 - [The files in the object store](segment-files.md)
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)

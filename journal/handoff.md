@@ -78,5 +78,5 @@ rows' bytes. Under churn that replaces 1.2% of the rows a second it held 2.3 to 
 ## What is left
 
 There is one frontier for all shards, so a shard without a majority stops the handoff. So does a
-region that no owner can load, as when its base file is damaged in the store; there is no repair for
-that but a backup. Views are JSON, at roughly 350 bytes a region, and every node reads each one.
+region that no owner can load. A file that is damaged in the store is [mended](review.md) if one
+owner still holds its rows; otherwise there is no repair but a backup. Views are JSON, at roughly 350 bytes a region, and every node reads each one.

@@ -2,6 +2,8 @@ package indexer
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -25,47 +27,58 @@ const borrowAbove = 256
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
 
 // holding returns what a region holds in a view: by asking its owners, who have
-// applied the deltas already, if that is much cheaper and they can tell.
+// applied the deltas already, if that is much cheaper or a file is damaged.
 func (w *Worker) holding(ctx context.Context, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
 	deltaBytes := 0
 	for _, d := range v.DeltasAfter(r.Base) {
 		deltaBytes += d.Bytes
 	}
 	if w.Lender != nil && len(r.Owners) >= 2 && deltaBytes > borrowAbove*(r.Bytes+4*dim*r.Added) {
-		if h := w.borrow(ctx, v, r, dim); h != nil {
+		if h := w.borrow(ctx, r.Owners[:2], v, r, dim); h != nil {
 			return h, nil
 		}
 	}
 	holdings, err := segment.Replay(ctx, w.store, []view.Region{r}, v.Deltas)
+	if errors.Is(err, segment.ErrDamaged) && w.Lender != nil {
+		for owner := range slices.Chunk(r.Owners, 1) { // One may have the only copy left.
+			if h := w.borrow(ctx, owner, v, r, dim); h != nil {
+				return h, nil
+			}
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return holdings[0], nil
 }
 
-// borrow returns nil unless two owners give the very same rows: one node's mistake,
+// borrow returns nil unless the owners give the very same rows: one node's mistake,
 // which loading again would cure, must not become a base file. It leaves every row
 // in cell zero, since compaction draws the cells again.
-func (w *Worker) borrow(ctx context.Context, v *view.View, r view.Region, dim int) *segment.Holding {
+func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, v *view.View, r view.Region, dim int) *segment.Holding {
 	rows, ask := newBlock(r.Rows+r.Added, dim), protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}
-	var first, second uint64
+	digests := make([]uint64, len(owners))
 	var group errgroup.Group
-	group.Go(func() (err error) {
-		first, err = w.readPages(ctx, r.Owners[0], ask, func(row schema.Row) { rows.Add(row, 0) })
-		return err
-	})
-	group.Go(func() (err error) {
-		second, err = w.readPages(ctx, r.Owners[1], ask, func(schema.Row) {})
-		return err
-	})
-	if group.Wait() != nil || first != second {
+	for i, owner := range owners {
+		group.Go(func() (err error) {
+			digests[i], err = w.readPages(ctx, owner, ask, func(row schema.Row) {
+				if i == 0 {
+					rows.Add(row, 0)
+				}
+			})
+			return err
+		})
+	}
+	if group.Wait() != nil || len(slices.Compact(digests)) > 1 {
 		return nil
 	}
-	base, err := segment.OpenBase(ctx, w.store, r.File)
-	if err != nil {
+	h := &segment.Holding{Region: segment.Region{Block: rows}, Dropped: max(0, r.Rows+r.Added-rows.Len())}
+	if base, err := segment.OpenBase(ctx, w.store, r.File); err == nil {
+		h.Centres = base.Centres
+	} else if !errors.Is(err, segment.ErrDamaged) { // Cells can be drawn from nothing.
 		return nil
 	}
-	return &segment.Holding{Region: segment.Region{Centres: base.Centres, Block: rows}, Dropped: max(0, r.Rows+r.Added-rows.Len())}
+	return h
 }
 
 // readPages passes an owner's rows to take, and returns a digest that ignores their order.

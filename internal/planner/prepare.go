@@ -23,6 +23,7 @@ func (p *Planner) prepare() {
 		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {
 				p.observe(h, v, reply.(protocol.Prepared))
+				p.noteDamage(share, reply.(protocol.Prepared))
 				err = h.note(p.now, share, reply.(protocol.Prepared))
 			}
 			if h.err == nil {

@@ -3,6 +3,7 @@ package planner
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -31,6 +32,7 @@ type region struct {
 	crowds    map[uint32]int             // rows added to each cell, in seals where it got the most
 	crowd     int                        // the greatest of those
 	heat      map[transport.Addr]float64 // probes a second on each owner
+	damaged   bool                       // an owner cannot load it from the store, but another may lend its rows
 	notBefore time.Time                  // of another attempt to compact it
 }
 
@@ -70,6 +72,18 @@ func (p *Planner) observe(h *host, v *view.View, prepared protocol.Prepared) {
 	}
 	if elapsed >= heatEvery {
 		h.probes, h.counted = probes, p.now
+	}
+}
+
+// noteDamage marks for compaction the regions of its share that a node could not load.
+func (p *Planner) noteDamage(share *view.View, prepared protocol.Prepared) {
+	if !prepared.Damaged {
+		return
+	}
+	for _, r := range share.Regions {
+		if !slices.ContainsFunc(prepared.Regions, func(s protocol.RegionState) bool { return s.ID == r.ID }) {
+			p.regions.of(r).damaged = true
+		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 		known.deadShare()/(deadLow+draw*(deadHigh-deadLow)),
 		float64(r.Added)/max(added*float64(r.Rows), float64(p.policy.cellRows())),
 	)
-	if r.Base < oldestBase {
+	if r.Base < oldestBase || known.damaged {
 		return max(urgency, 1)
 	}
 	return urgency

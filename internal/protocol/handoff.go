@@ -44,6 +44,9 @@ type Seal struct {
 // Prepared says that a query node can serve all its regions of a view.
 type Prepared struct {
 	Regions []RegionState
+	// Damaged says that the node has lately met a bad file in the store, which may be
+	// why it lacks the view's other regions.
+	Damaged bool
 }
 
 // RegionState is what a query node knows of a region and a view does not.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -36,6 +37,7 @@ type follower struct {
 	views       views
 	wake        signal
 	chores      sync.WaitGroup // loading and closing regions
+	metDamage   atomic.Bool    // in the store, since the coordinator last asked
 
 	mu        sync.Mutex // guards the fields below
 	metric    vector.Metric

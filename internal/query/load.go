@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -63,7 +65,7 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	f.wake.raise()
 	if err != nil && ctx.Err() == nil {
 		f.log.Warn("cannot load a region", "err", err)
-		f.metrics.failures.WithLabelValues("load").Inc()
+		f.countFailure("load", err)
 		select {
 		case <-time.After(retryAfter):
 		case <-ctx.Done():
@@ -76,6 +78,13 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	}
 	f.loads--
 	f.wake.raise()
+}
+
+func (f *follower) countFailure(step string, err error) {
+	f.metrics.failures.WithLabelValues(step).Inc()
+	if errors.Is(err, segment.ErrDamaged) {
+		f.metDamage.Store(true)
+	}
 }
 
 // catchUp ignores errors: the follower's goroutine will try again, and report them.

@@ -148,7 +148,7 @@ func (s *Server) prepare(ctx context.Context, v view.View) (protocol.Prepared, e
 	ctx, cancel := context.WithTimeout(ctx, preparePatience)
 	defer cancel()
 	f.await(ctx, func() bool { return f.serves(&v) })
-	return protocol.Prepared{Regions: f.views.states(v.Stamp)}, nil
+	return protocol.Prepared{Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false)}, nil
 }
 
 func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error) {

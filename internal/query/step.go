@@ -52,7 +52,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	for _, v := range append([]*view.View{p.published}, p.prepared...) {
 		if err := f.serve(applying, p, v); err != nil && ctx.Err() == nil {
 			f.log.Warn("cannot apply deltas", "view", v.Number, "err", err)
-			f.metrics.failures.WithLabelValues("apply").Inc()
+			f.countFailure("apply", err)
 			more = true
 		}
 		f.announceProgress()

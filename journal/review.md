@@ -1,0 +1,1 @@
+# What a fresh pair of eyes found
