@@ -101,6 +101,21 @@ func (n *node) run(ctx context.Context) error {
 	}, n.log)
 	defer p.meta.Close()
 
+	if err := n.assemble(ctx, p, store, network); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.state.Run(ctx) })
+	for _, r := range p.roles {
+		group.Go(func() error { return r.Run(ctx) })
+	}
+	n.parts.Store(p)
+	n.log.Info("started", "roles", n.Roles, "addr", n.Addr)
+	return group.Wait()
+}
+
+// assemble reads the catalog, and makes the parts that need it.
+func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network *transport.Network) error {
 	state := cluster.NewState(store, p.meta, n.log)
 	if err := n.persist(ctx, state.Refresh); err != nil {
 		return err
@@ -119,15 +134,7 @@ func (n *node) run(ctx context.Context) error {
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
 	p.admin = operator.Handler()
 	network.Serve(protocol.KindRefresh, 64, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
-
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return state.Run(ctx) })
-	for _, r := range p.roles {
-		group.Go(func() error { return r.Run(ctx) })
-	}
-	n.parts.Store(p)
-	n.log.Info("started", "roles", n.Roles, "addr", n.Addr)
-	return group.Wait()
+	return nil
 }
 
 // connect opens the object store, and the network of the cluster that uses it.

@@ -132,8 +132,8 @@ func provoked(stops []fault) (faults []fault) {
 }
 
 // handoffRaces tries to make a seal show a row twice, or not at all.
-// Every shard seals several times a
-// second, each step is stretched in turn, and all rows are read and counted throughout.
+// Every shard seals several times a second, each step is stretched in turn, and
+// all rows are read and counted throughout.
 func handoffRaces(r *run) {
 	readAll := func(ctx context.Context, r *run) { _ = r.load.Audit(ctx) } // the record is what counts
 	for _, f := range []fault{
@@ -157,8 +157,8 @@ func handoffRaces(r *run) {
 }
 
 // deleteLag tries to make a deleted row come back.
-// Whatever could still hold a deleted
-// row is held back, while compaction races the deletes and whole neighbourhoods go.
+// Whatever could still hold one is held back, while compaction races the deletes
+// and whole neighbourhoods go.
 func deleteLag(r *run) {
 	for i, f := range []fault{
 		cutOff.to(gateway),
