@@ -3,7 +3,6 @@ package atlas
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -13,7 +12,7 @@ import (
 )
 
 func TestOpen(t *testing.T) {
-	store := blob.NewMemory(time.Now)
+	store := blob.NewMemory()
 	regions := []view.Region{{ID: 3, File: "a"}, {ID: 5, File: "stray", Normalized: true}, {ID: 8, File: "b"}}
 	for file, centres := range map[string][]float32{"a": {0, 0, 0, 1}, "b": {9, 0, 9, 1}} {
 		if err := segment.WriteBase(t.Context(), store, file, &segment.Region{Centres: centres}); err != nil {

@@ -7,7 +7,6 @@ package blob
 import (
 	"context"
 	"errors"
-	"time"
 )
 
 var (
@@ -36,7 +35,6 @@ type Store interface {
 
 // Object describes one stored object.
 type Object struct {
-	Name     string
-	Size     int64
-	Modified time.Time
+	Name string
+	Size int64
 }

@@ -154,7 +154,7 @@ func (d dirStore) List(ctx context.Context, folder string) ([]Object, error) {
 		if err == nil && !e.IsDir() {
 			var info fs.FileInfo
 			if info, err = e.Info(); err == nil {
-				objects = append(objects, Object{name, info.Size(), info.ModTime()})
+				objects = append(objects, Object{name, info.Size()})
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"time"
 )
 
 func must(t testing.TB, err error) {
@@ -44,7 +43,7 @@ func wantLatest(t *testing.T, l *Ledger, want uint64) {
 }
 
 func TestLedgerFindsItsEndFromAnywhere(t *testing.T) {
-	store := NewMemory(time.Now)
+	store := NewMemory()
 	writer, follower := NewLedger(store, "views/"), NewLedger(store, "views/")
 	for n := uint64(1); n < 5*pruneBlock; n++ {
 		publishThrough(t, writer, n)
@@ -61,7 +60,7 @@ func TestLedgerFindsItsEndFromAnywhere(t *testing.T) {
 }
 
 func TestLedgerRefusesAPublisherThatSleptThroughPruning(t *testing.T) {
-	ctx, store := t.Context(), NewMemory(time.Now)
+	ctx, store := t.Context(), NewMemory()
 	sleeper, reader, usurper := NewLedger(store, "v/"), NewLedger(store, "v/"), NewLedger(store, "v/")
 	publishThrough(t, sleeper, 3)
 	wantLatest(t, reader, 3)
@@ -87,14 +86,14 @@ func (s lostReplies) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func TestLedgerRecognisesItsOwnRecord(t *testing.T) {
-	l := NewLedger(lostReplies{NewMemory(time.Now)}, "v/")
+	l := NewLedger(lostReplies{NewMemory()}, "v/")
 	wantError(t, l.Publish(t.Context(), 1, body(1)), context.DeadlineExceeded)
 	must(t, l.Publish(t.Context(), 1, body(1)))
 	wantError(t, l.Publish(t.Context(), 1, body(2)), ErrExists)
 }
 
 func TestLedgerHasOneWinnerANumberWhilePruning(t *testing.T) {
-	ctx, store := t.Context(), NewMemory(time.Now)
+	ctx, store := t.Context(), NewMemory()
 	var winners sync.Map
 	var group sync.WaitGroup
 	for writer := range 8 {
@@ -120,7 +119,7 @@ func TestLedgerHasOneWinnerANumberWhilePruning(t *testing.T) {
 
 func TestLedgerRefusesDamage(t *testing.T) {
 	for i := range frame(1, body(1)) {
-		store, damaged := NewMemory(time.Now), frame(1, body(1))
+		store, damaged := NewMemory(), frame(1, body(1))
 		l := NewLedger(store, "v/")
 		damaged[i] ^= 4
 		must(t, store.Put(t.Context(), l.record(1), damaged))

@@ -9,27 +9,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 )
 
 // Memory is a Store for tests and the simulator. It starts no goroutine, and
 // the same calls always give the same results.
 type Memory struct {
-	now func() time.Time
-
 	mu      sync.RWMutex // guards objects
-	objects map[string]memoryObject
+	objects map[string][]byte
 }
 
-type memoryObject struct {
-	data     []byte
-	modified time.Time
-}
-
-// NewMemory returns an empty store that dates its objects by now.
-func NewMemory(now func() time.Time) *Memory {
-	return &Memory{now: now, objects: map[string]memoryObject{}}
-}
+// NewMemory returns an empty store.
+func NewMemory() *Memory { return &Memory{objects: map[string][]byte{}} }
 
 // Put implements Store.
 func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
@@ -41,7 +31,7 @@ func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 	if _, taken := m.objects[name]; taken {
 		return exists(name)
 	}
-	m.objects[name] = memoryObject{bytes.Clone(data), m.now()}
+	m.objects[name] = bytes.Clone(data)
 	return nil
 }
 
@@ -55,7 +45,7 @@ func (m *Memory) find(ctx context.Context, name string) ([]byte, error) {
 	if !ok {
 		return nil, notFound(name)
 	}
-	return object.data, nil
+	return object, nil
 }
 
 // Get implements Store.
@@ -87,7 +77,7 @@ func (m *Memory) List(ctx context.Context, folder string) ([]Object, error) {
 	var objects []Object
 	for name, object := range m.objects {
 		if strings.HasPrefix(name, folder) {
-			objects = append(objects, Object{name, int64(len(object.data)), object.modified})
+			objects = append(objects, Object{name, int64(len(object))})
 		}
 	}
 	slices.SortFunc(objects, byName)

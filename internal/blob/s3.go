@@ -186,7 +186,7 @@ func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, er
 				return o.Err
 			}
 			if !strings.HasSuffix(o.Key, "/") { // some servers list empty folders
-				objects = append(objects, Object{strings.TrimPrefix(o.Key, s.prefix), o.Size, o.LastModified})
+				objects = append(objects, Object{strings.TrimPrefix(o.Key, s.prefix), o.Size})
 			}
 		}
 		return ctx.Err() // the iterator ends quietly when cancelled

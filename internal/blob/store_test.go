@@ -28,7 +28,7 @@ func open(t *testing.T, location string) Store {
 
 func TestMemory(t *testing.T) {
 	conform(t, func(*testing.T) func() Store {
-		store := Instrument(NewMemory(time.Now), prometheus.NewRegistry())
+		store := Instrument(NewMemory(), prometheus.NewRegistry())
 		return func() Store { return store }
 	})
 }
@@ -115,7 +115,7 @@ func wantNames(t *testing.T, store Store, folder string, want ...string) {
 	must(t, err)
 	var got []string
 	for _, o := range objects {
-		if got = append(got, o.Name); o.Size != int64(len(o.Name)) || time.Since(o.Modified).Abs() > time.Hour {
+		if got = append(got, o.Name); o.Size != int64(len(o.Name)) {
 			t.Errorf("listed %+v", o)
 		}
 	}
@@ -228,7 +228,7 @@ func TestOnlyStaleDraftsAreSwept(t *testing.T) {
 }
 
 func TestFailpoints(t *testing.T) {
-	store := Instrument(NewMemory(time.Now), nil)
+	store := Instrument(NewMemory(), nil)
 	defer failpoint.Set("blob/write", "")
 	defer failpoint.Set("blob/read", "")
 	must(t, failpoint.Set("blob/write", "fail"))

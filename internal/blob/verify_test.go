@@ -3,7 +3,6 @@ package blob
 import (
 	"context"
 	"testing"
-	"time"
 )
 
 // overwriting ignores If-None-Match, as some S3 servers do.
@@ -15,10 +14,10 @@ func (o overwriting) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func TestVerifyTellsAStoreThatOverwrites(t *testing.T) {
-	if err := Verify(t.Context(), NewMemory(time.Now), 20); err != nil {
+	if err := Verify(t.Context(), NewMemory(), 20); err != nil {
 		t.Error(err)
 	}
-	if Verify(t.Context(), overwriting{NewMemory(time.Now)}, 20) == nil {
+	if Verify(t.Context(), overwriting{NewMemory()}, 20) == nil {
 		t.Error("every racer won, and nothing was said")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -27,7 +26,7 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	store, log := blob.NewMemory(time.Now), slog.New(slog.DiscardHandler)
+	store, log := blob.NewMemory(), slog.New(slog.DiscardHandler)
 	server, asker := NewState(store, silence{}, log), NewState(store, silence{}, log)
 	serverNet, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	must(err)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -16,7 +15,7 @@ func TestSweepTakesOnlyDroppedCollections(t *testing.T) {
 		catalog.ID(10).Folder() + "files/a": true, "logs/10/1/a": true,
 		catalog.ID(12).Folder() + "files/a": true, "logs/notes": true,
 	}
-	store := blob.NewMemory(time.Now)
+	store := blob.NewMemory()
 	for name := range stays {
 		if err := store.Put(t.Context(), name, nil); err != nil {
 			t.Fatal(err)

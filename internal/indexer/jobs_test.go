@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -37,7 +36,7 @@ type fixture struct {
 
 // newFixture starts with two regions, one of 100 rows to the east and one to the north.
 func newFixture(t *testing.T, metric vector.Metric) (f *fixture, eastern, northern view.RegionID) {
-	f = &fixture{T: t, Worker: NewWorker(blob.NewMemory(time.Now)), metric: metric, random: rand.New(rand.NewPCG(1, 1))}
+	f = &fixture{T: t, Worker: NewWorker(blob.NewMemory()), metric: metric, random: rand.New(rand.NewPCG(1, 1))}
 	for _, point := range [][]float32{east, north} {
 		others := f.view.Regions
 		f.view.Regions = nil

@@ -28,7 +28,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, size int) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, store: blob.NewMemory(time.Now), servers: make([]*Server, size)}
+	c := &cluster{T: t, store: blob.NewMemory(), servers: make([]*Server, size)}
 	for range size {
 		c.addrs, c.dirs = append(c.addrs, freeAddr(t)), append(c.dirs, t.TempDir())
 	}

@@ -110,7 +110,7 @@ func newStudy(b *testing.B) *study {
 		source: workload.New(workload.Config{Seed: 1, Dim: studyDim, Drift: uint64(*studyDrift * float64(*studyRows))}),
 		census: census{dead: map[view.RegionID]int{}, loaded: map[view.RegionID]bool{}},
 	}
-	s.store = &countingStore{Store: blob.NewMemory(time.Now)}
+	s.store = &countingStore{Store: blob.NewMemory()}
 	s.views, s.worker = view.NewLedger(s.store.Store, 1), indexer.NewWorker(s.store)
 	policy := planner.DefaultPolicy
 	policy.SealRows /= *studyShrink

@@ -72,7 +72,7 @@ func newWorld(t *testing.T, seed uint64, names ...string) *world {
 		logs: make([][]*growing.Change, 2), published: []*view.View{{Collection: 1}},
 		slow: func(Call) time.Duration { return 0 }, probes: func(view.Region) uint64 { return 0 },
 	}
-	w.store = blob.NewMemory(func() time.Time { return w.now })
+	w.store = blob.NewMemory()
 	w.worker = indexer.NewWorker(w.store)
 	members := []transport.Addr{"stream-1", "stream-2", "stream-3"}
 	w.collection = &catalog.Collection{ID: 1, Name: "c", Schema: schema.Schema{Dim: testDim}, Shards: []catalog.Shard{{Members: members}, {Members: members}}}

@@ -65,7 +65,7 @@ func start(t *testing.T, seed uint64, key schema.Type, metric vector.Metric) *ha
 	h := &harness{T: t, rand: rand.New(rand.NewPCG(seed, 0))}
 	network, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	h.must(err)
-	store, log := blob.NewMemory(time.Now), slog.New(slog.DiscardHandler)
+	store, log := blob.NewMemory(), slog.New(slog.DiscardHandler)
 	h.node = cluster.Node{Dir: t.TempDir(), Net: network, Store: store, State: cluster.NewState(store, silence{}, log), Log: log}
 	h.server = New(h.node)
 	var running sync.WaitGroup

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/filter"
@@ -28,7 +27,7 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 		}
 		return b
 	}
-	store, def := blob.NewMemory(time.Now), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: dim}
+	store, def := blob.NewMemory(), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: dim}
 	shelf := NewHost(store, t.TempDir()).NewShelf(def)
 	v := view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "a", Base: 1}}}
 	must(t, segment.WriteBase(t.Context(), store, "a", &segment.Region{Centres: rows(0, cells).Vectors, Block: spread(0, base)}))

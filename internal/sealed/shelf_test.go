@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -38,7 +37,7 @@ func rows(from, to int) (b segment.Block) {
 // twoRegions loads regions of 500 rows each, and returns a view that is one delta
 // further on. The delta takes a row from the first, and gives each 100 more.
 func twoRegions(t *testing.T) (*Shelf, []*Region, *view.View) {
-	store := blob.NewMemory(time.Now)
+	store := blob.NewMemory()
 	shelf := NewHost(store, t.TempDir()).NewShelf(&schema.Schema{Key: schema.Field{Type: schema.Int64}, Dim: dim})
 	v := &view.View{
 		Frontier: 2, Regions: []view.Region{{ID: 1, File: "a", Base: 1}, {ID: 2, File: "b", Base: 1}},

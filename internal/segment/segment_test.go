@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -50,7 +49,7 @@ func must(t testing.TB, err error) {
 }
 
 func TestSealKeepsTheNetEffect(t *testing.T) {
-	store := blob.NewMemory(time.Now)
+	store := blob.NewMemory()
 	tag := schema.Tag{Region: 4, Cell: 2}
 	must(t, WriteSeal(t.Context(), store, "s", []*growing.Change{
 		{Time: 10, Write: schema.Write{Rows: block(1, 1, 2, 3).Rows}},
@@ -72,7 +71,7 @@ func TestSealKeepsTheNetEffect(t *testing.T) {
 }
 
 func TestBaseComesBackByCell(t *testing.T) {
-	store := blob.NewMemory(time.Now)
+	store := blob.NewMemory()
 	const rows = 100_000 // several blocks
 	region := &Region{Centres: []float32{1, 2, 3, 4}}
 	for n := range rows {
@@ -100,7 +99,7 @@ func TestBaseComesBackByCell(t *testing.T) {
 // history stores two regions and three deltas. Region 2 was compacted at time 20,
 // by when key 2 had been rewritten and had so left region 1.
 func history(t *testing.T) (blob.Store, []view.Region, []view.Delta) {
-	ctx, store, centres := t.Context(), blob.NewMemory(time.Now), []float32{0, 0, 1, 1}
+	ctx, store, centres := t.Context(), blob.NewMemory(), []float32{0, 0, 1, 1}
 	must(t, WriteBase(ctx, store, "r1", &Region{centres, block(1, 1, 2, 3)}))
 	must(t, WriteBase(ctx, store, "r2", &Region{centres, block(2, 2, 4)}))
 	must(t, WriteDelta(ctx, store, "d1", changed(15, 2, 4, 5), []Section{{1, block(2, 5)}, {7, block(2, 2, 4)}}))
@@ -178,7 +177,7 @@ func FuzzParts(f *testing.F) {
 
 func BenchmarkBase(b *testing.B) {
 	const rows, dim = 50_000, 128
-	store, region := blob.NewMemory(time.Now), &Region{Centres: make([]float32, 200*dim)}
+	store, region := blob.NewMemory(), &Region{Centres: make([]float32, 200*dim)}
 	for n := range rows {
 		region.Add(schema.Row{Key: key(n), Vector: make([]float32, dim)}, uint32(key(n).Hash()%200))
 	}

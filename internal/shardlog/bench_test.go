@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -16,7 +15,7 @@ import (
 func BenchmarkCommit(b *testing.B) {
 	for _, size := range []int{6 << 10, 4 << 20} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			founders, store := []transport.Addr{"0", "1", "2"}, blob.NewMemory(time.Now)
+			founders, store := []transport.Addr{"0", "1", "2"}, blob.NewMemory()
 			var replicas []*Replica
 			for i, addr := range founders {
 				r, err := Open(b.Context(), Config{

@@ -59,7 +59,7 @@ type node struct {
 
 func newCluster(t testing.TB, seed uint64, founders, spares int) *cluster {
 	c := &cluster{
-		t: t, rand: rand.New(rand.NewPCG(seed, 0)), store: blob.NewMemory(time.Now), ledger: newLedger(),
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), store: blob.NewMemory(), ledger: newLedger(),
 		delay: 2 * time.Millisecond, syncTime: 4 * time.Millisecond, cut: map[[2]*node]bool{},
 	}
 	for i := range founders + spares {

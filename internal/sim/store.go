@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,7 +21,7 @@ type store struct {
 }
 
 func newStore(w *world) *store {
-	return &store{Memory: blob.NewMemory(func() time.Time { return epoch.Add(w.now) }), w: w}
+	return &store{Memory: blob.NewMemory(), w: w}
 }
 
 func (s *store) fault(call, name string) error {

@@ -50,7 +50,7 @@ func (noNotices) Notices() (map[string]uint64, <-chan struct{}) { return nil, ni
 var quiet = slog.New(slog.DiscardHandler)
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, store: blob.NewMemory(time.Now)}
+	r := &rig{T: t, store: blob.NewMemory()}
 	for range 3 {
 		n := r.start("127.0.0.1:0", t.TempDir())
 		r.nodes, r.members = append(r.nodes, n), append(r.members, n.Net.Self())

@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheRecordIsExactAndBounded(t *testing.T) {
-	now, store := time.Now(), blob.NewMemory(time.Now)
+	now, store := time.Now(), blob.NewMemory()
 	ago := func(key int64, d time.Duration) Entry {
 		return Entry{DigestOf(schema.Key{Int: key}), hlc.At(now.Add(-d))}
 	}

@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -26,7 +25,7 @@ func history() (zero, first, second *View) {
 }
 
 func TestOnlyOneRivalPublishes(t *testing.T) {
-	store := blob.NewMemory(time.Now)
+	store := blob.NewMemory()
 	zero, first, _ := history()
 	if got, err := Latest(t.Context(), store, 7); err != nil || !reflect.DeepEqual(got, zero) {
 		t.Fatalf("before any view: %+v, %v", got, err)

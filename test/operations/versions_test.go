@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -18,7 +17,7 @@ import (
 
 // The formats that are private to one package are tested there: docs/operations.md lists them.
 func TestFilesOfAnUnknownVersionAreRefusedByName(t *testing.T) {
-	ctx, store := t.Context(), blob.NewMemory(time.Now)
+	ctx, store := t.Context(), blob.NewMemory()
 	refused := func(_ any, err error) {
 		t.Helper()
 		if err == nil || !strings.Contains(err.Error(), " 2, and this") {
