@@ -54,6 +54,11 @@ groups:
         labels: {severity: critical, promise: "4"}
         annotations: {summary: "{{ $labels.instance }} met a row twice, which is a bug"}
 
+      - alert: RowsMiscounted
+        expr: increase(tidewater_coordinator_miscounts_total[10m]) > 0
+        labels: {severity: critical, promise: "7"}
+        annotations: {summary: "A query node and the files disagree about a region's rows, which is a bug"}
+
       - alert: TakedownsSlow
         expr: histogram_quantile(0.99, rate(tidewater_stream_delete_wait_seconds_bucket[2m])) > 0.5
         for: 3m

@@ -88,6 +88,7 @@ func (d *driver) drive(p *planner.Planner) {
 	defer timer.Stop()
 	for members := d.brief(p); !p.Deposed(); {
 		actions := p.Step(time.Now())
+		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		for _, call := range actions.Start {
 			callCtx, cancel := context.WithTimeout(ctx, call.Timeout)
 			open[call.ID] = cancel

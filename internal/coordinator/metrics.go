@@ -17,6 +17,7 @@ import (
 type metrics struct {
 	steps       *prometheus.CounterVec
 	replaced    prometheus.Counter
+	miscounts   prometheus.Counter
 	eraseWithin prometheus.Gauge
 }
 
@@ -28,6 +29,9 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 		}, []string{"step", "outcome"}),
 		replaced: promauto.With(registry).NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_coordinator_replicas_replaced_total", Help: "Log replicas moved off dead or drained nodes.",
+		}),
+		miscounts: promauto.With(registry).NewCounter(prometheus.CounterOpts{
+			Name: "tidewater_coordinator_miscounts_total", Help: "Compactions whose rows did not add up. Anything but zero is a bug.",
 		}),
 		eraseWithin: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 			Name: "tidewater_coordinator_erase_within_seconds", Help: "How long a deleted row may stay in any file.",

@@ -29,6 +29,9 @@ type Actions struct {
 	Start  []Call
 	Cancel []CallID  // their results are no longer wanted
 	Wake   time.Time // when to Step again, if nothing happens before
+	// Miscounts is how many compactions have just failed to account for their rows.
+	// Only a bug can cause one, in the index node or in a query node.
+	Miscounts int
 }
 
 // shunTime is how long a node that failed or was slow is asked only as a last

@@ -113,7 +113,9 @@ func (p *Planner) beginCompaction(input view.Region) {
 		request:  func() any { return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID} },
 		done: func(_, reply any, err error) {
 			if err == nil {
-				err = c.finish(reply.(protocol.Compacted))
+				if err = c.finish(reply.(protocol.Compacted)); err != nil {
+					p.calls.actions.Miscounts++
+				}
 			}
 			if err != nil {
 				p.dropCompaction(c, err)
