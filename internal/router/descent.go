@@ -23,6 +23,8 @@ const (
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.
 	routeSigmas = 1
+	// blurSigmas spans the least and the greatest of a few hundred rounding errors.
+	blurSigmas = 6
 	// fetchAhead is how many blocks the prefetches run ahead of the scan.
 	fetchAhead = 12
 )
@@ -116,7 +118,19 @@ func (d *descent) limit(n int) float32 {
 	case d.byProduct: // whose scores have no zero to take ratios from
 		return kernel.Cutoff(d.scores, n, 0)
 	}
-	return taper(d.scores, n, min(2*n, len(d.found)-1))
+	return max(taper(d.scores, n, min(2*n, len(d.found)-1)), d.blur())
+}
+
+// blur returns the squared distance below which the centres' codes cannot tell a cell from the
+// best. It nearly always takes in just that one, but a burst of near-duplicates in a
+// region of other rows has many such cells, and the nearest row may be in any.
+func (d *descent) blur() float32 {
+	d.chosen = resize(d.chosen, len(d.scores))
+	best := argMin(d.scores, d.chosen)
+	cell, square := d.found[best], d.scores[best]
+	step := d.table.pieces[cell.Region].steps[cell.Cell]
+	// Rounding to a step has a variance of a twelfth of its square.
+	return square + blurSigmas*2*step*float32(math.Sqrt(float64(square)/12))
 }
 
 func (d *descent) turnToProducts() {

@@ -222,3 +222,21 @@ func TestOutliersDoNotBlurTheRest(t *testing.T) {
 		}
 	}
 }
+
+// The burst's centres differ by far less than their codes' rounding.
+func TestABurstAmongOtherRowsIsSearchedWhole(t *testing.T) {
+	const dim, others, copies = 64, 3000, 3000
+	vectors := append(gaussian(dim*others, 0, 1), gaussian(dim*copies, 1, 1e-3)...)
+	for _, metric := range []vector.Metric{vector.L2, vector.Cosine} {
+		centres, cells := Partition(vectors, dim, Options{Metric: metric, RowsPerCell: 32})
+		table, missed := NewTable(metric, []*Piece{NewPiece(dim, centres)}), 0
+		for row := others; row < others+copies; row++ {
+			if !includes(table.Route(vectors[row*dim:][:dim], 8, nil), Probe{Cell: cells[row]}) {
+				missed++
+			}
+		}
+		if missed > copies/100 {
+			t.Errorf("%v: %d of %d rows lie outside the cells that their own vectors probe", metric, missed, copies)
+		}
+	}
+}

@@ -77,7 +77,8 @@ func (t *Table) regionsHolding(cells int) int { return cells*len(t.pieces)/t.cel
 
 // Route appends to buf the cells that query should search, nearest first.
 // Effort is about how many on average: an easy query gets as few as a quarter
-// of that and a hard one up to twice. At Cells or more it means every one. The
+// of that and a hard one up to twice, or more inside a burst of near-duplicates.
+// At Cells or more it means every one. The
 // cell that Nearest gives for the same vector is always among them.
 func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	if t.cells == 0 {
