@@ -5,7 +5,7 @@ TOOLS := $(CURDIR)/.tools
 PACKAGES ?= ./...
 
 # Many tests start a whole cluster, so small machines test one package at a time.
-PARALLEL := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )))
+PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
 # The test cache cannot see the program that those build, so it is turned off.
 GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
 
