@@ -24,6 +24,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)
 - [The routing table](routing-table.md)
 - [How hard to search](recall-tuning.md)
+- [Filtered search, and ranges](filters.md)
 - [The query node](query-node.md)
 - [Memory a live row](memory.md)
 - [Which machines hold a region](placement.md)

@@ -58,8 +58,10 @@ func (s *Searcher) Pick(source, cell int, places []uint32) {
 // Insist makes the search as careful as one that probes every cell.
 func (s *Searcher) Insist() { s.insisted = true }
 
-// Flush does the scanning that has been put off.
-func (s *Searcher) Flush() {
+// Flush does the scanning that has been put off, and returns the distance of the
+// nearest row that it added to those in the running, or infinity.
+func (s *Searcher) Flush() float32 {
+	s.lately = infinity
 	if s.best.k > 0 {
 		for _, src := range s.sources {
 			src.index.mustBeOpen()
@@ -68,6 +70,7 @@ func (s *Searcher) Flush() {
 		s.scanProbes()
 	}
 	s.picked = s.picked[:0]
+	return s.lately
 }
 
 func (p *probe) sparse() bool { return p.picked != nil && len(p.picked)*sparseShare < p.rows }

@@ -45,6 +45,7 @@ func (s *Searcher) rerankWaiting() {
 		c := candidate{distance: distance, sigma: sigma, source: int32(source), row: w.record.row}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			s.best.add(c)
+			s.lately = min(s.lately, c.distance/s.stretch())
 		}
 	}
 	s.scanner.waiting = s.scanner.waiting[:0]

@@ -37,7 +37,8 @@ type Searcher struct {
 	rounding float32 // see roundingError
 	work     Work
 
-	probed, cells int // cells named, out of those that the sources have
+	probed, cells int     // cells named, out of those that the sources have
+	lately        float32 // the least distance accepted since Flush
 	insisted      bool
 
 	sources []source

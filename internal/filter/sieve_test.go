@@ -86,6 +86,7 @@ func TestASieveDecidesNearlyEveryRow(t *testing.T) {
 	}
 	for _, source := range []string{
 		"views < 500000", "1000 <= views < 11000", "views < 10 or views > 900000", "price > -0.5 and not sold", "id % 100 == 3",
+		"id % 100 not in [1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27]",
 		`title == "seller7"`, `title not in ["seller1", "seller2"]`, "region != 4 and (sold or price < -1)",
 	} {
 		if undecided := sifted(t, source, many, 70, ColumnSample); undecided > len(many)/400 { // an end beyond the whole sample leaves the most

@@ -1,28 +1,23 @@
 package filter
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
-// A verdict is a byte for a row, such that "and" and "or" are those of the bits.
-const (
-	mayPass  = 0b01
-	mustPass = 0b11
-	everyLow = 0x0101010101010101
-)
+// fewSpans is how many passes of a kernel over a cell cost less than one without it.
+const fewSpans = 12
 
 // Sifter applies a Sieve to the columns of one region. The zero value is ready for
 // Reset. It is for one goroutine, and reuses its memory.
 type Sifter struct {
 	sieve   *Sieve
 	columns []*Column      // by test; nil where there is none
-	rules   [maxTests]rule // by test; with an empty table until a cell needs it
+	rules   [maxTests]rule // by test; made when a cell needs them
 	// These are stacks, of the results of the meshes being worked out.
-	verdicts []byte
+	verdicts []uint32
 	sets     []uint64
 }
 
@@ -31,7 +26,7 @@ type Sifter struct {
 func (f *Sifter) Reset(s *Sieve, columns []*Column) {
 	f.sieve, f.columns = s, append(f.columns[:0], columns...)
 	for i := range columns {
-		f.rules[i].table = f.rules[i].table[:0]
+		f.rules[i].made = false
 	}
 }
 
@@ -63,10 +58,7 @@ func (f *Sifter) pushCells(m *mesh, words int) {
 		f.pushCells(&m.args[0], words)
 		for i := 1; i < len(m.args); i++ {
 			f.pushCells(&m.args[i], words)
-			for w, word := range f.sets[top+words:] {
-				f.sets[top+w] = m.combine(f.sets[top+w], word)
-			}
-			f.sets = f.sets[:top+words]
+			f.sets = fold(m.op, f.sets, top)
 		}
 		return
 	}
@@ -80,13 +72,6 @@ func (f *Sifter) pushCells(m *mesh, words int) {
 	for _, s := range m.test.may {
 		c.include(f.sets[top:], c.code(s.low), c.code(s.high))
 	}
-}
-
-func (m *mesh) combine(a, b uint64) uint64 {
-	if m.op == opAnd {
-		return a & b
-	}
-	return a | b
 }
 
 // Prefetch starts to load what Sift will need for a cell.
@@ -106,94 +91,98 @@ func (f *Sifter) Sift(dst []uint32, cell, rows int, match func(place int) bool) 
 			rows = min(rows, c.Rows(cell))
 		}
 	}
+	words := (rows + 31) / 32
 	f.verdicts = f.verdicts[:0]
 	f.pushVerdicts(&f.sieve.root, cell, rows)
-	for first := 0; first < rows; first += 8 {
-		word := binary.LittleEndian.Uint64(f.verdicts[first:])
-		for left := word & everyLow; left != 0; left &= left - 1 {
-			bit := bits.TrailingZeros64(left)
-			if place := first + bit/8; word>>bit&mustPass == mustPass || match(place) {
-				dst = append(dst, uint32(place))
+	for i, may := range f.verdicts[:words] {
+		if left := rows - 32*i; left < 32 {
+			may &= 1<<left - 1
+		}
+		for doubts := may &^ f.verdicts[words+i]; doubts != 0; doubts &= doubts - 1 {
+			if bit := bits.TrailingZeros32(doubts); !match(32*i + bit) {
+				may &^= 1 << bit
 			}
+		}
+		for ; may != 0; may &= may - 1 {
+			dst = append(dst, uint32(32*i+bits.TrailingZeros32(may)))
 		}
 	}
 	return dst
 }
 
-// pushVerdicts pads the verdicts to whole words.
+// pushVerdicts pushes the set of the rows that may pass, and then of those that must.
 func (f *Sifter) pushVerdicts(m *mesh, cell, rows int) {
-	top, size := len(f.verdicts), (rows+7)/8*8
+	top, words := len(f.verdicts), (rows+31)/32
 	if len(m.args) > 0 {
 		f.pushVerdicts(&m.args[0], cell, rows)
 		for i := 1; i < len(m.args); i++ {
 			f.pushVerdicts(&m.args[i], cell, rows)
-			for at := top; at < top+size; at += 8 {
-				a, b := f.verdicts[at:], f.verdicts[at+size:]
-				binary.LittleEndian.PutUint64(a, m.combine(binary.LittleEndian.Uint64(a), binary.LittleEndian.Uint64(b)))
-			}
-			f.verdicts = f.verdicts[:top+size]
+			f.verdicts = fold(m.op, f.verdicts, top)
 		}
 		return
 	}
-	f.verdicts = slices.Grow(f.verdicts, size)[:top+size]
-	clear(f.verdicts[top+rows:])
+	f.verdicts = slices.Grow(f.verdicts, 2*words)[:top+2*words]
+	clear(f.verdicts[top:])
+	may, sure := f.verdicts[top:top+words], f.verdicts[top+words:]
 	if c := f.column(m); c != nil {
-		f.rule(m.test, c).judge(f.verdicts[top:], c.cells[cell][:rows])
+		f.rule(m.test, c).judge(may, sure, c.cells[cell][:rows])
 	} else {
-		fill(f.verdicts[top:top+rows], mayPass)
+		fill(may, ^uint32(0))
 	}
+}
+
+// fold combines the two sets that lie on a stack from top on.
+func fold[W uint32 | uint64](op op, stack []W, top int) []W {
+	end := (top + len(stack)) / 2
+	for i, word := range stack[end:] {
+		if op == opAnd {
+			stack[top+i] &= word
+		} else {
+			stack[top+i] |= word
+		}
+	}
+	return stack[:end]
 }
 
 // rule is a test in the terms of one column.
 type rule struct {
-	table     []byte // the verdict on each code
+	made      bool
 	may, sure spans  // of marks
+	codes     []bool // that may pass; only if there are more than fewSpans
 }
 
 func (f *Sifter) rule(t *Test, c *Column) *rule {
 	r := &f.rules[t.place]
-	if len(r.table) > 0 {
+	if r.made {
 		return r
 	}
-	r.may, r.sure = c.appendMarks(r.may[:0], t.may, false), c.appendMarks(r.sure[:0], t.sure, true)
-	r.table = slices.Grow(r.table, c.codes())[:c.codes()]
-	clear(r.table)
-	for _, s := range r.may {
-		fill(r.table[s.low>>fineBits:s.high>>fineBits+1], mayPass)
-	}
-	for _, s := range r.sure {
-		// An even code at either end may have marks outside the span too.
-		if low, end := s.low>>fineBits|1, (s.high>>fineBits+1)&^1; low < end {
-			fill(r.table[low:end], mustPass)
+	r.made, r.may, r.sure = true, c.appendMarks(r.may[:0], t.may, false), c.appendMarks(r.sure[:0], t.sure, true)
+	if len(r.may) > fewSpans {
+		r.codes = slices.Grow(r.codes[:0], c.codes())[:c.codes()]
+		clear(r.codes)
+		for _, s := range r.may {
+			fill(r.codes[s.low>>fineBits:s.high>>fineBits+1], true)
 		}
 	}
 	return r
 }
 
-// judge gives its verdicts on some marks, in whole words.
-func (r *rule) judge(verdicts []byte, marks []uint16) {
-	table := r.table
-	for at := 0; at < len(marks); at += 8 {
-		var word uint64
-		if m := marks[at:]; len(m) >= 8 {
-			word = uint64(table[m[0]>>fineBits]) | uint64(table[m[1]>>fineBits])<<8 |
-				uint64(table[m[2]>>fineBits])<<16 | uint64(table[m[3]>>fineBits])<<24 |
-				uint64(table[m[4]>>fineBits])<<32 | uint64(table[m[5]>>fineBits])<<40 |
-				uint64(table[m[6]>>fineBits])<<48 | uint64(table[m[7]>>fineBits])<<56
-		} else {
-			for i, mark := range m {
-				word |= uint64(table[mark>>fineBits]) << (8 * i)
+func (r *rule) judge(may, sure []uint32, marks []uint16) {
+	if len(r.may) <= fewSpans {
+		for _, s := range r.may {
+			kernel.Within(may, marks, uint16(s.low), uint16(s.high))
+		}
+		for _, s := range r.sure {
+			kernel.Within(sure, marks, uint16(s.low), uint16(s.high))
+		}
+		return
+	}
+	for i, mark := range marks {
+		if r.codes[mark>>fineBits] && r.may.has(Rank(mark)) {
+			if may[i/32] |= 1 << (i % 32); r.sure.has(Rank(mark)) {
+				sure[i/32] |= 1 << (i % 32)
 			}
 		}
-		for doubts := word &^ (word >> 1) & everyLow; doubts != 0; doubts &= doubts - 1 {
-			bit := bits.TrailingZeros64(doubts)
-			if mark := Rank(marks[at+bit/8]); !r.may.has(mark) {
-				word &^= mustPass << bit
-			} else if r.sure.has(mark) {
-				word |= mustPass << bit
-			}
-		}
-		binary.LittleEndian.PutUint64(verdicts[at:], word)
 	}
 }
 

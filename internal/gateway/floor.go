@@ -15,7 +15,7 @@ const maxVectorsSkipped = 1024
 // nearest rows, so it asks for ever more of those, and in the end compares with all.
 func (s *search) answerAbove(ctx context.Context, target float64) (read.Result, error) {
 	asked := s.request
-	if s.request.Floor = (read.Floor{}); !asked.Floor.Set || asked.Metric == vector.L2 && asked.Floor.Distance <= 0 {
+	if s.request.Floor = (read.Bound{}); !asked.Floor.Set || asked.Metric == vector.L2 && asked.Floor.Distance <= 0 {
 		return s.answer(ctx, target)
 	}
 	most := read.MaxLimit

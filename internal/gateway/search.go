@@ -17,8 +17,10 @@ type search struct {
 	mask    mask
 	request read.Request
 	// effort is about how many cells to probe. Zero means every region, whole.
-	effort   float64
-	patience time.Duration // as in Query
+	effort float64
+	// exhausted says that the last ask, under a filter, saw every row that passes.
+	exhausted bool
+	patience  time.Duration // as in Query
 }
 
 // run asks both sides, and asks again while the mask takes too much of what they
@@ -43,7 +45,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 			s.g.metrics.duplicates.Add(float64(best.duplicates))
 			s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", s.mask.snapshot)
 		}
-		if best.complete && (len(best.hits) == limit || s.effort == 0) {
+		if best.complete && (len(best.hits) == limit || s.effort == 0 || s.exhausted) {
 			return read.Result{Hits: best.hits}, nil
 		}
 		s.g.metrics.reasks.Inc()
@@ -60,8 +62,8 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	request, pace := s.request, s.pace()
 	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
 	var cells []schema.Tag
-	if s.sifted() {
-		found.sealed, cells, err = s.askSifted(ctx, request)
+	if s.exhausted = false; s.sifted() {
+		cells, err = s.askSifted(ctx, request, &found)
 	} else {
 		var parts []part
 		parts, cells = s.route()

@@ -34,8 +34,8 @@ func (b scoreBound) distance(m vector.Metric) float32 {
 }
 
 // floor returns the near end of the range, which is part of it.
-func (o options) floor(m vector.Metric) (read.Floor, error) {
-	floor := read.Floor{Set: o.rangeFilter.set, Distance: o.rangeFilter.distance(m)}
+func (o options) floor(m vector.Metric) (read.Bound, error) {
+	floor := read.Bound{Set: o.rangeFilter.set, Distance: o.rangeFilter.distance(m)}
 	if floor.Set && o.radius.set && floor.Distance >= o.radius.distance(m) {
 		return floor, invalid("range_filter (%v) must be a better score than radius (%v): less under L2, and more under IP and COSINE",
 			o.rangeFilter.score, o.radius.score)

@@ -49,22 +49,25 @@ type Request struct {
 	// Quota lets a filtered Nearest stop once the cells that it has searched, the
 	// nearest first, have so much Yield.Worth. Zero means no limit.
 	Quota float32
+	// Rival lets it stop sooner still, when it has long found no row both nearer than
+	// this and among its best.
+	Rival Bound
 	// Floor leaves the nearest rows out of an Exact.
-	Floor Floor
+	Floor Bound
 	// Exclude lists, without repeats, keys whose rows the asker knows to be stale.
 	Exclude []schema.Key
 	// WantAttrs and WantVector say what a Hit carries beside its key.
 	WantAttrs, WantVector bool
 }
 
-// Floor is the least distance that a row may have. The zero value admits all.
-type Floor struct {
+// Bound is a distance, or if not Set, none.
+type Bound struct {
 	Set      bool
 	Distance float32
 }
 
-// Admits reports whether a row may be so near.
-func (f Floor) Admits(distance float32) bool { return !f.Set || distance >= f.Distance }
+// Admits reports whether a row is no nearer than b.
+func (b Bound) Admits(distance float32) bool { return !b.Set || distance >= b.Distance }
 
 // Hit is one row of an answer.
 type Hit struct {
@@ -109,6 +112,8 @@ func (q *Request) Encode(w *codec.Writer) {
 	w.Float32(q.Quota)
 	w.Bool(q.Floor.Set)
 	w.Float32(q.Floor.Distance)
+	w.Bool(q.Rival.Set)
+	w.Float32(q.Rival.Distance)
 }
 
 // Decode implements codec.Decoder.
@@ -116,7 +121,7 @@ func (q *Request) Decode(r *codec.Reader) {
 	*q = Request{
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
-		Quota: r.Float32(), Floor: Floor{r.Bool(), r.Float32()},
+		Quota: r.Float32(), Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()},
 	}
 	most := MaxLimit
 	if q.Mode == Scan {

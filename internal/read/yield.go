@@ -2,8 +2,15 @@ package read
 
 import "math"
 
-// evenness is the least that chance gives, with one row in a hundred passing.
-const evenness = 0.8
+// Chance alone takes unevenAt/share from the worth of cells of some 256 rows, down to
+// one row in a hundred passing. Twice that is allowed, and leeway more.
+const (
+	unevenAt = 0.0008
+	leeway   = 0.02
+)
+
+// LeastOfQuota is how much of its Quota a search must have before it may give up.
+const LeastOfQuota = 0.125
 
 // Yield sums up the cells that a filtered Nearest has searched.
 type Yield struct {
@@ -32,5 +39,6 @@ func (y *Yield) Add(other Yield) {
 // Even reports whether the rows that passed were spread over the cells as if the
 // filter had nothing to do with the vectors. That spread has the greatest worth.
 func (y Yield) Even() bool {
-	return float64(y.Worth) >= evenness*math.Cbrt(float64(y.Shares)*float64(y.Cells)*float64(y.Cells))
+	share := float64(y.Shares) / float64(y.Cells)
+	return float64(y.Worth)/float64(y.Cells) >= (1-leeway-2*unevenAt/max(share, 0.01))*math.Cbrt(share)
 }

@@ -13,6 +13,10 @@ import (
 const (
 	// firstRing is how many cells are searched before any is judged by the others.
 	firstRing = 32
+	// ringGrowth keeps a ring from overshooting where the cells grow richer.
+	ringGrowth = 1
+	// patience is how many times as far as its last gain a search goes before giving up.
+	patience = 3
 	// flushCells keeps what sifting has loaded in the cache until it is scanned.
 	flushCells = 128
 	// siftAhead is how many cells the prefetches run ahead.
@@ -32,6 +36,7 @@ type walk struct {
 	places    []uint32
 	indexes   []*filter.Column
 
+	gained  float32 // the worth at which a row last came into the running
 	yield   read.Yield
 	matches int
 	coded   int // rows added to scalar indexes
@@ -50,12 +55,13 @@ func (r *Reader) filtered(ctx context.Context) error {
 		quota = float32(math.Inf(1))
 		r.searcher.Insist()
 	}
+	w.gained = 0
 	w.distances = kernel.PadLanes(w.distances)
-	for w.yield.Cells < len(w.stops) && w.yield.Worth < quota {
-		// The next ring should meet the quota, if its cells are like those so far.
+	for goal := quota; w.yield.Cells < len(w.stops) && w.yield.Worth < goal; goal = r.goal(quota) {
+		// The next ring should reach the goal, if its cells are like those so far.
 		size := firstRing
 		if w.yield.Cells > 0 {
-			size = max(int(min((quota-w.yield.Worth)/w.yield.Worth, 2)*float32(w.yield.Cells)), firstRing/2)
+			size = max(int(min((goal-w.yield.Worth)/w.yield.Worth, ringGrowth)*float32(w.yield.Cells)), firstRing)
 		}
 		w.ring = slices.Grow(w.ring[:0], len(w.distances))
 		w.ring = w.ring[:kernel.Below(w.ring, w.distances, kernel.Cutoff(w.distances, size, size/8))]
@@ -66,6 +72,15 @@ func (r *Reader) filtered(ctx context.Context) error {
 		}
 	}
 	return r.collect()
+}
+
+// goal returns the worth at which to stop. A search with a Rival gives up early if
+// the cells that it has lately searched gave it nothing.
+func (r *Reader) goal(quota float32) float32 {
+	if r.q.Rival.Set {
+		return min(quota, max(quota*read.LeastOfQuota, r.walk.gained*patience))
+	}
+	return quota
 }
 
 // plan lists the stops.
@@ -128,7 +143,9 @@ func (r *Reader) visit(ctx context.Context, ring []uint32) error {
 		r.sift(w.stops[at])
 		w.distances[at] = float32(math.Inf(1))
 	}
-	r.searcher.Flush()
+	if r.searcher.Flush() < r.q.Rival.Distance {
+		w.gained = w.yield.Worth
+	}
 	if r.Patient {
 		r.pacer.pause()
 	} else if w.yield.Cells > quickSifts || w.matches > quickMatches {

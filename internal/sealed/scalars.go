@@ -11,8 +11,8 @@ import (
 const (
 	// maxScalars bounds the operands indexed in one region, at up to 5 bytes a row each.
 	maxScalars = 12
-	// scalarIdle is the seconds without use after which one gives way to another.
-	scalarIdle = 60
+	// scalarIdle is the seconds without use after which one is dropped, when another next changes.
+	scalarIdle = 600
 	// A quick Reader codes about 5 ms worth of rows: one new region, or all the deltas.
 	quickCoded = 1 << 16
 )

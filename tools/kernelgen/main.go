@@ -28,6 +28,7 @@ func main() {
 	mix()
 	signs()
 	buildTables()
+	within()
 	prefetch()
 	Generate()
 }

@@ -84,4 +84,7 @@ func signsAVX2(column []byte, v []float32)
 func buildTablesAVX2(tables []byte, query []int8)
 
 //go:noescape
+func withinAVX2(set []uint32, marks []uint16, low uint32, width uint32)
+
+//go:noescape
 func prefetch(p *byte, n int)

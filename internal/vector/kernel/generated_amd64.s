@@ -1410,6 +1410,40 @@ DATA pick7<>+16(SB)/8, $0x8080808080808080
 DATA pick7<>+24(SB)/8, $0x0f0f0f0f0f0f0f0f
 GLOBL pick7<>(SB), RODATA|NOPTR, $32
 
+// func withinAVX2(set []uint32, marks []uint16, low uint32, width uint32)
+// Requires: AVX, AVX2
+TEXT ·withinAVX2(SB), NOSPLIT, $0-56
+	MOVQ         set_base+0(FP), AX
+	MOVQ         marks_base+24(FP), CX
+	MOVQ         marks_len+32(FP), DX
+	XORQ         BX, BX
+	VBROADCASTSS low+48(FP), Y0
+	VBROADCASTSS width+52(FP), Y1
+	LEAQ         -32(DX), DX
+	JMP          whole_test
+
+whole:
+	VMOVUPS   (CX)(BX*2), Y2
+	VPSUBW    Y0, Y2, Y2
+	VPMINUW   Y1, Y2, Y3
+	VPCMPEQW  Y3, Y2, Y2
+	VMOVUPS   32(CX)(BX*2), Y3
+	VPSUBW    Y0, Y3, Y3
+	VPMINUW   Y1, Y3, Y4
+	VPCMPEQW  Y4, Y3, Y3
+	VPACKSSWB Y3, Y2, Y2
+	VPERMQ    $0xd8, Y2, Y2
+	VPMOVMSKB Y2, SI
+	ORL       SI, (AX)
+	ADDQ      $0x04, AX
+	ADDQ      $0x00000020, BX
+
+whole_test:
+	CMPQ BX, DX
+	JLE  whole
+	VZEROUPPER
+	RET
+
 // func prefetch(p *byte, n int)
 // Requires: MMX+
 TEXT ·prefetch(SB), NOSPLIT, $0-16
