@@ -56,8 +56,22 @@ take it all back. This was on a virtual disk, whose host may have had the blocks
 
 ## The soak
 
-At 1M rows, from the first third to the last: CPU a query 1.13 to 1.15 ms, memory of all roles 1,731 to 1,686 bytes a row, disk 2,763 to 2,879, and no third's recall under 0.955. The run as a whole
-**failed** its latency limits, and its p99 fell only because the machine did, from a load average of 220 to 35. In the last third, with a compaction every two seconds, p99 was 22 ms.
+**Neither complete run at 1M rows passed.** Each pair is the first third and the last.
 
-Memory at the start used to be whatever the load had left, which made that comparison a matter of luck. One thing is not flat: the regions went from 19 to 28, because they split at 64,000
-rows and dissolve only under 8,000. It has not been run for long enough to see where that stops.
+| | `b65f0de` | `5d95182` |
+|---|---|---|
+| Load average of the machine | 220 falling to 35 | 270 falling to 65 |
+| p99, ms | 471, 22 | 118, 31 |
+| CPU a query, ms | 1.13, 1.15 | 1.00, 1.15 |
+| Memory of all roles, bytes a row | 1,731, 1,686 | 1,914, 1,841 |
+| Disk, bytes a row | 2,763, 2,879 | 2,788, 2,843 |
+| Recall of the lowest third | 0.955 | **0.9486** |
+| Bytes written for each inserted | 6.5 | 6.2 |
+| Latency limits missed | all five | strong, at 94.5 ms |
+
+The p99 fell only because the machine grew quieter, so its trend shows nothing. The last thirds do show that a compaction every two seconds can leave p99 at 22 to 31 ms. A quiet machine at 4,500 queries
+a second also failed, on one burst of refusals. Recall averaged 0.959 and 0.957, and a third's figure has a standard error of 0.004, so with so thin a margin a third will sometimes miss. Whether the later
+compactions described above cost any recall was not measured. An earlier run, with the old ceiling, was stopped part way.
+
+Memory at the start used to be whatever the load had left, which made that comparison a matter of luck. One thing is not quite flat: the regions went from 19 to 28, and from 24 to 26, because they
+split at 64,000 rows and dissolve only under 8,000. It has not been run for long enough to see where that stops.
