@@ -25,6 +25,8 @@ const (
 	routeSigmas = 1
 	// blurSigmas spans the least and the greatest of a few hundred rounding errors.
 	blurSigmas = 6
+	// Up to maxTied cells within tieRatio of the least squared distance are always probed.
+	tieRatio, maxTied = 1.33, 128
 	// fetchAhead is how many blocks the prefetches run ahead of the scan.
 	fetchAhead = 12
 )
@@ -121,16 +123,20 @@ func (d *descent) limit(n int) float32 {
 	return max(taper(d.scores, n, min(2*n, len(d.found)-1)), d.blur())
 }
 
-// blur returns the squared distance below which the centres' codes cannot tell a cell from the
-// best. It nearly always takes in just that one, but a burst of near-duplicates in a
-// region of other rows has many such cells, and the nearest row may be in any.
+// blur returns the squared distance below which a cell is as likely as the best, or
+// the centres' codes cannot tell. That is usually a few cells, probed anyway. But a
+// burst of near-duplicates has many, whatever effort the other queries call for.
 func (d *descent) blur() float32 {
 	d.chosen = resize(d.chosen, len(d.scores))
 	best := argMin(d.scores, d.chosen)
 	cell, square := d.found[best], d.scores[best]
 	step := d.table.pieces[cell.Region].steps[cell.Cell]
 	// Rounding to a step has a variance of a twelfth of its square.
-	return square + blurSigmas*2*step*float32(math.Sqrt(float64(square)/12))
+	rounding := blurSigmas * 2 * step * float32(math.Sqrt(float64(square)/12))
+	if kernel.CountBelow(d.scores, tieRatio*square) > maxTied {
+		return max(square+rounding, kernel.Cutoff(d.scores, maxTied, 0))
+	}
+	return max(square+rounding, tieRatio*square)
 }
 
 func (d *descent) turnToProducts() {

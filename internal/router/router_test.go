@@ -240,3 +240,20 @@ func TestABurstAmongOtherRowsIsSearchedWhole(t *testing.T) {
 		}
 	}
 }
+
+// Within the burst the rows are noise, however easy the queries that set the effort.
+func TestAQueryInALooseBurstFindsItsNeighboursAtLittleEffort(t *testing.T) {
+	const dim, others, copies, queries = 64, 10_000, 10_000, 200
+	vectors := append(gaussian(dim*others, 0, 1), gaussian(dim*copies, 1, 0.05)...)
+	centres, cells := Partition(vectors, dim, Options{RowsPerCell: 128})
+	table, distances, missed := NewTable(vector.L2, []*Piece{NewPiece(dim, centres)}), make([]float32, len(cells)), 0
+	for query := range slices.Chunk(gaussian(dim*queries, 1, 0.05), dim) {
+		vector.L2.Distances(distances, query, vectors)
+		if !includes(table.Route(query, 8, nil), Probe{Cell: cells[slices.Index(distances, slices.Min(distances))]}) {
+			missed++
+		}
+	}
+	if missed > queries/20 {
+		t.Errorf("%d of %d queries missed the cell of their nearest row", missed, queries)
+	}
+}
