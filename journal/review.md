@@ -1,1 +1,64 @@
 # What a fresh pair of eyes found
+
+The suites check the promises on friendly data. This was a search for what they leave out, by somebody who
+wrote none of the code: raw gRPC against `tidewater up`, answers compared with float64 brute force, and a reading
+of the gateway, the growing and sealed sides, the query node, and the planner's publishing and collection.
+The machine was busy, so there are no timings. Recall figures are from 30 to 100 queries each.
+
+## Bugs
+
+**Near-duplicates under cosine.** The distance was the negated cosine, and float32 has no digits left near 1.
+Among 20,000 copies of a row with noise of 0.001, even exact mode had a recall of 0.42, and 39 rows of 50 were
+not found by their own vectors. The distance is now one less the cosine, summed in float64 below 0.001: recall 0.99
+and no misses. The price is that a score near zero is rounded to about 6e-8.
+
+**Near-duplicates under L2.** The same burst passed once, and on a second run had a recall of 0.40 and 43 misses of 50.
+The first run had been searching blind. The table keeps a centre as bytes relative to its region's middle, so a
+burst's eighty centres all round to nearly one code, and every query went to the same few. A route now takes in every
+cell within six rounding errors of the best: 0.98, no misses.
+
+**A looser burst.** With noise of 0.05 the codes are good enough, but inside the burst the rows are pure noise, and
+easy queries had taught an effort of 8: recall 0.52. A route now takes in up to 128 cells that nearly tie with the best.
+
+| Squared distance, as a multiple of the best | Nearest rows missed in a burst, of 200 | Cells probed on the standard data at efforts of 25, 62, 170 |
+|---|---|---|
+| none | 80 | 29.8, 72.1, 176.5 |
+| 1.25 | 22 | 29.8, 72.1, 176.5 |
+| **1.33** | 10 at most | 29.8, 72.1, 176.5 |
+| 1.5 | 10 at most | 33.3, 73.0, 176.5 |
+
+**Recall in the first seconds.** On 300,000 uniform rows, recall was 0.84 just after the metric became IP. Curves were
+shared between metrics, and the effort used without samples suits real data, not noise. Each metric now has its own,
+and a gateway with no samples and under eight searches in flight probes eight times as many cells: 0.99. For k = 1 it
+was 0.90 to 0.94 on noise, since a few dozen one-row samples often miss nothing. Small limits now keep the effort of
+k = 10 until they have 256 samples: 0.96 to 0.99.
+
+**A query with no limit was torn.** Past 16,384 rows it was read in pages, each at its own snapshot, and reported the
+first. With a writer adding one low and one high key in each write, it returned 0 of the low and 169 of the high. Paging
+within one view would outlive the view, so it now asks again for eight times as many until the answer is not full.
+
+**A slow answer never came.** A gateway gave a silent node 400 ms on every attempt, and a node that is encoding
+180 MB is silent. Patience now doubles with the time spent, up to about 2.4 s, and regions that must be scanned
+whole after a change of metric take the slow path from the start.
+
+**Large fields were not counted.** A search guessed 256 bytes of fields a hit, so 100 vectors against 100 rows of
+60 KB built a reply of 600 MB, and more would have built more. Gateways and query nodes now add up real sizes.
+
+**A damaged base or delta was for ever.** It was never served, but a restarted query node stayed unready, and after a
+full restart the region was gone, though a good copy had been in memory all along. The node now reports the damage,
+and a compaction borrows the rows from an owner that has them.
+
+## What held
+
+Bad vectors, limits, filters and truncated messages; 64 MB inserts; 40 collections, two of them of 16 shards, through a
+kill and an emptied disk; dropping and re-creating under load; one to five nodes of a role; a lone node; an external etcd
+that died and came back empty; takedowns of a neighbourhood and of everything; 768 dimensions; k = 1,000. The reading
+found no use of freed memory, and no file deleted while a view needed it.
+
+## Still open
+
+- Under IP, queries into a new burst of near-duplicates had a recall of 0.32 by ID, though every score was right. Products
+  have no zero from which to measure a tie, so that waits for the tuner to sample two dozen such queries.
+- A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
+- A damaged newest catalog record keeps a restarted node from becoming ready.
+- Replies of hundreds of megabytes from several searches at once can still outlast the patience, and fail as unavailable.
