@@ -19,12 +19,14 @@ cell within six rounding errors of the best: 0.98, no misses.
 
 **A looser burst.** With noise of 0.05 the codes are good enough, but inside the burst the rows are pure noise, and
 easy queries had taught an effort of 8: recall 0.52. A route now takes in up to 128 cells that nearly tie with the best.
+At 1.33 the same burst had a recall of 0.950, which leaves no margin.
 
 | Squared distance, as a multiple of the best | Nearest rows missed in a burst, of 200 | Cells probed on the standard data at efforts of 25, 62, 170 |
 |---|---|---|
 | none | 80 | 29.8, 72.1, 176.5 |
 | 1.25 | 22 | 29.8, 72.1, 176.5 |
-| **1.33** | 10 at most | 29.8, 72.1, 176.5 |
+| 1.33 | 10 at most | 29.8, 72.1, 176.5 |
+| **1.4** | 10 at most | 30.2, 72.2, 176.5 |
 | 1.5 | 10 at most | 33.3, 73.0, 176.5 |
 
 **Recall in the first seconds.** On 300,000 uniform rows, recall was 0.84 just after the metric became IP. Curves were

@@ -26,7 +26,7 @@ const (
 	// blurSigmas spans the least and the greatest of a few hundred rounding errors.
 	blurSigmas = 6
 	// Up to maxTied cells within tieRatio of the least squared distance are always probed.
-	tieRatio, maxTied = 1.33, 128
+	tieRatio, maxTied = 1.4, 128
 	// fetchAhead is how many blocks the prefetches run ahead of the scan.
 	fetchAhead = 12
 )

@@ -168,7 +168,11 @@ func TestEffortBoundsTheCells(t *testing.T) {
 			for _, effort := range []int{1, 10, 100, 1000, 3999} {
 				probes := table.Route(query, float64(effort), nil)
 				sorted := slices.IsSortedFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
-				if len(probes) <= effort/4 || len(probes) > 2*effort+2 || !sorted {
+				most := 2 * effort
+				if probes[len(probes)-1].Distance <= tieRatio*probes[0].Distance {
+					most = max(most, maxTied)
+				}
+				if len(probes) <= effort/4 || len(probes) > most+2 || !sorted {
 					t.Fatalf("effort %d gave %d cells; sorted: %v", effort, len(probes), sorted)
 				}
 			}
