@@ -50,4 +50,5 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## Whether it keeps its promises
 
 - [The simulator](simulator.md)
+- [The fault suite and its checker](fault-suite.md)
 - [Planted bugs: do the checks work?](planted-bugs.md)

@@ -1,0 +1,92 @@
+# The fault suite and its checker
+
+The promises are in [docs/guarantees.md](../docs/guarantees.md). The checker (`internal/history`) and the first
+scenarios were written from them alone, by someone who had not read the database's logic. That came later, to find
+the causes of failures. The machine had 32 cores and was shared; its load average was between 30 and 230.
+
+## How the checker decides
+
+A general linearizability search is exponential, and cannot judge a bounded read or a top-k. We use two facts
+instead. Every insert stores a version of its own, and a row's vector is a function of its key and version, so a
+reply names the write that it shows, if only by its score. And the promises are all of one form: a read *owes*
+certain writes.
+
+So for each key in a reply, and each that it left out, the checker asks whether some write explains what was shown,
+and is not surely earlier than a write that the read owed. "Surely earlier" means acknowledged, or seen by any read,
+before the other was sent; or a lower timestamp than that of a single-key write. A count must lie between the keys
+that must be live and those that may be. An exact search must hold every row that must be live and is nearer than its
+last. Separately, each snapshot timestamp is compared with those that its level owes, which catches an early answer
+whichever rows it was about.
+
+A write with an unknown outcome may apply at any later time, so one such delete excuses its key's absence for ever.
+That is why most writes go to keys never used before.
+
+## Every run
+
+| Commit | What ran | Faults | Result |
+|---|---|---|---|
+| before 29a1071 | The quick scenarios | 46 | Passed |
+| 29a1071 | Every scenario | 398 | Passed |
+| 7c1ec9d | New storms, long faults and rare seals | 355 | `random-unsealed` **failed**: a wrong test (1) |
+| 511736b | That scenario and one other, same seed | 45 | Passed |
+| 511736b | The quick scenarios on two cores | 48 | Passed, in 5 min 49 s |
+| 7247d2a | Four scenarios, with the race detector | 209 | Three **failed**: a data race (A) |
+| 48760b5 | The storms with the race detector, same seed | 256 | Two **failed**: no reads after healing (B) |
+| before 7a4db2d | Four scenarios with TLS | 30 | One **failed** to start (2) |
+| af3ebe4 | The storms again, to collect stacks | 225 | One **failed** (B) |
+| f3e0fb7 | The storms again, same seed | 290 | Passed |
+| e11ed7a | Every scenario, with TLS; stopped early | | At least nine **failed**: missing rows (C) |
+| just after, with shares off | Three of those, same seed | 208 | Passed |
+| b3fd9f4 | Every scenario, with TLS, same seed | 786 | 43 of 44 passed; `random-1` **failed** to restart a node (2) |
+| 4815ff1 | `random-1`, same seed | 32 | Passed |
+
+A storm's faults are brief and many, about 90 to a scenario, so the counts are not alike.
+
+The first full run broke nothing, so we looked at what it spared. Its faults were shorter than the cluster's patience
+with a node, never landed on a recovery, and hit writes that were sealed within 150 ms. The storms that we added then
+found A and B. C was a later change, and failed the old scenarios too.
+
+## Bugs in the system
+
+**A. A hedge read a request that the search was changing.** Once the sealed side had answered, a search reused its
+request for the growing side. A hedge that had lost could still be encoding it, and so read a torn slice. No reply
+was ever wrong; the race detector found it within seconds of a storm. Fixed in 48760b5, and `make faults SUITE=race`
+keeps looking.
+
+**B. A gateway that fell behind could not catch up.** With the race detector slowing everything, gateways took writes
+but answered almost no read for a minute after the faults had healed. Our first guess was a merely overloaded machine,
+and our second a leak at the gate that admits searches. (There was such a leak, in a window of nanoseconds.) The stacks
+showed 160 searches waiting while the backlog was filed under a new view's cells. Each view did that from the rows'
+original tags, so a row whose region had been rewritten was routed again for every view, and searches that raced each
+did it for themselves. The longer the backlog, the dearer each view. Retags now outlive a view (f3e0fb7). With the
+same seed the longest gap in bounded queries fell from 126 s to 16 s, one run each, at load averages near 190 and 170.
+It is still true that the first search of a view waits for the whole backlog to be filed.
+
+**C. A region that moved lost its newest rows.** To spare the object store, f45c157 sent each query node only its own
+regions of a view. But a query node takes a region that the published view does not list to be a compaction's output,
+and gives it only the deltas' deletes. A region loaded for a move now looked the same. One of its two copies then
+lacked every row added since its base, and strong reads missed acknowledged rows. Worse, a delete by filter that asked
+that copy found nothing, was acknowledged, and left the row on sale.
+
+The change had been in the tree for about ten minutes. We found it by reading the five commits since the last clean run,
+and confirmed it by turning shares off. A share now names every region (b3fd9f4). That commit's message says that
+compactions made the loss permanent and brought rows back, which was a guess. The nine histories do not bear it out:
+no row is missing after the final restart, and every row that came back had been deleted by filter. It could have
+happened, though, since a compaction may borrow its rows from a query node. The coordinator had noticed the bug, as it
+compares a compaction's count with a query node's, but only logged a warning.
+
+**Not fixed.** A leader that gateways cannot reach, but its peers can, keeps leading. It costs service and no promise,
+and is listed in the guarantees. Also, at a load average near 100, two of about 400 faults that did not touch the log
+came with a gap of half a second that looks like an election. Their logs were not kept, since they passed.
+
+## Bugs in the tests
+
+1. A fault waited for a compaction in a collection that had no reason to start one. 511736b dropped such faults from
+   two scenarios. The reviewer judged that less strict, and 1465dde brought them back by asking for compactions.
+2. A port looks free until its node starts, and one was taken meanwhile. Giving each port out once in a process
+   was not enough: another process then took the port of a node that was down. Clusters now claim blocks (b65c780).
+3. Until 324a504 the suite told the checker that a lost majority began when it ended, so the first runs above
+   **checked no acknowledgement against promise 5**. A [planted bug](planted-bugs.md) showed that, and four more holes.
+4. Probes hung up after 4 s and a gateway gives its verdict after 5, so at first hardly any refusal was checked.
+5. A probe in flight as one fault ended could be cut off by the next, and count against the first. The next fault now
+   waits for it (4104074).
