@@ -31,6 +31,7 @@ func Check(h *History) *Report {
 	r := &Report{Outcomes: map[Outcome]int{}, Sought: f.sought, Missed: len(f.missed), Gateways: h.Gateways}
 	for _, c := range calls {
 		r.Outcomes[c.Outcome]++
+		r.Varieties.count(c)
 	}
 	probes := newProbes(calls, h.End)
 	for gateway := range h.Gateways {
@@ -85,7 +86,7 @@ func (f *findings) checkSnapshots(calls []*Call) {
 	acknowledged := newTide(calls)
 	sessions := map[int]*Call{} // the call with each client's highest timestamp
 	for _, c := range calls {
-		if c.Outcome != OK || c.Kind == Repeat {
+		if c.Outcome != OK || c.Kind == Repeat || c.REST {
 			continue
 		}
 		var owed *Call

@@ -48,10 +48,13 @@ func count(n int64) *Call {
 
 func with(c *Call, change func(*Call)) *Call { change(c); return c }
 
-func refused(c *Call) { c.Outcome, c.Timestamp = Refused, 0 }
-func unknown(c *Call) { c.Outcome, c.Timestamp = Unknown, 0 }
-func even(c *Call)    { c.Sieve = Sieve{2, 0} }
-func ownRead(c *Call) { c.Client = 1 }
+func refused(c *Call)  { c.Outcome, c.Timestamp = Refused, 0 }
+func unknown(c *Call)  { c.Outcome, c.Timestamp = Unknown, 0 }
+func even(c *Call)     { c.Sieve = Sieve{2, 0} }
+func overREST(c *Call) { c.REST, c.Timestamp = true, 0 }
+func ownRead(c *Call)  { c.Client = 1 }
+
+func band(from, to float32) func(*Call) { return func(c *Call) { c.Band = Band{from, to} } }
 
 // probesOf returns a probe every 100 ms for 5 s. Those in the stall fail.
 func probesOf(kind Kind, level Level, stall time.Duration) (calls []*Call) {
@@ -85,6 +88,8 @@ func TestHandMadeHistories(t *testing.T) {
 		{"eventually opts out of takedowns", 0, whole, calls{put(10, 5, 1), call(Delete, 30, 7, 1), get(Eventually, 50, 6, 10)}},
 		{"a right search", 0, whole, calls{put(10, 5, 1, 9, 2), find(Exact, 2, 1, 9), find(Search, 2, 1, 2), count(3)}},
 		{"a replaced row no longer passes", 0, whole, calls{put(10, 5, 1), put(31, 6, 1), with(get(Strong, 50, 6), even), with(count(0), even)}},
+		{"a right range search", 0, whole, calls{put(10, 5, 1, 9, 2), with(find(Exact, 3, 9), band(1, 30)), with(find(Search, 3, 1), band(0, 30))}},
+		{"a REST write has no timestamp", 0, whole, calls{put(10, 5, 1), with(put(11, 6, 1), overREST), get(Eventually, 12, 5, 10), get(Strong, 50, 6, 11)}},
 		{"a short stall", 0, single, probesOf(Get, Strong, 1400)},
 
 		{"the audit lacks a row", Durability | StrongReads | Snapshots, whole, calls{put(10, 5, 1), with(get(Strong, 30, 5), func(c *Call) { c.Audit = true })}},
@@ -116,6 +121,14 @@ func TestHandMadeHistories(t *testing.T) {
 		{"a row from nowhere", RightRows, whole, calls{get(Strong, 30, 4, 10)}},
 		{"a wrong score", RightRows, whole, calls{put(10, 5, 1, 2), with(find(Search, 2, 1, 2), func(c *Call) { c.Rows[1].Score *= 1.02 })}},
 		{"scores out of order", RightRows, whole, calls{put(10, 5, 1, 2), find(Search, 2, 2, 1)}},
+		{"a score below the range", RightRows, whole, calls{put(10, 5, 1), with(find(Search, 1, 1), band(1, 0))}},
+		{"a score beyond the range", RightRows, whole, calls{put(10, 5, 1, 2), with(find(Search, 2, 1, 2), band(0, 1))}},
+		{"an exact range search skips a row", StrongReads | Snapshots, whole, calls{put(10, 5, 1, 9, 2), with(find(Exact, 3), band(1, 30))}},
+		{"too few rows above a floor", KRows, whole, calls{put(10, 5, 1, 2), with(find(Search, 1), band(1, 0))}},
+		{"REST shows a takedown", Takedowns, whole, calls{
+			put(10, 5, 1), with(call(Delete, 30, 7, 1), overREST), with(get(Bounded, 50, 6, 10), overREST),
+		}},
+		{"strong lacks a REST write", StrongReads, whole, calls{with(put(10, 5, 1), overREST), get(Strong, 30, 4)}},
 		{"too few rows", KRows, whole, calls{put(10, 5, 1, 2), find(Search, 2, 1)}},
 		{"a refused insert applies", Refusals, whole, calls{with(put(10, 0, 1), refused), get(Strong, 30, 4, 10)}},
 		{"an unknown insert applies twice", Takedowns, whole, calls{

@@ -73,13 +73,15 @@ type Call struct {
 	Gateway int
 	Probe   bool `json:",omitempty"` // sent on a schedule, to measure gaps
 	Audit   bool `json:",omitempty"` // sent after healing, to look for losses
+	REST    bool `json:",omitempty"` // sent over REST, whose replies have no timestamp
 
 	Keys     []int64       `json:",omitempty"`
-	Version  int64         `json:",omitempty"` // unique to an insert, and stored in its rows
+	Version  int64         `json:",omitempty"` // unique to an insert, and stored in its rows; a delete may go by it
 	ByFilter bool          `json:",omitempty"` // a delete that finds its keys by a filter
 	From, To int64         `json:",omitempty"` // a read's range of keys; all of them if To is 0
 	Sieve    Sieve         `json:",omitzero"`
 	Near     Row           `json:",omitzero"` // the row whose vector a search asks for
+	Band     Band          `json:",omitzero"`
 	K        int           `json:",omitempty"`
 	Level    Level         `json:",omitempty"`
 	Bound    time.Duration `json:",omitempty"`
@@ -95,6 +97,10 @@ type Call struct {
 // Sieve is a filter on the version, which makes a row pass or not as it is
 // replaced. The zero value passes everything.
 type Sieve struct{ Modulus, Remainder int64 }
+
+// Band is the scores that a range search admits: From or more, and less than To
+// unless that is 0. The zero value admits all.
+type Band struct{ From, To float32 }
 
 // Row is a row in a reply.
 type Row struct {
@@ -137,6 +143,12 @@ func (c *Call) String() string {
 	}
 	if c.Sieve.Modulus != 0 {
 		what += " where " + c.filter()
+	}
+	if c.Band != (Band{}) {
+		what += fmt.Sprintf(" scoring in [%g, %g)", c.Band.From, c.Band.To)
+	}
+	if c.REST {
+		what += " over REST"
 	}
 	return fmt.Sprintf("%s [client %d, gateway %d, %.4fs to %.4fs, %s, ts %d.%d]", what, c.Client, c.Gateway+1,
 		c.Sent.Seconds(), c.Returned.Seconds(), c.Outcome, c.Timestamp>>18, c.Timestamp&(1<<18-1))

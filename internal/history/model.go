@@ -29,7 +29,7 @@ func (w *write) precedes(later *write) bool {
 	// A call reports the highest timestamp of its shards, so only that of a
 	// single key is exact. Any other is an upper bound.
 	exact := later.Outcome == OK && len(later.Keys) == 1 && !later.ByFilter
-	return exact && w.Outcome == OK && w.Timestamp < later.Timestamp
+	return exact && w.Outcome == OK && !w.REST && w.Timestamp < later.Timestamp
 }
 
 // life is all that happened to one key.
@@ -124,7 +124,7 @@ func (c *Call) owes(w *write) (by Promises) {
 	if w.Outcome != OK || w == unwritten {
 		return 0
 	}
-	if w.Timestamp <= c.Timestamp {
+	if !w.REST && w.Timestamp <= c.Timestamp {
 		by |= Snapshots
 	}
 	if w.Returned >= c.Sent {

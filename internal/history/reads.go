@@ -151,6 +151,11 @@ func (j *judge) ranking(c *Call) {
 	if len(c.Rows) > c.K {
 		j.report(RightRows, c, "returns %d rows for k = %d", len(c.Rows), c.K)
 	}
+	for _, row := range c.Rows {
+		if row.Score < c.Band.From || c.Band.To != 0 && row.Score >= c.Band.To {
+			j.report(RightRows, c, "returns key %d, which scores %g", row.Key, row.Score)
+		}
+	}
 	for i := 1; i < len(c.Rows); i++ {
 		if c.Rows[i].Score < c.Rows[i-1].Score {
 			j.report(RightRows, c, "is not sorted at rank %d", i)
@@ -159,17 +164,27 @@ func (j *judge) ranking(c *Call) {
 }
 
 // leftOut looks for a live row that a search had to return: any at all if it
-// came back short, and in exact mode any nearer than its last.
+// came back short, and in exact mode any nearer than its last. An ordinary search
+// with a radius may come back short, since the rows that it found may lie beyond.
 func (j *judge) leftOut(c *Call, listed map[int64]bool) {
 	reach := math.Inf(1)
-	if len(c.Rows) >= c.K {
-		if c.Kind != Exact {
-			return
-		}
+	switch full := len(c.Rows) >= c.K; {
+	case c.Kind != Exact && (full || c.Band.To != 0):
+		return
+	case full:
 		reach = float64(c.Rows[len(c.Rows)-1].Score) * (1 - 2*c.tolerance())
+	case c.Band.To != 0:
+		reach = float64(c.Band.To) * (1 - 2*c.tolerance())
 	}
+	floor := float64(c.Band.From) * (1 + 2*c.tolerance())
 	target := vectorOf(c.Near.Key, c.Near.Version)
-	within := func(w *write) bool { return c.selects(w) && target.distance(&w.vector) < reach }
+	within := func(w *write) bool {
+		if c.omits(w) {
+			return false
+		}
+		distance := target.distance(&w.vector)
+		return distance >= floor && distance < reach
+	}
 	excuses := func(w *write) bool { return !within(w) }
 	for key := range j.asked(c) {
 		writes := j.writes(key)
@@ -191,7 +206,7 @@ func (j *judge) leftOut(c *Call, listed map[int64]bool) {
 // freshness counts an ordinary search for a row that it surely had to see.
 func (j *judge) freshness(c *Call, listed map[int64]bool) {
 	w := j.insert(c.Near.Key, c.Near.Version)
-	if c.Kind != Search || c.To != 0 || w == nil || c.omits(w) || w.Returned < c.Sent-justWritten {
+	if c.Kind != Search || c.To != 0 || c.Band.From != 0 || w == nil || c.omits(w) || w.Returned < c.Sent-justWritten {
 		return
 	}
 	if j.scratch = c.states(j.scratch[:0], j.writes(c.Near.Key)); len(j.scratch) == 1 && j.scratch[0] == w {

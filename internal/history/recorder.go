@@ -71,6 +71,9 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 	start(every(pace, func(ctx context.Context) { forgetful.shop(ctx, 0, []Level{Session}) }))
 	s := r.newSession()
 	start(every(pace, func(ctx context.Context) { s.sellByLibrary(ctx, listings) }))
+	start(r.shopInBands())
+	start(r.sellOverREST())
+	start(r.clearOut())
 	return r, nil
 }
 
@@ -219,6 +222,7 @@ func (r *Recorder) Finish() *History {
 	r.Stop()
 	for _, g := range r.gateways {
 		_ = g.conn.Close() // every call has returned, so nothing depends on a clean close
+		g.rest.web.CloseIdleConnections()
 	}
 	if r.library != nil {
 		_ = r.library.Close()

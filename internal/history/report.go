@@ -63,6 +63,7 @@ type FaultGaps struct {
 type Report struct {
 	Violations     []Violation // earliest first
 	Outcomes       map[Outcome]int
+	Varieties      Varieties
 	Sought, Missed int // searches for a just-written row, and those that missed it
 	Gateways       []string
 	Gaps           []Gaps // of each gateway, over the whole run

@@ -32,6 +32,8 @@ type session struct {
 	patience    time.Duration
 	tracksReads bool
 	token       uint64
+	overREST    bool
+	bands       []Band // that its searches choose from
 }
 
 func (r *Recorder) newSession() *session {
@@ -99,13 +101,16 @@ func (s *session) look(ctx context.Context, gateway int, level Level, rows []Row
 	}
 	if c.Kind == Search || c.Kind == Exact {
 		c.Near, c.K = near, pick(s.rand, 1, 10, 10, 100)
+		if s.bands != nil {
+			c.Band = pick(s.rand, s.bands...)
+		}
 	}
 	s.once(ctx, c)
 }
 
 // once makes a call with no retry.
 func (s *session) once(ctx context.Context, c Call) *Call {
-	c.Client = s.id
+	c.Client, c.REST = s.id, s.overREST
 	g, m, token := s.gateways[c.Gateway], manner{[]string{"id", "version"}, s.token, s.tracksReads}, uint64(0)
 	if n := s.rand.IntN(4); n == 0 {
 		m.fields = append(m.fields, "vector")
@@ -113,9 +118,12 @@ func (s *session) once(ctx context.Context, c Call) *Call {
 		m.fields = nil
 	}
 	s.record(ctx, &c, s.patience, func(ctx context.Context) {
-		if c.isRead() {
+		switch {
+		case c.REST:
+			g.rest.call(ctx, &c)
+		case c.isRead():
 			token = g.read(ctx, &c, m)
-		} else {
+		default:
 			g.write(ctx, &c)
 		}
 	})

@@ -26,6 +26,7 @@ type gateway struct {
 	conn       *grpc.ClientConn
 	api        milvuspb.MilvusServiceClient
 	collection string
+	rest       rest
 }
 
 func dial(address, collection string, caller access.Caller) (*gateway, error) {
@@ -34,7 +35,7 @@ func dial(address, collection string, caller access.Caller) (*gateway, error) {
 		MinConnectTimeout: 2 * time.Second,
 	}
 	conn, err := grpc.NewClient(address, append(caller.DialOptions(), grpc.WithConnectParams(eager), grpc.WithNoProxy())...)
-	return &gateway{conn, milvuspb.NewMilvusServiceClient(conn), collection}, err
+	return &gateway{conn, milvuspb.NewMilvusServiceClient(conn), collection, newREST(address, collection, caller)}, err
 }
 
 func pairs(words ...string) (list []*commonpb.KeyValuePair) {
@@ -72,6 +73,9 @@ func (g *gateway) create(ctx context.Context, shards int) error {
 
 // filter returns the expression for the rows that a call covers.
 func (c *Call) filter() string {
+	if c.Kind == Delete && c.Version != 0 {
+		return fmt.Sprint("version == ", c.Version)
+	}
 	var terms []string
 	if c.ByFilter {
 		terms = append(terms, "version > 0")
@@ -179,6 +183,18 @@ func (g *gateway) query(ctx context.Context, c *Call, fields []string, options [
 	return reply.GetStatus(), err
 }
 
+// params returns a search's parameters, as JSON.
+func (c *Call) params() string {
+	params := fmt.Sprintf(`{"exact":%t`, c.Kind == Exact)
+	if c.Band.From != 0 {
+		params += fmt.Sprintf(`,"range_filter":%g`, c.Band.From)
+	}
+	if c.Band.To != 0 {
+		params += fmt.Sprintf(`,"radius":%g`, c.Band.To)
+	}
+	return params + "}"
+}
+
 func (g *gateway) search(ctx context.Context, c *Call, fields []string, options []*commonpb.KeyValuePair, guarantee uint64) (*commonpb.Status, error) {
 	var floats []byte
 	for _, x := range vectorOf(c.Near.Key, c.Near.Version) {
@@ -193,7 +209,7 @@ func (g *gateway) search(ctx context.Context, c *Call, fields []string, options 
 	reply, err := g.api.Search(ctx, &milvuspb.SearchRequest{
 		CollectionName: g.collection, Dsl: c.filter(), DslType: commonpb.DslType_BoolExprV1, OutputFields: fields, Nq: 1,
 		SearchInput:      &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
-		SearchParams:     append(options, pairs("topk", strconv.Itoa(c.K), "params", fmt.Sprintf(`{"exact":%t}`, c.Kind == Exact))...),
+		SearchParams:     append(options, pairs("topk", strconv.Itoa(c.K), "params", c.params())...),
 		ConsistencyLevel: levels[c.Level], GuaranteeTimestamp: guarantee,
 	})
 	results := reply.GetResults()

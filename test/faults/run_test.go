@@ -67,6 +67,7 @@ func perform(t *testing.T, s scenario, totals *totals) {
 	}
 	clear(r.retired) // those that left come back, with the disks that they had
 	r.suffer(0, restartEverything)
+	r.checkLocks()
 }
 
 func (r *run) start(s scenario) {
@@ -141,13 +142,18 @@ func (r *run) check(totals *totals) {
 
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,12}`)
 
-// checkLogs finds crashes that a fault's own kill would otherwise have covered up.
+var miscount = regexp.MustCompile(`.* but \d+ came out.*`)
+
+// checkLogs finds crashes, and compactions that lost count, that a fault's own kill would otherwise have covered up.
 func (r *run) checkLogs() {
 	for _, n := range r.Nodes {
 		log, err := os.ReadFile(filepath.Join(r.dir, "logs", n.Name+".log"))
 		r.must(err)
 		if trace := crash.Find(log); trace != nil {
 			r.Errorf("%s crashed:\n%s", n.Name, trace)
+		}
+		if line := miscount.Find(log); line != nil {
+			r.Errorf("BROKEN %v: %s logged: %s", history.RightRows, n.Name, line)
 		}
 	}
 }
@@ -276,6 +282,20 @@ func (r *run) stuck() history.Promises {
 		return history.Recovery | history.OldDisks
 	}
 	return history.Recovery
+}
+
+// checkLocks makes sure that a secured cluster, after all its restarts, still wants a token.
+func (r *run) checkLocks() {
+	if !*secure {
+		return
+	}
+	for _, address := range r.Gateways {
+		reply, err := access.Caller{TLS: r.admin.TLS}.HTTP().Post("https://"+address+"/v2/vectordb/collections/list", "application/json", nil)
+		r.must(err)
+		if r.must(reply.Body.Close()); reply.StatusCode != http.StatusUnauthorized {
+			r.Errorf("BROKEN security: %s answered a stranger with %s", address, reply.Status)
+		}
+	}
 }
 
 // checkDuplicates makes sure that no gateway's last guard has hidden a duplicate.

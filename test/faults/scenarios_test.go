@@ -20,6 +20,8 @@ func scenarios() []scenario {
 		{name: "long-pauses-at-steps", options: spares, play: outlast(
 			stopAt("pause", "publish/before", coordinator), stopAt("pause", "collect", coordinator), stopAt("pause", "seal/before", every("stream")),
 			stopAt("pause", "compact/before", every("index")), stopAt("pause", "query/read", every("query")), emptyDisk.to(leader))},
+		{name: "drains", options: spares, play: drains},
+		{name: "regions-reshape", options: local.Options{Query: 4}, play: regionsReshape},
 		{name: "storm-everywhere", options: spares, play: storm("stream", "stream", "gateway", "query", "meta", "index")},
 		{name: "storm-on-the-log", seal: rareSeals, play: storm("stream", "stream", "stream", "gateway")},
 		{name: "storm-on-the-sealed-side", play: storm("query", "query", "meta", "index")},

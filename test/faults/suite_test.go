@@ -36,6 +36,9 @@ const (
 	usualSeals = "100000,2s"
 )
 
+// manyCalls is about half a minute's load, in which every variety of call comes up.
+const manyCalls = 30_000
+
 // scenario is a story told to one fresh cluster.
 type scenario struct {
 	name    string
@@ -79,12 +82,16 @@ func TestFaults(t *testing.T) {
 	}
 	running.Wait()
 	fmt.Print(totals)
+	if totals.calls > manyCalls && slices.Contains(totals.varieties[:], 0) {
+		t.Errorf("a variety of call never succeeded, so it went unchecked: %v", totals.varieties)
+	}
 }
 
 // totals sums up the scenarios.
 type totals struct {
 	mu                            sync.Mutex // guards the rest
 	faults, calls, sought, missed int
+	varieties                     history.Varieties
 	gaps                          map[string]history.Gaps // the longest, by kind of fault
 	times                         map[string]int
 }
@@ -95,6 +102,9 @@ func (t *totals) add(faults int, report *history.Report) {
 	t.faults, t.sought, t.missed = t.faults+faults, t.sought+report.Sought, t.missed+report.Missed
 	for _, n := range report.Outcomes {
 		t.calls += n
+	}
+	for v, n := range report.Varieties {
+		t.varieties[v] += n
 	}
 	for _, f := range report.Faults {
 		if strings.Contains(f.Name, overlapMark) {
@@ -112,6 +122,6 @@ func (t *totals) String() string {
 	for _, name := range slices.Sorted(maps.Keys(t.gaps)) {
 		table += t.gaps[name].Line(fmt.Sprintf("%s (%d)", name, t.times[name]))
 	}
-	return table + fmt.Sprintf("\n%d faults and %d calls, with -seed %d. %d of %d searches for a just-written row found it.\n",
-		t.faults, t.calls, *seed, t.sought-t.missed, t.sought)
+	return table + fmt.Sprintf("\n%d faults and %d calls, with -seed %d. %d of %d searches for a just-written row found it.\nAmong the successes: %v.\n",
+		t.faults, t.calls, *seed, t.sought-t.missed, t.sought, t.varieties)
 }
