@@ -172,13 +172,3 @@ func (b *Bench) report(phase Phase, interval *Interval, format string, args ...a
 		b.config.Progress(Progress{Phase: phase, Note: fmt.Sprintf(format, args...), Interval: interval})
 	}
 }
-
-// sleep waits for d, or until ctx ends.
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

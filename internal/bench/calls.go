@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // visibilityEvery is how often an insert is followed until it shows. Those
@@ -65,7 +66,7 @@ func (r *run) awaitVisible(ctx context.Context, n uint32, acked time.Duration) {
 			r.tally.visibility.record(waited)
 			return
 		}
-		if sleep(ctx, waited/4) != nil {
+		if wait.Sleep(ctx, waited/4) != nil {
 			r.tally.visibility.recordCall(waited, true)
 			return
 		}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -140,7 +142,7 @@ func (b *Bench) loadBatch(ctx context.Context, first, count int) error {
 	defer cancel()
 	attrs := b.attrs.columns(rows, vectors)
 	_, err := b.driver.put(ctx, ids, vectors, attrs, b.restored)
-	for pause := 20 * time.Millisecond; err != nil && sleep(ctx, pause) == nil; pause = min(2*pause, time.Second) {
+	for pause := 20 * time.Millisecond; err != nil && wait.Sleep(ctx, pause) == nil; pause = min(2*pause, time.Second) {
 		_, err = b.driver.put(ctx, ids, vectors, attrs, true)
 	}
 	return err
@@ -172,7 +174,7 @@ func await(ctx context.Context, start func(context.Context) (job, error)) error 
 		if done, err = finished(); done || err != nil {
 			break
 		}
-		err = sleep(ctx, pollInterval)
+		err = wait.Sleep(ctx, pollInterval)
 	}
 	return err
 }
@@ -186,7 +188,7 @@ func (b *Bench) awaitQuiet(ctx context.Context) error {
 	b.report(Settling, nil, "waiting for the server to go quiet")
 	for began := time.Now(); time.Since(began) < patience; {
 		before := target.read(ctx)
-		if err := sleep(ctx, time.Second); err != nil {
+		if err := wait.Sleep(ctx, time.Second); err != nil {
 			return err
 		}
 		if total(target.usage(before, target.read(ctx))).Cores < max(1, quietShare*float64(target.cores())) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A meeting joins the parts of a benchmark. They all run the same steps, and at
@@ -74,7 +76,7 @@ func (m *meeting) call(ctx context.Context) error {
 			m.lines = []*line{newLine(c)}
 			return m.lines[0].Encode(m.Part)
 		}
-		if sleep(ctx, pollInterval) != nil {
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return err
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Interval is one step of a run's time series.
@@ -67,7 +69,7 @@ func (r *run) monitor(ctx context.Context) (window []Interval, err error) {
 	} {
 		for edge := phase.start; edge < phase.end; {
 			edge = min(edge+r.load.Interval, phase.end)
-			if err := sleep(ctx, edge-r.now()); err != nil {
+			if err := wait.Sleep(ctx, edge-r.now()); err != nil {
 				return nil, err
 			}
 			calls, next := r.tally.recent.drain(), r.observe(ctx)

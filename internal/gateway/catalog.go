@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -106,7 +107,7 @@ func (g *Gateway) Drop(ctx context.Context, name string) error {
 		return err
 	}
 	// A drop is a takedown: outwait any snapshot that an absent gateway holds.
-	return sleep(ctx, snapshot.DefaultBound)
+	return wait.Sleep(ctx, snapshot.DefaultBound)
 }
 
 // change publishes the next catalog and has the nodes on the request path act on

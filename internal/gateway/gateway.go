@@ -3,6 +3,9 @@
 //
 //	answer(T) = sealed rows at F, less the keys changed in (F, T], plus growing rows in (F, T]
 //
+// The sealed rows are on query nodes. The growing ones are here, in a mirror of each
+// shard that the feeds keep up.
+//
 // Invariant: every part of an answer comes from the same view and the same
 // snapshot. A node that cannot serve exactly those refuses, and another is asked.
 package gateway
@@ -22,6 +25,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Gateway serves every collection. Its errors carry a failure.Code.
@@ -30,7 +34,7 @@ type Gateway struct {
 	logReplicas int
 	hub         *snapshot.Hub
 	atlases     *atlas.Cache
-	wake        chan struct{} // tells Run that the catalog or a view has changed
+	wake        wait.Signal // tells Run that the catalog or a view has changed
 	samples     chan func(context.Context)
 	slowReads   *semaphore.Weighted
 	gate        gate
@@ -45,7 +49,7 @@ type Gateway struct {
 func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
-		atlases: atlas.NewCache(node.Store), wake: make(chan struct{}, 1), samples: make(chan func(context.Context)),
+		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan func(context.Context)),
 		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
 	g.open.Store(&map[catalog.ID]*collection{})
@@ -72,7 +76,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 		for id, c := range *g.open.Load() {
 			if err := c.adopt(ctx, g.State.View(id)); err != nil && ctx.Err() == nil {
-				g.Log.Warn("cannot open a view", "collection", id, "err", err)
+				g.Log.Warn("cannot open a view", "collection", id, "error", err)
 			}
 			c.release()
 		}
@@ -111,10 +115,7 @@ func (g *Gateway) follow(context.Context) {
 		}
 	}
 	g.open.Store(&open)
-	select {
-	case g.wake <- struct{}{}:
-	default:
-	}
+	g.wake.Raise()
 }
 
 // collection waits, if need be, for the first view of a collection that is new here.
@@ -126,7 +127,7 @@ func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, e
 		if g.State.Catalog().Dropped(id) || waited > readPatience {
 			return nil, g.explain(id, errNoView)
 		}
-		if err := sleep(ctx, firstPause); err != nil {
+		if err := wait.Sleep(ctx, firstPause); err != nil {
 			return nil, err
 		}
 	}
@@ -139,13 +140,4 @@ func (g *Gateway) explain(id catalog.ID, err error) error {
 		return failure.NotFound.Errorf("collection %d has been dropped", id)
 	}
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Query is one call's questions, all answered at one snapshot.
@@ -80,7 +81,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 		q.patience = min(2*spent, readPatience-spent)
 		g.metrics.restarts.Inc()
 		g.State.Poll()
-		if err := sleep(ctx, pause); err != nil {
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return Answer{}, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func (g *Gateway) takeSamples(ctx context.Context) {
 		select {
 		case sample := <-g.samples:
 			sample(ctx)
-			_ = sleep(ctx, sampleRest)
+			_ = wait.Sleep(ctx, sampleRest)
 		case <-idle.C:
 			if idle.Reset(rehearseEvery); g.rehearse(ctx) {
 				idle.Reset(sampleRest)

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // coordinatorPatience outlasts the election of a new coordinator.
@@ -23,7 +24,7 @@ func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol
 		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Dropped(request.Collection) {
 			return state, err
 		}
-		if sleep(ctx, 100*time.Millisecond) != nil {
+		if wait.Sleep(ctx, 100*time.Millisecond) != nil {
 			return state, failure.Unavailable.Errorf("the coordinator cannot be reached: %v", err)
 		}
 	}

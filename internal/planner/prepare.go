@@ -42,8 +42,8 @@ func (p *Planner) prepare() {
 	}
 }
 
-// note records which regions of its share, v, the node can serve. It fails if the node has
-// long made no headway with the rest.
+// note records which regions of its share, v, the node can serve. It fails if
+// the node has long made no headway with the rest.
 func (h *host) note(now time.Time, v *view.View, prepared protocol.Prepared) error {
 	h.prepared, h.loaded = v, map[view.RegionID]bool{}
 	for _, state := range prepared.Regions {

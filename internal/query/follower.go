@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/sealed"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -35,7 +36,7 @@ type follower struct {
 	shelf       *sealed.Shelf
 	parallelism int
 	views       views
-	wake        signal
+	wake        wait.Signal
 	chores      sync.WaitGroup // loading and closing regions
 	metDamage   atomic.Bool    // in the store, since the coordinator last asked
 
@@ -62,7 +63,7 @@ func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m 
 	return &follower{
 		id: c.ID, name: c.Name, node: node, log: node.Log.With("collection", c.Name), metrics: m,
 		shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
-		views: views{byStamp: map[uint64]*servedView{}}, wake: newSignal(),
+		views: views{byStamp: map[uint64]*servedView{}}, wake: wait.NewSignal(),
 		published: &view.View{Collection: c.ID}, preloads: map[string]preload{},
 		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, progress: make(chan struct{}),
 	}
@@ -87,12 +88,12 @@ func (f *follower) notice(metric vector.Metric, v *view.View) {
 	defer f.mu.Unlock()
 	if metric != f.metric {
 		f.metric = metric
-		f.wake.raise()
+		f.wake.Raise()
 	}
 	if v != nil && v.Number > f.published.Number {
 		f.published = v
 		f.prepared = slices.DeleteFunc(f.prepared, func(p *view.View) bool { return p.Number <= v.Number })
-		f.wake.raise()
+		f.wake.Raise()
 	}
 }
 
@@ -109,7 +110,7 @@ func (f *follower) prepare(v *view.View) error {
 		f.node.State.Poll()
 	}
 	f.prepared = append(slices.Delete(f.prepared, 0, max(0, len(f.prepared)+1-maxPrepared)), v)
-	f.wake.raise()
+	f.wake.Raise()
 	return nil
 }
 
@@ -120,7 +121,7 @@ func (f *follower) preload(regions []view.Region) {
 	for _, r := range regions {
 		f.preloads[r.File] = preload{r, time.Now().Add(preloadKeep)}
 	}
-	f.wake.raise()
+	f.wake.Raise()
 }
 
 func (f *follower) holds(regions []view.Region) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -62,14 +63,11 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	f.mu.Lock()
 	f.loaded = append(f.loaded, regions...)
 	f.mu.Unlock()
-	f.wake.raise()
+	f.wake.Raise()
 	if err != nil && ctx.Err() == nil {
-		f.log.Warn("cannot load a region", "err", err)
+		f.log.Warn("cannot load a region", "error", err)
 		f.countFailure("load", err)
-		select {
-		case <-time.After(retryAfter):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, retryAfter)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -77,7 +75,7 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 		delete(f.loading, r.File)
 	}
 	f.loads--
-	f.wake.raise()
+	f.wake.Raise()
 }
 
 func (f *follower) countFailure(step string, err error) {

@@ -46,8 +46,8 @@ func (f *follower) pin(stamp uint64) (*servedView, error) {
 // noteFailure has a region loaded afresh if a read has found it damaged.
 func (f *follower) noteFailure(err error) {
 	if f != nil && errors.Is(err, sealed.ErrBadDisk) {
-		f.log.Error("loading a region afresh", "err", err)
+		f.log.Error("loading a region afresh", "error", err)
 		f.metrics.failures.WithLabelValues("disk").Inc()
-		f.wake.raise()
+		f.wake.Raise()
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/sealed"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -39,12 +40,12 @@ type Server struct {
 	// followers is replaced, never changed, and only by State's subscriber. It is nil
 	// until the first catalog.
 	followers atomic.Pointer[map[catalog.ID]*follower]
-	wake      signal
+	wake      wait.Signal
 }
 
 // New returns a query node, whose calls wait or fail until it runs.
 func New(node cluster.Node) *Server {
-	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: newSignal()}
+	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal()}
 	s.reads = newReads(s.follower, s.metrics)
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.Net.Serve(protocol.KindPage, maxPages, s.page)
@@ -58,7 +59,7 @@ func New(node cluster.Node) *Server {
 // there is a cache, so an old or damaged disk is as good as a new one.
 func (s *Server) Run(ctx context.Context) error {
 	if err := os.RemoveAll(s.node.Dir); err != nil {
-		s.node.Log.Warn("cannot empty the query node's folder", "err", err)
+		s.node.Log.Warn("cannot empty the query node's folder", "error", err)
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -108,7 +109,7 @@ func (s *Server) notice(context.Context) {
 	}
 	if old == nil || !maps.Equal(old, next) {
 		s.followers.Store(&next)
-		s.wake.raise()
+		s.wake.Raise()
 	}
 }
 
@@ -163,16 +164,4 @@ func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error)
 		return struct{}{}, failure.Unavailable.Errorf("the regions are still loading")
 	}
 	return struct{}{}, nil
-}
-
-// signal wakes one goroutine, and remembers if it was not yet waiting.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

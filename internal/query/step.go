@@ -51,7 +51,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	defer cancel()
 	for _, v := range append([]*view.View{p.published}, p.prepared...) {
 		if err := f.serve(applying, p, v); err != nil && ctx.Err() == nil {
-			f.log.Warn("cannot apply deltas", "view", v.Number, "err", err)
+			f.log.Warn("cannot apply deltas", "view", v.Number, "error", err)
 			f.countFailure("apply", err)
 			more = true
 		}
@@ -164,7 +164,7 @@ func (f *follower) closeUnused(snapshots []*sealed.Snapshot) {
 			for _, r := range unused {
 				r.Close()
 			}
-			f.wake.raise()
+			f.wake.Raise()
 		})
 	}
 }
