@@ -69,8 +69,9 @@ const (
 	// keepFor is how many calls to Open a piece outlasts without being used.
 	// Callers go back a few views, and between collections.
 	keepFor = 64
-	// readers is how many base files are read at once.
-	readers = 8
+	// readers is how many base files are read at once. In a bulk load each view
+	// brings dozens, and nothing can be routed until they are in.
+	readers = 32
 )
 
 // Cache makes atlases, reading a region's centres only once. It is safe for

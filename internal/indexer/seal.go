@@ -24,17 +24,29 @@ type arrival struct {
 
 // Seal writes the delta that takes the sealed side to the next frontier.
 func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protocol.Sealed, err error) {
-	changed, rows, err := w.readSeals(ctx, job.Seals)
-	if err != nil {
+	var (
+		changed  []segment.Changed
+		rows     []arrival
+		remnants []*segment.Holding
+		a        *atlas.Atlas
+		reads    errgroup.Group
+	)
+	reads.Go(func() (err error) {
+		changed, rows, err = w.readSeals(ctx, job.Seals)
+		return err
+	})
+	reads.Go(func() (err error) {
+		remnants, err = segment.Replay(ctx, w.store, job.Remnants, job.Deltas)
+		return err
+	})
+	reads.Go(func() (err error) {
+		a, err = w.atlases.Open(ctx, job.Regions, job.Dim, job.Metric)
+		return err
+	})
+	if err := reads.Wait(); err != nil {
 		return result, err
 	}
-	if rows, err = w.appendRemnants(ctx, rows, job, changed); err != nil {
-		return result, err
-	}
-	a, err := w.atlases.Open(ctx, job.Regions, job.Dim, job.Metric)
-	if err != nil {
-		return result, err
-	}
+	rows = appendRemnants(rows, remnants, changed)
 	var sections []segment.Section
 	if len(a.Regions) > 0 {
 		sections = route(a, rows, job.Dim)
@@ -69,13 +81,9 @@ func (w *Worker) readSeals(ctx context.Context, files []string) (changed []segme
 
 // appendRemnants adds the rows that compactions left behind and that are still
 // live. A delta kills before it adds, so its own changes must be applied here.
-func (w *Worker) appendRemnants(ctx context.Context, rows []arrival, job protocol.SealJob, changed []segment.Changed) ([]arrival, error) {
-	if len(job.Remnants) == 0 {
-		return rows, nil
-	}
-	holdings, err := segment.Replay(ctx, w.store, job.Remnants, job.Deltas)
-	if err != nil {
-		return nil, err
+func appendRemnants(rows []arrival, holdings []*segment.Holding, changed []segment.Changed) []arrival {
+	if len(holdings) == 0 {
+		return rows
 	}
 	dead := make(map[schema.Key]bool, len(changed))
 	for _, c := range changed {
@@ -88,7 +96,7 @@ func (w *Worker) appendRemnants(ctx context.Context, rows []arrival, job protoco
 			}
 		}
 	}
-	return rows, nil
+	return rows
 }
 
 // rowsPerRouter is the fewest rows that are worth another goroutine.

@@ -22,17 +22,19 @@ type Holding struct {
 // Base, oldest first: kill the rows whose keys it lists as changed after Base,
 // and then add the region's section.
 func Replay(ctx context.Context, store blob.Store, regions []view.Region, deltas []view.Delta) ([]*Holding, error) {
-	holdings := make([]*Holding, len(regions))
+	var holdings []*Holding
 	p := newReplay(regions)
-	for i, region := range regions {
-		base, err := OpenBase(ctx, store, region.File)
-		if err != nil {
-			return nil, err
+	fetch := func(ctx context.Context, region view.Region) (wholeBase, error) {
+		return readBase(ctx, store, region.File)
+	}
+	if err := Ahead(ctx, regions, fetchesAtOnce, fetch, func(_ view.Region, base wholeBase, err error) error {
+		for _, b := range base.blocks {
+			p.add(len(holdings), b)
 		}
-		holdings[i] = &Holding{Region: Region{Centres: base.Centres}}
-		if err := base.Blocks(ctx, func(b *Block) error { p.add(i, b); return nil }); err != nil {
-			return nil, err
-		}
+		holdings = append(holdings, &Holding{Region: Region{Centres: base.centres}})
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	deltas = slices.DeleteFunc(slices.Clone(deltas), func(d view.Delta) bool {
 		return !slices.ContainsFunc(regions, func(r view.Region) bool { return d.Through > r.Base })
@@ -44,6 +46,21 @@ func Replay(ctx context.Context, store blob.Store, regions []view.Region, deltas
 		h.Block, h.Dropped = p.tracks[i].survivors()
 	}
 	return holdings, nil
+}
+
+type wholeBase struct {
+	centres []float32
+	blocks  []*Block
+}
+
+func readBase(ctx context.Context, store blob.Store, name string) (whole wholeBase, err error) {
+	base, err := OpenBase(ctx, store, name)
+	if err != nil {
+		return whole, err
+	}
+	whole.centres = base.Centres
+	err = base.Blocks(ctx, func(b *Block) error { whole.blocks = append(whole.blocks, b); return nil })
+	return whole, err
 }
 
 // MergeDeltas returns the contents of one delta that does to the regions what the

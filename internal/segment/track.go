@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// fetchesAtOnce deltas are read together. Each takes four requests in a row, and a
-	// region of a large collection has hundreds.
-	fetchesAtOnce = 8
+	// fetchesAtOnce files are read together. Each takes several requests in a row. A
+	// region of a large collection has hundreds of deltas, and a bulk load's seal
+	// dozens of remnants.
+	fetchesAtOnce = 16
 	// Nearly all of the changed keys are some other region's. With this many chains
 	// for each row, or more, most of those find theirs empty.
 	chainsPerRow = 4
