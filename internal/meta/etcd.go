@@ -33,21 +33,28 @@ type etcd struct {
 	api *grpc.Server
 }
 
+// peerURL returns where the other members will reach this one's next incarnation.
 func (s *Server) peerURL() (url.URL, error) {
-	host, _, _ := net.SplitHostPort(s.Addr)
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(s.PeerPort)))
+	listener, err := net.Listen("tcp", net.JoinHostPort(s.Bind, strconv.Itoa(s.PeerPort)))
 	if err != nil {
 		return url.URL{}, err
 	}
-	return url.URL{Scheme: s.Guard.Scheme(), Host: listener.Addr().String()}, listener.Close()
+	host, _, _ := net.SplitHostPort(s.Addr)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	public, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(host, port))
+	return url.URL{Scheme: s.Guard.Scheme(), Host: public.String()}, errors.Join(err, listener.Close())
 }
 
 // startEtcd starts etcd on an empty folder, and waits until it is a voter with
 // a leader. With a token it founds the cluster; without, it joins.
 func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token string) (*etcd, error) {
+	bind, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(s.Bind, peerURL.Port())) // etcd takes no names
+	if err != nil {
+		return nil, err
+	}
 	cfg := etcdConfig()
 	cfg.Name, cfg.Dir = s.Addr, filepath.Join(s.Dir, "etcd")
-	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{peerURL}, []url.URL{peerURL}
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{{Scheme: peerURL.Scheme, Host: bind.String()}}, []url.URL{peerURL}
 	cfg.AdvertiseClientUrls = []url.URL{{Scheme: s.Guard.Scheme(), Host: s.Addr}}
 	cfg.InitialCluster, cfg.InitialClusterToken = cluster, token
 	cfg.MaxLearners = len(s.Members)

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ const (
 type ServerConfig struct {
 	Addr     string   // host:port to serve clients on; one of Members
 	Members  []string // the same list on every node, and the endpoints for Join
+	Bind     string   // the host to listen on, if not Addr's
 	PeerPort int      // for Raft between members; 0 picks a free one at each start
 	Dir      string   // scratch: its subfolder "etcd" is erased at each start
 	Store    blob.Store
@@ -61,7 +63,9 @@ func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
 	if !slices.Contains(cfg.Members, cfg.Addr) {
 		return nil, fmt.Errorf("this node's etcd address %s is not among the members %v", cfg.Addr, cfg.Members)
 	}
-	listener, err := net.Listen("tcp", cfg.Addr)
+	host, port, _ := net.SplitHostPort(cfg.Addr)
+	cfg.Bind = cmp.Or(cfg.Bind, host)
+	listener, err := net.Listen("tcp", net.JoinHostPort(cfg.Bind, port))
 	if err != nil {
 		return nil, err
 	}

@@ -88,7 +88,7 @@ func (n *node) run(ctx context.Context) error {
 	p := &parts{}
 	if n.embedsEtcd() {
 		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
-			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), PeerPort: n.port(etcdPeerPort),
+			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), Bind: n.Bind, PeerPort: n.port(etcdPeerPort),
 			Dir: filepath.Join(n.Dir, cluster.Meta), Store: store, Guard: n.guard, Log: n.log,
 		})
 		if err != nil {
