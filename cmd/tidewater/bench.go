@@ -90,6 +90,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
 	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
+	flags.BoolVar(&o.config.SkipCompaction, "skip-compaction", false, "do not ask for a full compaction after loading")
 	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
 	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
 	flags.StringToStringVar(&o.config.SearchParams, "search-param", nil, "search parameters")

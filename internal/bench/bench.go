@@ -75,6 +75,9 @@ type Config struct {
 	// IndexParams and SearchParams tune a server that needs it. Tidewater
 	// is measured without any.
 	IndexParams, SearchParams map[string]string
+	// SkipCompaction measures a collection as loading has left it. Otherwise the
+	// server is first asked to rewrite all of it.
+	SkipCompaction bool
 	// StateFile, if set, is where Close records the collection's rows. If Open
 	// finds one, it carries on with that collection and its Catalogue, from
 	// wherever loading had got to.

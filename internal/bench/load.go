@@ -150,7 +150,7 @@ func (b *Bench) loadBatch(ctx context.Context, first, count int) error {
 
 // settle brings the collection to the best shape that the server can give it.
 func (b *Bench) settle(ctx context.Context) error {
-	for _, step := range []struct {
+	steps := []struct {
 		name  string
 		start func(context.Context) (job, error)
 	}{
@@ -158,7 +158,11 @@ func (b *Bench) settle(ctx context.Context) error {
 		{"indexing", b.driver.index},
 		{"compacting", b.driver.compact},
 		{"indexing what was compacted", b.driver.index},
-	} {
+	}
+	if b.config.SkipCompaction {
+		steps = steps[:2]
+	}
+	for _, step := range steps {
 		b.report(Settling, nil, "%s", step.name)
 		if err := await(ctx, step.start); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
