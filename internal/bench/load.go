@@ -18,11 +18,11 @@ const (
 	floatsPerBatch = 128 << 10 // half a megabyte a call
 	// patience is how long a server may refuse one batch, or stay busy after its
 	// jobs are done, before the benchmark stops waiting.
-	patience      = 2 * time.Minute
+	patience      = 5 * time.Minute
 	pollInterval  = 200 * time.Millisecond
 	progressEvery = 2 * time.Second
 	// quietShare of its cores is what an idle server may use.
-	quietShare = 0.2
+	quietShare = 0.1
 )
 
 func (b *Bench) prepare(ctx context.Context) error {
