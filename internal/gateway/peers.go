@@ -8,9 +8,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
-// suspicion is how long a node that failed or fell silent is passed over. After
-// it, real queries try the node again, at the price of one hedge delay.
-const suspicion = 500 * time.Millisecond
+// A node that fails, lags or falls silent is passed over for as long as it has gone
+// without answering, within these bounds. After that real queries try it again, at
+// the price of one hedge delay. Between machines a hiccup of 20 ms is common, and
+// half a second's extra load for each would swamp the node's partners.
+const leastSuspicion, mostSuspicion = 30 * time.Millisecond, 500 * time.Millisecond
 
 // epoch is the origin of the times that peers keep in atomics.
 var epoch = time.Now()
@@ -25,10 +27,22 @@ type peer struct {
 	suspectUntil atomic.Int64
 }
 
-func (p *peer) suspect() { p.suspectUntil.Store(elapsed() + int64(suspicion)) }
+func (p *peer) suspect() {
+	now := elapsed()
+	p.suspectUntil.Store(now + int64(min(max(time.Duration(now-p.lastReply.Load()), leastSuspicion), mostSuspicion)))
+}
 
 // peers gives each address one peer, for good.
-type peers struct{ byAddr sync.Map }
+type peers struct {
+	byAddr    sync.Map
+	lastReply atomic.Int64 // from any of them
+}
+
+func (ps *peers) heard(p *peer) {
+	now := elapsed()
+	p.lastReply.Store(now)
+	ps.lastReply.Store(now)
+}
 
 func (ps *peers) resolve(addrs []transport.Addr) []*peer {
 	resolved := make([]*peer, len(addrs))

@@ -58,11 +58,11 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 	}
 	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, 100*time.Millisecond) {
-		at, err := c.logs.Acquire(ctx, q.Freshness)
+		at, head, err := c.acquire(ctx, q)
 		if err != nil {
 			return Answer{}, g.explain(id, err)
 		}
-		answer, err := c.answer(ctx, at, q)
+		answer, err := c.answer(ctx, at, q, head)
 		if err == nil && c.logs.Check(at) != nil {
 			// The read takes longer than its bound, as an exact search may. A snapshot
 			// from after it arrived satisfies any bound, however long it takes.
@@ -100,16 +100,16 @@ func giveUp(err error) error {
 }
 
 // answer tries the views that the gateway holds, newest first.
-func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query) (answer Answer, err error) {
+func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query, head *headStart) (answer Answer, err error) {
 	for _, v := range c.views() {
-		if answer, err = c.answerFrom(ctx, v, at, q); !passing(err) {
+		if answer, err = c.answerFrom(ctx, v, at, q, head); !passing(err) {
 			break
 		}
 	}
 	return answer, err
 }
 
-func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Snapshot, q Query) (Answer, error) {
+func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Snapshot, q Query, head *headStart) (Answer, error) {
 	v.readers.Add(1)
 	defer v.readers.Add(-1)
 	shared := newMask(v, at)
@@ -119,6 +119,9 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
 		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience}
+		if head != nil && head.view == v {
+			s.head = head
+		}
 		answer.Results[i], err = s.answerAbove(ctx, cmp.Or(float64(q.Recall), recall.Default))
 		if size.Add(answer.Results[i].Size()) > read.MaxBytes {
 			return read.ErrTooLarge
@@ -136,6 +139,10 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 
 // answer runs the search for a recall, when the gate lets it.
 func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
+	if s.head != nil { // it has been tuned, and through the gate
+		s.effort = s.head.effort
+		return s.run(ctx)
+	}
 	s.effort = 0
 	if s.tune(target); s.pace() == quick {
 		if err := s.g.gate.enter(ctx); err != nil {

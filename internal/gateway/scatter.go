@@ -36,6 +36,8 @@ type scatter struct {
 	g      *Gateway
 	pace   pace
 	encode func(*codec.Writer, []part)
+	// thrifty leaves out the nodes whose shares are slight.
+	thrifty bool
 }
 
 // leg is the progress of one share.
@@ -63,6 +65,9 @@ func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.
 	shares, ok := cover(parts, avoid)
 	if !ok {
 		return nil, errNoOwner
+	}
+	if s.thrifty && len(avoid) == 0 { // stand-ins answer for all that they are given
+		shares = slices.DeleteFunc(shares, share.slight)
 	}
 	f := flight{scatter: s, avoid: avoid, start: elapsed(), outcomes: make(chan outcome, 2*len(shares))}
 	defer f.abandon()
@@ -134,7 +139,7 @@ func (f *flight) settle(ctx context.Context, o outcome, results []read.Result) (
 	l.waiting--
 	switch {
 	case o.err == nil && o.direct:
-		l.peer.lastReply.Store(elapsed())
+		f.g.peers.heard(l.peer)
 		l.done, results = true, append(results, read.Result{})
 		return results, codec.Unmarshal(o.reply, &results[len(results)-1])
 	case o.err == nil:
@@ -144,7 +149,7 @@ func (f *flight) settle(ctx context.Context, o outcome, results []read.Result) (
 	case errors.Is(o.err, failure.Invalid):
 		return nil, o.err
 	case o.direct && errors.Is(o.err, failure.Overloaded):
-		l.peer.lastReply.Store(elapsed())
+		f.g.peers.heard(l.peer)
 	case o.direct:
 		l.peer.suspect()
 	}
@@ -156,19 +161,22 @@ func (f *flight) settle(ctx context.Context, o outcome, results []read.Result) (
 
 // chase hedges the legs that are late. A node that has answered nobody since
 // this flight began may be paused or cut off, and is hedged whatever the budget.
+// But if the others are silent too, it is more likely this gateway that is behind,
+// and hedging every leg would set it back further.
 func (f *flight) chase(ctx context.Context) error {
 	now := elapsed()
+	hearing := time.Duration(now-f.g.peers.lastReply.Load()) < f.pace.hedge/4
 	for i := range f.legs {
 		l := &f.legs[i]
 		if l.done {
 			continue
 		}
 		silence := time.Duration(now - max(f.start, l.peer.lastReply.Load()))
-		silent := silence >= f.pace.hedge
+		silent := hearing && silence >= f.pace.hedge || silence >= 3*f.pace.hedge
 		if !l.hedged && (silent || f.g.hedges.spend()) {
 			f.hedge(ctx, i)
 		}
-		if silent {
+		if silent || time.Duration(now-f.start) >= 2*f.pace.hedge { // or it has a long queue
 			l.peer.suspect()
 		}
 		if l.waiting == 1 && silence > f.pace.patience {

@@ -21,7 +21,11 @@ type search struct {
 	// exhausted says that the last ask, under a filter, saw every row that passes.
 	exhausted bool
 	patience  time.Duration // as in Query
+	head      *headStart    // until the first ask takes it, if there is one
 }
+
+// firstAsk returns how many rows each side is first asked for.
+func firstAsk(limit int) int { return limit + 2 + limit/8 }
 
 // run asks both sides, and asks again while the mask takes too much of what they
 // say. A few spare rows nearly always do. A mass takedown of one neighbourhood
@@ -33,7 +37,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 		return read.Result{Count: found.count()}, err
 	}
 	limit := s.request.Limit
-	ask := limit + 2 + limit/8
+	ask := firstAsk(limit)
 	var sealed, grown []schema.Key
 	for round := 0; ; round++ {
 		found, err := s.ask(ctx, ask, sealed, grown)
@@ -64,10 +68,10 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	var cells []schema.Tag
 	if s.exhausted = false; s.sifted() {
 		cells, err = s.askSifted(ctx, request, &found)
+	} else if head := s.head; head != nil {
+		found.sealed, cells, err, s.head = head.sealed, head.cells, head.err, nil
 	} else {
-		var parts []part
-		parts, cells = s.route()
-		found.sealed, err = s.scatter(request, pace).ask(ctx, parts, nil)
+		found.sealed, cells, err = s.askSealed(ctx, request)
 	}
 	if err != nil {
 		return found, err
@@ -77,6 +81,15 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	return found, err
 }
 
+// askSealed is for a search that is not sifted. It also returns the cells that the growing side should search.
+func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
+	parts, cells := s.route()
+	sealed := s.scatter(request, s.pace())
+	sealed.thrifty = true
+	results, err := sealed.ask(ctx, parts, nil)
+	return results, cells, err
+}
+
 func (s *search) scatter(request read.Request, pace pace) *scatter {
 	pace.patience = max(pace.patience, s.patience)
 	return s.g.scatter(s.view, request, pace)
@@ -84,7 +97,7 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 
 // scatter returns the means to put a request to the regions of a view.
 func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter {
-	return &scatter{g, pace, func(w *codec.Writer, parts []part) {
+	return &scatter{g: g, pace: pace, encode: func(w *codec.Writer, parts []part) {
 		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {

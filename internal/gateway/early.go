@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// headStart is the sealed side's first answer to a search, asked for while the
+// search waited for its barrier. What a view holds does not depend on the
+// snapshot, so it is what the search would have been told afterwards.
+type headStart struct {
+	view   *heldView
+	effort float64
+	sealed []read.Result
+	cells  []schema.Tag
+	err    error
+}
+
+// acquire returns a snapshot for q, and a head start if one was worth taking.
+// Between machines a barrier and a search each take several round trips.
+func (c *collection) acquire(ctx context.Context, q Query) (at snapshot.Snapshot, head *headStart, err error) {
+	if q.Freshness.Level != snapshot.Strong || len(q.Requests) != 1 || !plain(&q.Requests[0]) {
+		at, err = c.logs.Acquire(ctx, q.Freshness)
+		return at, nil, err
+	}
+	return c.acquireBeside(ctx, q)
+}
+
+// acquireBeside is apart from acquire so that only its results go to the heap.
+func (c *collection) acquireBeside(ctx context.Context, q Query) (at snapshot.Snapshot, head *headStart, err error) {
+	acquired := make(chan struct{})
+	go func() {
+		defer close(acquired)
+		at, err = c.logs.Acquire(ctx, q.Freshness)
+	}()
+	s := search{collection: c, view: c.views()[0], request: q.Requests[0], patience: q.patience}
+	head = s.startEarly(ctx, cmp.Or(float64(q.Recall), recall.Default))
+	<-acquired
+	return at, head, err
+}
+
+// plain reports whether a request begins with one ask, of a size known beforehand.
+func plain(r *read.Request) bool { return r.Mode == read.Nearest && r.Filter == nil && !r.Floor.Set }
+
+func (s *search) startEarly(ctx context.Context, target float64) *headStart {
+	if s.tune(target); s.pace() != quick {
+		return nil
+	}
+	head := &headStart{view: s.view, effort: s.effort}
+	if head.err = s.g.gate.enter(ctx); head.err == nil {
+		defer s.g.gate.leave()
+		request := s.request
+		request.Limit = firstAsk(request.Limit)
+		head.sealed, head.cells, head.err = s.askSealed(ctx, request)
+	}
+	return head
+}
