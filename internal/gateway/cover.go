@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -13,8 +12,6 @@ type part struct {
 	id     view.RegionID
 	owners []*peer
 	cells  []uint32 // to search; none means all
-	// worth is what its cells are likely to add to the answer. See cellWorth.
-	worth float32
 }
 
 // share is the parts that one node is asked about, in one call.
@@ -46,35 +43,6 @@ func cover(parts []part, avoid []*peer) ([]share, bool) {
 		shares, left = append(shares, share{best, left[:taken:taken]}), left[taken:]
 	}
 	return shares, true
-}
-
-// visitCost is the processor time of a call to a node, at both ends, counted in
-// cells searched.
-const visitCost = 40
-
-// cellWorth returns how many of a search's last cells the one of a rank is worth,
-// less the one that it costs. The chance of a cell's holding a neighbour falls
-// about as the 1.5th power of its rank. The first few are never given up, so that
-// a row is always found by its own vector.
-func cellWorth(rank, cells int) float32 {
-	if rank < leastEffort {
-		return visitCost
-	}
-	ratio := float64(cells) / float64(rank+1)
-	return float32(ratio*math.Sqrt(ratio) - 1)
-}
-
-// slight reports whether a share would add less than the same time spent on
-// further cells of the nodes that are asked anyway. The recall that is lost by
-// leaving it out shows in the samples, which raise the effort to make it up.
-func (s share) slight() bool {
-	var worth float32
-	for _, p := range s.parts {
-		if worth += p.worth; p.cells == nil {
-			return false
-		}
-	}
-	return worth < visitCost
 }
 
 // callsPerPart is the exchange rate between a node's queue and its coverage: a

@@ -36,8 +36,6 @@ type scatter struct {
 	g      *Gateway
 	pace   pace
 	encode func(*codec.Writer, []part)
-	// thrifty leaves out the nodes whose shares are slight.
-	thrifty bool
 }
 
 // leg is the progress of one share.
@@ -65,9 +63,6 @@ func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.
 	shares, ok := cover(parts, avoid)
 	if !ok {
 		return nil, errNoOwner
-	}
-	if s.thrifty && len(avoid) == 0 { // stand-ins answer for all that they are given
-		shares = slices.DeleteFunc(shares, share.slight)
 	}
 	f := flight{scatter: s, avoid: avoid, start: elapsed(), outcomes: make(chan outcome, 2*len(shares))}
 	defer f.abandon()

@@ -84,9 +84,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 // askSealed is for a search that is not sifted. It also returns the cells that the growing side should search.
 func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
 	parts, cells := s.route()
-	sealed := s.scatter(request, s.pace())
-	sealed.thrifty = true
-	results, err := sealed.ask(ctx, parts, nil)
+	results, err := s.scatter(request, s.pace()).ask(ctx, parts, nil)
 	return results, cells, err
 }
 
