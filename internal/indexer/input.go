@@ -18,10 +18,10 @@ import (
 
 // borrowAbove is how many times its own size a region's deltas must weigh before
 // its rows are borrowed. Replaying reads every key that the whole collection has
-// changed, so it costs each region in proportion to the number of regions. A
-// region of the usual size gets there at some tens of millions of rows, and a nearly
-// empty one much sooner. Otherwise the files are preferred, as a check on the query nodes.
-const borrowAbove = 256
+// changed, so it costs each region in proportion to the number of regions. At
+// this ratio those keys weigh as much as the region, which one of the usual size reaches
+// at a few million rows. Otherwise the files are preferred, as a check on the query nodes.
+const borrowAbove = 32
 
 // Lender fetches a page of rows from a query node.
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
