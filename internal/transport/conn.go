@@ -22,10 +22,6 @@ const (
 	// maxLingers is how many times as long a connection waits when each wait
 	// gathers several messages. A lone caller in a loop never pays that.
 	maxLingers = 3
-	// A node with many peers has few messages for each, and its writes cost more
-	// than its searches. So on the Fast lane each connection that is lingering, for
-	// each core, has the others linger for crowdLinger, up to longestLinger.
-	crowdLinger, longestLinger = 1600 * time.Microsecond, 8 * time.Millisecond
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
@@ -164,7 +160,9 @@ func (c *conn) writeAll(w io.Writer) error {
 			return nil
 		case <-c.wake:
 		}
-		crowd := c.lingerUntil(nextWrite)
+		if left := time.Until(nextWrite); left > 0 {
+			time.Sleep(left)
+		}
 		c.mu.Lock()
 		batch, c.queue = c.queue, batch[:0]
 		c.mu.Unlock()
@@ -172,7 +170,7 @@ func (c *conn) writeAll(w io.Writer) error {
 			continue
 		}
 		frames := seal(batch)
-		nextWrite = time.Now().Add(max(crowd, linger*time.Duration(min(1+frames/2, maxLingers))))
+		nextWrite = time.Now().Add(linger * time.Duration(min(1+frames/2, maxLingers)))
 		if _, err := w.Write(batch); err != nil {
 			return err
 		}
@@ -184,21 +182,6 @@ func (c *conn) writeAll(w io.Writer) error {
 			batch = nil
 		}
 	}
-}
-
-// lingerUntil waits, and returns the next pause that the node's crowding calls for.
-func (c *conn) lingerUntil(t time.Time) time.Duration {
-	wait, crowd := time.Until(t), &c.network.lingering
-	if c.lane != Fast {
-		time.Sleep(wait)
-		return 0
-	}
-	if wait > 0 {
-		crowd.Add(1)
-		time.Sleep(wait)
-		crowd.Add(-1)
-	}
-	return min(crowdLinger*time.Duration(crowd.Load())/time.Duration(c.network.cores), longestLinger)
 }
 
 func (c *conn) readAll(r io.Reader) error {

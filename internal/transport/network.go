@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -42,9 +41,6 @@ type Config struct {
 
 // Network is one node's end of all its connections. A node may send to itself.
 type Network struct {
-	cores     int
-	lingering atomic.Int32 // connections of the Fast lane that are waiting to write
-
 	self     Addr
 	cluster  string
 	boot     uint64        // differs at each start
@@ -83,8 +79,7 @@ func Listen(cfg Config) (_ *Network, err error) {
 		cfg.Addr = Addr(cfg.Listener.Addr().String())
 	}
 	n := &Network{
-		cores: runtime.GOMAXPROCS(0),
-		self:  cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(),
+		self: cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(),
 		listener: cfg.Listener, tls: cfg.TLS,
 		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
 		outbound: map[route]*conn{}, inbound: map[route]*conn{},
