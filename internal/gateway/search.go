@@ -81,7 +81,8 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	return found, err
 }
 
-// askSealed is for a search that is not sifted. It also returns the cells that the growing side should search.
+// askSealed is for a search that is not sifted. It also returns the cells that the
+// growing side should search.
 func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
 	parts, cells := s.route()
 	results, err := s.scatter(request, s.pace()).ask(ctx, parts, nil)
