@@ -1,6 +1,6 @@
 # Planted bugs: do the checks work?
 
-A suite that passes says nothing until it has been seen to fail. `test/mutants` holds 47 bugs as exact-text
+A suite that passes says nothing until it has been seen to fail. `test/mutants` holds 50 bugs as exact-text
 replacements, which `go build -overlay` applies without touching the tree. It was written by someone who wrote
 neither the system nor its checks.
 
@@ -42,6 +42,14 @@ at 94bded5. Three bugs (5, 7 and 8 below) were run again alone after it. Those i
 | 9 | **Hedge a search after 2 s** | one-of-each | A bounded search waits 1.6 s on a paused node |
 | 10 | Trust an old disk | old-disk-majority | A write acknowledged by a false majority |
 | 10 | Found a shard again on an empty disk | old-disk-majority | The same |
+
+Three came later, with the clients that the closing check added. They were run at db6b583.
+
+| Promise | Planted | Scenario | Caught as |
+|---|---|---|---|
+| 2 | Serve REST at Eventually | stranded-gateway | A strong search over REST returns an old version |
+| 6 | A delete whose filter names no key spares a row | time-tick-stall | A deleted row returned |
+| none | Ignore a range's far end | time-tick-stall | A score outside the range |
 
 ## In the simulator
 

@@ -43,6 +43,8 @@ var bugs = []bug{
 	{2, "join a barrier that began 20 ms ago", "handoff-races", oldBarrier},
 	{2, "compaction keeps dead rows", "handoff-races", in("segment/track.go", "!t.dead[n+i]", "true")},
 	{2, "answer without a quorum", "stranded-leader", noQuorum},
+	{2, "serve REST at Eventually", "stranded-gateway",
+		in("milvus/rest_entities.go", "return commonpb.ConsistencyLevel(level), nil", "_ = level; return commonpb.ConsistencyLevel_Eventually, nil")},
 	{2, "join a barrier that began 20 ms ago", simulator, oldBarrier},
 	{2, "answer without a quorum", stories, noQuorum},
 
@@ -70,6 +72,8 @@ var bugs = []bug{
 	{6, "show rows deleted after the snapshot", "delete-lag", in("gateway/merge.go", "return fate.Takedown != 0 ||", "return")},
 	{6, "a region misses the deletes during its compaction", "delete-lag",
 		in("sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
+	{6, "a filter that names no key spares a row", "time-tick-stall",
+		in("milvus/write.go", "keys := convert(page.Results[0].Hits, keyOf)", "keys := convert(page.Results[0].Hits, keyOf); if !whole { keys = keys[1:] }")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},
 	{6, "a new leader does not wait", simulator, in("shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
 	{6, "lease before the log has the gateway", simulator, in("shard/lease.go", "g.standing == registered &&", "")},
@@ -97,6 +101,7 @@ var bugs = []bug{
 		in("shardlog/frame.go", "== crc32.Checksum(body, castagnoli)", "== crc32.Checksum(body, castagnoli) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
+	{otherRule, "ignore a range's far end", "time-tick-stall", in("milvus/bounds.go", "if !o.radius.set {", "if true {")},
 	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
 	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(n)")},
