@@ -234,7 +234,8 @@ func (d *descent) below(v []float32, limit float32) []uint32 {
 	return d.chosen[:kernel.Below(d.chosen, v, limit)]
 }
 
-// probe returns the ith cell found, with its score as a Metric.Distance.
+// probe returns the ith cell found, with its score as a squared distance under L2,
+// and otherwise as the negated product or cosine.
 func (d *descent) probe(i int) Probe {
 	p := d.found[i]
 	switch p.Distance = d.scores[i]; {

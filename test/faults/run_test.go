@@ -144,7 +144,8 @@ var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(
 
 var miscount = regexp.MustCompile(`.* but \d+ came out.*`)
 
-// checkLogs finds crashes, and compactions that lost count, that a fault's own kill would otherwise have covered up.
+// checkLogs finds crashes, and compactions that lost count, that a fault's
+// own kill would otherwise have covered up.
 func (r *run) checkLogs() {
 	for _, n := range r.Nodes {
 		log, err := os.ReadFile(filepath.Join(r.dir, "logs", n.Name+".log"))
