@@ -82,14 +82,16 @@ Rewriting sooner would narrow it; by estimate the index CPU would cancel the gai
 
 | Trigger | Why |
 |---|---|
-| 0.13 to 0.25 dead for each live row, or 0.12 overall | memory |
+| 0.15 to 0.55 dead for each live row | disk and memory |
 | 0.6 to 1.2 added for each base row | geometric growth: about two rewrites a row at any size |
 | 0.3 added, once writes stop | a bulk load should end with good cells |
 | 0.15 added, if one cell gained four cells' worth | near-duplicates, new categories |
 | the deltas since its base outweigh all the bases | a cold region would keep them for ever |
 | its cells were drawn for another metric | every query scans it whole |
 
-Each region draws its own figure from a range, or all would come due together.
+Each region draws its own figure from a range, or all would come due together. The figures
+below are from when the first trigger was 0.13 to 0.25, with a ceiling of 0.12 overall. It was relaxed
+once query nodes freed dead rows' codes [by themselves](memory.md).
 
 Loading 1.5M rows wrote 4.2 bytes for each inserted, and 1.3 more in settling, for 45 µs of job CPU
 a row. With deletes equal to inserts it wrote 7.4 to 8.9 (two of them the seal file and the delta),
@@ -113,7 +115,8 @@ The ceiling has since gone, and regions wait for 15 to 55% dead: see [Memory a l
 
 Every query node reads every changed key, and a compaction reads all the keys since its region's
 base. That is the cost that grows with the write rate and not with a node's share. A filter of known
-keys on each shard would keep new ones off the list. Large collections' compactions now avoid
+keys on each shard would keep new ones off the list. In a large collection a compaction now avoids
+its part by [borrowing the rows](bulk-load.md) from their owners. Large collections' compactions now avoid
 the lists: see [Bulk load](bulk-load.md).
 
 ## Compactions trickle while there are searches

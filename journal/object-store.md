@@ -21,7 +21,7 @@ Three cases came from asking what a power cut would do. None has been tested wit
 
 ## S3
 
-minio-go, with `If-None-Match: *` on a single PUT, which limits an object to 5 GB. Its own retries are
+minio-go, with `If-None-Match: *` on the PUT, or on the last step of a multipart one (over 16 MB). Its own retries are
 off: a retry after a lost reply gets 412 from the writer's *own* object, and would report it as somebody
 else's. Ours go to the next endpoint, and call that outcome unknown unless the earlier attempt never connected.
 
@@ -29,7 +29,8 @@ One suite runs against memory, a directory and a real SeaweedFS 4.53 with fsync 
 SeaweedFS hit a 200 s timeout in the test of 50 races, one after another, of six writers for one name. That
 looked like a deadlock, but SeaweedFS's lock client sleeps for a second whenever it finds a key locked.
 Overlapped, the same races take 4.3 s, and each has one winner. Contended names are rare for us.
-Amazon's S3 has not been tried, nor several SeaweedFS filers racing each other.
+Amazon's S3 has not been tried. Several SeaweedFS S3 servers, as we first set them up, did *not* exclude one
+another; `tidewater check-store` now tests any store for that.
 
 ## Ledgers
 

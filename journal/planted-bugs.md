@@ -138,6 +138,7 @@ around it, and asked whether anything that failed before could now pass.
 | Hold each query to promise 9 (dfca0d0) | The new check only adds. But **no** for the rest of that commit: the ignored checksum, which the simulator had not named as promise 10, was asked only to fail somehow. Now a node that crashes on its rotten disk is blamed for promise 10, and the bug must be named again (7c4a435). |
 | A majority could have synced (2fd1652) | Stricter. It adds a check and draws no random number, so every seed runs as it did. |
 | Calls in flight return before the next fault (4104074) | Yes. Each call is judged as before. The calm between faults grows by the slowest call then in flight, and the load goes on, so the next fault still meets calls under way. |
+| Range searches, REST, deletes by version, drains (db6b583) | Stricter. Its exemptions (REST has no timestamps; a search with a radius may come back short) reach only the new kinds of call. The old clients keep their seeds. |
 
 The same reading found that the benchmark counted rows that fail a query's filter, but passed the run all the
 same. They now miss its `answers` condition.

@@ -27,7 +27,7 @@ Otherwise, when one owner of a region has died and the other is loading its shar
 
 Each changed key must be looked for in every region. One table for all of a collection's regions on the node makes that one probe. An entry is 8 bytes: 24 bits of hash, the
 region's slot and the row. It holds no key, which is compared in the region's column, and the hash bits let it be resized without visiting any region. It is 256 tables,
-kept between 50% and 80% full, so that a resize is short. The same index serves Get, and turns a request's excluded keys into cleared bits.
+kept between 62% and 85% full, so that a resize is short. The same index serves Get, and turns a request's excluded keys into cleared bits.
 
 ## Choosing cells: the baseline
 

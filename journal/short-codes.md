@@ -6,7 +6,7 @@ for each decides how many rows a node holds. Query nodes encode rows as they
 load them, and keep appending, so encoding has to be quick as well.
 
 All figures are from `test/searchbench` on the benchmark's data, 128 dimensions,
-one thread of an Emerald Rapids virtual machine. Eight other jobs shared it, at
+one thread of an Emerald Rapids virtual machine. It was shared, at
 a load of 10 to 70 on 32 cores. Counts and recall repeat exactly. Times do not:
 the same search took from 140 to 250 µs within one hour.
 
