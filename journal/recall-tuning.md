@@ -24,11 +24,12 @@ and gives a whole curve. Any `recall` can be read off it. There is a curve for e
 
 The curve is an upper bound on misses: the mean, plus two standard errors, over the last 512
 samples. With few samples the bound is loose and the effort high, so doubt costs time and not
-recall. It plans to use nine tenths of the allowed misses, because whoever checks us has sampling
+recall. It plans to use 85% of the allowed misses, because whoever checks us has sampling
 error too. Runs on the synthetic data from 100,000 to 10M rows have given 0.952 to 0.972, scored by
 the benchmark's own brute force on 300 to 1,000 queries each.
 
-That margin is not free. The effort at 10M rows settles near 190 cells.
+Those runs planned for 90%. Then a soak averaged 0.957 and had a third at 0.9486, within its sampling
+error, and we widened the margin. It is not free: by the curve, about 5% more cells.
 
 ## What went wrong
 

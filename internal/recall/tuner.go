@@ -23,7 +23,7 @@ const (
 	recent = 24
 	// margin is the share of the allowed misses that a Curve plans to use, so
 	// that somebody else's sample of queries also finds the target met.
-	margin = 0.9
+	margin = 0.85
 	// outgrown is the growth in cells at which a sample says too little.
 	outgrown = 2
 	// caution is the most by which doubt multiplies the effort that the mean calls
