@@ -18,6 +18,11 @@ func upCommand() *cobra.Command {
 			"Once every node is ready, DIR/cluster.json lists them. Their logs are in DIR/logs.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, count := range []string{"gateways", "stream", "query", "index", "meta"} {
+				if f := cmd.Flag(count); f.Changed && f.Value.String() == "0" {
+					return fmt.Errorf("--%s: a cluster needs at least one", count)
+				}
+			}
 			c, err := local.Start(cmd.Context(), o)
 			if err != nil {
 				return err
