@@ -169,8 +169,8 @@ func TestEffortBoundsTheCells(t *testing.T) {
 				probes := table.Route(query, float64(effort), nil)
 				sorted := slices.IsSortedFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
 				most := 2 * effort
-				if probes[len(probes)-1].Distance <= tieRatio*probes[0].Distance {
-					most = max(most, maxTied)
+				if probes[len(probes)-1].Distance <= 1.4*probes[0].Distance { // all tie; the numbers are the test's own
+					most = max(most, 128)
 				}
 				if len(probes) <= effort/4 || len(probes) > most+2 || !sorted {
 					t.Fatalf("effort %d gave %d cells; sorted: %v", effort, len(probes), sorted)
