@@ -27,7 +27,7 @@ const (
 	calm = time.Second
 	// recoveryTime is how long a healed cluster may take to serve again.
 	recoveryTime = time.Minute
-	// outageLimit is the longest that queries and deletes may stop when what
+	// outageLimit is the longest that queries and writes may stop when what
 	// they do not depend on is gone. It is promise 9's longest time.
 	outageLimit = 3 * time.Second
 )
@@ -42,7 +42,7 @@ type run struct {
 	load   *history.Recorder
 	rand   *rand.Rand
 	faults int
-	// goesOn names the faults through which queries and deletes must go on.
+	// goesOn names the faults through which queries and writes must go on.
 	goesOn []string
 
 	current history.Fault
@@ -129,7 +129,7 @@ func (r *run) check(totals *totals) {
 	}
 	for _, f := range report.Faults {
 		for service, gap := range f.Gaps {
-			if slices.Contains(r.goesOn, f.Name) && history.Service(service) != history.Inserts && gap.Longest > outageLimit {
+			if slices.Contains(r.goesOn, f.Name) && gap.Longest > outageLimit {
 				r.Errorf("BROKEN back-pressure: %q stopped %v for %v: %s", f.Name, history.Service(service), gap.Longest, gap.Error)
 			}
 		}

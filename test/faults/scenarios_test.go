@@ -296,7 +296,7 @@ func queryNodesComeAndGo(r *run) {
 	}
 }
 
-// backPressure takes away all that queries and deletes should not need.
+// backPressure takes away all that queries and writes should not need, until the backlog is full.
 func backPressure(r *run) {
 	for _, f := range []fault{storeFails.toAll(everyNode), storeSlow.toAll(everyNode), kill.toAll(every("index")), kill.toAll(every("meta"))} {
 		r.goesOn = append(r.goesOn, f.name)
