@@ -45,13 +45,14 @@ Whatever the marks say, a row is matched against the real filter before it can b
 
 These are from 2M rows unless they say otherwise, and a machine at five times its capacity.
 
-**The cube root alone is not enough for filters that go with the vector.** The first version (5280652
-has the second) had a recall of 0.96 or more for unrelated filters, but 0.901 for a tenth of the rows in
+**The cube root alone is not enough for filters that go with the vector.** The first version
+had a recall of 0.96 or more for unrelated filters, but 0.901 for a tenth of the rows in
 other categories, and 0.931 for the far half of the space. The routing table gives a query in a tight
 cluster few cells, which is just wrong when the cluster fails the filter. Now the gateway compares the
 worth with what an even spread of the same rows would have, and an uneven filter gets a larger, fixed
 quota. Twice the effort gave 0.970 and 0.952; 2.6 times, with a sharper test, gave 0.973 for the far half
 at 10M. Trimming that and the nodes' own quota to 2.3 gave 0.942 for the farthest tenth, so it went back up.
+Raising the nodes' quota to 4 gave only 0.951 there: the fault was giving up at twice the last gain. Three times gave 0.974.
 
 **Doubtful rows are dear.** With marks of 12 bits, reading the rows at the two ends of a range took 20%
 of a node's time at 1% and 43% at 0.01%: four cache misses each. Four more bits divide each gap between bounds.
@@ -62,6 +63,35 @@ for long lists.
 
 **Searching every region to a fixed quota** gave a recall of 0.996 for the query's own category: wasted
 work. Hence the rule for giving up.
+
+## Measured
+
+At 0fce625, with 10.3M rows under churn, three query nodes, and 450 queries a second for 6 s a filter:
+
+    tidewater bench --cluster DIR --rows 10000000 --rate 450 --filter none,price:0.01,other:0.1
+
+`price` is unrelated to the vector, `own` includes the query's category, `other` excludes it, and
+`opposite` is the far end of the space. Each entry is recall@10 from some 320 queries (standard error
+0.004 at most), then milliseconds of CPU a query in all roles, and in brackets the query nodes' part.
+Three unfiltered runs among these gave 0.959 to 0.962, and 2.5 to 2.9 (0.75 to 0.84).
+
+| Passing | `price` | `own` | `other` | `opposite` |
+|---|---|---|---|---|
+| 50% | 0.968, 3.3 (1.4) | 0.985, 5.8 (3.2) | 0.975, 7.1 (3.9) | 0.984, 5.9 (3.6) |
+| 10% | 0.980, 4.6 (2.7) | 0.991, 7.7 (4.7) | 0.984, 7.8 (5.5) | 0.974, 7.8 (6.0) |
+| 1% | 0.981, 5.9 (3.3) | 0.990, 6.8 (4.5) | 0.991, 7.7 (5.6) | 0.973, 8.3 (6.2) |
+| 0.01% | 0.998, 8.0 (5.9) | 0.997, 7.6 (5.3) | 0.994, 7.7 (5.8) | 0.994, 7.2 (5.0) |
+
+Recall is met everywhere, and no answer was short or had a row that fails its filter. **A third of the
+throughput is not shown.** The machine was at two to four times its capacity, and at so low a rate
+idle costs swell the unfiltered figure and flatter the ratios, which are 1.3 to 2.3 for `price` down to 1%
+and 2.2 to 3.2 for the rest. Applying each role's ratio to its cost on a quiet machine near saturation
+suggests about 2.9 for `price` at 1%, and 3 to 4.5 for filters that go with the vector. Those pay for a
+first round that finds little, the distance to every cell that has a passing row, and the whole quota on
+each node. The recall to spare suggests that the quotas could be cut by a quarter.
+
+Three indexed fields took the query nodes from 434 to 469 bytes a row for both copies, or 6 a field and
+copy. An unfiltered scan of 60 cells took at best 56 µs before and 52 after; end to end, noise hid any change.
 
 ## Ranges
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxScalars bounds the operands indexed in one region, at up to 5 bytes a row each.
+	// maxScalars bounds the operands indexed in one region, at about 6 bytes a row each.
 	maxScalars = 12
 	// scalarIdle is the seconds without use after which one is dropped, when another next changes.
 	scalarIdle = 600
