@@ -30,6 +30,7 @@ SeaweedFS hit a 200 s timeout in the test of 50 races, one after another, of six
 looked like a deadlock, but SeaweedFS's lock client sleeps for a second whenever it finds a key locked.
 Overlapped, the same races take 4.3 s, and each has one winner. Contended names are rare for us.
 Amazon's S3 has not been tried. Several SeaweedFS S3 servers, as we first set them up, did *not* exclude one
+Several S3 servers over one filer [did not exclude each other](scaling.md) until each had its own name.
 another; `tidewater check-store` now tests any store for that.
 
 ## Ledgers
