@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures a standalone Milvus as contract-run.sh measures Tidewater (Linux on x86-64).
+# Measures a standalone Milvus as tidewater-run.sh measures Tidewater (Linux on x86-64).
 #
 #   scripts/milvus-run.sh CORES [bench flags...]
 #   scripts/milvus-run.sh 8 --rows 1000000 --rate 500 --search

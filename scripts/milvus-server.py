@@ -1,4 +1,4 @@
-"""Runs a standalone Milvus, tuned for the contract's workload, until SIGTERM.
+"""Runs a standalone Milvus, tuned for the standard workload, until SIGTERM.
 
 Usage: milvus-server.py DIR PORT [SETTING=VALUE ...]
 

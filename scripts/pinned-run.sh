@@ -1,4 +1,4 @@
-# What contract-run.sh and milvus-run.sh share; source it with the server's core
+# What tidewater-run.sh and milvus-run.sh share; source it with the server's core
 # count. It builds tidewater in a scratch folder, divides the cores, and stops
 # the server and removes the folder on exit.
 

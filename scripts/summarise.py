@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Turns the reports of `tidewater bench --json` into one CSV line each.
 
-    scripts/contract-run.sh 8 --sweep 4000,8000 --json | scripts/summarise.py LABEL
+    scripts/tidewater-run.sh 8 --sweep 4000,8000 --json | scripts/summarise.py LABEL
 
 Without a label it prints the header. Latencies are in milliseconds, CPU in
 microseconds a query, and memory and disk in bytes a live row.

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Measures a fresh local cluster under the contract's workload (Linux only).
+# Measures a fresh local cluster under the standard workload (Linux only).
 #
-#   scripts/contract-run.sh CORES [bench flags...]
-#   scripts/contract-run.sh 8 --rows 1000000 --rate 2000 --search
+#   scripts/tidewater-run.sh CORES [bench flags...]
+#   scripts/tidewater-run.sh 8 --rows 1000000 --rate 2000 --search
 #
 # The cluster gets the last CORES cores of those that this script may use, and
 # the load generator the rest. UP_FLAGS goes to `tidewater up`, PORT is the
