@@ -48,8 +48,8 @@ it is only a few percent. By arithmetic, the last doubling to 300M rows has 3,00
 - Compacting sixteen regions in one job would share the lists, but not the millions of small reads of sections, and would need 16 times the memory.
 - A region's owners have applied all those deltas already. So a compaction now *borrows* its rows from them, a megabyte at a time, and replays the files only if that fails. Kept.
 
-It begins only where a region's deltas outweigh it 256 times, which for a region of the usual size is at some tens of millions of rows. With the threshold set to zero, `test/model` and
-three fault scenarios passed. It has not run at a size where it pays.
+At first it began only where a region's deltas outweighed it 256 times, which for a region of the usual size is at some tens of millions of rows. It is now 32 times: see [scaling.md](scaling.md). With the threshold set to zero, `test/model` and
+three fault scenarios passed.
 
 ### A near miss
 

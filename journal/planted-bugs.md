@@ -139,6 +139,7 @@ around it, and asked whether anything that failed before could now pass.
 | A majority could have synced (2fd1652) | Stricter. It adds a check and draws no random number, so every seed runs as it did. |
 | Calls in flight return before the next fault (4104074) | Yes. Each call is judged as before. The calm between faults grows by the slowest call then in flight, and the load goes on, so the next fault still meets calls under way. |
 | Range searches, REST, deletes by version, drains (db6b583) | Stricter. Its exemptions (REST has no timestamps; a search with a radius may come back short) reach only the new kinds of call. The old clients keep their seeds. |
+| Three more planted bugs (03f1e38); inserts held to the limit while the store, index or meta nodes are gone (bf10836) | Stricter. One only adds, and the other removes an exemption. |
 
 The same reading found that the benchmark counted rows that fail a query's filter, but passed the run all the
 same. They now miss its `answers` condition.
