@@ -39,6 +39,9 @@ That is why most writes go to keys never used before.
 | just after, with shares off | Three of those, same seed | 208 | Passed |
 | b3fd9f4 | Every scenario, with TLS, same seed | 786 | 43 of 44 passed; `random-1` **failed** to restart a node (2) |
 | 4815ff1 | `random-1`, same seed | 32 | Passed |
+| db6b583 to bf10836 | Trials of the closing check's additions: six scenarios with TLS, the quick ones on two cores | 90 | Passed |
+| 80ac686 | [The closing check](../docs/guarantees.md#the-closing-check): every scenario, with TLS | 818 | 43 of 46 passed; three **failed** with a paused node dead (6) |
+| 80ac686 | Those three, same seed | 113 | Passed |
 
 A storm's faults are brief and many, about 90 to a scenario, so the counts are not alike.
 
@@ -90,3 +93,9 @@ came with a gap of half a second that looks like an election. Their logs were no
 4. Probes hung up after 4 s and a gateway gives its verdict after 5, so at first hardly any refusal was checked.
 5. A probe in flight as one fault ended could be cut off by the next, and count against the first. The next fault now
    waits for it (4104074).
+6. The suite was started in the background of a shell that then exited, and the three nodes paused at that moment died.
+   We first suspected another program's stray kill. But the times matched, and a paused `sleep` started in the same
+   way dies of SIGHUP. The launcher throws away a node's exit status, which would have said so at once.
+7. The closing check found that the record held no range search, no REST call and no delete whose filter names no
+   key; that no scenario drained a node, or showed that regions merge; that inserts were excused while the store was
+   away; and that a compaction which lost count failed nothing. All are now checked (db6b583, bf10836).

@@ -140,6 +140,9 @@ around it, and asked whether anything that failed before could now pass.
 | Calls in flight return before the next fault (4104074) | Yes. Each call is judged as before. The calm between faults grows by the slowest call then in flight, and the load goes on, so the next fault still meets calls under way. |
 | Range searches, REST, deletes by version, drains (db6b583) | Stricter. Its exemptions (REST has no timestamps; a search with a radius may come back short) reach only the new kinds of call. The old clients keep their seeds. |
 | Three more planted bugs (03f1e38); inserts held to the limit while the store, index or meta nodes are gone (bf10836) | Stricter. One only adds, and the other removes an exemption. |
+| A crash on a rotten disk is named as promise 10 (7c4a435) | Stricter. The crash still fails its seed, no random number is drawn, and two bugs must be caught again. |
+| Cells that tie may exceed twice the effort in `TestEffortBoundsTheCells` (bc4ba9e) | Looser only where every cell probed ties, as the router now intends. It read its limits from the router, and now has its own (580820f). |
+| The query node's model test waits for an empty view (ced1c17) | Yes. It adds a bounded wait, and no check changed. |
 
 The same reading found that the benchmark counted rows that fail a query's filter, but passed the run all the
 same. They now miss its `answers` condition.
