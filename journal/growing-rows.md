@@ -31,6 +31,18 @@ messages and with replies. (Both are estimates.) The mirror loses with many gate
 vectors: at 768 dimensions it is 2.9 GB/s against 0.9. That is one more reason to run a few large
 gateways.
 
+All three that were built ran the standard workload at once, each on its own 6 cores of an AMD EPYC
+Milan, with 1M rows and one seed: one 20 s window a rate. Option 1 is f074805 here, which has the same
+regions as the other two, and each was given 7e43fde's lower first effort.
+
+| | CPU ms a query at 1,000/s | At 2,500/s | Strong p99 at 2,500/s | Answered of 5,000/s |
+|---|---|---|---|---|
+| 1. Flat, on stream nodes | 2.86 (stream 0.90) | overloaded: 1,229/s answered | timed out | 409 |
+| 3. Flat, in the mirror | 2.55 (stream 0.54) | 2.01 (gateway 1.15) | 321 ms | 2,864 |
+| 4. Cell tags | 2.49 (stream 0.55) | 1.85 (gateway 0.89) | 33 ms | 3,893 |
+
+At a light load there is little in it. The gap opens with the rate, as the square law says it must.
+
 We kept 4. Stream nodes still hold growing segments on every replica, to feed and to seal from,
 but they answer no queries.
 

@@ -6,7 +6,22 @@ nothing past 2.3.5 for this platform. It is an old release, and later ones may d
 
     scripts/milvus-run.sh 8 --rows 1000000 --rate 700 --warm-up 5s --duration 45s
 
-## The figures
+## On a quieter machine
+
+One sweep of 30 s windows at 1M rows, on 8 vCPUs of an AMD EPYC Milan that nothing else used. It
+supersedes the figures further down, and is what [docs/performance.md](../docs/performance.md) compares with.
+
+| Rate | p99 ms: strong, session, bounded, insert | Recall | CPU ms a query |
+|---|---|---|---|
+| 500 | 51, 35, 12, 11 | 0.961 | 5.5 |
+| 700 | 52, 36, 15, 12 | 0.954 | 5.7 |
+| **900** (113 a core) | 74, 46, 32, 29 | 0.959 | 6.8 |
+| 1,200, as a second segment appeared | 14% failed | 0.955 | 7.7 |
+
+Tidewater passed at 5,700 on that kind of machine, or 713 a core: 6.3 times as many. Against the most
+generous figure below, 190 a *busy* core on another processor, its 950 to 975 a busy core is 5 times.
+
+## The first figures, on a busy machine
 
 At 1M rows of 128 dimensions on 8 cores, with recall@10 at 0.95 or more:
 

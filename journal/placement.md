@@ -38,6 +38,12 @@ half of the 35 regions. Each machine lacks a third of the space, and in 24 intri
 queries are near all three thirds. Two always suffice. Visiting one more often would take dropping
 the last few cells, or a third copy.
 
+**End to end** we have one short comparison, on three query nodes with 1M rows at 1,000 queries/s. With
+a shard's own regions placed by hash (27ad398) a query cost 3.25 ms of CPU, 0.82 of it on query nodes,
+at a recall of 0.955. With neighbourhoods placed by vector (f074805) it cost 2.86 and 0.72, at 0.968.
+That is one 20 s window, it changes regions and placement together, and the stream nodes' cost
+differed by as much for no reason that we know. Three nodes are too few to show more.
+
 ## Staying put
 
 - A compaction's outputs must be loaded somewhere anyway, so that is where most re-placing happens,
