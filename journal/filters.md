@@ -90,6 +90,10 @@ suggests about 2.9 for `price` at 1%, and 3 to 4.5 for filters that go with the 
 first round that finds little, the distance to every cell that has a passing row, and the whole quota on
 each node. The recall to spare suggests that the quotas could be cut by a quarter.
 
+On a quiet machine (80ac686, six cores, 1.1M to 1.4M rows, 1,500 queries/s, one run each) a query cost 1.30 ms
+unfiltered, 2.16 with `price` at 1% and 2.73 with `other` at 10%, at recalls of 0.958, 0.982 and 0.990. That load
+is still light.
+
 Three indexed fields took the query nodes from 434 to 469 bytes a row for both copies, or 6 a field and
 copy. An unfiltered scan of 60 cells took at best 56 µs before and 52 after; end to end, noise hid any change.
 
