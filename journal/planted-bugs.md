@@ -146,3 +146,5 @@ around it, and asked whether anything that failed before could now pass.
 
 The same reading found that the benchmark counted rows that fail a query's filter, but passed the run all the
 same. They now miss its `answers` condition.
+
+On the code of 80ac686, `make mutants` ran whole, once, and caught all 50 bugs.
