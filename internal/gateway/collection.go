@@ -19,10 +19,11 @@ const atlasPatience = 10 * time.Second
 
 // collection is what a gateway keeps for one collection.
 type collection struct {
-	g    *Gateway
-	logs *snapshot.Follower
-	def  atomic.Pointer[catalog.Collection]
-	held atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
+	g      *Gateway
+	logs   *snapshot.Follower
+	opened time.Time
+	def    atomic.Pointer[catalog.Collection]
+	held   atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
 	// gauges measure recall, for each metric and for limits of 1, 2 to 3, 4 to 7 and so on.
 	gauges [vector.Cosine + 1][16]gauge
 }

@@ -28,10 +28,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
+// settling is how long a new collection may take to elect its leaders, a matter of
+// milliseconds as a rule, before a gateway that cannot read it counts as unready.
+const settling = 10 * time.Second
+
 // Gateway serves every collection. Its errors carry a failure.Code.
 type Gateway struct {
 	cluster.Node
 	logReplicas int
+	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
 	hub         *snapshot.Hub
 	atlases     *atlas.Cache
 	wake        wait.Signal // tells Run that the catalog or a view has changed
@@ -50,7 +55,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan func(context.Context)),
-		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), startedAt: node.State.Catalog().Version,
 	}
 	g.open.Store(&map[catalog.ID]*collection{})
 	node.State.Subscribe(g.follow)
@@ -84,10 +89,17 @@ func (g *Gateway) Run(ctx context.Context) error {
 }
 
 // Ready reports whether the gateway could answer a bounded read of every collection.
+// One that is being created or dropped does not count: every gateway would be unready
+// at once, and a load balancer would have none left for the other collections.
 func (g *Gateway) Ready() bool {
 	open := *g.open.Load()
 	for _, def := range g.State.Catalog().Collections {
-		if c := open[def.ID]; c == nil || len(c.views()) == 0 || !c.logs.Ready() {
+		c := open[def.ID]
+		if c != nil && len(c.views()) > 0 && c.logs.Ready() {
+			continue
+		}
+		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling)
+		if !creating && !g.State.Catalog().Dropped(def.ID) {
 			return false
 		}
 	}
@@ -104,7 +116,7 @@ func (g *Gateway) follow(context.Context) {
 			continue
 		}
 		if open[def.ID] == nil {
-			open[def.ID] = &collection{g: g, logs: g.hub.Open(def, v.Floor)}
+			open[def.ID] = &collection{g: g, logs: g.hub.Open(def, v.Floor), opened: time.Now()}
 		}
 		open[def.ID].define(def)
 	}

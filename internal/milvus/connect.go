@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
@@ -69,10 +71,11 @@ func listDatabases(context.Context, *milvuspb.ListDatabasesRequest) (*milvuspb.L
 	}, nil
 }
 
-// checkHealth reports whether every shard has a majority.
+// checkHealth reports whether every shard has a majority. A collection that is
+// dropped while it asks has no shards to be unhealthy.
 func (s *server) checkHealth(ctx context.Context, _ *milvuspb.CheckHealthRequest) (*milvuspb.CheckHealthResponse, error) {
 	for _, c := range s.gateway.Catalog(ctx).Collections {
-		if _, err := s.gateway.Now(ctx, c.ID); err != nil {
+		if _, err := s.gateway.Now(ctx, c.ID); err != nil && !errors.Is(err, failure.NotFound) {
 			return &milvuspb.CheckHealthResponse{Status: success, Reasons: []string{statusOf(err, false).Reason}}, nil
 		}
 	}

@@ -37,6 +37,7 @@ type stub struct {
 	catalog  catalog.Catalog
 	hits     []read.Hit
 	onWrite  func(gateway.Mutation) error
+	nowErr   error
 	query    gateway.Query
 	upkeep   protocol.Upkeep
 	mutation *gateway.Mutation
@@ -44,7 +45,7 @@ type stub struct {
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog               { return &g.catalog }
 func (g *stub) Drop(context.Context, string) error                     { return nil }
-func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error) { return snapshotTime, nil }
+func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error) { return snapshotTime, g.nowErr }
 func (g *stub) Backlog(context.Context, catalog.ID) (int, error)       { return 0, nil }
 func (g *stub) View(context.Context, catalog.ID) (*view.View, error)   { return &view.View{}, nil }
 

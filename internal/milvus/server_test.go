@@ -216,3 +216,13 @@ func TestScoresAreRounded(t *testing.T) {
 		}
 	}
 }
+
+func TestACollectionDroppedDuringAHealthCheckIsNoFault(t *testing.T) {
+	g, s := newStub(t)
+	for cause, want := range map[error]bool{nil: true, failure.NotFound: true, failure.Unavailable: false} {
+		g.nowErr = cause
+		if reply, err := s.checkHealth(t.Context(), nil); err != nil || reply.IsHealthy != want {
+			t.Errorf("when a barrier ends in %v: %v, %v", cause, reply, err)
+		}
+	}
+}

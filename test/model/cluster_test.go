@@ -67,3 +67,13 @@ func requireNoDuplicates(t *testing.T, gateways ...*local.Node) {
 		}
 	}
 }
+
+// await waits for something that must come about.
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(25 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for " + what)
+		}
+	}
+}

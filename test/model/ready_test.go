@@ -1,0 +1,32 @@
+package model_test
+
+import (
+	"testing"
+
+	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
+)
+
+// A cut link draws out the moment between a collection's creation and its first barrier.
+func TestAGatewayStaysReadyWhileACollectionIsCreated(t *testing.T) {
+	t.Parallel()
+	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_FAILPOINTS=1"}})
+	gateway, link := nodes.WithRole(cluster.Gateway)[0], "link/to/"+nodes.WithRole(cluster.Stream)[0].Addr
+	setFailpoint(t, gateway, link, "fail")
+	open[int64](t, nodes, client.Spec{Name: "new", Dim: 1})
+	if !saysReady(t, gateway) {
+		t.Fatal("a collection that is being created made the gateway unready")
+	}
+	await(t, "a collection that never comes up to make it unready", func() bool { return !saysReady(t, gateway) })
+}
+
+func saysReady(t *testing.T, n *local.Node) (ready bool) {
+	await(t, n.Name+"'s status", func() bool {
+		status, err := n.Status(t.Context())
+		ready = status.Ready
+		return err == nil
+	})
+	return ready
+}
