@@ -4,7 +4,8 @@
 // cell's centre. The short code, one bit a dimension as in RaBitQ, is scanned
 // for every row of a probed cell and gives a likely lower bound on the
 // distance. The fine code, one byte a dimension, is read only where that bound
-// beats the kth best so far. Neither needs training.
+// beats the kth best so far. Neither needs training. Wide vectors have a coarse
+// code in place of the fine one, and are scored from their originals.
 //
 // Invariant: a row's codes never move or change once its cell's count includes
 // it, so a search takes no lock.
@@ -35,6 +36,7 @@ type Index struct {
 	// These belong to the writer.
 	arena             arena
 	residual, scratch []float32
+	expanded          []int8 // a coarse code
 }
 
 // cell lists its rows as runs. A writer stores runs before rows and a reader
@@ -90,18 +92,29 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 	c := &x.cells[cell]
 	n := int(c.rows.Load())
 	last := x.runFor(c, n)
-	fine := x.record(last, n)
-	code := kernel.Encode(x.code(fine), residual, finePeak)
-	*fine = record{row: row, step: code.Step}
-	if directionless {
-		fine.step = noDirection
+	r, block, lane := x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes
+	if x.wide {
+		squares := kernel.Dot(residual, residual)
+		x.setSigns(block, lane, centre, squares)
+		x.encodeCoarse(r, block, lane, squares)
+	} else {
+		code := kernel.Encode(x.code(r), residual, finePeak)
+		x.setSigns(block, lane, centre, code.Exact)
+		r.step = code.Step
 	}
-	bias := code.Exact
-	if x.metric == vector.IP {
-		bias = kernel.Dot(residual, centre)
+	if r.row = row; directionless {
+		r.step = noDirection
 	}
-	kernel.SetBlock(unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes, residual, bias, sqrt(code.Exact))
 	c.rows.Store(int32(n + 1))
+}
+
+// setSigns stores the short code of x.residual, given its squared length.
+func (x *Index) setSigns(block []byte, lane int, centre []float32, squares float32) {
+	bias := squares
+	if x.metric == vector.IP {
+		bias = kernel.Dot(x.residual, centre)
+	}
+	kernel.SetBlock(block, lane, x.residual, bias, sqrt(squares))
 }
 
 // runFor returns the run that will hold row n of c, which has n rows.

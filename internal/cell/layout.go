@@ -14,11 +14,15 @@ type layout struct {
 	width       int // dimensions after padding
 	blockBytes  int
 	recordBytes int
+	wide        bool // records hold coarse codes, not fine ones
 }
 
 func newLayout(dim int) layout {
 	width := vector.CodeWidth(dim)
-	return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width}
+	if width >= wideFrom {
+		return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(coarseRecord{})) + kernel.PlaneBytes(width, coarsePlanes), true}
+	}
+	return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width, false}
 }
 
 // run is a stretch of a cell whose blocks are adjacent, as are its records. It
@@ -54,8 +58,9 @@ func (l layout) code(r *record) []int8 {
 	return unsafe.Slice((*int8)(unsafe.Add(unsafe.Pointer(r), unsafe.Sizeof(*r))), l.width)
 }
 
-func (l layout) prefetch(r *record) {
-	kernel.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(r)), l.recordBytes))
+// bytes returns a record together with its code.
+func (l layout) bytes(r *record) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), l.recordBytes)
 }
 
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

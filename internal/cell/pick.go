@@ -21,12 +21,15 @@ func (x *Index) Row(cell, place int) uint32 {
 	return x.recordIn(*x.cells[cell].runs.Load(), place).row
 }
 
-func (l layout) recordIn(runs []run, n int) *record {
+func (l layout) recordIn(runs []run, n int) *record { return l.record(runAt(runs, n), n) }
+
+// runAt returns the run that holds row n of a cell.
+func runAt(runs []run, n int) run {
 	i := 0
 	for i+1 < len(runs) && runs[i+1].first <= n {
 		i++
 	}
-	return l.record(runs[i], n)
+	return runs[i]
 }
 
 // AppendDistances appends a finite figure for each of some cells of a source, the

@@ -34,8 +34,7 @@ func (x *Index) copyCell(to, from *cell, keep func(row uint32) bool) {
 		}
 		if fine := x.record(runs[0], n); keep(fine.row) {
 			last := x.runFor(to, kept)
-			*x.record(last, kept) = *fine
-			copy(x.code(x.record(last, kept)), x.code(fine))
+			copy(x.bytes(x.record(last, kept)), x.bytes(fine))
 			kernel.CopyLane(
 				unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes,
 				unsafe.Slice(x.block(runs[0], n), x.blockBytes), n%kernel.Lanes)

@@ -8,10 +8,14 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
-func TestRepackingAnswersLikeHiding(t *testing.T) {
+func TestRepackingAnswersLikeHiding(t *testing.T) { repackAndCompare(t, 5000, 64) }
+
+func TestRepackingWideRows(t *testing.T) { repackAndCompare(t, 300, wideDim) }
+
+func repackAndCompare(t *testing.T, n, dim int) {
 	r := rand.New(rand.NewPCG(1, 1))
-	rows := around(r, 5000, make([]float32, 64), 1)
-	x := New(vector.L2, 64, slices.Concat(rows[:4]...))
+	rows := around(r, n, make([]float32, dim), 1)
+	x := New(vector.L2, dim, slices.Concat(rows[:4]...))
 	defer x.Close()
 	for i, row := range rows {
 		x.Add(r.IntN(3), uint32(i), row)
@@ -38,7 +42,7 @@ func TestRepackingAnswersLikeHiding(t *testing.T) {
 }
 
 func TestRepackingStrandedIndexesClosesTheGapsInThePool(t *testing.T) {
-	vec, indexes := make([]float32, 1024), make([]*Index, 24)
+	vec, indexes := make([]float32, 3072), make([]*Index, 24)
 	for i := range indexes {
 		indexes[i] = New(vector.L2, len(vec), make([]float32, largeCells*len(vec)))
 	}

@@ -41,8 +41,12 @@ func (s *Searcher) rerankWaiting() {
 		}
 		source := w.probe.source
 		s.work.Reranked++
-		distance, sigma := s.fineDistance(w.probe, w.record)
-		c := candidate{distance: distance, sigma: sigma, source: int32(source), row: w.record.row}
+		c := candidate{source: int32(source), row: w.record.row}
+		if s.wide {
+			c.distance, c.sigma = s.coarseDistance(w)
+		} else {
+			c.distance, c.sigma = s.fineDistance(w.probe, w.record)
+		}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			s.best.add(c)
 			s.lately = min(s.lately, c.distance/s.stretch())
@@ -67,7 +71,12 @@ func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
 		sigma += float32(s.width) * p.noise * p.noise // even a distance of zero may be all noise
 		distance = max(0, distance-float32(s.width)*r.step*r.step/12)
 	}
-	if sum := distance + sigma; sum-sum != 0 { // overflow: only the original can say
+	return finite(distance, sigma)
+}
+
+// finite passes on a distance and its doubt, unless they overflowed: then only the original can say.
+func finite(distance, sigma float32) (float32, float32) {
+	if sum := distance + sigma; sum-sum != 0 {
 		return overflow, overflow / 8
 	}
 	return distance, sigma
@@ -79,11 +88,15 @@ const overflow = math.MaxFloat32 / 2
 func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.best.drain()
 	closeCall := s.closeCall(contenders)
-	for _, c := range contenders {
+	s.foretold = 0
+	for i, c := range contenders {
 		if !s.best.wants(c) || s.metric != vector.IP && s.best.limit == 0 {
 			continue
 		}
 		if c.sigma > 0 && (c.distance+rankSigmas*c.sigma >= closeCall || !s.precise(c)) {
+			if s.wide {
+				s.foretell(contenders, i)
+			}
 			original := s.scratch[:len(s.query)]
 			if err := read(int(c.source), c.row, original); err != nil {
 				return err
@@ -99,6 +112,9 @@ func (s *Searcher) settle(read ReadOriginal) error {
 // closeCall returns the distance from which a contender's place in the result
 // is in enough doubt to be settled by its original.
 func (s *Searcher) closeCall(contenders []candidate) float32 {
+	if s.wide {
+		return -infinity
+	}
 	k := s.best.k
 	// A few rows always vie for the last places, and it is not worth the disk
 	// to decide. Many more mean that the fine codes cannot tell them apart, as

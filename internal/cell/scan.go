@@ -35,6 +35,7 @@ type suspect struct {
 	probe  *probe
 	record *record
 	bound  float32
+	place  int32 // in the cell
 }
 
 func (s *Searcher) scanProbes() {
@@ -119,6 +120,6 @@ func (s *Searcher) suspectTheRest(p *probe, first, rows int, done []uint32) {
 
 func (s *Searcher) queue(p *probe, n int, bound float32) {
 	r := s.recordIn(p.runs, n)
-	s.prefetch(r)
-	s.scanner.waiting = append(s.scanner.waiting, suspect{p, r, bound})
+	kernel.Prefetch(s.bytes(r))
+	s.scanner.waiting = append(s.scanner.waiting, suspect{p, r, bound, int32(n)})
 }

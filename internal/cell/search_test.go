@@ -143,14 +143,17 @@ func TestProbingEveryCellFindsEveryNeighbour(t *testing.T) {
 
 func TestBurstsOfDuplicates(t *testing.T) {
 	for _, metric := range metrics {
-		for _, spread := range []float64{0, 1e-4, 1e-2} {
-			r := rand.New(rand.NewPCG(3, 4))
-			rows := around(r, 2000, make([]float32, 128), 1)
+		for _, shape := range []struct {
+			dim    int
+			spread float64
+		}{{128, 0}, {128, 1e-4}, {128, 1e-2}, {wideDim, 0}, {wideDim, 1e-4}, {wideDim, 1e-2}} {
+			r, spread := rand.New(rand.NewPCG(3, 4)), shape.spread
+			rows := around(r, 2000, make([]float32, shape.dim), 1)
 			burst := around(r, 1500, rows[99], spread)
 			w := newWorld(t, metric, append(rows, burst...))
 			for _, query := range append(around(r, 5, rows[99], 0.5), burst[:20]...) {
 				if recall := w.check(t, query, 10, nil); recall < 1 {
-					t.Errorf("%v, spread %g: recall %.1f", metric, spread, recall)
+					t.Errorf("%v, %+v: recall %.1f", metric, shape, recall)
 				}
 			}
 		}

@@ -21,7 +21,7 @@ type ReadOriginal func(source int, row uint32, dst []float32) error
 // Work counts what a search has done.
 type Work struct {
 	Scanned  int // short codes
-	Reranked int // fine codes
+	Reranked int // fine or coarse codes
 	Read     int // original vectors
 }
 
@@ -29,6 +29,10 @@ type Work struct {
 // value is ready for Reset. It is for one goroutine, and allocates nothing once
 // it has served a few searches.
 type Searcher struct {
+	// Expect, if set, is told of originals that Finish is about to read one by one,
+	// so that a disk can fetch them together.
+	Expect func(source int, row uint32)
+
 	layout
 	metric   vector.Metric
 	query    []float32 // as given
@@ -49,8 +53,10 @@ type Searcher struct {
 	scanner scanner
 	best    shortlist
 
-	scratch []float32
-	hits    []Hit
+	foretold int    // how many of the contenders being settled foretell has looked at
+	expanded []int8 // a coarse code
+	scratch  []float32
+	hits     []Hit
 }
 
 // source is one call to Scan.
@@ -114,7 +120,7 @@ func (s *Searcher) queryIn(source int) []float32 { return s.rotated[source*s.wid
 
 // Finish returns the k nearest accepted rows, nearest first, or all of them if
 // there are fewer. It calls read for the rare rows whose codes are too coarse
-// to score or rank. A caller who wants more may Scan further cells and Finish
+// to score or rank, or with wide vectors for all that may be in the result. A caller who wants more may Scan further cells and Finish
 // again. The result is valid until the next call of any method.
 func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	s.Flush()

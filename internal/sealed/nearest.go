@@ -13,7 +13,7 @@ const sliceCells = 2048
 // nearest searches the cells that the read names.
 func (r *Reader) nearest(ctx context.Context) error {
 	if r.original == nil {
-		r.original = r.readOriginal
+		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
 	}
 	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
 	r.scanned = r.scanned[:0]
@@ -92,4 +92,8 @@ func (r *Reader) readOriginal(source int, row uint32, dst []float32) error {
 	vec, err := r.vector(r.scanned[source], row)
 	copy(dst, vec)
 	return err
+}
+
+func (r *Reader) expectOriginal(source int, row uint32) {
+	r.scanned[source].region.originals.expect(row)
 }

@@ -61,6 +61,9 @@ func (o *originals) read(first uint32, buf []float32) error {
 	return err
 }
 
+// expect has the disk start on a row that is about to be read.
+func (o *originals) expect(row uint32) { readAhead(o.file, o.offset(row), 4*int64(o.stride())) }
+
 // verify returns the vector of a row, from what read put in buf.
 func (o *originals) verify(first, row uint32, buf []float32) ([]float32, error) {
 	stored := buf[int(row-first)*o.stride():]

@@ -24,7 +24,8 @@ var (
 
 const (
 	dim      = 12
-	keyspace = 1500 // small enough that most writes replace or delete a row
+	wideDim  = 44 * dim // enough for query nodes to keep coarse codes
+	keyspace = 1500     // small enough that most writes replace or delete a row
 	groups   = 20
 )
 
@@ -35,11 +36,13 @@ func TestAgainstAMap(t *testing.T) {
 		metric client.Metric
 		shards int
 		seal   string
+		dim    int
 	}{
-		{run[int64], client.L2, 3, "40,60ms"},
-		{run[string], client.Cosine, 2, "300,400ms"},
-		{run[int64], client.IP, 1, "10,20ms"},
-		{run[string], client.L2, 5, "100000,2s"},
+		{run[int64], client.L2, 3, "40,60ms", dim},
+		{run[string], client.Cosine, 2, "300,400ms", dim},
+		{run[int64], client.IP, 1, "10,20ms", dim},
+		{run[string], client.L2, 5, "100000,2s", dim},
+		{run[int64], client.Cosine, 2, "200,100ms", wideDim},
 	} {
 		if i > 0 && testing.Short() {
 			break
@@ -49,7 +52,7 @@ func TestAgainstAMap(t *testing.T) {
 				t.Parallel()
 			}
 			nodes := localtest.Start(t, local.Options{Binary: binary, Env: []string{"TIDEWATER_SEAL=" + c.seal}})
-			c.run(t, nodes, client.Spec{Name: "model", Dim: dim, Metric: c.metric, Shards: c.shards})
+			c.run(t, nodes, client.Spec{Name: "model", Dim: c.dim, Metric: c.metric, Shards: c.shards})
 		})
 	}
 }
@@ -114,7 +117,8 @@ func (d *driver[K]) vector() []float32 {
 	for i := range v {
 		v[i] = float32(d.NormFloat64())
 	}
-	return v
+	// Wide noise would have no neighbours to speak of.
+	return slices.Repeat(v, d.spec.Dim/dim)
 }
 
 // keys draws up to n keys, with repeats, and usually all from one shard.

@@ -28,6 +28,8 @@ func main() {
 	mix()
 	signs()
 	buildTables()
+	setPlanes()
+	expand()
 	within()
 	prefetch()
 	Generate()

@@ -84,6 +84,12 @@ func signsAVX2(column []byte, v []float32)
 func buildTablesAVX2(tables []byte, query []int8)
 
 //go:noescape
+func setPlanesAVX2(dst []byte, v []float32, planes int, scale float32, top float32)
+
+//go:noescape
+func expandAVX2(code []int8, src []byte, column []byte, planes int)
+
+//go:noescape
 func withinAVX2(set []uint32, marks []uint16, low uint32, width uint32)
 
 //go:noescape

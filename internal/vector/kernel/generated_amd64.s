@@ -1410,6 +1410,147 @@ DATA pick7<>+16(SB)/8, $0x8080808080808080
 DATA pick7<>+24(SB)/8, $0x0f0f0f0f0f0f0f0f
 GLOBL pick7<>(SB), RODATA|NOPTR, $32
 
+// func setPlanesAVX2(dst []byte, v []float32, planes int, scale float32, top float32)
+// Requires: AVX, AVX2
+TEXT ·setPlanesAVX2(SB), NOSPLIT, $0-64
+	MOVQ         dst_base+0(FP), AX
+	MOVQ         v_base+24(FP), CX
+	MOVQ         v_len+32(FP), DX
+	XORQ         BX, BX
+	MOVQ         planes+48(FP), SI
+	VBROADCASTSS scale+56(FP), Y0
+	VBROADCASTSS top+60(FP), Y1
+	MOVL         $0x7fffffff, DI
+	VMOVD        DI, X2
+	VBROADCASTSS X2, Y2
+	MOVQ         $0x00000020, DI
+	SUBQ         SI, DI
+	VMOVQ        DI, X3
+	LEAQ         -32(DX), DX
+	JMP          word_test
+
+word:
+	VANDPS     (CX)(BX*4), Y2, Y4
+	VMULPS     Y0, Y4, Y4
+	VMINPS     Y1, Y4, Y4
+	VCVTTPS2DQ Y4, Y4
+	VPSLLD     X3, Y4, Y4
+	VANDPS     32(CX)(BX*4), Y2, Y5
+	VMULPS     Y0, Y5, Y5
+	VMINPS     Y1, Y5, Y5
+	VCVTTPS2DQ Y5, Y5
+	VPSLLD     X3, Y5, Y5
+	VANDPS     64(CX)(BX*4), Y2, Y6
+	VMULPS     Y0, Y6, Y6
+	VMINPS     Y1, Y6, Y6
+	VCVTTPS2DQ Y6, Y6
+	VPSLLD     X3, Y6, Y6
+	VANDPS     96(CX)(BX*4), Y2, Y7
+	VMULPS     Y0, Y7, Y7
+	VMINPS     Y1, Y7, Y7
+	VCVTTPS2DQ Y7, Y7
+	VPSLLD     X3, Y7, Y7
+	XORQ       DI, DI
+	LEAQ       -1(SI), R8
+	JMP        plane_test
+
+plane:
+	VMOVMSKPS Y4, R9
+	MOVB      R9, (AX)
+	VPADDD    Y4, Y4, Y4
+	VMOVMSKPS Y5, R9
+	MOVB      R9, 1(AX)
+	VPADDD    Y5, Y5, Y5
+	VMOVMSKPS Y6, R9
+	MOVB      R9, 2(AX)
+	VPADDD    Y6, Y6, Y6
+	VMOVMSKPS Y7, R9
+	MOVB      R9, 3(AX)
+	VPADDD    Y7, Y7, Y7
+	ADDQ      $0x04, AX
+	ADDQ      $0x00000001, DI
+
+plane_test:
+	CMPQ DI, R8
+	JLE  plane
+	ADDQ $0x00000020, BX
+
+word_test:
+	CMPQ BX, DX
+	JLE  word
+	VZEROUPPER
+	RET
+
+DATA spreadBytes<>+0(SB)/8, $0x0000000000000000
+DATA spreadBytes<>+8(SB)/8, $0x0101010101010101
+DATA spreadBytes<>+16(SB)/8, $0x0202020202020202
+DATA spreadBytes<>+24(SB)/8, $0x0303030303030303
+GLOBL spreadBytes<>(SB), RODATA|NOPTR, $32
+
+DATA bitOfByte<>+0(SB)/8, $0x8040201008040201
+DATA bitOfByte<>+8(SB)/8, $0x8040201008040201
+DATA bitOfByte<>+16(SB)/8, $0x8040201008040201
+DATA bitOfByte<>+24(SB)/8, $0x8040201008040201
+GLOBL bitOfByte<>(SB), RODATA|NOPTR, $32
+
+// func expandAVX2(code []int8, src []byte, column []byte, planes int)
+// Requires: AVX, AVX2
+TEXT ·expandAVX2(SB), NOSPLIT, $0-80
+	MOVQ         code_base+0(FP), AX
+	MOVQ         code_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         src_base+24(FP), BX
+	MOVQ         column_base+48(FP), SI
+	MOVQ         planes+72(FP), DI
+	VMOVUPS      spreadBytes<>+0(SB), Y0
+	VMOVUPS      bitOfByte<>+0(SB), Y1
+	MOVL         $0x01010101, R8
+	VMOVD        R8, X2
+	VBROADCASTSS X2, Y2
+	LEAQ         -32(CX), CX
+	JMP          word_test
+
+word:
+	VXORPS Y3, Y3, Y3
+	XORQ   R8, R8
+	LEAQ   -1(DI), R9
+	JMP    plane_test
+
+plane:
+	VPADDB       Y3, Y3, Y3
+	VBROADCASTSS (BX), Y4
+	VPSHUFB      Y0, Y4, Y4
+	VPAND        Y1, Y4, Y4
+	VPCMPEQB     Y1, Y4, Y4
+	VPSUBB       Y4, Y3, Y3
+	ADDQ         $0x04, BX
+	ADDQ         $0x00000001, R8
+
+plane_test:
+	CMPQ         R8, R9
+	JLE          plane
+	VPADDB       Y3, Y3, Y3
+	VPADDB       Y2, Y3, Y3
+	VPXOR        X4, X4, X4
+	VPINSRB      $0x00, (SI)(DX*2), X4, X4
+	VPINSRB      $0x01, 16(SI)(DX*2), X4, X4
+	VPINSRB      $0x02, 32(SI)(DX*2), X4, X4
+	VPINSRB      $0x03, 48(SI)(DX*2), X4, X4
+	VBROADCASTSS X4, Y4
+	VPSHUFB      Y0, Y4, Y4
+	VPAND        Y1, Y4, Y4
+	VPCMPEQB     Y1, Y4, Y4
+	VPXOR        Y4, Y3, Y3
+	VPSUBB       Y4, Y3, Y3
+	VMOVDQU      Y3, (AX)(DX*1)
+	ADDQ         $0x00000020, DX
+
+word_test:
+	CMPQ DX, CX
+	JLE  word
+	VZEROUPPER
+	RET
+
 // func withinAVX2(set []uint32, marks []uint16, low uint32, width uint32)
 // Requires: AVX, AVX2
 TEXT ·withinAVX2(SB), NOSPLIT, $0-56

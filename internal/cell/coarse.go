@@ -1,0 +1,86 @@
+package cell
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
+
+// No code under seven bits can give a score to 1%, so a search that has less must read
+// its k results from disk anyway. Then the code need only rule the others out.
+const (
+	// wideFrom is the width at which memory is worth more than those reads. A row then
+	// takes 230 bytes in place of 650, and at 768 dimensions 330 in place of 950.
+	wideFrom = 512
+	// coarsePlanes is the bits of a magnitude. For ten results a search reads 52, 20,
+	// 14 and 12 originals with none to three of them.
+	coarsePlanes = 2
+	// coarseStep is the grid, in standard deviations, that best fits a Gaussian with those bits.
+	coarseStep = 0.586
+	// foretellRows bounds the reads that one search has in the disk's queue.
+	foretellRows = 64
+)
+
+// coarseRecord precedes the planes of a row's magnitudes. With the signs of its short
+// code they expand to a code, and step*code less the residual is at right angles to
+// the residual, so that estimates have no bias. This is extended RaBitQ (Gao and
+// others, SIGMOD 2025), with one grid for all rows in place of a search for the best.
+type coarseRecord struct {
+	record
+	miss float32 // the squared distance from the residual to step*code
+}
+
+func coarse(r *record) *coarseRecord { return (*coarseRecord)(unsafe.Pointer(r)) }
+
+func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(coarseRecord{}):] }
+
+// encodeCoarse stores the coarse code of x.residual, given its signs and squared length.
+func (x *Index) encodeCoarse(r *record, block []byte, lane int, squares float32) {
+	x.expanded = resize(x.expanded, x.width)
+	kernel.SetPlanes(x.planes(r), x.residual, 1/(coarseStep*sqrt(squares/float32(x.width))))
+	kernel.Expand(x.expanded, x.planes(r), block, lane)
+	r.step = squares / max(kernel.CodeDot(x.residual, x.expanded), math.SmallestNonzeroFloat32)
+	clear(x.scratch)
+	coarse(r).miss = kernel.CodeL2(x.residual, x.scratch, x.expanded, r.step)
+}
+
+// coarseDistance returns a row's distance by its coarse code, and a doubt that is
+// never zero unless the distance is exact.
+func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
+	p, r, n := w.probe, coarse(w.record), int(w.place)
+	if s.metric == vector.Cosine && (r.step == noDirection || s.length == 0) {
+		return rightAngle, 0
+	}
+	s.expanded = resize(s.expanded, s.width)
+	kernel.Expand(s.expanded, s.planes(w.record), unsafe.Slice(s.block(runAt(p.runs, n), n), s.blockBytes), n%kernel.Lanes)
+	query, deviation := s.queryIn(p.source), sqrt(r.miss/float32(s.width))
+	if s.metric == vector.IP {
+		distance = -kernel.Dot(query, p.centre) - r.step*kernel.CodeDot(query, s.expanded)
+		sigma = s.length * (deviation + p.noise)
+	} else {
+		distance = kernel.CodeL2(query, p.centre, s.expanded, r.step)
+		sigma = 2*sqrt(distance)*(deviation+p.noise) + roundoff*distance + float32(s.width)*p.noise*p.noise
+		distance = max(0, distance-r.miss)
+	}
+	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
+}
+
+// foretell is called before contender i is read. It tells Expect of the next ones
+// that will probably be read too, unless it has done so already.
+func (s *Searcher) foretell(contenders []candidate, i int) {
+	if s.Expect == nil || i < s.foretold {
+		return
+	}
+	limit := s.best.limit
+	if limit == infinity {
+		limit = contenders[min(s.best.k, len(contenders))-1].distance
+	}
+	s.foretold = min(i+foretellRows, len(contenders))
+	for _, c := range contenders[i:s.foretold] {
+		if c.sigma > 0 && c.distance-rankSigmas*c.sigma <= limit {
+			s.Expect(int(c.source), c.row)
+		}
+	}
+}
