@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // The recipe: a point from one of many overlapping Gaussians in a few latent
@@ -47,8 +47,9 @@ type Synthetic struct {
 	spread     float64
 	noise      float32
 	cumulative []float64 // of the categories' weights
-	hidden     []float32 // hiddenUnits rows of latent weights
-	output     []float32 // Dim rows of hiddenUnits weights
+	// Both layers are negated, so that the active units are those below zero.
+	hidden, output []float32
+	latentInputs   []uint32 // 0 to latent
 }
 
 // New returns the catalogue that config describes.
@@ -65,14 +66,23 @@ func New(config Config) *Synthetic {
 	r := newRandom(config.Seed, forLayers, 0)
 	s.hidden = randomLayer(&r, s.latent, hiddenUnits)
 	s.output = randomLayer(&r, hiddenUnits, config.Dim)
+	for i := range uint32(s.latent) {
+		s.latentInputs = append(s.latentInputs, i)
+	}
 	return s
 }
 
-// randomLayer returns weights that preserve the variance of their inputs.
+// randomLayer returns weights that preserve the variance of their inputs: a row
+// of whole lanes for each input.
 func randomLayer(r *random, inputs, outputs int) []float32 {
 	weights := make([]float32, inputs*outputs)
 	r.addNormal(weights, float32(1/math.Sqrt(float64(inputs))))
-	return weights
+	width := kernel.WholeLanes(outputs)
+	layer := make([]float32, inputs*width)
+	for i, weight := range weights {
+		layer[i%inputs*width+i/inputs] = -weight
+	}
+	return layer
 }
 
 // Dim implements Source.
@@ -124,14 +134,21 @@ func (s *Synthetic) centre(point []float32, u float64, n uint64) float32 {
 }
 
 func (s *Synthetic) appendEmbedding(dst, point []float32, r *random) []float32 {
-	var hidden [hiddenUnits]float32
-	for i := range hidden {
-		hidden[i] = max(0, vector.Dot(point, s.hidden[i*s.latent:][:s.latent]))
+	var (
+		hidden [hiddenUnits]float32
+		active [hiddenUnits]uint32
+	)
+	kernel.Combine(hidden[:], s.hidden, s.latentInputs, point)
+	count := kernel.Below(active[:], hidden[:], 0)
+	start, dim := len(dst), s.config.Dim
+	dst = slices.Grow(dst, dim)[:start+dim]
+	if row := dst[start:]; dim%kernel.Lanes == 0 {
+		kernel.Combine(row, s.output, active[:count], hidden[:])
+	} else {
+		padded := make([]float32, kernel.WholeLanes(dim))
+		kernel.Combine(padded, s.output, active[:count], hidden[:])
+		copy(row, padded)
 	}
-	dst = slices.Grow(dst, s.config.Dim)
-	for i := range s.config.Dim {
-		dst = append(dst, vector.Dot(hidden[:], s.output[i*hiddenUnits:][:hiddenUnits]))
-	}
-	r.addNormal(dst[len(dst)-s.config.Dim:], s.noise)
+	r.addNormal(dst[start:], s.noise)
 	return dst
 }

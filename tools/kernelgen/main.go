@@ -15,6 +15,7 @@ func main() {
 		set.sumOfProducts("dot", false)
 		set.sumOfProducts("squaredL2", true)
 		set.addScaled()
+		set.combine()
 		set.measure()
 		set.minimum()
 		set.countBelow()

@@ -11,6 +11,7 @@ var (
 	dotAVX2, dotAVX512                 func(a []float32, b []float32) float32
 	squaredL2AVX2, squaredL2AVX512     func(a []float32, b []float32) float32
 	addScaledAVX2, addScaledAVX512     func(dst []float32, a []float32, b []float32, scale float32)
+	combineAVX2, combineAVX512         func(dst []float32, matrix []float32, rows []uint32, weights []float32)
 	measureAVX2, measureAVX512         func(v []float32) (squares float32, largest float32)
 	minimumAVX2, minimumAVX512         func(v []float32) float32
 	countBelowAVX2, countBelowAVX512   func(v []float32, limit float32) int

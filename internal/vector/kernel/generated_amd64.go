@@ -12,6 +12,9 @@ func squaredL2AVX2(a []float32, b []float32) float32
 func addScaledAVX2(dst []float32, a []float32, b []float32, scale float32)
 
 //go:noescape
+func combineAVX2(dst []float32, matrix []float32, rows []uint32, weights []float32)
+
+//go:noescape
 func measureAVX2(v []float32) (squares float32, largest float32)
 
 //go:noescape
@@ -46,6 +49,9 @@ func squaredL2AVX512(a []float32, b []float32) float32
 
 //go:noescape
 func addScaledAVX512(dst []float32, a []float32, b []float32, scale float32)
+
+//go:noescape
+func combineAVX512(dst []float32, matrix []float32, rows []uint32, weights []float32)
 
 //go:noescape
 func measureAVX512(v []float32) (squares float32, largest float32)

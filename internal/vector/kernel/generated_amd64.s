@@ -172,6 +172,97 @@ tail_test:
 	VZEROUPPER
 	RET
 
+// func combineAVX2(dst []float32, matrix []float32, rows []uint32, weights []float32)
+// Requires: AVX, FMA3
+TEXT ·combineAVX2(SB), NOSPLIT, $0-96
+	MOVQ dst_base+0(FP), AX
+	MOVQ dst_len+8(FP), CX
+	XORQ DX, DX
+	MOVQ matrix_base+24(FP), BX
+	MOVQ rows_base+48(FP), SI
+	MOVQ rows_len+56(FP), DI
+	MOVQ weights_base+72(FP), R8
+	LEAQ -64(CX), R9
+	JMP  columns8_test
+
+columns8:
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	VXORPS Y4, Y4, Y4
+	VXORPS Y5, Y5, Y5
+	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+	XORQ   R10, R10
+	LEAQ   -1(DI), R12
+	JMP    rows8_test
+
+rows8:
+	MOVL         (SI)(R10*4), R11
+	VBROADCASTSS (R8)(R11*4), Y8
+	IMULQ        CX, R11
+	ADDQ         DX, R11
+	LEAQ         (BX)(R11*4), R11
+	VFMADD231PS  (R11), Y8, Y0
+	VFMADD231PS  32(R11), Y8, Y1
+	VFMADD231PS  64(R11), Y8, Y2
+	VFMADD231PS  96(R11), Y8, Y3
+	VFMADD231PS  128(R11), Y8, Y4
+	VFMADD231PS  160(R11), Y8, Y5
+	VFMADD231PS  192(R11), Y8, Y6
+	VFMADD231PS  224(R11), Y8, Y7
+	ADDQ         $0x00000001, R10
+
+rows8_test:
+	CMPQ    R10, R12
+	JLE     rows8
+	VMOVUPS Y0, (AX)(DX*4)
+	VMOVUPS Y1, 32(AX)(DX*4)
+	VMOVUPS Y2, 64(AX)(DX*4)
+	VMOVUPS Y3, 96(AX)(DX*4)
+	VMOVUPS Y4, 128(AX)(DX*4)
+	VMOVUPS Y5, 160(AX)(DX*4)
+	VMOVUPS Y6, 192(AX)(DX*4)
+	VMOVUPS Y7, 224(AX)(DX*4)
+	ADDQ    $0x00000040, DX
+
+columns8_test:
+	CMPQ DX, R9
+	JLE  columns8
+	LEAQ -16(CX), R9
+	JMP  columns2_test
+
+columns2:
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	XORQ   R10, R10
+	LEAQ   -1(DI), R12
+	JMP    rows2_test
+
+rows2:
+	MOVL         (SI)(R10*4), R11
+	VBROADCASTSS (R8)(R11*4), Y2
+	IMULQ        CX, R11
+	ADDQ         DX, R11
+	LEAQ         (BX)(R11*4), R11
+	VFMADD231PS  (R11), Y2, Y0
+	VFMADD231PS  32(R11), Y2, Y1
+	ADDQ         $0x00000001, R10
+
+rows2_test:
+	CMPQ    R10, R12
+	JLE     rows2
+	VMOVUPS Y0, (AX)(DX*4)
+	VMOVUPS Y1, 32(AX)(DX*4)
+	ADDQ    $0x00000010, DX
+
+columns2_test:
+	CMPQ DX, R9
+	JLE  columns2
+	VZEROUPPER
+	RET
+
 // func measureAVX2(v []float32) (squares float32, largest float32)
 // Requires: AVX, AVX2, FMA3, SSE
 TEXT ·measureAVX2(SB), NOSPLIT, $0-32
@@ -795,6 +886,94 @@ tail:
 tail_test:
 	CMPQ SI, BX
 	JLE  tail
+	VZEROUPPER
+	RET
+
+// func combineAVX512(dst []float32, matrix []float32, rows []uint32, weights []float32)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·combineAVX512(SB), NOSPLIT, $0-96
+	MOVQ dst_base+0(FP), AX
+	MOVQ dst_len+8(FP), CX
+	XORQ DX, DX
+	MOVQ matrix_base+24(FP), BX
+	MOVQ rows_base+48(FP), SI
+	MOVQ rows_len+56(FP), DI
+	MOVQ weights_base+72(FP), R8
+	LEAQ -128(CX), R9
+	JMP  columns8_test
+
+columns8:
+	VXORPS Z0, Z0, Z0
+	VXORPS Z1, Z1, Z1
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+	XORQ   R10, R10
+	LEAQ   -1(DI), R12
+	JMP    rows8_test
+
+rows8:
+	MOVL         (SI)(R10*4), R11
+	VBROADCASTSS (R8)(R11*4), Z8
+	IMULQ        CX, R11
+	ADDQ         DX, R11
+	LEAQ         (BX)(R11*4), R11
+	VFMADD231PS  (R11), Z8, Z0
+	VFMADD231PS  64(R11), Z8, Z1
+	VFMADD231PS  128(R11), Z8, Z2
+	VFMADD231PS  192(R11), Z8, Z3
+	VFMADD231PS  256(R11), Z8, Z4
+	VFMADD231PS  320(R11), Z8, Z5
+	VFMADD231PS  384(R11), Z8, Z6
+	VFMADD231PS  448(R11), Z8, Z7
+	ADDQ         $0x00000001, R10
+
+rows8_test:
+	CMPQ    R10, R12
+	JLE     rows8
+	VMOVUPS Z0, (AX)(DX*4)
+	VMOVUPS Z1, 64(AX)(DX*4)
+	VMOVUPS Z2, 128(AX)(DX*4)
+	VMOVUPS Z3, 192(AX)(DX*4)
+	VMOVUPS Z4, 256(AX)(DX*4)
+	VMOVUPS Z5, 320(AX)(DX*4)
+	VMOVUPS Z6, 384(AX)(DX*4)
+	VMOVUPS Z7, 448(AX)(DX*4)
+	ADDQ    $0x00000080, DX
+
+columns8_test:
+	CMPQ DX, R9
+	JLE  columns8
+	LEAQ -16(CX), R9
+	JMP  columns1_test
+
+columns1:
+	VXORPS Z0, Z0, Z0
+	XORQ   R10, R10
+	LEAQ   -1(DI), R12
+	JMP    rows1_test
+
+rows1:
+	MOVL         (SI)(R10*4), R11
+	VBROADCASTSS (R8)(R11*4), Z1
+	IMULQ        CX, R11
+	ADDQ         DX, R11
+	LEAQ         (BX)(R11*4), R11
+	VFMADD231PS  (R11), Z1, Z0
+	ADDQ         $0x00000001, R10
+
+rows1_test:
+	CMPQ    R10, R12
+	JLE     rows1
+	VMOVUPS Z0, (AX)(DX*4)
+	ADDQ    $0x00000010, DX
+
+columns1_test:
+	CMPQ DX, R9
+	JLE  columns1
 	VZEROUPPER
 	RET
 
