@@ -49,7 +49,8 @@ func benchCommand() *cobra.Command {
 		Long: `Bench loads a collection, then sends queries, inserts and deletes at a fixed
 rate, checks every answer, and judges the run by the conditions in
 docs/performance.md. It uses only Milvus's public API, so it can measure Milvus
-too. It replaces any collection of the same name, and fails if a condition is missed.`,
+too. It replaces any small collection of the same name, and fails if a condition is
+missed. With --state it can be stopped at any moment, and carries on from there.`,
 		Example: `  tidewater bench --cluster /tmp/tidewater --rows 1000000 --rate 2000
   tidewater bench --cluster /tmp/tidewater --rate 2000 --search --json
   tidewater bench --discover meta-1:7531 --parts 4 --part 2 --meet load-1:7600 --rows 50000000 --rate 20000
@@ -90,6 +91,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
 	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
+	flags.BoolVar(&o.config.Replace, "replace", false, "drop a collection of the same name even if it is large")
+	flags.IntVar(&o.config.Loaders, "loaders", 0, "calls that each part has in flight while loading (default 32)")
+	flags.DurationVar(&o.config.MaxWait, "max-wait", 0, "the longest wait for indexing after the load, and again for quiet (default: none)")
 	flags.BoolVar(&o.config.SkipCompaction, "skip-compaction", false, "do not ask for a full compaction after loading")
 	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
 	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
@@ -103,7 +107,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 		"give the rows attributes, and run with each `kind:share` of filter in turn (price, own, other or opposite), or none")
 	flags.IntVar(&o.load.K, "k", 10, "rows a query asks for")
 	flags.DurationVar(&o.load.WarmUp, "warm-up", 15*time.Second, "load before the measured window")
-	flags.DurationVar(&o.load.Duration, "duration", time.Minute, "the measured window")
+	flags.DurationVar(&o.load.Duration, "duration", time.Minute, "the measured window, or 0 only to load")
 	flags.DurationVar(&o.load.Interval, "interval", 5*time.Second, "step of the time series")
 	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force")
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
@@ -131,13 +135,17 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 		if p.Interval != nil {
 			p.Note += ": " + p.Interval.String()
 		}
-		fmt.Fprintf(log, "%4.0fs %s: %s\n", time.Since(began).Seconds(), p.Phase, p.Note)
+		fmt.Fprintf(log, "%s %4.0fs %s: %s\n", time.Now().Format(time.TimeOnly), time.Since(began).Seconds(), p.Phase, p.Note)
 	}
 	b, err := bench.Open(ctx, o.config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.Close()) }()
+	if o.load.Duration == 0 {
+		fmt.Fprintf(log, "Ready after %.0f s.\n", time.Since(began).Seconds())
+		return nil
+	}
 	for _, o.load.Filter = range filters {
 		if failed := o.measure(ctx, b, out, log); errors.Is(failed, errConditionsMissed) {
 			err = failed

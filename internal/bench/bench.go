@@ -70,6 +70,13 @@ type Config struct {
 	Part Part
 	// Collection is dropped and made anew, unless StateFile describes it.
 	Collection string
+	// Replace allows that even if the collection is large.
+	Replace bool
+	// Loaders is how many calls each part has in flight while loading, or 0 for a default.
+	Loaders int
+	// MaxWait, unless zero, limits the wait for the server to index what was
+	// loaded, and again for it to go quiet.
+	MaxWait time.Duration
 	// Shards is the collection's shard count, or 0 for the server's default.
 	Shards int
 	// IndexParams and SearchParams tune a server that needs it. Tidewater
@@ -78,9 +85,9 @@ type Config struct {
 	// SkipCompaction measures a collection as loading has left it. Otherwise the
 	// server is first asked to rewrite all of it.
 	SkipCompaction bool
-	// StateFile, if set, is where Close records the collection's rows. If Open
+	// StateFile, if set, is kept up to date with the collection's rows. If Open
 	// finds one, it carries on with that collection and its Catalogue, from
-	// wherever loading had got to.
+	// wherever the last benchmark was stopped.
 	StateFile string
 	// Progress, if set, is called as work proceeds, one call at a time.
 	Progress func(Progress)
@@ -118,6 +125,8 @@ type Bench struct {
 	driver   *driver
 	restored bool    // from a state file
 	loaded   int     // how many of the part's first rows the server has
+	settled  bool    // it has all the parts' rows, and was given time to index them
+	diary    *diary  // nil without a state file
 	ledger   *ledger // nil until the collection is loaded and settled
 	queries  uint64  // asked so far, so that no run repeats another's
 }
@@ -159,15 +168,15 @@ func (b *Bench) open(ctx context.Context) error {
 	}
 	b.report(Loading, nil, "collection %q, seed %d", b.config.Collection, b.config.Catalogue.Seed)
 	if err := b.prepare(ctx); err != nil {
-		return errors.Join(err, b.driver.close())
+		return errors.Join(err, b.diary.close(), b.driver.close())
 	}
 	return nil
 }
 
-// Close writes the state file, if any, and leaves the collection in place.
+// Close leaves the collection in place.
 func (b *Bench) Close() error {
 	b.meeting.close()
-	return errors.Join(b.save(), b.driver.close())
+	return errors.Join(b.diary.close(), b.driver.close())
 }
 
 func (b *Bench) report(phase Phase, interval *Interval, format string, args ...any) {

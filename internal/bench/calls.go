@@ -19,12 +19,18 @@ func (r *run) write(ctx context.Context, c call) {
 	for i, n := range c.rows {
 		ids[i] = r.part.key(r.ledger.rows[n].ID)
 	}
+	noted, err := r.diary.sending(c, r.ledger)
+	if err != nil {
+		r.record(c, err)
+		return
+	}
 	timestamp, err := r.send(ctx, c, ids)
 	r.record(c, err)
 	if err != nil {
 		return
 	}
 	acked := r.now()
+	r.diary.acknowledged(noted)
 	r.ledger.acknowledge(c.write, acked, timestamp)
 	r.acked.raise(acked, timestamp)
 	r.tokens[c.session].raise(timestamp)

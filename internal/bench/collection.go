@@ -11,6 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// expendableRows take about a minute to load again.
+const expendableRows = 5_000_000
+
 // A job is work that the server does in the background. Calling it asks
 // whether the work is done.
 type job func() (done bool, err error)
@@ -23,6 +26,9 @@ func (d *driver) recreate(ctx context.Context) error {
 		return err
 	}
 	if existing.GetValue() {
+		if err := d.mayDrop(ctx); err != nil {
+			return fmt.Errorf("%w; give --state to reuse it, or --replace to drop it", err)
+		}
 		if err := failure(d.stub().DropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: name})); err != nil {
 			return err
 		}
@@ -49,6 +55,34 @@ func (d *driver) recreate(ctx context.Context) error {
 	return failure(d.stub().CreateIndex(ctx, &milvuspb.CreateIndexRequest{
 		CollectionName: name, FieldName: vectorField, ExtraParams: params,
 	}))
+}
+
+// mayDrop keeps a forgotten flag from undoing a long load.
+func (d *driver) mayDrop(ctx context.Context) error {
+	if d.config.Replace {
+		return nil
+	}
+	rows, err := d.count(ctx)
+	if err != nil {
+		return fmt.Errorf("it exists, and its rows could not be counted: %w", err)
+	} else if rows > expendableRows {
+		return fmt.Errorf("it exists, with %d rows", rows)
+	}
+	return nil
+}
+
+func (d *driver) count(ctx context.Context) (int64, error) {
+	reply, err := d.stub().GetCollectionStatistics(ctx, &milvuspb.GetCollectionStatisticsRequest{CollectionName: d.config.Collection})
+	if err := failure(reply.GetStatus(), err); err != nil {
+		return 0, err
+	}
+	var rows string
+	for _, pair := range reply.GetStats() {
+		if pair.GetKey() == "row_count" {
+			rows = pair.GetValue()
+		}
+	}
+	return strconv.ParseInt(rows, 10, 64)
 }
 
 func (d *driver) flush(ctx context.Context) (job, error) {

@@ -28,7 +28,7 @@ type ledger struct {
 	planned  writeNumber   // the next write's
 }
 
-// A row is one vector's time under one ID. Its fields are exported for the state file.
+// A row is one vector's time under one ID.
 type row struct {
 	ID       uint32
 	Previous uint32 // the row that this one replaced
@@ -55,12 +55,15 @@ type write struct {
 	timestamp atomic.Uint64
 }
 
-func newLedger(loaded int) *ledger {
-	rows := make([]row, loaded)
+func newLedger(loaded int) *ledger { return ledgerOf(loadedRows(loaded, 0)) }
+
+// loadedRows returns the rows that loading leaves, with room for some more.
+func loadedRows(loaded, room int) []row {
+	rows := make([]row, loaded, loaded+room)
 	for n := range uint32(loaded) {
 		rows[n] = row{ID: n, Latest: n, Put: longSettled}
 	}
-	return ledgerOf(rows)
+	return rows
 }
 
 // ledgerOf returns a ledger of rows that name only writes below firstWrite.

@@ -3,7 +3,9 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,33 +16,49 @@ import (
 )
 
 const (
-	loaders        = 16
+	// defaultLoaders calls in flight carry 100,000 rows a second, at 0.3 s each.
+	defaultLoaders = 32
 	floatsPerBatch = 128 << 10 // half a megabyte a call
 	// patience is how long a server may refuse one batch, or stay busy after its
 	// jobs are done, before the benchmark stops waiting.
 	patience      = 5 * time.Minute
 	pollInterval  = 200 * time.Millisecond
 	progressEvery = 2 * time.Second
-	// quietShare of its cores is what an idle server may use.
-	quietShare = 0.1
+	// loadTimeout ends one attempt at a batch, so that a stopped gateway does not hold it.
+	loadTimeout = 30 * time.Second
 )
 
 func (b *Bench) prepare(ctx context.Context) error {
-	if b.ledger == nil {
+	if !b.settled {
 		if err := b.load(ctx); err != nil {
 			return err
 		}
 		if err := b.meeting.byFirst(ctx, b.settle); err != nil {
 			return err
 		}
-		b.ledger = newLedger(b.loaded)
+		b.settled = true
 	}
-	return b.meeting.byFirst(ctx, func(ctx context.Context) error {
-		if err := await(ctx, b.driver.serve); err != nil {
-			return fmt.Errorf("loading segments: %w", err)
-		}
-		return b.awaitQuiet(ctx)
-	})
+	if err := errors.Join(b.save(), b.openLedger()); err != nil {
+		return err
+	}
+	return b.meeting.byFirst(ctx, b.awaitQuiet)
+}
+
+func (b *Bench) openLedger() (err error) {
+	loaded := b.part.share(b.config.Catalogue.Rows)
+	if b.config.StateFile == "" {
+		b.ledger = newLedger(loaded)
+		return nil
+	}
+	b.diary, b.ledger, err = openDiary(b.config.StateFile+diarySuffix, loaded)
+	return err
+}
+
+// loading is how far a part has got.
+type loading struct {
+	loaded    atomic.Int64 // the server has all the rows below this
+	retries   atomic.Int64
+	lastError atomic.Pointer[error]
 }
 
 // load fills a new collection with the catalogue's first rows, or finishes
@@ -54,35 +72,47 @@ func (b *Bench) load(ctx context.Context) error {
 		if err := b.meeting.byFirst(ctx, b.driver.recreate); err != nil {
 			return fmt.Errorf("creating collection %q: %w", b.config.Collection, err)
 		}
+		if err := b.discardDiary(); err != nil {
+			return err
+		}
 	}
-	var loaded atomic.Int64
-	loaded.Store(int64(b.loaded))
+	var l loading
+	l.loaded.Store(int64(b.loaded))
 	group, ctx := errgroup.WithContext(ctx)
 	sent := make(chan struct{})
 	group.Go(func() error {
-		err := b.sendRows(ctx, &loaded)
+		err := b.sendRows(ctx, &l)
 		if err == nil {
 			close(sent)
 		}
 		return err
 	})
-	group.Go(func() error { return b.followLoad(ctx, &loaded, sent) })
+	group.Go(func() error { return b.followLoad(ctx, &l, sent) })
 	return group.Wait()
 }
 
+// discardDiary removes the diary of any earlier collection.
+func (b *Bench) discardDiary() error {
+	if b.config.StateFile == "" {
+		return nil
+	}
+	return os.RemoveAll(b.config.StateFile + diarySuffix)
+}
+
 // sendRows writes the part's rows from loaded on, and raises it as they arrive.
-func (b *Bench) sendRows(ctx context.Context, loaded *atomic.Int64) error {
+func (b *Bench) sendRows(ctx context.Context, l *loading) error {
+	loaded := &l.loaded
 	rows, batch := b.part.share(b.config.Catalogue.Rows), max(1, floatsPerBatch/b.source.Dim())
 	var (
 		mu    sync.Mutex        // guards early, and changes to loaded
 		early = map[int64]int{} // the length of each batch that has arrived above loaded
 	)
-	group, loading := errgroup.WithContext(ctx)
-	group.SetLimit(loaders)
-	for first := int(loaded.Load()); first < rows && loading.Err() == nil; first += batch {
+	group, sending := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(b.config.Loaders, defaultLoaders))
+	for first := int(loaded.Load()); first < rows && sending.Err() == nil; first += batch {
 		group.Go(func() error {
 			count := min(batch, rows-first)
-			if err := b.loadBatch(loading, first, count); err != nil {
+			if err := b.loadBatch(sending, l, first, count); err != nil {
 				return fmt.Errorf("loading rows from %d: %w", first, err)
 			}
 			mu.Lock()
@@ -99,10 +129,14 @@ func (b *Bench) sendRows(ctx context.Context, loaded *atomic.Int64) error {
 }
 
 // followLoad records and reports progress, until all the parts have finished.
-func (b *Bench) followLoad(ctx context.Context, loaded *atomic.Int64, sent <-chan struct{}) error {
-	began, rows, before := time.Now(), b.config.Catalogue.Rows, -1
-	for {
-		b.loaded = int(loaded.Load())
+func (b *Bench) followLoad(ctx context.Context, l *loading, sent <-chan struct{}) error {
+	type mark struct {
+		at   time.Time
+		rows int
+	}
+	var marks []mark // of each report
+	for rows := b.config.Catalogue.Rows; ; {
+		b.loaded = int(l.loaded.Load())
 		if err := b.save(); err != nil {
 			return err
 		}
@@ -114,10 +148,16 @@ func (b *Bench) followLoad(ctx context.Context, loaded *atomic.Int64, sent <-cha
 		for _, count := range counts {
 			all += count
 		}
-		if before < 0 {
-			before = all
+		marks = append(marks, mark{time.Now(), all})
+		since := func(m mark) float64 { return float64(all-m.rows) / time.Since(m.at).Seconds() }
+		note := fmt.Sprintf("%d of %d rows, %.0f a second", all, rows, since(marks[0]))
+		if lately := len(marks) - 1 - int(remindEvery/progressEvery); lately > 0 {
+			note += fmt.Sprintf(", lately %.0f", since(marks[lately]))
 		}
-		b.report(Loading, nil, "%d of %d rows, %.0f a second", all, rows, float64(all-before)/time.Since(began).Seconds())
+		if retries := l.retries.Swap(0); retries > 0 {
+			note += fmt.Sprintf("; %d retries here: %v", retries, *l.lastError.Load())
+		}
+		b.report(Loading, nil, "%s", note)
 		if all == rows {
 			return nil
 		}
@@ -130,7 +170,7 @@ func (b *Bench) followLoad(ctx context.Context, loaded *atomic.Int64, sent <-cha
 }
 
 // loadBatch writes count rows, backing off while the server pushes back.
-func (b *Bench) loadBatch(ctx context.Context, first, count int) error {
+func (b *Bench) loadBatch(ctx context.Context, l *loading, first, count int) error {
 	ids, vectors := make([]int64, count), make([]float32, 0, count*b.source.Dim())
 	rows := make([]uint32, count)
 	for i := range ids {
@@ -141,63 +181,19 @@ func (b *Bench) loadBatch(ctx context.Context, first, count int) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	attrs := b.attrs.columns(rows, vectors)
-	_, err := b.driver.put(ctx, ids, vectors, attrs, b.restored)
+	put := func(mayExist bool) error {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		_, err := b.driver.put(ctx, ids, vectors, attrs, mayExist)
+		if err != nil {
+			l.lastError.Store(&err)
+			l.retries.Add(1)
+		}
+		return err
+	}
+	err := put(b.restored)
 	for pause := 20 * time.Millisecond; err != nil && wait.Sleep(ctx, pause) == nil; pause = min(2*pause, time.Second) {
-		_, err = b.driver.put(ctx, ids, vectors, attrs, true)
+		err = put(true)
 	}
 	return err
-}
-
-// settle brings the collection to the best shape that the server can give it.
-func (b *Bench) settle(ctx context.Context) error {
-	steps := []struct {
-		name  string
-		start func(context.Context) (job, error)
-	}{
-		{"sealing", b.driver.flush},
-		{"indexing", b.driver.index},
-		{"compacting", b.driver.compact},
-		{"indexing what was compacted", b.driver.index},
-	}
-	if b.config.SkipCompaction {
-		steps = steps[:2]
-	}
-	for _, step := range steps {
-		b.report(Settling, nil, "%s", step.name)
-		if err := await(ctx, step.start); err != nil {
-			return fmt.Errorf("%s: %w", step.name, err)
-		}
-	}
-	return nil
-}
-
-func await(ctx context.Context, start func(context.Context) (job, error)) error {
-	finished, err := start(ctx)
-	for err == nil {
-		var done bool
-		if done, err = finished(); done || err != nil {
-			break
-		}
-		err = wait.Sleep(ctx, pollInterval)
-	}
-	return err
-}
-
-// awaitQuiet waits until the server's processes are nearly idle, if it can see them.
-func (b *Bench) awaitQuiet(ctx context.Context) error {
-	target := b.config.Target
-	if len(target.Processes) == 0 {
-		return nil
-	}
-	b.report(Settling, nil, "waiting for the server to go quiet")
-	for began := time.Now(); time.Since(began) < patience; {
-		before := target.read(ctx)
-		if err := wait.Sleep(ctx, time.Second); err != nil {
-			return err
-		}
-		if total(target.usage(before, target.read(ctx))).Cores < max(1, quietShare*float64(target.cores())) {
-			break
-		}
-	}
-	return nil
 }

@@ -80,11 +80,13 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if load.Filter.Kind != "" && b.attrs == nil {
 		return nil, errors.New("the collection was loaded without the attributes that filters test")
 	}
-	if err := b.discardState(); err != nil {
-		return nil, err
-	}
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
+	// The run's queries count as asked from now on, however soon it is stopped.
+	b.queries += uint64(poissonBound(load.Rate / float64(b.part.Count) * (load.WarmUp + load.Duration).Seconds()))
+	if err := b.save(); err != nil {
+		return nil, err
+	}
 	written := b.watched().written(ctx)
 	r := &run{Bench: b, load: load, tally: newTally(), findings: findings{byProblem: map[string]Finding{}}}
 	series, err := r.drive(ctx, schedule)
@@ -123,7 +125,6 @@ func (r *run) drive(ctx context.Context, s *schedule) (series []Interval, err er
 		return err
 	})
 	r.dispatch(ctx, s)
-	r.queries = s.queries
 	err = monitor.Wait()
 	return series, err
 }

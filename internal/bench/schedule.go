@@ -101,13 +101,15 @@ func newSchedule(b *Bench, load Load) *schedule {
 	for _, rate := range s.rates {
 		s.total += rate
 	}
-	// The margin is many standard deviations of a Poisson count, large or small.
-	b.ledger.begin(int(1.1*(s.total-load.Rate)*(load.WarmUp+load.Duration).Seconds()) + 1000)
+	b.ledger.begin(poissonBound((s.total - load.Rate) * (load.WarmUp + load.Duration).Seconds()))
 	for rank := range s.popular {
 		s.popular[rank] = s.anyID()
 	}
 	return s
 }
+
+// poissonBound is many standard deviations above a Poisson count's mean, large or small.
+func poissonBound(mean float64) int { return int(1.1*mean) + 1000 }
 
 // advance moves to the time of the next call, and returns it.
 func (s *schedule) advance() time.Duration {
