@@ -17,6 +17,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
+// deletesAtOnce keeps up with a bulk load, which makes some fifty files a second.
+const deletesAtOnce = 8
+
 // driver runs one collection's planner against the real network, store and clock.
 type driver struct {
 	ctx        context.Context
@@ -101,14 +104,24 @@ func (d *driver) drive(p *planner.Planner) {
 			})
 		}
 		for _, id := range actions.Cancel {
-			open[id]()
+			if cancel := open[id]; cancel != nil { // its result may have come since
+				cancel()
+			}
 		}
 		timer.Reset(time.Until(actions.Wake))
 		select {
 		case r := <-results:
-			open[r.id]()
-			delete(open, r.id)
-			p.Done(time.Now(), r.id, r.reply, r.err)
+			// A Step looks at every region, so it is shared by all the results that wait.
+			for more := true; more; {
+				open[r.id]()
+				delete(open, r.id)
+				p.Done(time.Now(), r.id, r.reply, r.err)
+				select {
+				case r = <-results:
+				default:
+					more = false
+				}
+			}
 		case u := <-d.upkeeps:
 			u.state <- p.Upkeep(u.Upkeep)
 		case <-members:
@@ -139,6 +152,10 @@ func (d *driver) brief(p *planner.Planner) <-chan struct{} {
 func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err error) {
 	defer func() { d.metrics.count(call, err) }()
 	if work, ok := call.Request.(planner.StoreWork); ok {
+		if collect, ok := work.(planner.Collect); ok {
+			collect.AtOnce = deletesAtOnce
+			work = collect
+		}
 		err := work.Do(ctx, d.node.Store, d.views)
 		if publish, ok := work.(planner.Publish); ok && err == nil {
 			d.node.State.Published(publish.Next)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -32,19 +33,22 @@ func drawCells(job protocol.Job, region *segment.Region) {
 	})
 }
 
+// basesAtOnce files are written together, each from a copy of its rows.
+const basesAtOnce = 4
+
 // writeRegions stores the base files of new regions.
 func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Timestamp, parts []*segment.Region) (regions []view.Region, err error) {
+	var writes errgroup.Group
+	writes.SetLimit(basesAtOnce)
 	for i, part := range parts {
 		r := view.Region{
 			File: fmt.Sprintf("%s-%d.base", job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
 			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(atlas.Middle(part.Centres, job.Dim)),
 		}
-		if err := segment.WriteBase(ctx, w.store, r.File, part); err != nil {
-			return nil, err
-		}
+		writes.Go(func() error { return segment.WriteBase(ctx, w.store, r.File, part) })
 		regions = append(regions, r)
 	}
-	return regions, nil
+	return regions, writes.Wait()
 }
 
 // split divides cells into the fewest groups of neighbours that each fit a region.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -25,14 +26,17 @@ type arrival struct {
 // Seal writes the delta that takes the sealed side to the next frontier.
 func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protocol.Sealed, err error) {
 	var (
-		changed  []segment.Changed
-		rows     []arrival
-		remnants []*segment.Holding
-		a        *atlas.Atlas
-		reads    errgroup.Group
+		seals, earlier []*segment.Seal
+		remnants       []*segment.Holding
+		a              *atlas.Atlas
+		reads          errgroup.Group
 	)
 	reads.Go(func() (err error) {
-		changed, rows, err = w.readSeals(ctx, job.Seals)
+		seals, err = w.readSeals(ctx, job.Seals, segment.ReadSeal)
+		return err
+	})
+	reads.Go(func() (err error) {
+		earlier, err = w.readSeals(ctx, job.Earlier, segment.ReadSealKeys)
 		return err
 	})
 	reads.Go(func() (err error) {
@@ -46,7 +50,8 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 	if err := reads.Wait(); err != nil {
 		return result, err
 	}
-	rows = appendRemnants(rows, remnants, changed)
+	changed, rows := arrivals(seals)
+	rows = appendRemnants(rows, remnants, append(earlier, seals...))
 	var sections []segment.Section
 	if len(a.Regions) > 0 {
 		sections = route(a, rows, job.Dim)
@@ -58,40 +63,54 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 	return result, err
 }
 
-func (w *Worker) readSeals(ctx context.Context, files []string) (changed []segment.Changed, rows []arrival, err error) {
+// sealsAtOnce files are read together: those of a few cuts.
+const sealsAtOnce = 32
+
+func (w *Worker) readSeals(ctx context.Context, files []string, read func(context.Context, blob.Store, string) (*segment.Seal, error)) ([]*segment.Seal, error) {
 	seals := make([]*segment.Seal, len(files))
 	var group errgroup.Group
+	group.SetLimit(sealsAtOnce)
 	for i, file := range files {
 		group.Go(func() (err error) {
-			seals[i], err = segment.ReadSeal(ctx, w.store, file)
+			seals[i], err = read(ctx, w.store, file)
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, nil, err
-	}
+	return seals, group.Wait()
+}
+
+func arrivals(seals []*segment.Seal) (changed []segment.Changed, rows []arrival) {
 	for _, seal := range seals {
 		changed, rows = append(changed, seal.Changed...), slices.Grow(rows, len(seal.Tags))
 		for i, tag := range seal.Tags {
 			rows = append(rows, arrival{seal.Rows.Row(i), tag})
 		}
 	}
-	return changed, rows, nil
+	return changed, rows
 }
 
-// appendRemnants adds the rows that compactions left behind and that are still
-// live. A delta kills before it adds, so its own changes must be applied here.
-func appendRemnants(rows []arrival, holdings []*segment.Holding, changed []segment.Changed) []arrival {
-	if len(holdings) == 0 {
-		return rows
+// appendRemnants adds the rows that compactions left behind and that the seals have
+// not changed. A delta kills before it adds, so even its own changes must be applied here.
+func appendRemnants(rows []arrival, holdings []*segment.Holding, seals []*segment.Seal) []arrival {
+	n := 0
+	for _, h := range holdings {
+		n += h.Len()
 	}
-	dead := make(map[schema.Key]bool, len(changed))
-	for _, c := range changed {
-		dead[c.Key] = true
+	live := make(map[schema.Key]struct{}, n)
+	for _, h := range holdings {
+		for _, key := range h.Keys {
+			live[key] = struct{}{}
+		}
 	}
+	for _, seal := range seals {
+		for _, c := range seal.Changed {
+			delete(live, c.Key)
+		}
+	}
+	rows = slices.Grow(rows, len(live))
 	for _, h := range holdings {
 		for i, key := range h.Keys {
-			if !dead[key] {
+			if _, ok := live[key]; ok {
 				rows = append(rows, arrival{Row: h.Row(i)})
 			}
 		}

@@ -7,6 +7,7 @@ package indexer
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
@@ -16,8 +17,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -25,7 +28,11 @@ const (
 	// once. They have their own pool, so that none waits behind a compaction.
 	maxSealJobs = 16
 	// maxCompactions bounds the memory that compaction takes on a large machine.
+	// A smaller one runs three for two cores, since a job spends a third of its time waiting.
 	maxCompactions = 8
+	// An owner may reach a view a little after it is published. Waiting for it costs
+	// far less than replaying a large collection's deltas.
+	lendTries, lendPause = 10, 300 * time.Millisecond
 )
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
@@ -42,7 +49,7 @@ func New(node cluster.Node) *Server {
 	w := NewWorker(node.Store)
 	w.Lender = lender(node.Net)
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0), maxCompactions), timed(s, "compact", w.Compact))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), timed(s, "compact", w.Compact))
 	protocol.Answer(node.Net, protocol.KindMergeJob, 1, timed(s, "merge", w.Merge))
 	return s
 }
@@ -51,6 +58,9 @@ func New(node cluster.Node) *Server {
 func lender(net *transport.Network) Lender {
 	return func(ctx context.Context, owner transport.Addr, ask protocol.AskPage) (page protocol.Page, err error) {
 		body, err := net.Call(ctx, owner, transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
+		for tries := 1; ask.Cursor == 0 && errors.Is(err, failure.NotServed) && tries < lendTries && wait.Sleep(ctx, lendPause) == nil; tries++ {
+			body, err = net.Call(ctx, owner, transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
+		}
 		if err == nil {
 			err = codec.Unmarshal(body, &page)
 		}

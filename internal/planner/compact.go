@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// jobsPerIndexer bounds the compaction jobs running. A node with fewer cores
-	// than this refuses the excess.
-	jobsPerIndexer = 4
+	// jobsPerIndexer bounds the compaction jobs running. A node with under four cores
+	// refuses the excess.
+	jobsPerIndexer = 6
+	// jobsPerUrgency is how quickly compaction stops giving way as regions fall overdue.
+	jobsPerUrgency = 4
 	// searchedAbove is the probes a second on each query node, about 5% of a core,
 	// from which compaction gives way to searches.
 	searchedAbove = 20_000
@@ -95,7 +97,7 @@ func (p *Planner) compact() {
 func (p *Planner) pace(urgency float64) int {
 	perIndexer := float64(jobsPerIndexer)
 	if p.regions.totalHeat(p.view) > searchedAbove*float64(len(p.hosts.all)) {
-		perIndexer = min(perIndexer, 0.5+jobsPerIndexer*math.Floor(8*(urgency-1))/8)
+		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
 	}
 	return int(math.Ceil(perIndexer * float64(len(p.indexers))))
 }

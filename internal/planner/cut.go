@@ -16,6 +16,8 @@ const (
 	// loaded. Beyond that only cuts of the greatest size are made, as in a bulk
 	// load, up to maxCuts: one wave in hand and the next.
 	usualCuts, maxCuts = 2, 2 * maxWave
+	// cutsAtOnce may be being written. One alone moves little more than 100 MB/s.
+	cutsAtOnce = 4
 	// replicaPatience is how long a replica may take over a trivial request
 	// before another is asked.
 	replicaPatience = 500 * time.Millisecond
@@ -31,6 +33,7 @@ type sealing struct {
 	wanted   hlc.Timestamp // by Upkeep
 	written  time.Time     // when a backlog was last seen
 	newest   hlc.Timestamp // no write that was seen is later
+	flooded  time.Time     // when a wave last showed a bulk load
 }
 
 // cut is an interval of all the shards' logs, on its way to the sealed side.
@@ -42,7 +45,8 @@ type cut struct {
 	seals          []string  // each shard's file, once it is written
 	errands        []*errand // all that were sent for it
 	indexing       bool
-	commits        []*compaction // that its delta completes
+	sent, indexed  time.Time     // when its job began and ended
+	commits        []*compaction // that its wave completes, if it is the first
 	sealed         *protocol.Sealed
 	proposed       bool
 }
@@ -64,9 +68,7 @@ func (p *Planner) cutThrough() hlc.Timestamp {
 // cut asks every shard what it holds above the last cut, when it is time to.
 func (p *Planner) cut() {
 	s := &p.sealing
-	writing := slices.ContainsFunc(s.cuts, func(c *cut) bool { return !c.written() })
-	room := len(s.cuts) < usualCuts || len(s.cuts) < maxCuts && s.cuts[len(s.cuts)-1].full
-	if s.polling || writing || !room || !p.due(s.nextPoll) {
+	if s.polling || !p.roomToCut() || !p.due(s.nextPoll) {
 		return
 	}
 	s.polling, s.nextPoll = true, p.now.Add(p.policy.SealAge/2)
@@ -90,6 +92,19 @@ func (p *Planner) cut() {
 			},
 		})
 	}
+}
+
+func (p *Planner) roomToCut() bool {
+	cuts, writing := p.sealing.cuts, 0
+	for _, c := range cuts {
+		if !c.written() {
+			writing++
+		}
+	}
+	if len(cuts) < usualCuts && writing == 0 {
+		return true
+	}
+	return len(cuts) < maxCuts && writing < cutsAtOnce && (cuts[len(cuts)-1].full && !p.overfull() || p.needsCut())
 }
 
 func (p *Planner) shard(i int) catalog.ShardID {
@@ -134,7 +149,7 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		s.written, s.newest = p.now, newest
 	}
 	switch {
-	case len(s.cuts) >= usualCuts && limit == hlc.Max:
+	case len(s.cuts) >= usualCuts && limit == hlc.Max && (changes > 0 || !p.needsCut()):
 		s.nextPoll = p.now.Add(p.policy.SealAge / 16)
 	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && p.needsCut():
 		// No delta spans an empty interval, so an idle log is made to tick.
@@ -143,7 +158,7 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 			bytes: min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)),
 		})
 		s.since = p.now
-		if full || s.wanted > newest {
+		if full || s.wanted > newest || p.needsCut() {
 			s.nextPoll = p.now
 		}
 	case changes == 0:

@@ -12,12 +12,22 @@ const (
 	// maxWave bounds the cuts that are indexed at once, and that one view adds. A bulk
 	// load moves a wave in the time that it takes to index, load and publish one cut.
 	// Two waves of the largest cuts are about what eight shards may leave unsealed.
-	maxWave = 12
+	maxWave = 24
+	// cutsPerIndexer jobs of a wave take about 2 GB of a node.
+	cutsPerIndexer = 3
 	// regionsPerCut keeps a young collection's waves from swamping its few regions.
 	regionsPerCut = 4
+	// maxCarriers bounds the jobs of a wave that place remnants. Each must read the
+	// keys of all the cuts before it.
+	maxCarriers = 10
 	// maxRerouted bounds the bytes that regions gain while they are being compacted.
-	// One seal job must hold them all, and route them a second time.
-	maxRerouted = 160 << 20
+	// Seal jobs must hold them all, and route them a second time.
+	maxRerouted = 320 << 20
+	// maxOverfill bounds the bytes that a region gains while it waits to be compacted.
+	maxOverfill = 256 << 20
+	// A wave of floodCuts that were made for their size shows a bulk load, which is
+	// taken to go on for floodSeals times the age of a seal.
+	floodCuts, floodSeals = 4, 10
 )
 
 // wave returns the cuts that are being indexed, or whose deltas await a view.
@@ -29,39 +39,77 @@ func (s *sealing) wave() []*cut {
 	return s.cuts[:n]
 }
 
-// index has index nodes turn the first cuts' seal files into deltas. Only a wave's
-// first job changes which regions there are, and waves run one at a time, so each
-// job can route rows to exactly the regions of the view that will name its delta.
+// index has index nodes turn the first cuts' seal files into deltas. Which regions
+// there are changes only between waves, which run one at a time, so each job can
+// route rows to exactly the regions of the view that will name its delta.
 func (p *Planner) index() {
 	cuts := p.sealing.cuts
 	if len(cuts) == 0 || len(p.indexers) == 0 || !cuts[0].written() || cuts[0].indexing || p.outrunsCompaction() {
 		return
 	}
-	first := cuts[0]
-	job, bytes, base := protocol.SealJob{}, first.bytes, first.after
+	if unwritten := slices.IndexFunc(cuts, func(c *cut) bool { return !c.written() }); unwritten >= 0 {
+		cuts = cuts[:unwritten]
+	}
+	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.indexers))]
+	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
-		if done.ready {
-			done.cut, first.commits = first, append(first.commits, done)
-			job.Remnants, base = append(job.Remnants, done.remnant), min(base, done.remnant.Base)
-			bytes += done.input.Bytes / 4
+		if done.ready && load < min(len(cuts), maxCarriers)*p.carries() {
+			done.cut, first.commits, load = first, append(first.commits, done), load+p.remnantBytes(done)
 		}
 	}
 	next := *p.view
 	next.Regions = slices.Clone(next.Regions)
 	first.commit(&next)
-	job.Regions, job.Deltas = next.Regions, next.DeltasAfter(base)
-	p.indexCut(first, job, bytes)
 	routable := 0 // with none, the first job makes the regions that the others will need
 	for _, r := range next.Regions {
 		if r.Suits(p.collection.Metric) {
 			routable++
 		}
 	}
-	for _, c := range cuts[1:min(len(cuts), maxWave, 2*len(p.indexers), max(1, routable/regionsPerCut))] {
-		if c.written() { // only the last can be unwritten
-			p.indexCut(c, protocol.SealJob{Regions: next.Regions}, c.bytes)
+	cuts = cuts[:min(len(cuts), max(1, routable/regionsPerCut))]
+	if len(cuts) >= floodCuts && cuts[floodCuts-1].full {
+		p.sealing.flooded = p.now
+	}
+	p.indexWave(cuts, &next, min(len(cuts), maxCarriers, 1+load/p.carries()))
+}
+
+// indexWave shares the remnants of the wave's compactions among its first few jobs.
+func (p *Planner) indexWave(cuts []*cut, next *view.View, carriers int) {
+	jobs, loads := make([]protocol.SealJob, len(cuts)), make([]int, len(cuts))
+	for _, done := range cuts[0].commits {
+		i := slices.Index(loads, slices.Min(loads[:carriers]))
+		jobs[i].Remnants, loads[i] = append(jobs[i].Remnants, done.remnant), loads[i]+p.remnantBytes(done)
+		if deltas := next.DeltasAfter(done.remnant.Base); len(deltas) > len(jobs[i].Deltas) {
+			jobs[i].Deltas = deltas
 		}
 	}
+	var earlier []string
+	for i, c := range cuts {
+		if jobs[i].Regions = next.Regions; len(jobs[i].Remnants) > 0 {
+			jobs[i].Earlier = earlier
+		}
+		p.indexCut(c, jobs[i], c.bytes+2*loads[i])
+		earlier = slices.Concat(earlier, c.seals)
+	}
+}
+
+// carries returns how many bytes of remnants one seal job should place.
+func (p *Planner) carries() int { return p.policy.sealBytes(p.collection.Schema.Dim) }
+
+// remnantBytes counts the rows that a compaction evicted, and those that came too late for it.
+func (p *Planner) remnantBytes(c *compaction) int {
+	return (c.remnant.Rows + p.view.Region(c.input.ID).Added - c.input.Added) * 4 * p.collection.Schema.Dim
+}
+
+// loading reports whether rows are arriving as fast as they can be taken.
+func (p *Planner) loading() bool {
+	return p.now.Sub(p.sealing.flooded) < floodSeals*p.policy.SealAge
+}
+
+// overfull reports whether some region is getting too large for a job to hold. A bulk
+// load then gets only the usual cuts, which slows it until compaction has caught up.
+func (p *Planner) overfull() bool {
+	return slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return r.Added*4*p.collection.Schema.Dim > maxOverfill })
 }
 
 // outrunsCompaction reports whether the next wave should wait until it can commit
@@ -87,20 +135,27 @@ func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 		},
 		done: func(_, reply any, err error) {
 			if err != nil {
-				p.sealAgain(c, "no index node could use the seal files", err)
+				// The wave's other jobs may have routed rows to regions whose remnants this one had.
+				p.sealAgain(p.sealing.cuts[0], "no index node could use the seal files", err)
 				return
 			}
-			c.sealed = new(reply.(protocol.Sealed))
+			c.sealed, c.indexed = new(reply.(protocol.Sealed)), p.now
 		},
 	}
-	c.indexing, c.errands = true, append(c.errands, e)
+	c.indexing, c.sent, c.errands = true, p.now, append(c.errands, e)
 	p.send(e)
 }
 
-// needsCut reports whether a compaction is waiting for a seal that is not coming.
+// needsCut reports whether compactions are waiting for more seals than are coming.
 func (p *Planner) needsCut() bool {
-	return slices.ContainsFunc(p.compactions.all, func(c *compaction) bool { return c.ready && c.cut == nil }) &&
-		!slices.ContainsFunc(p.sealing.cuts, func(c *cut) bool { return !c.indexing })
+	waiting, load := false, 0
+	for _, c := range p.compactions.all {
+		if c.ready && c.cut == nil {
+			waiting, load = true, load+p.remnantBytes(c)
+		}
+	}
+	coming := len(p.sealing.cuts) - len(p.sealing.wave())
+	return waiting && coming < maxCarriers && load >= coming*p.carries()
 }
 
 // commit swaps the inputs of the cut's compactions for their outputs. It gives
@@ -118,6 +173,16 @@ func admit(next *view.View, regions []view.Region) {
 		next.LastRegion++
 		r.ID = next.LastRegion
 		next.Regions = append(next.Regions, r)
+	}
+}
+
+// logWave says where a bulk load's time goes, as each of its views is published.
+func (p *Planner) logWave() {
+	if wave := p.sealing.wave(); len(wave) > 1 && wave[0].proposed {
+		indexed := slices.MaxFunc(wave, func(a, b *cut) int { return a.indexed.Compare(b.indexed) }).indexed
+		p.log.Info("published a wave", "cuts", len(wave), "waiting", len(p.sealing.cuts)-len(wave),
+			"commits", len(wave[0].commits), "compacting", len(p.compactions.all), "regions", len(p.view.Regions),
+			"lag", p.view.Number-p.view.Oldest, "index_ms", indexed.Sub(wave[0].sent).Milliseconds(), "load_ms", p.now.Sub(indexed).Milliseconds())
 	}
 }
 

@@ -51,7 +51,7 @@ func (p *Planner) move() {
 		return
 	}
 	moves := p.evacuate(p.layout(p.view.Regions).Moves(moveRegions * p.policy.regionRows()))
-	if m.stale = len(moves) > 0; !m.stale {
+	if m.stale = len(moves) > 0 || p.loading(); len(moves) == 0 {
 		m.notBefore = p.now.Add(reviewEvery)
 	}
 	if drops := slices.DeleteFunc(slices.Clone(moves), func(m placement.Move) bool { return m.To != "" }); len(drops) > 0 {
@@ -85,7 +85,8 @@ func (p *Planner) layout(regions []view.Region) *placement.Layout {
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
 		placed[i] = placeable(r, p.copiesFor(r, heat))
-		placed[i].Pinned = busy[r.ID]
+		// A bulk load rewrites every region soon, and a move would first read all its deltas.
+		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due
 	}
 	return placement.New(p.healthy(), placed)
 }

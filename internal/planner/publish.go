@@ -11,6 +11,7 @@ import (
 
 // secondCopyWait is how long a view that has one copy of everything waits for
 // the rest. Healthy nodes finish within it; a slow one costs each view no more.
+// A wave waits that long for each cut, since until all have it the logs cannot be trimmed.
 const secondCopyWait = 200 * time.Millisecond
 
 // publishing is the state of the step from one view to the next.
@@ -104,7 +105,7 @@ func (p *Planner) finalise() bool {
 	if s.covered.IsZero() {
 		s.covered = p.now
 	}
-	if waiting && !p.due(s.covered.Add(secondCopyWait)) {
+	if waiting && !p.due(s.covered.Add(secondCopyWait*time.Duration(max(1, len(p.sealing.wave()))))) {
 		return false
 	}
 	final := *next
@@ -152,6 +153,7 @@ func (p *Planner) withdraw(r view.Region) {
 func (p *Planner) published() {
 	s, prev, v := &p.publishing, p.view, p.publishing.final
 	p.view, s.last = v, p.now
+	p.logWave()
 	s.stamps = append(s.stamps[max(0, len(s.stamps)-recentViews):], v.Stamp)
 	same := func(a, b view.Region) bool { return a.ID == b.ID && slices.Equal(a.Owners, b.Owners) }
 	if v.Frontier != prev.Frontier || !slices.EqualFunc(v.Regions, prev.Regions, same) {

@@ -33,6 +33,7 @@ type region struct {
 	crowd     int                        // the greatest of those
 	heat      map[transport.Addr]float64 // probes a second on each owner
 	damaged   bool                       // an owner cannot load it from the store, but another may lend its rows
+	due       bool                       // for compaction, when that was last considered
 	notBefore time.Time                  // of another attempt to compact it
 }
 

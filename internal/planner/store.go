@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -40,6 +43,9 @@ type Collect struct {
 	// Idle says that Keep is the newest view and no work is in progress, so that
 	// Do should return ErrOrphans if it leaves any file that Keep does not name.
 	Idle bool
+	// AtOnce is how many files may be deleted at a time. It is for the caller of Do to
+	// raise, since any but one at a time is not repeatable.
+	AtOnce int
 }
 
 // ErrHeld means that Collect left the files alone, because a backup is reading them.
@@ -68,13 +74,8 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 			expired = append(expired, object.Name)
 		}
 	}
-	for _, file := range append(expired, keep.Condemns(files)...) {
-		if err := failpoint.Hit("collect"); err != nil {
-			return err
-		}
-		if err := store.Delete(ctx, file); err != nil {
-			return err
-		}
+	if err := w.delete(ctx, store, append(expired, keep.Condemns(files)...)); err != nil {
+		return err
 	}
 	if err := views.Prune(ctx, w.Keep); err != nil || !w.Idle {
 		return err
@@ -88,6 +89,20 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return ErrOrphans
 	}
 	return nil
+}
+
+func (w Collect) delete(ctx context.Context, store blob.Store, files []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(1, w.AtOnce))
+	for _, file := range files {
+		group.Go(func() error {
+			if err := cmp.Or(context.Cause(ctx), failpoint.Hit("collect")); err != nil {
+				return err
+			}
+			return store.Delete(ctx, file)
+		})
+	}
+	return group.Wait()
 }
 
 const (
@@ -127,7 +142,7 @@ func (p *Planner) collect() {
 		return
 	}
 	s.running = true
-	work := Collect{p.collection.ID, s.kept, p.now, s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
+	work := Collect{Collection: p.collection.ID, Keep: s.kept, Now: p.now, Idle: s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
 	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		if s.running = false; errors.Is(err, ErrOrphans) {
 			s.orphaned = work.Keep

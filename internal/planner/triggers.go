@@ -23,6 +23,9 @@ const (
 	// Rows added for each in the base. Growth is geometric, so however large a
 	// collection gets, each row is rewritten about twice on the way.
 	addedLow, addedHigh = 0.6, 1.2
+	// In a bulk load regions wait until they have gained this many times more, and split
+	// three or four ways. That halves the rewriting, while nobody needs good cells.
+	patienceWhenLoading = 2.5
 	// addedWhenQuiet is the share at which cells are redrawn once writes have
 	// stopped for quietSeals, as after a bulk load.
 	addedWhenQuiet, quietSeals = 0.3, 3
@@ -39,10 +42,12 @@ func (p *Planner) dueRegions() (due []view.Region, most float64) {
 	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
 	urgency := map[view.RegionID]float64{}
 	for _, r := range p.view.Regions {
-		if busy[r.ID] || !p.due(p.regions.of(r).notBefore) {
+		known := p.regions.of(r)
+		if busy[r.ID] || !p.due(known.notBefore) {
 			continue
 		}
-		if urgency[r.ID] = p.urgency(r, oldest); urgency[r.ID] >= 1 {
+		urgency[r.ID] = p.urgency(r, oldest)
+		if known.due = urgency[r.ID] >= 1; known.due {
 			due, most = append(due, r), max(most, urgency[r.ID])
 		}
 	}
@@ -60,6 +65,8 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 	switch quiet := p.now.Sub(p.sealing.written); {
 	case r.Base >= p.sealing.newest && quiet > settleSeals*p.policy.SealAge:
 		// It has gained only evicted rows. Hurrying could pass them round for ever.
+	case p.loading() && quiet <= quietSeals*p.policy.SealAge:
+		added *= patienceWhenLoading
 	case known.crowd >= crowdedCell*p.policy.cellRows():
 		added = addedWhenCrowded
 	case quiet > quietSeals*p.policy.SealAge:
@@ -85,6 +92,9 @@ func (p *Planner) oldestBase() (oldest hlc.Timestamp) {
 	allowance := p.policy.sealBytes(p.collection.Schema.Dim)
 	for _, r := range p.view.Regions {
 		allowance += r.Bytes
+	}
+	if p.loading() { // Most of what they hold is then in no base yet.
+		allowance *= 4
 	}
 	for _, d := range slices.Backward(p.view.Deltas) {
 		if allowance -= d.Bytes; allowance < 0 {

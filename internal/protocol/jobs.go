@@ -25,9 +25,11 @@ type SealJob struct {
 	Seals          []string      // one for each shard
 	Regions        []view.Region // of the next view: with compactions' outputs, not their inputs
 	// Remnants are the compactions' Compacted.Remnant, and Deltas reach from
-	// their bases to After.
+	// their bases to After, or towards it: Earlier are the seal files of the rest
+	// of the way, whose deltas are still being made and add nothing to a remnant.
 	Remnants []view.Region
 	Deltas   []view.Delta
+	Earlier  []string
 }
 
 // Sealed is what a SealJob adds to the view.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -25,6 +26,7 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer v.unpin()
+	f.views.extend(v, time.Now())
 	page, err := v.Page(ask.Region, ask.Cursor)
 	if err != nil {
 		f.noteFailure(err)

@@ -86,6 +86,16 @@ func (s *views) install(v *view.View, snapshot *sealed.Snapshot) {
 	s.byStamp[v.Stamp] = &servedView{Snapshot: snapshot, number: v.Number, stamp: v.Stamp}
 }
 
+// extend gives a view that is about to expire its grace again. A compaction that
+// lost its view between two pages would have to replay every delta instead.
+func (s *views) extend(v *servedView, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !v.expires.IsZero() {
+		v.expires = now.Add(grace)
+	}
+}
+
 func (s *views) retire(v *servedView) {
 	delete(s.byStamp, v.stamp)
 	s.retired = append(s.retired, v)

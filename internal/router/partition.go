@@ -83,8 +83,11 @@ func (p *partitioner) lloyd(rows []int32, k int, warm matrix) [][]int32 {
 		return [][]int32{rows}
 	}
 	m, rounds := newKMeans(p.points, rows), coldRounds
-	if old := warm.len(); 2*old >= k && old <= 2*k {
+	if old := warm.len(); 8*old >= k && old <= 2*k {
 		m.centres, rounds = matrix{warm.width, slices.Clone(warm.data)}, warmRounds
+		if 2*old < k {
+			rounds += 2 // each may double the centres
+		}
 	} else {
 		m.seed(k, p.random)
 	}

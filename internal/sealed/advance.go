@@ -3,6 +3,10 @@ package sealed
 import (
 	"context"
 	"errors"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -12,7 +16,10 @@ import (
 
 // deltasAtOnce are fetched together. Each takes several requests in a row, and a
 // bulk load's view adds several, while a region that is loaded cold needs hundreds.
-const deltasAtOnce = 4
+const deltasAtOnce = 8
+
+// sectionsPerCore is the fewest sections that are worth another goroutine.
+const sectionsPerCore = 2
 
 // Advance applies to the regions whichever of v's deltas they lack. The view must
 // be the one whose frontier is published, or have a higher number than that one.
@@ -128,12 +135,8 @@ func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, pu
 			a.step()
 		}
 	}
-	for i := range share.Sections {
-		if r := c.byID[share.Sections[i].Region]; r != nil {
-			if err := c.add(ctx, a, r, &share.Sections[i].Block, published); err != nil {
-				return err
-			}
-		}
+	if err := c.addAll(ctx, a, share.Sections, published); err != nil {
+		return err
 	}
 	for _, r := range c.bySlot {
 		if r != nil && r.draft != nil {
@@ -141,6 +144,28 @@ func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, pu
 		}
 	}
 	return nil
+}
+
+// addAll gives each region its section, on all the cores unless searches want them.
+func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Section, published hlc.Timestamp) error {
+	var taken atomic.Int64
+	work := func(a *appender) error {
+		for i := int(taken.Add(1)); i <= len(sections); i = int(taken.Add(1)) {
+			if r := c.byID[sections[i-1].Region]; r != nil {
+				if err := c.add(ctx, a, r, &sections[i-1].Block, published); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	var helpers errgroup.Group
+	if host := c.shelf.host; !host.searched() {
+		for range min(runtime.GOMAXPROCS(0), len(sections)/sectionsPerCore) - 1 {
+			helpers.Go(func() error { return work(&appender{pacer: host.newPacer()}) })
+		}
+	}
+	return errors.Join(work(a), helpers.Wait())
 }
 
 // kill hides the key's rows in every region that has yet to see the change.
@@ -169,8 +194,8 @@ func (c *climb) add(ctx context.Context, a *appender, r *climber, section *segme
 }
 
 func (c *climb) has(r *climber, key schema.Key) bool {
-	c.places = c.shelf.keys.find(key, c.places[:0])
-	for _, p := range c.places {
+	var few [4]place
+	for _, p := range c.shelf.keys.find(key, few[:0]) {
 		if p.slot() == r.slot && r.draft.holds(p.row(), key) {
 			return true
 		}

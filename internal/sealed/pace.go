@@ -27,6 +27,8 @@ func (h *Host) noteSearch() {
 	}
 }
 
+func (h *Host) searched() bool { return seconds()-h.lastSearch.Load() < quietAfter }
+
 // pacer cuts one goroutine's long work into slices.
 type pacer struct {
 	host  *Host
@@ -55,7 +57,7 @@ func (p *pacer) pause() {
 	if now.Before(p.until) {
 		return
 	}
-	if seconds()-p.host.lastSearch.Load() < quietAfter {
+	if p.host.searched() {
 		time.Sleep(workPause)
 	}
 	slept := time.Since(now)

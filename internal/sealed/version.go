@@ -19,8 +19,8 @@ type version struct {
 }
 
 // maxTentative covers a rival or two, and news of publication that is a few views late,
-// when each view adds several deltas.
-const maxTentative = 32
+// when each view adds two dozen deltas.
+const maxTentative = 96
 
 // next returns a draft of the version after a delta.
 func (v *version) next(delta view.Delta) *version {

@@ -29,11 +29,11 @@ func WriteSeal(ctx context.Context, store blob.Store, name string, changes []*gr
 		dim = len(row.Vector)
 		size += 4*dim + 2*len(row.Key.Str) + len(row.Attrs) + 24
 	}
-	b := newBuilder(sealFile, 1, size)
+	b := newBuilder(sealFile, 2, size)
+	b.add(changedLabel, func(w *codec.Writer) { encodeChanged(w, changed) })
 	b.add(0, func(w *codec.Writer) {
 		encodeRows(w, len(rows), dim, func(i int) schema.Row { return rows[i] })
 		schema.EncodeTags(w, tags)
-		encodeChanged(w, changed)
 	})
 	return b.put(ctx, store, name)
 }
@@ -75,13 +75,32 @@ func netEffect(changes []*growing.Change) (changed []Changed, rows []schema.Row,
 
 // ReadSeal reads what WriteSeal stored.
 func ReadSeal(ctx context.Context, store blob.Store, name string) (*Seal, error) {
+	return readSeal(ctx, store, name, true)
+}
+
+// ReadSealKeys reads a seal file's Changed, and none of its rows.
+func ReadSealKeys(ctx context.Context, store blob.Store, name string) (*Seal, error) {
+	return readSeal(ctx, store, name, false)
+}
+
+func readSeal(ctx context.Context, store blob.Store, name string, withRows bool) (*Seal, error) {
 	f, err := open(ctx, store, name, sealFile)
 	if err != nil {
 		return nil, err
 	}
-	var seal *Seal
-	err = f.read(ctx, f.parts[:1], func(_ part, r *codec.Reader) error {
-		seal = decodeSeal(r)
+	if len(f.parts) != 2 || f.parts[0].label != changedLabel {
+		return nil, f.damaged("it is not a list of keys and then their rows")
+	}
+	if !withRows {
+		f.parts = f.parts[:1]
+	}
+	seal := &Seal{}
+	err = f.read(ctx, f.parts, func(p part, r *codec.Reader) error {
+		if p.label == changedLabel {
+			seal.Changed = decodeChanged(r)
+		} else {
+			seal.decodeRows(r)
+		}
 		return f.finish(r)
 	})
 	if err != nil {
@@ -90,10 +109,8 @@ func ReadSeal(ctx context.Context, store blob.Store, name string) (*Seal, error)
 	return seal, nil
 }
 
-func decodeSeal(r *codec.Reader) *Seal {
-	seal := &Seal{Rows: decodeRows(r), Tags: schema.DecodeTags(r), Changed: decodeChanged(r)}
-	if len(seal.Tags) != seal.Rows.Len() {
+func (s *Seal) decodeRows(r *codec.Reader) {
+	if s.Rows, s.Tags = decodeRows(r), schema.DecodeTags(r); len(s.Tags) != s.Rows.Len() {
 		r.Fail("the tags do not match the rows")
 	}
-	return seal
 }

@@ -166,7 +166,7 @@ func FuzzParts(f *testing.F) {
 	b.encode(&w, b.byCell())
 	f.Add(w.Buf)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decodeSeal(codec.NewReader(data))
+		new(Seal).decodeRows(codec.NewReader(data))
 		decodeChanged(codec.NewReader(data))
 		b := decodeBlock(codec.NewReader(data))
 		for i := range b.Len() {

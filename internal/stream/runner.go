@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,14 +20,20 @@ import (
 )
 
 const (
-	// maxBacklog is how much of a shard may be unsealed before inserts are refused:
-	// half a million rows of 128 dimensions, which the log holds a second time.
-	maxBacklog = 256 << 20
+	// How much of a shard may be unsealed before inserts are refused lies between these.
+	// The least is half a million rows of 128 dimensions, which the log holds a second time.
+	leastBacklog, mostBacklog = 256 << 20, 1 << 30
 	// maxInbox bounds the messages that wait for a replica. More are dropped.
 	maxInbox = 128 << 20
 	// reopenEvery is the pause between attempts to open a log.
 	reopenEvery = 250 * time.Millisecond
 )
+
+// maxBacklog shares a gigabyte for each core, up to four, among a collection's shards.
+// A bulk load moves at most half of their sum with each view.
+func maxBacklog(shards int) int {
+	return min(max(leastBacklog, min(runtime.GOMAXPROCS(0), 4)<<30/shards), mostBacklog)
+}
 
 // event is something for a replica to do, on its own goroutine.
 type event func(*shard.Replica, shard.Now)
@@ -36,6 +43,7 @@ type runner struct {
 	server     *Server
 	id         catalog.ShardID
 	collection string
+	backlog    int // the most bytes that may be unsealed
 	name       string
 	log        *slog.Logger
 	wake       wait.Signal
@@ -69,6 +77,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
+		backlog: maxBacklog(len(c.Shards)),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
@@ -114,7 +123,7 @@ func (r *runner) now() shard.Now {
 
 func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	replica := shard.New(shard.Config{
-		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.Net.Send, MaxBacklog: maxBacklog, Observer: r,
+		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.Net.Send, MaxBacklog: r.backlog, Observer: r,
 	}, r.now())
 
 	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.
