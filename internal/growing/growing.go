@@ -34,7 +34,7 @@ func (c *Change) Decode(r *codec.Reader) {
 	c.Write.Decode(r)
 }
 
-// Segment is a growing segment. It has one writer and any number of readers.
+// Segment is a growing segment. One goroutine adds to it, and any may read or trim it.
 type Segment struct {
 	retagged retagged
 

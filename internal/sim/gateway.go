@@ -63,7 +63,9 @@ func (g *gatewayNode) learn() {
 	if len(g.pinned) > 0 {
 		floor = min(floor, g.pinned[0].Frontier)
 	}
-	g.machine.Trim(floor)
+	for _, mirror := range g.machine.Mirrors() {
+		mirror.Trim(floor)
+	}
 }
 
 func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []byte) {

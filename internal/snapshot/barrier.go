@@ -87,9 +87,7 @@ func (m *Machine) advance(now time.Duration) {
 		}
 		h.shards = old.shards
 	} else {
-		for _, l := range m.links {
-			h.shards = append(h.shards, l.mirror)
-		}
+		h.shards = m.Mirrors()
 	}
 	published := h
 	m.horizon.Store(&published)

@@ -92,8 +92,14 @@ func (f *Follower) SetMembers(shards []catalog.Shard) {
 }
 
 // Trim forgets the writes at or below floor, which a published view must hold.
+// At full load that takes tens of milliseconds, so it holds up no feed or write.
 func (f *Follower) Trim(floor hlc.Timestamp) {
-	f.do(func(m *Machine, _ time.Duration) { m.Trim(floor) })
+	f.mu.Lock()
+	mirrors := f.machine.Mirrors()
+	f.mu.Unlock()
+	for _, mirror := range mirrors {
+		mirror.Trim(floor)
+	}
 }
 
 // Ready reports whether a bounded query would be answered without waiting.

@@ -71,11 +71,14 @@ func (m *Machine) SetMembers(shards []catalog.Shard) {
 	}
 }
 
-// Trim forgets the writes at or below floor, which a published view must hold.
-func (m *Machine) Trim(floor hlc.Timestamp) {
-	for _, l := range m.links {
-		l.mirror.Trim(floor)
+// Mirrors returns each shard's mirror. The owner may trim them, from any
+// goroutine, as far as the frontier of a published view.
+func (m *Machine) Mirrors() []*growing.Segment {
+	mirrors := make([]*growing.Segment, len(m.links))
+	for i, l := range m.links {
+		mirrors[i] = l.mirror
 	}
+	return mirrors
 }
 
 // Feed applies a piece of a shard's feed.
