@@ -36,7 +36,8 @@ type heldView struct {
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
 	regions, routed, strays []part
-	grown                   []atomic.Pointer[growing.Cells] // by shard; made by the first search
+	grown                   []atomic.Pointer[growing.Cells] // by shard; made ahead, or by the first search
+	searched                atomic.Bool                     // by cell
 	readers                 atomic.Int32
 }
 
@@ -66,7 +67,11 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	if err != nil {
 		return err
 	}
-	held = append([]*heldView{c.hold(v, def, cells)}, held...)
+	next := c.hold(v, def, cells)
+	if len(held) > 0 && held[0].searched.Load() {
+		next.fileAhead(held[0])
+	}
+	held = append([]*heldView{next}, held...)
 	c.held.Store(&held)
 	return nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/router"
@@ -59,6 +60,9 @@ func (v *heldView) Retag(hint schema.Tag, vec []float32) schema.Tag {
 
 // filed returns the rows of shard i's mirror, filed under this view's cells.
 func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
+	if !v.searched.Load() { // a store would have every search fight over the cache line
+		v.searched.Store(true)
+	}
 	cells := v.grown[i].Load()
 	if cells == nil || cells.Segment() != mirror {
 		old := cells
@@ -67,6 +71,19 @@ func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
 		}
 	}
 	return cells
+}
+
+// fileAhead files the growing rows that a search of the last view had to, before
+// any search can see this one. Rows whose regions were rewritten are routed again,
+// and every search would otherwise wait for that: up to half a second, each view.
+func (v *heldView) fileAhead(last *heldView) {
+	var shards sync.WaitGroup
+	for i := range v.grown {
+		if cells := last.grown[i].Load(); cells != nil {
+			shards.Go(func() { v.grown[i].Store(cells.Next(v.Frontier, v)) })
+		}
+	}
+	shards.Wait()
 }
 
 // parts groups probes by region, and adds the regions that no probe can name.

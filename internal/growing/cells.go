@@ -53,6 +53,15 @@ func NewCells(s *Segment, frontier hlc.Timestamp, tagger Tagger) *Cells {
 	return &Cells{segment: s, frontier: frontier, tagger: tagger, through: frontier, rows: make([]filed, 1)}
 }
 
+// Next returns an index of the same segment for a later view, with the rows so far
+// filed, so that the first searches of that view need not wait while they are.
+func (x *Cells) Next(frontier hlc.Timestamp, tagger Tagger) *Cells {
+	next := NewCells(x.segment, frontier, tagger)
+	next.catchUp(frontier)
+	next.catchUp(frontier) // what came meanwhile
+	return next
+}
+
 // Segment returns the segment that x indexes.
 func (x *Cells) Segment() *Segment { return x.segment }
 

@@ -165,3 +165,17 @@ func TestARowIsRoutedOncePerRewriteOfItsRegion(t *testing.T) {
 		t.Errorf("%d rows were routed %d times", rows, routed)
 	}
 }
+
+func TestTheNextViewsRowsAreFiledBeforeAnySearch(t *testing.T) {
+	rng, s, rows := rand.New(rand.NewPCG(4, 4)), New(0), 0
+	for now := hlc.Timestamp(1); now <= 50; now++ {
+		c := randomChange(rng, now)
+		if s.Append(c); now > 10 {
+			rows += c.Rows.Len()
+		}
+	}
+	routed := 0
+	if NewCells(s, 0, oneRegion{7, &routed}).Next(10, oneRegion{8, &routed}); routed != rows {
+		t.Errorf("%d of the %d rows above the frontier were filed", routed, rows)
+	}
+}
