@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -38,10 +40,16 @@ type peers struct {
 	lastReply atomic.Int64 // from any of them
 }
 
-func (ps *peers) heard(p *peer) {
-	now := elapsed()
-	p.lastReply.Store(now)
-	ps.lastReply.Store(now)
+// ended notes how a call to p ended.
+func (ps *peers) ended(p *peer, err error) {
+	switch p.inFlight.Add(-1); {
+	case err == nil || errors.Is(err, failure.Overloaded):
+		now := elapsed()
+		p.lastReply.Store(now)
+		ps.lastReply.Store(now)
+	case !errors.Is(err, failure.Invalid):
+		p.suspect()
+	}
 }
 
 func (ps *peers) resolve(addrs []transport.Addr) []*peer {

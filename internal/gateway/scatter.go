@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -11,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // pace says how long a kind of read may reasonably take on one node.
@@ -47,6 +49,13 @@ type leg struct {
 	done    bool
 }
 
+// cancel ends the call to the node first asked, if it is still out.
+func (l *leg) cancel() {
+	if l.call.Cancel() {
+		l.peer.inFlight.Add(-1)
+	}
+}
+
 // outcome ends one attempt at a leg, with a node's reply or its stand-ins' results.
 type outcome struct {
 	leg     int
@@ -54,6 +63,26 @@ type outcome struct {
 	reply   []byte
 	results []read.Result
 	err     error
+}
+
+// inbox collects a flight's outcomes. It wakes the flight only when that may be
+// able to finish, or has a failure to act on: a wake-up costs more than a reply.
+type inbox struct {
+	outcomes chan outcome // with room for every attempt, so that no sender blocks
+	lacking  atomic.Int32 // the fewest outcomes that could finish the flight
+	wake     wait.Signal
+}
+
+func newInbox(legs int) *inbox {
+	in := &inbox{outcomes: make(chan outcome, 2*legs), wake: wait.NewSignal()}
+	in.lacking.Store(int32(legs))
+	return in
+}
+
+func (in *inbox) put(o outcome) {
+	if in.outcomes <- o; in.lacking.Add(-1) <= 0 || o.err != nil {
+		in.wake.Raise()
+	}
 }
 
 var errNoOwner = failure.NotServed.Errorf("no replica is left to ask")
@@ -64,7 +93,10 @@ func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.
 	if !ok {
 		return nil, errNoOwner
 	}
-	f := flight{scatter: s, avoid: avoid, start: elapsed(), outcomes: make(chan outcome, 2*len(shares))}
+	if len(shares) == 0 {
+		return nil, nil
+	}
+	f := flight{scatter: s, avoid: avoid, start: elapsed(), inbox: newInbox(len(shares))}
 	defer f.abandon()
 	f.send(shares)
 	return f.gather(ctx)
@@ -73,11 +105,11 @@ func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.
 // flight is one ask under way.
 type flight struct {
 	*scatter
-	avoid    []*peer
-	start    int64
-	legs     []leg
-	outcomes chan outcome // with room for every attempt, so that no sender blocks
-	stops    []context.CancelFunc
+	avoid []*peer
+	start int64
+	legs  []leg
+	inbox *inbox
+	stops []context.CancelFunc
 }
 
 func (f *flight) send(shares []share) {
@@ -85,13 +117,15 @@ func (f *flight) send(shares []share) {
 	f.g.metrics.calls.Add(float64(len(shares)))
 	f.legs = make([]leg, len(shares))
 	w := codec.Writer{Buf: make([]byte, 0, 1024)}
-	outcomes := f.outcomes
+	inbox, peers := f.inbox, &f.g.peers
 	for i, share := range shares {
 		w.Buf = w.Buf[:0]
 		f.encode(&w, share.parts)
-		share.peer.inFlight.Add(1)
-		call := f.g.Net.Go(share.peer.addr, f.pace.lane, protocol.KindReadSealed, w.Buf, func(reply []byte, err error) {
-			outcomes <- outcome{leg: i, direct: true, reply: reply, err: err}
+		peer := share.peer
+		peer.inFlight.Add(1)
+		call := f.g.Net.Go(peer.addr, f.pace.lane, protocol.KindReadSealed, w.Buf, func(reply []byte, err error) {
+			peers.ended(peer, err)
+			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
 		})
 		f.legs[i] = leg{share: share, call: call, waiting: 1}
 	}
@@ -101,30 +135,37 @@ func (f *flight) gather(ctx context.Context) ([]read.Result, error) {
 	results := make([]read.Result, 0, len(f.legs)+1)
 	ticker := time.NewTicker(f.pace.hedge)
 	defer ticker.Stop()
-	for left := len(f.legs); left > 0; {
+	for left := len(f.legs); ; {
+		late := false
 		select {
-		case o := <-f.outcomes:
-			l := &f.legs[o.leg]
-			if l.done {
+		case <-f.inbox.wake:
+		case <-ticker.C:
+			late = true
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		for len(f.inbox.outcomes) > 0 {
+			o := <-f.inbox.outcomes
+			if f.legs[o.leg].done {
 				continue
 			}
 			var err error
 			if results, err = f.settle(ctx, o, results); err != nil {
 				return nil, err
 			}
-			if l.done {
-				l.peer.inFlight.Add(-1)
+			if f.legs[o.leg].done {
 				left--
 			}
-		case <-ticker.C:
+		}
+		if left == 0 {
+			return results, nil
+		}
+		if late {
 			if err := f.chase(ctx); err != nil {
 				return nil, err
 			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
-	return results, nil
 }
 
 // settle adds an attempt's results, or turns to the stand-ins if it failed. It
@@ -134,19 +175,14 @@ func (f *flight) settle(ctx context.Context, o outcome, results []read.Result) (
 	l.waiting--
 	switch {
 	case o.err == nil && o.direct:
-		f.g.peers.heard(l.peer)
 		l.done, results = true, append(results, read.Result{})
 		return results, codec.Unmarshal(o.reply, &results[len(results)-1])
 	case o.err == nil:
-		l.call.Cancel()
+		l.cancel()
 		l.done = true
 		return append(results, o.results...), nil
 	case errors.Is(o.err, failure.Invalid):
 		return nil, o.err
-	case o.direct && errors.Is(o.err, failure.Overloaded):
-		f.g.peers.heard(l.peer)
-	case o.direct:
-		l.peer.suspect()
 	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
 		return results, nil
@@ -185,7 +221,7 @@ func (f *flight) chase(ctx context.Context) error {
 func (f *flight) hedge(ctx context.Context, i int) bool {
 	l := &f.legs[i]
 	l.hedged = true
-	s, parts, outcomes, avoid := f.scatter, l.parts, f.outcomes, append(slices.Clip(f.avoid), l.peer)
+	s, parts, inbox, avoid := f.scatter, l.parts, f.inbox, append(slices.Clip(f.avoid), l.peer)
 	if _, ok := cover(parts, avoid); !ok {
 		return false
 	}
@@ -195,17 +231,16 @@ func (f *flight) hedge(ctx context.Context, i int) bool {
 	l.waiting++
 	go func() {
 		results, err := s.ask(ctx, parts, avoid)
-		outcomes <- outcome{leg: i, results: results, err: err}
+		inbox.put(outcome{leg: i, results: results, err: err})
 	}()
 	return true
 }
 
 // abandon ends whatever attempts are still out.
 func (f *flight) abandon() {
-	for _, l := range f.legs {
-		if !l.done {
-			l.call.Cancel()
-			l.peer.inFlight.Add(-1)
+	for i := range f.legs {
+		if l := &f.legs[i]; !l.done {
+			l.cancel()
 		}
 	}
 	for _, stop := range f.stops {

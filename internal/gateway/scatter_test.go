@@ -89,3 +89,17 @@ func TestAPartWithNoOwnerLeftFailsTheRead(t *testing.T) {
 		t.Errorf("two nodes are silent: got %v", err)
 	}
 }
+
+func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
+	in := newInbox(3)
+	if in.put(outcome{}); len(in.wake) != 0 {
+		t.Error("woken with two legs still out")
+	}
+	if in.put(outcome{err: failure.NotServed}); len(in.wake) == 0 {
+		t.Fatal("not woken by a failure")
+	}
+	<-in.wake
+	if in.put(outcome{}); len(in.wake) == 0 {
+		t.Error("not woken by the last leg")
+	}
+}

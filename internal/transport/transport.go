@@ -136,12 +136,9 @@ type Pending struct {
 	call uint64
 }
 
-// Cancel forgets the call. It does nothing if the call has ended.
-func (p Pending) Cancel() {
-	if p.conn != nil {
-		p.conn.take(p.call)
-	}
-}
+// Cancel forgets the call, unless it has ended. It reports whether it did, in
+// which case the call's callback never runs.
+func (p Pending) Cancel() bool { return p.conn != nil && p.conn.take(p.call) != nil }
 
 // Call makes a call and waits for its reply, or for the end of ctx.
 func (n *Network) Call(ctx context.Context, to Addr, lane Lane, kind Kind, body []byte) ([]byte, error) {
