@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,44 +18,85 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// A view grows with the rows, and so does the number of query nodes. If each read
-// every view, and polled for it, the object store's load would grow with the
-// square. So the meta nodes, which follow the store anyway, hand each its share.
+// If each query node read every view, and polled for it, the object store's load would
+// grow with rows times nodes. So the meta nodes, which follow the store anyway, hand
+// each its share.
 
 const (
-	// sharePatience is how long a query node waits for a meta node before it reads
-	// the store itself. The meta node waits half as long for a view to reach it.
-	sharePatience = time.Second
+	// sharePatience is how long a query node waits for one meta node. The meta node
+	// waits half as long for a view to reach it.
+	sharePatience = 2 * time.Second
+	// joinPatience is how long a new query node waits to hear of a meta node, and then
+	// for its first share, which is large. Hundreds may be starting together.
+	joinPatience = 6 * time.Second
 	// maxShareCalls is room for every query node of a large cluster at once.
 	maxShareCalls = 4096
+	// keptViews is how far behind a query node may be and still get only a difference.
+	keptViews = 8
 )
 
 // ServeShares answers the nodes that AskShares.
 func (s *State) ServeShares(net *transport.Network) {
-	protocol.Answer(net, protocol.KindNews, maxShareCalls, s.news)
+	d := &dealer{state: s, decks: map[catalog.ID]*deck{}}
+	protocol.Answer(net, protocol.KindNews, maxShareCalls, d.news)
 }
 
-func (s *State) news(ctx context.Context, ask protocol.AskNews) (protocol.News, error) {
+// dealer hands out shares. It works on each view once, however many nodes ask.
+type dealer struct {
+	state *State
+	mu    sync.Mutex // guards decks, and all in them
+	decks map[catalog.ID]*deck
+}
+
+// deck is one collection's newest view, ready to be dealt.
+type deck struct {
+	views   []*view.View // the last few that were dealt, newest first
+	shares  map[transport.Addr][]view.Region
+	patches map[view.Number]*view.Patch // by where they start
+}
+
+func (d *dealer) news(ctx context.Context, ask protocol.AskNews) (protocol.News, error) {
 	ctx, cancel := context.WithTimeout(ctx, sharePatience/2)
 	defer cancel()
-	k := s.known.Load()
-	for ; !k.reaches(ask.Heard); k = s.known.Load() {
+	for k := d.state.known.Load(); !k.reaches(ask.Heard); k = d.state.known.Load() {
 		select {
 		case <-k.replaced:
 		case <-ctx.Done():
 			return protocol.News{}, failure.Unavailable.Errorf("this node has not read those views yet")
 		}
 	}
-	if time.Since(*s.lastRead.Load()) > staleAfter {
+	if time.Since(*d.state.lastRead.Load()) > staleAfter {
 		return protocol.News{}, failure.Unavailable.Errorf("this node cannot follow the object store")
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	k := d.state.known.Load()
+	maps.DeleteFunc(d.decks, func(id catalog.ID, _ *deck) bool { return k.views[id] == nil })
 	news := protocol.News{Catalog: k.catalog.Version}
 	for id, v := range k.views {
 		if have, ok := ask.Have[id]; !ok || have < v.Number {
-			news.Shares = append(news.Shares, shareOf(v, ask.Owner))
+			d.decks[id] = cmp.Or(d.decks[id], &deck{})
+			news.Shares = append(news.Shares, d.decks[id].deal(v, have, ask.Owner))
 		}
 	}
 	return news, nil
+}
+
+func (d *deck) deal(v *view.View, have view.Number, owner transport.Addr) protocol.Share {
+	if len(d.views) == 0 || d.views[0] != v {
+		d.views = slices.Insert(d.views[:min(len(d.views), keptViews)], 0, v)
+		d.shares, d.patches = view.Shares(v.Regions), map[view.Number]*view.Patch{}
+	}
+	old := &view.View{}
+	if i := slices.IndexFunc(d.views, func(v *view.View) bool { return v.Number == have }); i >= 0 {
+		old = d.views[i]
+	}
+	if d.patches[old.Number] == nil {
+		d.patches[old.Number] = view.Diff(old, v)
+	}
+	share := protocol.Share{View: *v, Since: old.Number, Patch: d.patches[old.Number]}
+	share.View.Regions, share.View.Deltas = d.shares[owner], nil
+	return share
 }
 
 func (k *known) reaches(wanted map[catalog.ID]view.Number) bool {
@@ -64,45 +108,44 @@ func (k *known) reaches(wanted map[catalog.ID]view.Number) bool {
 	return true
 }
 
-// shareOf returns v with other nodes' regions cut down to their names. Those must
-// stay: a node may be loading one that is about to move to it, and takes a region
-// that the published view does not name to have no sections in the deltas.
-func shareOf(v *view.View, owner transport.Addr) *view.View {
-	share := *v
-	share.Regions = slices.Clone(v.Regions)
-	for i, r := range v.Regions {
-		if !slices.Contains(r.Owners, owner) {
-			share.Regions[i] = view.Region{ID: r.ID, File: r.File}
-		}
-	}
-	return &share
+// asker is a query node's way to the meta nodes. It belongs to State.Run.
+type asker struct {
+	net     *transport.Network
+	members func() []meta.Member
+	turn    uint64 // stays with one node until it fails
+	born    time.Time
 }
 
-// AskShares has s follow the meta nodes, and the store only when they fail. Its
+// AskShares has s follow the meta nodes, and the store only when they all fail. Its
 // views may then describe only this node's regions. It must be called before Run.
 func (s *State) AskShares(net *transport.Network, members func() []meta.Member) {
-	turn := xxhash.Sum64String(string(net.Self())) // stays with one node until it fails
-	s.askNews = func(ctx context.Context, ask protocol.AskNews) (news protocol.News, err error) {
-		var servers []transport.Addr
-		for _, m := range members() {
-			if m.Alive && m.Has(Meta) {
-				servers = append(servers, m.Addr)
-			}
-		}
-		if len(servers) == 0 {
-			return news, failure.Unavailable.Errorf("no meta node is known")
-		}
-		ask.Owner = net.Self()
-		if news, err = protocol.Ask[protocol.News](ctx, net, servers[turn%uint64(len(servers))], protocol.KindNews, ask); err != nil {
-			turn++
-		}
-		return news, err
+	s.asker = &asker{net, members, xxhash.Sum64String(string(net.Self())), time.Now()}
+}
+
+// ask tries each meta node in turn.
+func (a *asker) ask(ctx context.Context, ask protocol.AskNews) (news protocol.News, err error) {
+	servers := slices.DeleteFunc(slices.Clone(a.members()), func(m meta.Member) bool { return !m.Alive || !m.Has(Meta) })
+	if len(servers) == 0 && time.Since(a.born) > joinPatience {
+		return news, failure.Unavailable.Errorf("no meta node is known")
 	}
+	patience := sharePatience
+	if ask.Owner = a.net.Self(); len(ask.Have) < len(ask.Heard) {
+		patience = joinPatience
+	}
+	for range servers {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		news, err = protocol.Ask[protocol.News](ctx, a.net, servers[a.turn%uint64(len(servers))].Addr, protocol.KindNews, ask)
+		if cancel(); err == nil {
+			break
+		}
+		a.turn++
+	}
+	return news, err
 }
 
 // WholeView is View with every region, even on a node that follows only its share.
 func (s *State) WholeView(ctx context.Context, id catalog.ID) *view.View {
-	if s.askNews == nil {
+	if s.asker == nil {
 		return s.View(id)
 	}
 	v, _ := view.Latest(ctx, s.store, id) // nil, as from View, if it is not known
@@ -111,11 +154,9 @@ func (s *State) WholeView(ctx context.Context, id catalog.ID) *view.View {
 
 // readShares does read's work through a meta node, and reports whether it could.
 func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
-	if s.askNews == nil {
+	if s.asker == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, sharePatience)
-	defer cancel()
 	k := s.known.Load()
 	ask := protocol.AskNews{Have: map[catalog.ID]view.Number{}, Heard: map[catalog.ID]view.Number{}}
 	for _, c := range k.catalog.Collections {
@@ -124,13 +165,19 @@ func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
 			ask.Have[c.ID] = v.Number
 		}
 	}
-	news, err := s.askNews(ctx, ask)
+	news, err := s.asker.ask(ctx, ask)
 	if err == nil && max(news.Catalog, heard[catalogTopic]) > k.catalog.Version {
+		ctx, cancel := context.WithTimeout(ctx, storePatience)
+		defer cancel()
 		err = s.Refresh(ctx)
 	}
-	for _, v := range news.Shares {
-		if v != nil { // the meta node validated the whole
-			s.learnView(ctx, v)
+	for _, share := range news.Shares { // the meta node validated the whole views
+		old := &view.View{}
+		if share.Since != 0 {
+			old = k.views[share.View.Collection]
+		}
+		if old != nil && old.Number == share.Since && share.Patch != nil {
+			s.learnView(ctx, share.Patch.Apply(old, share.View))
 		}
 	}
 	return err == nil

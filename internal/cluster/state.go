@@ -12,7 +12,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -45,8 +44,8 @@ type State struct {
 	log      *slog.Logger
 	wake     wait.Signal
 	known    atomic.Pointer[known]
-	lastRead atomic.Pointer[time.Time]                                      // when all of the store's news was last read
-	askNews  func(context.Context, protocol.AskNews) (protocol.News, error) // or nil
+	lastRead atomic.Pointer[time.Time] // when all of the store's news was last read
+	asker    *asker                    // or nil
 
 	mu          sync.Mutex // serialises changes to known, and the subscribers' calls
 	subscribers []func(context.Context)

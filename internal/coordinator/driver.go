@@ -31,8 +31,9 @@ type driver struct {
 	metrics    *metrics
 	log        *slog.Logger
 
-	changed wait.Signal // the collection's definition or newest view may have changed
-	upkeeps chan upkeep
+	changed  wait.Signal // the collection's definition or newest view may have changed
+	upkeeps  chan upkeep
+	couriers couriers // the driver's goroutine's own
 }
 
 type upkeep struct {
@@ -95,6 +96,9 @@ func (d *driver) drive(p *planner.Planner) {
 		for _, call := range actions.Start {
 			callCtx, cancel := context.WithTimeout(ctx, call.Timeout)
 			open[call.ID] = cancel
+			if call.Kind == protocol.KindPrepare {
+				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: d.couriers.of(call.To)}
+			}
 			calls.Go(func() {
 				reply, err := d.perform(callCtx, call)
 				select {
@@ -138,7 +142,9 @@ func (d *driver) drive(p *planner.Planner) {
 // brief tells p how the cluster stands, and returns notice of new members.
 func (d *driver) brief(p *planner.Planner) <-chan struct{} {
 	changed := d.node.Meta.Changed()
-	p.SetMembers(d.node.Meta.Members())
+	members := d.node.Meta.Members()
+	p.SetMembers(members)
+	d.couriers = chooseCouriers(members, d.policy)
 	p.SetDrained(d.node.State.Catalog().Drained)
 	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
 		p.SetCollection(c)

@@ -16,24 +16,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// borrowAbove is how many times its own size a region's deltas must weigh before
-// its rows are borrowed. Replaying reads every key that the whole collection has
-// changed, so it costs each region in proportion to the number of regions. At
-// this ratio those keys weigh as much as the region, which one of the usual size reaches
-// at a few million rows. Otherwise the files are preferred, as a check on the query nodes.
-const borrowAbove = 32
-
 // Lender fetches a page of rows from a query node.
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
 
 // holding returns what a region holds in a view: by asking its owners, who have
 // applied the deltas already, if that is much cheaper or a file is damaged.
 func (w *Worker) holding(ctx context.Context, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
-	deltaBytes := 0
-	for _, d := range v.DeltasAfter(r.Base) {
-		deltaBytes += d.Bytes
-	}
-	if w.Lender != nil && len(r.Owners) >= 2 && deltaBytes > borrowAbove*(r.Bytes+4*dim*r.Added) {
+	if w.Lender != nil && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
 		if h := w.borrow(ctx, r.Owners[:2], v, r, dim); h != nil {
 			return h, nil
 		}

@@ -1,5 +1,5 @@
 // Package indexer is the index role. It routes the shards' sealed rows to their
-// regions, compacts regions, and merges deltas.
+// regions, compacts regions, merges deltas, and hands new ones to a large cluster's query nodes.
 //
 // Invariant: the rows in a job's files depend on nothing but the job and the files
 // that it names. An index node keeps only caches, so any node may run any job, twice too.
@@ -51,6 +51,7 @@ func New(node cluster.Node) *Server {
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
 	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), timed(s, "compact", w.Compact))
 	protocol.Answer(node.Net, protocol.KindMergeJob, 1, timed(s, "merge", w.Merge))
+	node.Net.Serve(protocol.KindParcel, maxParcelCalls, (&courier{store: node.Store, held: map[string]*held{}}).parcel)
 	return s
 }
 

@@ -155,10 +155,10 @@ func (p *Planner) loadOutputs(c *compaction) {
 		r.Owners = p.view.Region(c.input.ID).Owners
 		r.Owners = layout.Place(placeable(*r, max(copies, wanted/len(c.outputs))))
 	}
-	shares := byOwner(c.outputs)
+	shares := view.Shares(c.outputs)
 	c.loading = slices.Sorted(maps.Keys(shares))
 	for _, owner := range c.loading {
-		p.preload(owner, shares[owner], func(err error) {
+		p.preload(owner, 0, shares[owner], func(err error) {
 			c.loading = slices.DeleteFunc(c.loading, func(o transport.Addr) bool { return o == owner })
 			if err == nil {
 				c.loaded = append(c.loaded, owner)

@@ -35,21 +35,11 @@ type hosts struct {
 // shareOf returns v with only one node's regions.
 func (s *hosts) shareOf(v *view.View, node transport.Addr) *view.View {
 	if s.shared != v {
-		s.shared, s.shares = v, byOwner(v.Regions)
+		s.shared, s.shares = v, view.Shares(v.Regions)
 	}
 	share := *v
 	share.Regions = s.shares[node]
 	return &share
-}
-
-func byOwner(regions []view.Region) map[transport.Addr][]view.Region {
-	shares := map[transport.Addr][]view.Region{}
-	for _, r := range regions {
-		for _, owner := range r.Owners {
-			shares[owner] = append(shares[owner], r)
-		}
-	}
-	return shares
 }
 
 type host struct {
@@ -62,6 +52,7 @@ type host struct {
 	loaded   map[view.RegionID]bool // its regions of that view that it can serve
 	missing  []view.RegionID        // and the others
 	headway  time.Time              // when a missing region last arrived
+	steps    uint64                 // of loading, as it last counted them
 	serves   *view.View             // the newest published view that it has whole
 
 	probes  map[string]uint64 // each region's count, by file

@@ -66,7 +66,7 @@ func (p *Planner) move() {
 			}
 		}
 		if len(regions) > 0 {
-			b.call = p.preload(node, regions, func(err error) { p.batchLoaded(b, err) })
+			b.call = p.preload(node, p.view.Number, regions, func(err error) { p.batchLoaded(b, err) })
 			m.batches = append(m.batches, b)
 		}
 	}

@@ -24,6 +24,7 @@ func (p *Planner) prepare() {
 			if err == nil {
 				p.observe(h, v, reply.(protocol.Prepared))
 				p.noteDamage(share, reply.(protocol.Prepared))
+				p.excuse(h, v, reply.(protocol.Prepared))
 				err = h.note(p.now, share, reply.(protocol.Prepared))
 			}
 			if h.err == nil {
@@ -40,6 +41,23 @@ func (p *Planner) prepare() {
 			}
 		})
 	}
+}
+
+// excuse counts any step of a long load as headway, while the node lacks a region that
+// no other has either. When a whole cluster starts, they all take minutes, and the first
+// to finish must not be given the regions of all the rest.
+func (p *Planner) excuse(h *host, v *view.View, prepared protocol.Prepared) {
+	unserved := func(id view.RegionID) bool {
+		r := v.Region(id)
+		return r != nil && !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool {
+			other := p.hosts.byAddr[o]
+			return other != nil && other.err == nil && other.loaded[id]
+		})
+	}
+	if prepared.Steps != h.steps && slices.ContainsFunc(h.missing, unserved) {
+		h.headway = p.now
+	}
+	h.steps = prepared.Steps
 }
 
 // note records which regions of its share, v, the node can serve. It fails if
@@ -94,8 +112,9 @@ func (p *Planner) slowest(v *view.View) *view.View {
 	return oldest
 }
 
-// preload has a node load regions, which need not be in a view yet.
-func (p *Planner) preload(node transport.Addr, regions []view.Region, done func(error)) CallID {
-	draft := &view.View{Collection: p.collection.ID, Regions: regions}
+// preload has a node load regions, which need not be in a view yet. If they are
+// moving, a published view lists them, and otherwise that number is 0.
+func (p *Planner) preload(node transport.Addr, moving view.Number, regions []view.Region, done func(error)) CallID {
+	draft := &view.View{Collection: p.collection.ID, Number: moving, Regions: regions}
 	return p.call(Call{To: node, Kind: protocol.KindPreload, Request: draft, Timeout: loadTimeout}, func(_ any, err error) { done(err) })
 }

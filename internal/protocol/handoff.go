@@ -41,12 +41,23 @@ type Seal struct {
 	File           string
 }
 
+// Prepare asks a query node to be ready to serve a view.
+type Prepare struct {
+	// The view lists only that node's regions, and only the recent deltas. A region that
+	// needs older ones gets them from a published view.
+	view.View
+	// Couriers are the index nodes to ask for new deltas, in order, before the store.
+	Couriers []transport.Addr
+}
+
 // Prepared says that a query node can serve all its regions of a view.
 type Prepared struct {
 	Regions []RegionState
 	// Damaged says that the node has lately met a bad file in the store, which may be
 	// why it lacks the view's other regions.
 	Damaged bool
+	// Steps counts the base files that the node has loaded, and the deltas applied.
+	Steps uint64
 }
 
 // RegionState is what a query node knows of a region and a view does not.

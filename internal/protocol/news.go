@@ -15,7 +15,14 @@ type AskNews struct {
 
 // News is what has been published.
 type News struct {
-	Catalog uint64 // its version
-	// Shares are the newer views, with only the ID and file of other nodes' regions.
-	Shares []*view.View
+	Catalog uint64  // its version
+	Shares  []Share // of the newer views
+}
+
+// Share is a query node's part of a view.
+type Share struct {
+	View view.View // with only that node's regions, and no deltas
+	// Patch gives the rest, starting from view Since: the node's own, or the empty view 0.
+	Since view.Number
+	Patch *view.Patch
 }

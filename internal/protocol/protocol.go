@@ -20,20 +20,23 @@ const (
 
 	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
 	KindReadSealed transport.Kind = 21
-	// KindPage is a call from an index node to a query node: AskPage, Page.
+	// KindPage is a call from an index or query node to a query node: AskPage, Page.
 	KindPage transport.Kind = 22
+	// KindParcel is a call from a query node to an index node: AskParcel, and the bytes
+	// that segment.Unpack reads.
+	KindParcel transport.Kind = 24
 
 	// KindBacklog is a call from the coordinator to a stream node: AskBacklog, Backlog.
 	KindBacklog transport.Kind = 30
 	// KindSeal is a call from the coordinator to a stream node: Seal, struct{}.
 	KindSeal transport.Kind = 31
-	// KindPrepare is a call from the coordinator to a query node: view.View, Prepared.
-	// The view lists only that node's regions.
+	// KindPrepare is a call from the coordinator to a query node: Prepare, Prepared.
 	KindPrepare transport.Kind = 32
 	// KindPreload is a call from the coordinator to a query node: view.View, struct{}.
 	// The view is a draft, never served, of regions that the node is about to own.
 	// The node loads them without holding up any Prepare, and keeps them for a
-	// minute, so that a Prepare that names the same files has only to catch up.
+	// minute, so that a Prepare that names the same files has only to catch up. If the draft
+	// has a number, the regions are moving, and that published view lists them.
 	KindPreload transport.Kind = 33
 
 	// KindSealJob is a call from the coordinator to an index node: SealJob, Sealed.

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 var sampleWrite = schema.Write{
@@ -61,9 +62,13 @@ func FuzzFeed(f *testing.F) {
 	}, &Feed{Through: 2, Changes: []*growing.Change{{Time: 1}, {Time: 2}}})
 }
 
-func FuzzAskPage(f *testing.F) { fuzzMessage(f, &AskPage{1, 2, 3, 4}) }
+func FuzzAskPage(f *testing.F) { fuzzMessage(f, &AskPage{1, 2, 3, 4, true}) }
 
-func FuzzPage(f *testing.F) { fuzzMessage(f, &Page{sampleWrite.Rows, 1}) }
+func FuzzPage(f *testing.F) { fuzzMessage(f, &Page{sampleWrite.Rows, 1, []uint32{2, 3}, 4}) }
+
+func FuzzAskParcel(f *testing.F) {
+	fuzzMessage(f, &AskParcel{view.Delta{File: "f", Bytes: 1}, []view.RegionID{2}})
+}
 
 func FuzzRaft(f *testing.F) { fuzzMessage(f, &Raft{Wall: 1, Data: []byte{2}}) }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -30,6 +31,7 @@ const (
 type follower struct {
 	id          catalog.ID
 	name        string
+	dim         int
 	node        cluster.Node
 	log         *slog.Logger
 	metrics     *metrics
@@ -44,6 +46,7 @@ type follower struct {
 	metric    vector.Metric
 	published *view.View   // the newest known
 	prepared  []*view.View // numbered above published, in order of arrival
+	couriers  []transport.Addr
 	preloads  map[string]preload
 	loaded    []*sealed.Region          // and yet to join regions
 	regions   map[string]*sealed.Region // by file; only the follower's goroutine changes it, or them
@@ -56,17 +59,20 @@ type follower struct {
 
 type preload struct {
 	region  view.Region
+	moving  view.Number // a published view that lists it, or 0 if it is a compaction's output
 	expires time.Time
 }
 
 func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m *metrics) *follower {
-	return &follower{
-		id: c.ID, name: c.Name, node: node, log: node.Log.With("collection", c.Name), metrics: m,
+	f := &follower{
+		id: c.ID, name: c.Name, dim: c.Schema.Dim, node: node, log: node.Log.With("collection", c.Name), metrics: m,
 		shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
 		views: views{byStamp: map[uint64]*servedView{}}, wake: wait.NewSignal(),
 		published: &view.View{Collection: c.ID}, preloads: map[string]preload{},
 		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, progress: make(chan struct{}),
 	}
+	f.shelf.Courier = f.parcel
+	return f
 }
 
 // owned returns the regions that v gives this node.
@@ -98,9 +104,10 @@ func (f *follower) notice(metric vector.Metric, v *view.View) {
 }
 
 // prepare takes a view that the coordinator hopes to publish.
-func (f *follower) prepare(v *view.View) error {
+func (f *follower) prepare(v *view.View, couriers []transport.Addr) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.couriers = couriers
 	switch {
 	case v.Stamp == f.published.Stamp || slices.ContainsFunc(f.prepared, func(p *view.View) bool { return p.Stamp == v.Stamp }):
 		return nil
@@ -115,11 +122,11 @@ func (f *follower) prepare(v *view.View) error {
 }
 
 // preload takes regions that some later view is likely to give this node.
-func (f *follower) preload(regions []view.Region) {
+func (f *follower) preload(draft *view.View) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, r := range regions {
-		f.preloads[r.File] = preload{r, time.Now().Add(preloadKeep)}
+	for _, r := range draft.Regions {
+		f.preloads[r.File] = preload{r, draft.Number, time.Now().Add(preloadKeep)}
 	}
 	f.wake.Raise()
 }

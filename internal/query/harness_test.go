@@ -62,16 +62,24 @@ func (silence) Announce(string, uint64)                       {}
 func (silence) Notices() (map[string]uint64, <-chan struct{}) { return nil, nil }
 
 func start(t *testing.T, seed uint64, key schema.Type, metric vector.Metric) *harness {
+	return startOn(t, blob.NewMemory(), seed, key, metric)
+}
+
+func startOn(t *testing.T, store blob.Store, seed uint64, key schema.Type, metric vector.Metric) *harness {
 	h := &harness{T: t, rand: rand.New(rand.NewPCG(seed, 0))}
 	network, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	h.must(err)
-	store, log := blob.NewMemory(), slog.New(slog.DiscardHandler)
+	log := slog.New(slog.DiscardHandler)
 	h.node = cluster.Node{Dir: t.TempDir(), Net: network, Store: store, State: cluster.NewState(store, silence{}, log), Log: log}
 	h.server = New(h.node)
 	var running sync.WaitGroup
 	running.Go(func() { _ = h.server.Run(t.Context()) })
 	t.Cleanup(func() { running.Wait(); network.Close() })
 	h.must(h.node.State.Update(t.Context(), func(c *catalog.Catalog) error {
+		if len(c.Collections) > 0 { // another node's store
+			h.def = c.Collections[0]
+			return nil
+		}
 		h.def = &catalog.Collection{ID: catalog.ID(c.Version), Name: "c", Metric: metric, Shards: make([]catalog.Shard, 1), Schema: schema.Schema{
 			Key: schema.Field{Name: "id", Type: key}, Vector: "v", Dim: dim, Attrs: []schema.Field{{Name: "price", Type: schema.Int64}},
 		}}

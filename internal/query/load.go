@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/sealed"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -109,12 +110,31 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 	ctx, cancel := context.WithTimeout(ctx, loadPatience)
 	defer cancel()
 	start := time.Now()
-	r, err := f.shelf.Load(ctx, spec, metric)
+	r, err := f.obtain(ctx, spec, metric)
 	if err == nil {
 		f.metrics.loadSeconds.Add(time.Since(start).Seconds())
 		f.metrics.loadedRows.Add(float64(spec.Rows))
 	}
 	return r, err
+}
+
+// obtain borrows a region or reads it from the store, whichever is cheaper. One that is
+// merely moving can wait for a lender: were a thousand nodes to turn to the store, each
+// to replay every delta, it would serve nobody.
+func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	f.mu.Lock()
+	published, moving := f.published, f.preloads[spec.File].moving != 0
+	f.mu.Unlock()
+	namesake := published.Region(spec.ID)
+	switch listed := namesake != nil && namesake.File == spec.File; {
+	case listed && published.WorthBorrowing(spec, f.dim):
+		if r, err := f.borrow(ctx, *spec, published, metric); err == nil || moving {
+			return r, err
+		}
+	case !listed && moving:
+		return nil, failure.NotFound.Errorf("region %d has been compacted", spec.ID)
+	}
+	return f.shelf.Load(ctx, spec, metric)
 }
 
 // adopt takes in the regions that have been loaded. The caller holds f.mu.
@@ -125,7 +145,7 @@ func (f *follower) adopt(now time.Time) {
 		}
 		f.regions[r.File()] = r
 		if pre, ok := f.preloads[r.File()]; ok {
-			f.preloads[r.File()] = preload{pre.region, now.Add(preloadKeep)}
+			f.preloads[r.File()] = preload{pre.region, pre.moving, now.Add(preloadKeep)}
 		}
 	}
 	f.loaded = nil

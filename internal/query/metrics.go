@@ -11,6 +11,7 @@ type metrics struct {
 	readSeconds                             *prometheus.HistogramVec
 	waitSeconds, fetches, refused, failures *prometheus.CounterVec
 	loadedRows, loadSeconds, applySeconds   prometheus.Counter
+	borrowed, parcels                       prometheus.Counter
 	rows, regions, memory, view             *prometheus.GaugeVec
 }
 
@@ -34,6 +35,8 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		failures:     counters("failures_total", "Failures to load a region, apply a delta or read the local disk.", "at"),
 		loadedRows:   counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
 		loadSeconds:  counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
+		borrowed:     counters("borrowed_total", "Regions loaded from another owner.").WithLabelValues(),
+		parcels:      counters("parcels_total", "Deltas got from an index node, and not from the store.").WithLabelValues(),
 		applySeconds: counters("apply_seconds_total", "Time spent applying deltas.").WithLabelValues(),
 		rows:         gauges("rows", "Rows held, by their state at the newest published view.", "state"),
 		regions:      gauges("regions", "Regions that the newest published view gives this node.", "state"),

@@ -11,10 +11,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/sealed"
 )
 
-// maxPages bounds the pages being read at once. A compaction asks for one at a time.
+// maxPages bounds the pages being read at once. A borrower asks for one at a time.
 const maxPages = 32
 
-// page lends some of a region's rows to a compaction.
+// page lends some of a region's rows to a compaction, or to its next owner.
 func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	var ask protocol.AskPage
 	if err := codec.Unmarshal(body, &ask); err != nil {
@@ -31,6 +31,9 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		f.noteFailure(err)
 		return nil, err
+	}
+	if ask.Cells {
+		v.Cells(ask.Region, &page)
 	}
 	return codec.Marshal(&page), nil
 }

@@ -135,21 +135,23 @@ func (s *Server) followerFor(ctx context.Context, id catalog.ID) (*follower, err
 	return nil, failure.NotFound.Errorf("collection %d", id)
 }
 
-func (s *Server) prepare(ctx context.Context, v view.View) (protocol.Prepared, error) {
-	if err := v.Validate(); err != nil {
+func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Prepared, error) {
+	v, bare := ask.View, ask.View
+	bare.Regions = nil // the deltas do not reach back to their bases
+	if err := bare.Validate(); err != nil {
 		return protocol.Prepared{}, failure.Invalid.Errorf("%w", err)
 	}
 	f, err := s.followerFor(ctx, v.Collection)
 	if err != nil {
 		return protocol.Prepared{}, err
 	}
-	if err := f.prepare(&v); err != nil {
+	if err := f.prepare(&v, ask.Couriers); err != nil {
 		return protocol.Prepared{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, preparePatience)
 	defer cancel()
 	f.await(ctx, func() bool { return f.serves(&v) })
-	return protocol.Prepared{Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false)}, nil
+	return protocol.Prepared{Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false), Steps: f.shelf.Steps()}, nil
 }
 
 func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error) {
@@ -157,7 +159,7 @@ func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error)
 	if err != nil {
 		return struct{}{}, err
 	}
-	f.preload(draft.Regions)
+	f.preload(&draft)
 	ctx, cancel := context.WithTimeout(ctx, preloadKeep)
 	defer cancel()
 	if !f.await(ctx, func() bool { return f.holds(draft.Regions) }) {

@@ -38,10 +38,11 @@ func (f *follower) run(ctx context.Context) {
 
 // plan is what one step works toward.
 type plan struct {
-	published *view.View
-	prepared  []*view.View
-	regions   map[string]*sealed.Region // loaded and wanted, by file
-	preloaded []*sealed.Region
+	published  *view.View
+	prepared   []*view.View
+	regions    map[string]*sealed.Region // loaded and wanted, by file
+	preloading bool
+	coming     []*sealed.Region // those of them that published does not give this node
 }
 
 // step does what can be done now, and reports whether anything is left for later.
@@ -57,14 +58,14 @@ func (f *follower) step(ctx context.Context) (more bool) {
 		}
 		f.announceProgress()
 	}
-	// A preloaded region that falls behind only makes its Prepare slower.
-	_ = f.advance(applying, p.preloaded, p.published, p.published)
+	// A coming region that falls behind only makes its Prepare slower.
+	_ = f.advance(applying, p.coming, p.published, p.published)
 	expiring := f.views.expire(p.published, time.Now())
 	snapshots, draining := f.views.inUse()
 	f.closeUnused(snapshots)
 	shedding := f.shelf.Shed(slices.Collect(maps.Values(p.regions)), snapshots)
 	f.report(p)
-	return more || expiring || draining || shedding || len(p.preloaded) > 0
+	return more || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
 }
 
 // plan settles which regions are wanted, discards the rest and loads the missing.
@@ -78,18 +79,13 @@ func (f *follower) plan(ctx context.Context, now time.Time) plan {
 		wanted[r.File] = r
 		delete(f.preloads, r.File)
 	}
+	owned := maps.Clone(wanted)
 	for _, v := range p.prepared {
 		for _, r := range f.owned(v) {
 			wanted[r.File] = r
 		}
 	}
-	maps.DeleteFunc(f.preloads, func(file string, pre preload) bool { return now.After(pre.expires) && !f.loading[file] })
-	for file, pre := range f.preloads {
-		wanted[file] = pre.region
-		if r := f.regions[file]; r != nil && !r.Damaged() {
-			p.preloaded = append(p.preloaded, r)
-		}
-	}
+	f.wantPreloads(wanted, now)
 	for file, r := range f.regions {
 		if _, ok := wanted[file]; !ok || r.Damaged() {
 			delete(f.regions, file)
@@ -98,8 +94,28 @@ func (f *follower) plan(ctx context.Context, now time.Time) plan {
 	}
 	f.recall(wanted)
 	f.startLoad(ctx, wanted)
-	p.regions = maps.Clone(f.regions)
+	p.regions, p.preloading = maps.Clone(f.regions), len(f.preloads) > 0
+	for file, r := range p.regions {
+		if _, ok := owned[file]; !ok {
+			p.coming = append(p.coming, r)
+		}
+	}
 	return p
+}
+
+// wantPreloads adds the preloads to wanted, and forgets those that are of no more use.
+func (f *follower) wantPreloads(wanted map[string]view.Region, now time.Time) {
+	for file, pre := range f.preloads {
+		switch heard := f.published.Number >= pre.moving; {
+		case now.After(pre.expires) && !f.loading[file]:
+			delete(f.preloads, file)
+		case !heard && f.regions[file] == nil: // only that view can say where to get it
+		case heard && pre.moving != 0 && f.published.Region(pre.region.ID) == nil: // compacted meanwhile
+			delete(f.preloads, file)
+		default:
+			wanted[file] = pre.region
+		}
+	}
 }
 
 // recall takes back discarded regions that are wanted again, as when a view is

@@ -38,36 +38,20 @@ func (s *Shelf) Advance(ctx context.Context, regions []*Region, v *view.View, pu
 		}
 	}
 	a := appender{pacer: s.host.newPacer()}
-	deltas, wanted := needs(v, climbers)
-	fetch := func(ctx context.Context, delta view.Delta) (*segment.Share, error) {
-		return segment.ReadShare(ctx, s.host.store, delta.File, func(id view.RegionID) bool {
-			from, ok := wanted[id]
-			return ok && from < delta.Through
-		})
-	}
-	_ = segment.Ahead(ctx, deltas, deltasAtOnce, fetch, func(delta view.Delta, share *segment.Share, failed error) error {
+	n := needs(v, climbers)
+	fetch := func(ctx context.Context, delta view.Delta) (*segment.Share, error) { return s.fetch(ctx, n, delta) }
+	_ = segment.Ahead(ctx, n.deltas, deltasAtOnce, fetch, func(delta view.Delta, share *segment.Share, failed error) error {
 		if c := s.newClimb(delta, climbers); len(c.bySlot) > 0 {
 			if failed == nil {
 				failed = c.apply(ctx, &a, share, published)
 			}
-			err = errors.Join(err, failed)
+			if err = errors.Join(err, failed); failed == nil {
+				s.steps.Add(1)
+			}
 		}
 		return nil // regions that are past this delta can carry on
 	})
 	return err
-}
-
-// needs returns the deltas that any of the climbers lacks, and where each of
-// those that take sections starts from.
-func needs(v *view.View, climbers []*climber) (deltas []view.Delta, from map[view.RegionID]hlc.Timestamp) {
-	lowest := hlc.Max
-	from = make(map[view.RegionID]hlc.Timestamp, len(climbers))
-	for _, r := range climbers {
-		if lowest = min(lowest, r.at.through); r.listed {
-			from[r.id] = r.at.through
-		}
-	}
-	return v.DeltasAfter(lowest), from
 }
 
 func regionIDs(v *view.View) map[string]view.RegionID {

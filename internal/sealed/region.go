@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -26,6 +27,7 @@ type Region struct {
 	originals  *originals
 	probes     atomic.Uint64
 	damaged    atomic.Bool
+	buried     int // dead rows that its files have, and that it was lent without
 
 	columns columns
 	shed    int      // rows that have no codes any more
@@ -39,6 +41,11 @@ type Region struct {
 // Load reads a region's base file, and encodes it for the collection's metric. The
 // region is then at its Base, and the caller must close it.
 func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
+	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add func(*segment.Block) error) error { return base.Blocks(ctx, add) })
+}
+
+// load makes a region of the base file's cells, and of the rows that were live at a time.
+func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, metric vector.Metric, rows func(*segment.Base, func(*segment.Block) error) error) (*Region, error) {
 	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
 	if err != nil {
 		return nil, err
@@ -48,7 +55,7 @@ func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metri
 		return nil, err
 	}
 	a := appender{pacer: s.host.newPacer()}
-	err = base.Blocks(ctx, func(b *segment.Block) error {
+	err = rows(base, func(b *segment.Block) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
 		return a.append(ctx, r, b)
@@ -57,8 +64,9 @@ func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metri
 		r.Close()
 		return nil, err
 	}
-	r.settled = &version{through: spec.Base}
+	r.settled = &version{through: at}
 	r.settled.show(0, r.columns)
+	s.steps.Add(1)
 	return r, nil
 }
 

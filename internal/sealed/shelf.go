@@ -48,9 +48,13 @@ func (h *Host) newPath() string {
 
 // Shelf holds the loaded regions of one collection. It is safe for concurrent use.
 type Shelf struct {
+	// Courier may be set before the shelf is used.
+	Courier Courier
+
 	host   *Host
 	schema *schema.Schema
 	keys   keyIndex
+	steps  atomic.Uint64
 
 	mu    sync.Mutex // guards taken
 	taken []bool     // by slot
@@ -63,6 +67,9 @@ func (h *Host) NewShelf(s *schema.Schema) *Shelf {
 
 // Bytes returns the memory that the shelf holds, apart from its regions'.
 func (s *Shelf) Bytes() int64 { return s.keys.bytes() }
+
+// Steps counts the regions loaded and the deltas applied, to show that a long load is alive.
+func (s *Shelf) Steps() uint64 { return s.steps.Load() }
 
 // Close frees the shelf and its remaining regions, which nothing may be using.
 func (s *Shelf) Close(regions []*Region) {

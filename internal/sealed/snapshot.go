@@ -22,6 +22,8 @@ type part struct {
 	*version
 }
 
+func (p *part) dead() int { return p.region.buried + int(p.columns.rows) - p.count }
+
 // Snapshot returns those of the regions that v lists and Advance has brought to it.
 func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	byFile := make(map[string]*Region, len(regions))
@@ -64,7 +66,7 @@ func (s *Snapshot) States() (states []protocol.RegionState) {
 	for _, p := range s.parts {
 		if s.Serves(p.id) {
 			states = append(states, protocol.RegionState{
-				ID: p.id, Live: p.count, Dead: int(p.columns.rows) - p.count, Probes: p.region.probes.Load(),
+				ID: p.id, Live: p.count, Dead: p.dead(), Probes: p.region.probes.Load(),
 			})
 		}
 	}

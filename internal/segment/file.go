@@ -178,10 +178,14 @@ func spans(parts []part) (spans [][]part) {
 // read verifies the parts, which must be in file order, and passes each to
 // visit, which must read all of it and may keep references into it.
 func (f *file) read(ctx context.Context, parts []part, visit func(part, *codec.Reader) error) error {
+	return f.readSpans(ctx, spans(parts), visit)
+}
+
+func (f *file) readSpans(ctx context.Context, spans [][]part, visit func(part, *codec.Reader) error) error {
 	fetch := func(ctx context.Context, span []part) ([]byte, error) {
 		return f.readAt(ctx, span[0].offset, span[len(span)-1].end()-span[0].offset)
 	}
-	return Ahead(ctx, spans(parts), spansAtOnce, fetch, func(span []part, fetched []byte, err error) error {
+	return Ahead(ctx, spans, spansAtOnce, fetch, func(span []part, fetched []byte, err error) error {
 		for i := 0; i < len(span) && err == nil; i++ {
 			p := span[i]
 			data := fetched[p.offset-span[0].offset:][:p.size]

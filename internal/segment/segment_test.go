@@ -168,6 +168,7 @@ func FuzzParts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		new(Seal).decodeRows(codec.NewReader(data))
 		decodeChanged(codec.NewReader(data))
+		_, _ = Unpack(data, view.Delta{})
 		b := decodeBlock(codec.NewReader(data))
 		for i := range b.Len() {
 			b.Row(i)

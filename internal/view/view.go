@@ -88,6 +88,25 @@ func (v *View) Region(id RegionID) *Region {
 	return &v.Regions[i]
 }
 
+// borrowAbove is how many times its own size a region's deltas must weigh before its
+// rows are borrowed. Replaying reads every key that the whole collection has changed,
+// so it costs each region in proportion to the number of regions. At this ratio those
+// keys weigh as much as the region, which one of the usual size reaches at a few
+// million rows. Otherwise the files are preferred, as a check on the query nodes.
+const borrowAbove = 32
+
+// WorthBorrowing reports whether it is much cheaper to ask an owner for a region's
+// rows than to replay its files.
+func (v *View) WorthBorrowing(r *Region, dim int) bool {
+	allowance := borrowAbove * (r.Bytes + 4*dim*r.Added)
+	for _, d := range v.DeltasAfter(r.Base) {
+		if allowance -= d.Bytes; allowance < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // DeltasAfter returns the deltas that hold any change later than t.
 func (v *View) DeltasAfter(t hlc.Timestamp) []Delta {
 	return v.Deltas[sort.Search(len(v.Deltas), func(i int) bool { return v.Deltas[i].Through > t }):]

@@ -1,0 +1,62 @@
+package sealed
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// Borrow is Load from another node's pages of a published view with that frontier,
+// which is where the region then is. The first page must list the cells.
+func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, frontier hlc.Timestamp, metric vector.Metric, page func(cursor uint64) (protocol.Page, error)) (*Region, error) {
+	p, err := page(0) // before the store is troubled
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.load(ctx, spec, frontier, metric, func(_ *segment.Base, add func(*segment.Block) error) error {
+		cells := p.Cells
+		for p := p; p.Rows.Len() <= len(cells); {
+			if err := add(&segment.Block{Rows: p.Rows, Cells: cells[:p.Rows.Len()]}); err != nil {
+				return err
+			}
+			if cells = cells[p.Rows.Len():]; p.Next == 0 && len(cells) == 0 {
+				return nil
+			} else if p.Next == 0 {
+				break
+			}
+			if p, err = page(p.Next); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("the pages of region %d do not hold the %d rows promised", spec.ID, len(p.Cells))
+	})
+	if err == nil {
+		r.buried = p.Dead
+	}
+	return r, err
+}
+
+// Cells adds to a region's first page what a node needs to Borrow it.
+func (s *Snapshot) Cells(id view.RegionID, page *protocol.Page) {
+	p := s.byID[id]
+	codes, pacer := p.region.pinCodes(), s.shelf.host.newPacer()
+	defer codes.unpin()
+	cells := make([]uint32, p.columns.rows)
+	for cell := range codes.Cells() {
+		for place := range codes.Rows(cell) {
+			if row := codes.Row(cell, place); row < p.columns.rows {
+				cells[row] = uint32(cell)
+			}
+			pacer.step()
+		}
+	}
+	page.Cells, page.Dead = cells[:0], p.dead()
+	for row := range p.live.all() {
+		page.Cells = append(page.Cells, cells[row])
+	}
+}

@@ -1,0 +1,109 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// A view grows with the rows, and so does the number of query nodes. So each is told
+// only of its own regions, and of what has changed.
+
+// Shares returns each owner's regions, without the sketches that only placement reads.
+func Shares(regions []Region) map[transport.Addr][]Region {
+	shares := map[transport.Addr][]Region{}
+	for _, r := range regions {
+		r.Sketch = nil
+		for _, owner := range r.Owners {
+			shares[owner] = append(shares[owner], r)
+		}
+	}
+	return shares
+}
+
+// Recent returns v without the deltas that all its owners have applied, but for the
+// last of those, by which a node recognises where it stands.
+func (v *View) Recent() *View {
+	recent := *v
+	recent.Deltas = v.DeltasAfter(max(v.Floor, 1) - 1)
+	return &recent
+}
+
+// Name is what a query node knows of a region that is not its own. It cannot do
+// without: it may be loading one that is about to move to it, and takes a region that
+// the published view does not name to have no sections in the deltas.
+type Name struct {
+	ID   RegionID
+	File string
+}
+
+// Patch is how one view's lists of regions and deltas differ from an earlier view's.
+type Patch struct {
+	Names  Edit[Name]
+	Deltas Edit[Delta]
+}
+
+// Edit turns one list into another, apart from their order.
+type Edit[T comparable] struct {
+	Drop []int // positions, rising
+	Add  []T
+}
+
+// Diff returns the patch from old to v.
+func Diff(old, v *View) *Patch {
+	return &Patch{edit(old.names(), v.names()), edit(old.Deltas, v.Deltas)}
+}
+
+// Apply completes share, which has one node's regions and no deltas, from the view or
+// share that the patch starts from. The other regions get only their names.
+func (p *Patch) Apply(old *View, share View) *View {
+	names, own := p.Names.apply(old.names()), share
+	slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.ID, b.ID) })
+	share.Regions = make([]Region, len(names))
+	for i, name := range names {
+		if r := own.Region(name.ID); r != nil {
+			share.Regions[i] = *r
+		} else {
+			share.Regions[i] = Region{ID: name.ID, File: name.File}
+		}
+	}
+	share.Deltas = p.Deltas.apply(old.Deltas)
+	slices.SortFunc(share.Deltas, func(a, b Delta) int { return cmp.Compare(a.Through, b.Through) })
+	return &share
+}
+
+func (v *View) names() []Name {
+	names := make([]Name, len(v.Regions))
+	for i, r := range v.Regions {
+		names[i] = Name{r.ID, r.File}
+	}
+	return names
+}
+
+func edit[T comparable](from, to []T) (e Edit[T]) {
+	isNew := make(map[T]bool, len(to))
+	for _, item := range to {
+		isNew[item] = true
+	}
+	for i, item := range from {
+		if !isNew[item] {
+			e.Drop = append(e.Drop, i)
+		}
+		delete(isNew, item)
+	}
+	e.Add = slices.DeleteFunc(slices.Clone(to), func(item T) bool { return !isNew[item] })
+	return e
+}
+
+func (e Edit[T]) apply(from []T) []T {
+	to, drop := make([]T, 0, len(from)+len(e.Add)), e.Drop
+	for i, item := range from {
+		if len(drop) > 0 && drop[0] == i {
+			drop = drop[1:]
+		} else {
+			to = append(to, item)
+		}
+	}
+	return append(to, e.Add...)
+}
