@@ -35,6 +35,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An etcd that can be thrown away](metadata.md)
 - [Messages between nodes](transport.md)
 - [Past saturation, and the cost of waking up](overload.md)
+- [Queries a core, in a steady state](steady-state.md)
 - [From one machine to fifty](scaling.md)
 
 ## The API
