@@ -26,6 +26,9 @@ const (
 	// cost nothing to mark. A query node makes little garbage, and memory is its measure.
 	usualRoom, queryRoom = 256 << 20, 16 << 20
 	leastHeadroom        = 33
+	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
+	// breaks up as it gives memory back, are mended.
+	gatherEvery = 5
 )
 
 // heapReading is the state of the Go heap at one moment.
@@ -78,17 +81,21 @@ func (k *heapKeeper) collected(before, after heapReading) {
 	}
 }
 
-// keepHeap limits the garbage of a large heap, and gives back the memory that
-// bursts of work leave behind, until ctx ends.
+// keepHeap limits the garbage of a large heap, gives back the memory that bursts
+// of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
 	room := uint64(usualRoom)
 	if slices.Equal(c.Roles, []string{cluster.Query}) {
 		room = queryRoom
 	}
+	searches := slices.Contains(c.Roles, cluster.Gateway) || slices.Contains(c.Roles, cluster.Query)
+	if searches {
+		gatherProgram()
+	}
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
 	k, headroom := heapKeeper{lull: firstLull}, 100
-	for {
+	for checks := 1; ; checks++ {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -102,6 +109,8 @@ func (c *Config) keepHeap(ctx context.Context) {
 		if k.due(h) {
 			debug.FreeOSMemory()
 			k.collected(h, readHeap())
+		} else if searches && checks%gatherEvery == 0 && k.lull == firstLull {
+			gatherHeap()
 		}
 	}
 }

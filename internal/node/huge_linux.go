@@ -1,0 +1,59 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A search touches a little of many pages, and in a virtual machine each miss of the
+// TLB costs several of the cache. Most systems give huge pages only on request, and Go
+// makes none. Marking the heap for them would refill what Go has given back, so
+// a node instead has the kernel gather what is resident anyway. That takes Linux 6.1;
+// every failure here leaves the node as it was.
+const (
+	hugePage = 2 << 20
+	// A stretch is gathered if no more than one of its pages in absentShare is missing.
+	absentShare = 8
+)
+
+// gatherProgram puts the machine code in huge pages, which every process that runs it shares.
+func gatherProgram() {
+	collapse(mappingAt(reflect.ValueOf(gatherHeap).Pointer()))
+}
+
+// gatherHeap puts the well-used parts of the Go heap in huge pages.
+func gatherHeap() {
+	resident := make([]byte, hugePage/os.Getpagesize())
+	start, end := mappingAt(reflect.ValueOf(resident).Pointer()) // which makes it escape to the heap
+	for at := start; at < end; at += hugePage {
+		_, _, failed := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0])))
+		if failed != 0 || bytes.Count(resident, []byte{0})*absentShare > len(resident) {
+			collapse(start, at)
+			start = at + hugePage
+		}
+	}
+	collapse(start, end)
+}
+
+func collapse(start, end uintptr) {
+	if start < end {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
+	}
+}
+
+// mappingAt returns the whole huge pages of the mapping that holds an address.
+func mappingAt(address uintptr) (start, end uintptr) {
+	maps, _ := os.ReadFile("/proc/self/maps")
+	for line := range strings.Lines(string(maps)) {
+		if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err == nil && start <= address && address < end {
+			return (start + hugePage - 1) &^ (hugePage - 1), end &^ (hugePage - 1)
+		}
+	}
+	return 0, 0
+}
