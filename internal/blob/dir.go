@@ -29,19 +29,22 @@ const (
 // Put writes and syncs a draft, hard-links it to its name, syncs the folders
 // and only then removes the draft. Unlike a rename, a link fails if the name
 // is taken, which excludes other processes with no lock to be left behind.
-type dirStore struct{ root string }
+type dirStore struct {
+	root string
+	sync func(*os.File) error // a test's, to see what a power cut would leave
+}
 
 func openDir(root string) (Store, error) {
 	root, err := filepath.Abs(root)
 	if err != nil {
 		return nil, err
 	}
-	d := dirStore{root}
+	d := dirStore{root, (*os.File).Sync}
 	if err := os.MkdirAll(d.path(drafts), 0o755); err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
 	d.sweepDrafts()
-	return d, syncFolder(filepath.Dir(root))
+	return d, d.syncFolder(filepath.Dir(root))
 }
 
 func (d dirStore) path(name string) string { return filepath.Join(d.root, name) }
@@ -51,18 +54,20 @@ func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	draft := d.path(path.Join(drafts, rand.Text()))
-	defer os.Remove(draft)
-	if err := writeSynced(draft, data); err != nil {
-		return err
+	err := d.writeSynced(draft, data)
+	if err == nil {
+		err = d.link(draft, name)
 	}
-	switch err := d.link(draft, name); {
-	case errors.Is(err, fs.ErrExist):
+	if err == nil {
+		if err := d.syncName(name); err != nil {
+			return err // The draft stays, to tell readers that the name is not yet safe.
+		}
+	}
+	if os.Remove(draft); errors.Is(err, fs.ErrExist) {
 		// A caller that retries takes this to mean that its object is safe.
 		return cmp.Or(d.syncName(name), exists(name))
-	case err != nil:
-		return err
 	}
-	return d.syncName(name)
+	return err
 }
 
 // link gives a draft its name. It tries again if a Delete removes the folder,
@@ -85,7 +90,7 @@ func (d dirStore) link(draft, name string) (err error) {
 func (d dirStore) syncName(name string) error {
 	for name != "." {
 		name = path.Dir(name)
-		if err := syncFolder(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := d.syncFolder(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -191,19 +196,19 @@ func (d dirStore) sweepDrafts() {
 	}
 }
 
-func writeSynced(file string, data []byte) error {
+func (d dirStore) writeSynced(file string, data []byte) error {
 	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(data)
-	return cmp.Or(err, f.Sync(), f.Close())
+	return cmp.Or(err, d.sync(f), f.Close())
 }
 
-func syncFolder(folder string) error {
+func (d dirStore) syncFolder(folder string) error {
 	f, err := os.Open(folder)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(f.Sync(), f.Close())
+	return cmp.Or(d.sync(f), f.Close())
 }
