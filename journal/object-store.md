@@ -11,7 +11,9 @@ stat under an in-process lock. [dir.go](../internal/blob/dir.go) writes and sync
 to its name, syncs the folders, and removes the draft. A rename would overwrite; `renameat2` is
 Linux's alone; a lock file outlives a killed process. A link simply fails if the name is taken.
 
-Three cases came from asking what a power cut would do. None has been tested with one.
+Three cases came from asking what a power cut would do. A [test](../internal/blob/dir_test.go) now records what
+each sync made safe. It found a fourth: a `Put` whose folder failed to sync still removed its draft, and so told
+readers that it had finished.
 
 - The name is visible between the link and the folder's sync, and the writer may be paused or killed
   there. A stream node could read a view, trim its log, and then lose the view. The draft is removed
@@ -29,9 +31,8 @@ One suite runs against memory, a directory and a real SeaweedFS 4.53 with fsync 
 SeaweedFS hit a 200 s timeout in the test of 50 races, one after another, of six writers for one name. That
 looked like a deadlock, but SeaweedFS's lock client sleeps for a second whenever it finds a key locked.
 Overlapped, the same races take 4.3 s, and each has one winner. Contended names are rare for us.
-Amazon's S3 has not been tried. Several SeaweedFS S3 servers, as we first set them up, did *not* exclude one
-Several S3 servers over one filer [did not exclude each other](scaling.md) until each had its own name.
-another; `tidewater check-store` now tests any store for that.
+Amazon's S3 has not been tried. Several SeaweedFS S3 servers, as we first set them up, [did not exclude one
+another](scaling.md) until each had its own name; `tidewater check-store` now tests any store for that.
 
 ## Ledgers
 
@@ -54,3 +55,20 @@ on "was n ever published?", so it needs no listing, and costs two small reads wh
 The price: one 1-byte object for ever per 64 records (675 a day at a view every 2 s), up to 63 old
 records kept, and one honest ambiguity. A publisher that is paused *after* a successful `Put`, until its
 block is pruned, cannot learn that it won. It gets `ErrPruned`, and must not treat its files as unpublished.
+
+## When the newest record is damaged
+
+One bad byte in the newest catalog kept every restarted node from starting. The newest view and etcd's newest
+generation had the same weakness, and an *empty* record stopped the gallop even if it was an old one.
+
+| Option | Verdict |
+|---|---|
+| Use the record before | Never. A dropped collection would return; a new one would vanish and its ID be used again; an older view lacks rows that the logs have trimmed |
+| Ask the running nodes, which remember it | Nobody does after a power cut, which is when disks go bad |
+| Two copies in one object | Survives a flipped bit, but not a short file |
+| A spare object, written once the record has won | Chosen |
+
+The catalog and the generations get their spares at once. Views come every two seconds, and a second put would delay
+each handoff, so `Prune` writes the spare, in the background: an idle collection's last view has one within about ten
+seconds. A busy one's newest may have none, but its coordinator soon publishes another. If both copies are bad, nodes
+still wait, and name the object. A record that has *vanished* looks as if it was never published, and is not noticed.

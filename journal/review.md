@@ -62,5 +62,4 @@ found no use of freed memory, and no file deleted while a view needed it.
 - Under IP, queries into a new burst of near-duplicates had a recall of 0.32 by ID, though every score was right. Products
   have no zero from which to measure a tie, so that waits for the tuner to sample two dozen such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
-- A damaged newest catalog record keeps a restarted node from becoming ready.
 - Replies of hundreds of megabytes from several searches at once can still outlast the patience, and fail as unavailable.

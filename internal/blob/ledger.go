@@ -45,9 +45,10 @@ type Ledger struct {
 	store  Store
 	folder string
 
-	mu     sync.Mutex // guards newest and data
+	mu     sync.Mutex // guards the fields below
 	newest uint64     // the highest number known to be published
 	data   []byte     // that record
+	spared uint64 // the last number known to have a spare
 }
 
 // NewLedger returns the ledger under folder, such as "views/".
@@ -109,6 +110,9 @@ func (l *Ledger) findEnd(ctx context.Context, low uint64) (uint64, error) {
 // taken reports whether n was ever published.
 func (l *Ledger) taken(ctx context.Context, n uint64) (bool, error) {
 	err := l.store.ReadAt(ctx, l.record(n), make([]byte, 1), 0)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		_, err = l.store.Get(ctx, l.record(n)) // it may have been cut down to nothing
+	}
 	if !errors.Is(err, ErrNotFound) {
 		return err == nil, err
 	}
@@ -137,6 +141,9 @@ func (l *Ledger) Get(ctx context.Context, n uint64) ([]byte, error) {
 		return nil, err
 	}
 	data, err := unframe(n, framed)
+	if errors.Is(err, ErrDamaged) {
+		data, err = l.readSpare(ctx, n, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", l.record(n), err)
 	}
@@ -178,7 +185,7 @@ func (l *Ledger) Publish(ctx context.Context, n uint64, data []byte) error {
 }
 
 // Prune lets go of the records numbered below keep. It always keeps the
-// newest, and works in blocks, so that up to 63 more may stay for a while.
+// newest, with a spare, and works in blocks, so that up to 63 more may stay for a while.
 func (l *Ledger) Prune(ctx context.Context, keep uint64) error {
 	newest, _, err := l.Latest(ctx)
 	if err != nil {
@@ -206,7 +213,7 @@ func (l *Ledger) Prune(ctx context.Context, keep uint64) error {
 			return err
 		}
 	}
-	return nil
+	return l.keepOneSpare(ctx, newest)
 }
 
 func (l *Ledger) known() (uint64, []byte) {

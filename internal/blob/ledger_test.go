@@ -136,3 +136,29 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestLedgerReadsTheSpareOfADamagedRecordAndNeverAnOlderOne(t *testing.T) {
+	for name, damaged := range map[string][]byte{"empty": {}, "short": frame(2, body(2))[:12], "another's": frame(1, body(1))} {
+		t.Run(name, func(t *testing.T) {
+			ctx, store := t.Context(), NewMemory()
+			spoil := func(name string) { must(t, errors.Join(store.Delete(ctx, name), store.Put(ctx, name, damaged))) }
+			l := NewLedger(store, "v/")
+			for n := uint64(1); n <= 2; n++ {
+				publishThrough(t, l, n)
+				must(t, l.Prune(ctx, n))
+			}
+			if spares, _ := store.List(ctx, "v/spares/"); len(spares) != 1 {
+				t.Errorf("the spares are %v", spares)
+			}
+			spoil(l.record(2))
+			wantLatest(t, NewLedger(store, "v/"), 2)
+			wantError(t, NewLedger(store, "v/").Publish(ctx, 2, []byte("a rival's")), ErrExists)
+
+			spoil(l.spare(2))
+			_, _, err := NewLedger(store, "v/").Latest(ctx)
+			wantError(t, err, ErrDamaged)
+			publishThrough(t, l, 3)
+			wantLatest(t, NewLedger(store, "v/"), 3)
+		})
+	}
+}

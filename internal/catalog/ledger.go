@@ -60,7 +60,10 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 		if err != nil {
 			return nil, err
 		}
-		if err := l.records.Publish(ctx, next.Version, data); !errors.Is(err, blob.ErrExists) {
+		if err = l.records.Publish(ctx, next.Version, data); err == nil {
+			_ = l.records.Duplicate(ctx) // the change stands, with a spare or without
+		}
+		if !errors.Is(err, blob.ErrExists) {
 			return next, err
 		}
 	}

@@ -197,6 +197,7 @@ func (s *Server) found(ctx context.Context, generation uint64) (*etcd, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	_ = s.generations.Duplicate(ctx) // the generation stands, with a spare or without
 	peerURL, err := s.peerURL()
 	if err != nil {
 		return nil, err

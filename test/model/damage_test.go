@@ -3,6 +3,7 @@ package model_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
@@ -50,5 +51,49 @@ func TestADamagedFileIsMendedFromTheOtherCopy(t *testing.T) {
 				t.Errorf("%d rows, %v", len(got.Hits), err)
 			}
 		})
+	}
+}
+
+// The record before the catalog's newest still has the dropped collection, and the
+// one before the newest view lacks rows that the log no longer has.
+func TestAClusterRestartsWithTheNewestRecordOfEveryLedgerDamaged(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	nodes := localtest.Start(t, local.Options{Store: store, Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1})
+	kept := open[int64](t, nodes, client.Spec{Name: "kept", Dim: 2})
+	insert(t, kept, line(0, 100, nil))
+	must(t, kept.Flush(t.Context()))
+	open[int64](t, nodes, client.Spec{Name: "dropped", Dim: 2})
+	c, err := client.Dial(nodes.Gateways...)
+	must(t, err)
+	defer c.Close()
+	must(t, c.Drop(t.Context(), "dropped"))
+
+	newest := func(ledger, kind string) string {
+		files, _ := filepath.Glob(filepath.Join(store, ledger, kind, "*"))
+		return filepath.Base(slices.Max(append(files, "")))
+	}
+	ledgers := []string{"catalog", "meta/generations", "collections/1/views"}
+	await(t, "spares of the newest records", func() bool {
+		return !slices.ContainsFunc(ledgers, func(l string) bool {
+			return newest(l, "records") != newest(l, "spares")
+		})
+	})
+	for _, n := range nodes.Nodes {
+		n.Kill()
+	}
+	for _, ledger := range ledgers {
+		must(t, os.Truncate(filepath.Join(store, ledger, "records", newest(ledger, "spares")), 10))
+	}
+	for _, n := range nodes.Nodes {
+		must(t, nodes.Launch(n))
+	}
+	awaitReady(t, nodes)
+	got, err := open[int64](t, nodes, client.Spec{Name: "kept", Dim: 2}).Query(t.Context(), 0, client.Options{Level: client.Strong})
+	if err != nil || len(got.Hits) != 100 {
+		t.Errorf("%d rows, %v", len(got.Hits), err)
+	}
+	if _, err := client.Open[int64](t.Context(), c, "dropped"); err == nil {
+		t.Error("the dropped collection is back")
 	}
 }
