@@ -78,8 +78,9 @@ no row is missing after the final restart, and every row that came back had been
 happened, though, since a compaction may borrow its rows from a query node. The coordinator had noticed the bug, as it
 compares a compaction's count with a query node's, but only logged a warning.
 
-**Not fixed.** A leader that gateways cannot reach, but its peers can, keeps leading. It costs service and no promise,
-and is listed in the guarantees. Also, at a load average near 100, two of about 400 faults that did not touch the log
+A leader that gateways could not reach, but its peers could, kept leading. It now [hands over](hidden-leader.md).
+
+**Not fixed.** At a load average near 100, two of about 400 faults that did not touch the log
 came with a gap of half a second that looks like an election. Their logs were not kept, since they passed.
 
 ## Bugs in the tests

@@ -48,7 +48,7 @@ type Ledger struct {
 	mu     sync.Mutex // guards the fields below
 	newest uint64     // the highest number known to be published
 	data   []byte     // that record
-	spared uint64 // the last number known to have a spare
+	spared uint64     // the last number known to have a spare
 }
 
 // NewLedger returns the ledger under folder, such as "views/".

@@ -59,17 +59,20 @@ type Raft struct {
 	Shard catalog.ShardID
 	// Wall is the sender's wall clock, by which a leader checks its own.
 	Wall hlc.Timestamp
-	Data []byte
+	// Sought says that a Stranded gateway has just turned to the sender.
+	Sought bool
+	Data   []byte
 }
 
 // Encode implements codec.Encoder.
 func (m *Raft) Encode(w *codec.Writer) {
 	encodeShard(w, m.Shard)
 	w.Uint64(uint64(m.Wall))
+	w.Bool(m.Sought)
 	w.Bytes(m.Data)
 }
 
 // Decode implements codec.Decoder.
 func (m *Raft) Decode(r *codec.Reader) {
-	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bytes()}
+	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bool(), r.Bytes()}
 }

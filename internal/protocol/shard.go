@@ -37,7 +37,9 @@ type Request struct {
 	// TickTo asks the log to reach a timestamp that some shard has committed.
 	TickTo hlc.Timestamp
 	// Leaving gives up the lease for good.
-	Leaving  bool
+	Leaving bool
+	// Stranded says that the gateway hears this replica, and not the leader that it names.
+	Stranded bool
 	Attempts []Attempt
 }
 
@@ -64,6 +66,7 @@ func (m *Request) Encode(w *codec.Writer) {
 	w.Int(int64(m.Probe))
 	w.Uint64(uint64(m.TickTo))
 	w.Bool(m.Leaving)
+	w.Bool(m.Stranded)
 	w.Count(len(m.Attempts))
 	for i := range m.Attempts {
 		a := &m.Attempts[i]
@@ -80,7 +83,7 @@ func (m *Request) Encode(w *codec.Writer) {
 func (m *Request) Decode(r *codec.Reader) {
 	*m = Request{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Have: hlc.Timestamp(r.Uint64()),
-		Probe: time.Duration(r.Int()), TickTo: hlc.Timestamp(r.Uint64()), Leaving: r.Bool(),
+		Probe: time.Duration(r.Int()), TickTo: hlc.Timestamp(r.Uint64()), Leaving: r.Bool(), Stranded: r.Bool(),
 		Attempts: make([]Attempt, r.Count(31)),
 	}
 	for i := range m.Attempts {

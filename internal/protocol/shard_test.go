@@ -45,7 +45,7 @@ func fuzzMessage[M any, P interface {
 
 func FuzzRequest(f *testing.F) {
 	fuzzMessage(f, &Request{Attempts: []Attempt{{}, {}}}, &Request{
-		Holder: 1, Have: 2, Probe: 3, TickTo: 4, Leaving: true,
+		Holder: 1, Have: 2, Probe: 3, TickTo: 4, Leaving: true, Stranded: true,
 		Attempts: []Attempt{{Number: 5, ID: [16]byte{6}, Expiry: 7, Sent: 8, Takedown: true, Write: sampleWrite}},
 	})
 }
@@ -70,7 +70,7 @@ func FuzzAskParcel(f *testing.F) {
 	fuzzMessage(f, &AskParcel{view.Delta{File: "f", Bytes: 1}, []view.RegionID{2}})
 }
 
-func FuzzRaft(f *testing.F) { fuzzMessage(f, &Raft{Wall: 1, Data: []byte{2}}) }
+func FuzzRaft(f *testing.F) { fuzzMessage(f, &Raft{Wall: 1, Sought: true, Data: []byte{2}}) }
 
 func TestPacerSlowsOnlyRoundsThatGatherWork(t *testing.T) {
 	for items, want := range map[int]int{0: 403, 1: 403, 2: 202, 50: 101} {

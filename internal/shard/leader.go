@@ -35,6 +35,7 @@ type leader struct {
 	stamped hlc.Timestamp // of the last entry proposed
 	tickTo  hlc.Timestamp
 	ahead   time.Duration // since when the clock has been far ahead; 0 if it is not
+	reached time.Duration // when some gateway last showed that it hears this leader
 
 	// ids and deleted index the memory, and the entries proposed besides.
 	ids     map[[16]byte]hlc.Timestamp   // to the write's time
@@ -75,7 +76,7 @@ type confirmation struct {
 // leader, which cannot have been asked for later than this election.
 func newLeader(r *Replica, term uint64, now Now) *leader {
 	l := &leader{
-		Replica: r, term: term, stamped: r.newest, pacer: protocol.Pacer{Longest: roundEvery},
+		Replica: r, term: term, stamped: r.newest, reached: now.Elapsed, pacer: protocol.Pacer{Longest: roundEvery},
 		ids: make(map[[16]byte]hlc.Timestamp, len(r.retries)), deleted: map[schema.Key]hlc.Timestamp{},
 	}
 	for _, x := range r.retries {

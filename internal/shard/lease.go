@@ -72,6 +72,7 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 	}
 	g := l.gateways[i]
 	g.addr, g.heard = from, now.Elapsed
+	l.noteReach(now, g, req.Have)
 	g.acknowledge(now, req.Have)
 	l.tickTo = max(l.tickTo, req.TickTo, req.Have)
 	if req.Probe > g.probe.Probe {

@@ -69,6 +69,7 @@ type Replica struct {
 	lastRead uint64
 
 	called  time.Duration // when a peer last sent a message
+	sought  time.Duration // until when to tell the leader of a stranded gateway
 	ticked  time.Duration // when the log was last told the time
 	tidied  time.Duration // when old state was last looked for
 	floor   hlc.Timestamp // the highest that a view has named
@@ -102,6 +103,9 @@ func (r *Replica) Dismissed(now Now) bool {
 func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	r.called = now.Elapsed
 	r.clock.sample(now, from, m.Wall)
+	if m.Sought && r.leader != nil {
+		r.leader.yieldIfHidden(now, from)
+	}
 	return r.Log.Receive(from, m.Data)
 }
 
@@ -113,6 +117,9 @@ func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
 	}
 	if req.Probe == 0 && len(req.Attempts) == 0 {
 		return
+	}
+	if req.Stranded {
+		r.sought = now.Elapsed + soughtFor
 	}
 	status := r.Log.Status()
 	reply := protocol.Reply{Shard: r.ID, Holder: req.Holder, Term: status.Term}
@@ -166,7 +173,9 @@ func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
 
 func (r *Replica) handle(now Now, out *shardlog.Ready) {
 	for _, m := range out.Messages {
-		r.post(m.To, transport.Log, protocol.KindRaft, &protocol.Raft{Shard: r.ID, Wall: hlc.At(now.Wall), Data: m.Data})
+		r.post(m.To, transport.Log, protocol.KindRaft, &protocol.Raft{
+			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Data: m.Data,
+		})
 	}
 	status := r.Log.Status()
 	leading := status.Leading && status.Phase == shardlog.Serving

@@ -125,11 +125,16 @@ func (r *Replica) keepsPace(f *follower) bool {
 	return f.active() && r.progress(f.id).Match >= max(r.office.pace, r.known.since.index)
 }
 
-// heir returns the wanted voter with the longest log, if any is in touch.
+// heir returns a wanted voter that is in touch, if any is: the favourite, or else the
+// one with the longest log.
 func (r *Replica) heir() (id uint64) {
 	var longest uint64
 	for _, f := range r.office.followers {
-		if match := r.progress(f.id).Match; f.active() && r.known.votes(f.id) && r.wants(f.addr) && match > longest {
+		switch match := r.progress(f.id).Match; {
+		case !f.active() || !r.known.votes(f.id) || !r.wants(f.addr):
+		case f.addr == r.office.favourite:
+			return f.id
+		case match > longest:
 			id, longest = f.id, match
 		}
 	}

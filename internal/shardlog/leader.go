@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelbright/tidewater/internal/transport"
 )
 
 // maxBacklog bounds the bytes proposed and not yet committed.
@@ -18,6 +20,7 @@ const maxBacklog = 64 << 20
 type office struct {
 	term      uint64
 	followers []*follower
+	favourite transport.Addr // to succeed it, or empty
 
 	proposals []*pb.Entry // accepted, and yet to be given to Raft
 	backlog   int
@@ -66,9 +69,12 @@ func (r *Replica) ReadIndex(token uint64) error {
 }
 
 // StepDown hands the lead to the best-placed follower, if there is one.
-func (r *Replica) StepDown() {
+func (r *Replica) StepDown() { r.HandOver("") }
+
+// HandOver is StepDown in favour of one follower, if that is fit to lead.
+func (r *Replica) HandOver(to transport.Addr) {
 	if r.office != nil {
-		r.office.resign = true
+		r.office.resign, r.office.favourite = true, to
 	}
 }
 

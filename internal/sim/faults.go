@@ -14,7 +14,7 @@ type fault struct {
 }
 
 // outages are the faults of promise 9.
-var outages = []fault{{"kill", kill}, {"pause", pause}, {"isolate", isolate}, {"spoil the disk of", spoilDisk}}
+var outages = []fault{{"kill", kill}, {"pause", pause}, {"isolate", isolate}, {"hide", hide}, {"spoil the disk of", spoilDisk}}
 
 var faults = append([]fault{
 	{"cut the power of", cutPower},
@@ -172,6 +172,15 @@ func pause(p *process) func() {
 func isolate(p *process) func() {
 	p.isolate(true)
 	return func() { p.isolate(false) }
+}
+
+// hide cuts a node off from the gateways alone, one way or both.
+func hide(p *process) func() {
+	var in, out []link
+	for _, g := range p.gateways {
+		in, out = append(in, link{g.process, p}), append(out, link{p, g.process})
+	}
+	return setLinks(p.cuts, pick(p.world, in, out, slices.Concat(in, out)), true)
 }
 
 // someLinks returns about half of p's links, each direction counting as one.

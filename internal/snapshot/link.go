@@ -39,8 +39,9 @@ type link struct {
 	name    string
 	members []transport.Addr
 
-	leader  transport.Addr // who sent grant, unless it has since denied leading
-	hint    transport.Addr // who else is said to lead
+	leader  transport.Addr   // who sent grant, unless it has since denied leading
+	hint    transport.Addr   // who else is said to lead
+	hinters []transport.Addr // who have named a leader since the last search for one
 	term    uint64
 	full    bool
 	clock   hlc.Timestamp // the leader's, at clockAt
@@ -95,6 +96,9 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 	if reply.Leader != from {
 		if l.hint = reply.Leader; from == l.leader {
 			l.leader = ""
+		}
+		if l.hint != "" && !slices.Contains(l.hinters, from) {
+			l.hinters = append(l.hinters, from)
 		}
 	}
 	if reply.Grant.Probe > l.grant.Probe {

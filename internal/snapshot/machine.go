@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -184,8 +185,10 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 
 func (m *Machine) broadcast(l *link, req *protocol.Request) {
 	for _, to := range l.candidates() {
+		req.Stranded = slices.Contains(l.hinters, to)
 		m.post(to, transport.Fast, req)
 	}
+	l.hinters = l.hinters[:0]
 }
 
 func (m *Machine) post(to transport.Addr, lane transport.Lane, req *protocol.Request) {

@@ -83,7 +83,7 @@ func sever(role string, bothWays bool) harm {
 }
 
 // hide cuts a node off from the gateways alone, so its peers see nothing wrong.
-var hide = harm{"split %s from every gateway", false, func(r *run, n *local.Node) {
+var hide = harm{"split %s from every gateway", true, func(r *run, n *local.Node) {
 	for _, g := range r.WithRole("gateway") {
 		points("fail", "link/to/"+g.Addr, "link/from/"+g.Addr)(r, n)
 	}
