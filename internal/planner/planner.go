@@ -147,7 +147,7 @@ func (p *Planner) due(t time.Time) bool {
 func (p *Planner) job(born view.Number) protocol.Job {
 	return protocol.Job{
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
-		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(),
+		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRowsOf(p.collection.Schema.Dim),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
 	}
 }

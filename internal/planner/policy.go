@@ -43,6 +43,13 @@ func (p Policy) sealBytes(dim int) int { return min(4*p.SealRows*(4*dim+10), 80<
 // regionRows is the most that compaction puts in one region: 250 cells by default.
 func (p Policy) regionRows() int { return max(16, p.SealRows*64/100) }
 
+// maxRegionBytes is what the usual region weighs at 768 dimensions. One may double before
+// it is compacted, and the job then takes most of a gigabyte, on each core of an index node.
+const maxRegionBytes = 200 << 20
+
+// regionRowsOf is regionRows, or fewer if the vectors are very wide.
+func (p Policy) regionRowsOf(dim int) int { return min(p.regionRows(), maxRegionBytes/(4*dim)) }
+
 // cellRows shrinks only when regions would otherwise have too few cells.
 func (p Policy) cellRows() int { return min(max(4, p.regionRows()/8), router.RowsPerCell) }
 
