@@ -29,6 +29,17 @@ At 1.33 the same burst had a recall of 0.950, which leaves no margin.
 | **1.4** | 10 at most | 30.2, 72.2, 176.5 |
 | 1.5 | 10 at most | 33.3, 73.0, 176.5 |
 
+**The same bursts under IP** had a recall of 0.32 by ID, and were left at first, as perhaps only ties. They were near ties: the
+tenth score was at worst 0.34% short of the true tenth. But they were other rows, and a fraud check wants the right ones.
+Products have no zero from which to measure a tie, so the route now takes in the cells that tie by *distance* with the
+query's home. Below is the share of the true ten in the cells probed, for 20,000 copies among 30,000 rows, at efforts of 8 and 24.
+On 300,000 standard rows under IP it adds 5 cells to an effort of 140, and 12 to one of 25. Other metrics are untouched.
+
+| Noise | Before | After | Unit vectors, before | After |
+|---|---|---|---|---|
+| 0.001 | 0.03, 0.33 | 1.00, 1.00 | 0.10, 0.30 | 1.00, 1.00 |
+| 0.05 | 0.18, 0.61 | 0.96, 0.98 | 0.21, 0.46 | 1.00, 1.00 |
+
 **Recall in the first seconds.** On 300,000 uniform rows, recall was 0.84 just after the metric became IP. Curves were
 shared between metrics, and the effort used without samples suits real data, not noise. Each metric now has its own,
 and a gateway with no samples and under eight searches in flight probes eight times as many cells: 0.99. For k = 1 it
@@ -59,7 +70,6 @@ found no use of freed memory, and no file deleted while a view needed it.
 
 ## Still open
 
-- Under IP, queries into a new burst of near-duplicates had a recall of 0.32 by ID, though every score was right. Products
-  have no zero from which to measure a tie, so that waits for the tuner to sample two dozen such queries.
+- Under IP, a burst that wins by its length, far from the query, still waits for the tuner to sample such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
 - Replies of hundreds of megabytes from several searches at once can still outlast the patience, and fail as unavailable.

@@ -48,6 +48,7 @@ type descent struct {
 	bounds  []float32 // on the score of each cell in blocks, or infinity once it is reranked
 	found   []Probe   // the cells reranked
 	scores  []float32 // theirs, in whole lanes
+	tied    []Probe   // see homes
 
 	from          offset
 	signs         vector.SignScanner
@@ -79,6 +80,20 @@ func (d *descent) home() Probe {
 	d.rerank(kernel.Min(d.scores))
 	d.chosen = resize(d.chosen, len(d.scores))
 	return d.probe(argMin(d.scores, d.chosen))
+}
+
+// homes returns the cells that a query must probe at any effort: its home, and under
+// IP those that tie with it. Products have no zero from which limit could measure a
+// tie, so a burst of near-duplicates is recognised here, while the scores are distances.
+func (d *descent) homes() []Probe {
+	d.tied = append(d.tied[:0], d.home())
+	if d.table.metric == vector.IP {
+		d.rerank(d.blur())
+		for _, i := range d.below(d.scores, d.blur()) {
+			d.tied = append(d.tied, d.found[i])
+		}
+	}
+	return d.tied
 }
 
 // gather carries on from home, and scores the n likeliest cells.

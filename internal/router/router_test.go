@@ -231,7 +231,7 @@ func TestOutliersDoNotBlurTheRest(t *testing.T) {
 func TestABurstAmongOtherRowsIsSearchedWhole(t *testing.T) {
 	const dim, others, copies = 64, 3000, 3000
 	vectors := append(gaussian(dim*others, 0, 1), gaussian(dim*copies, 1, 1e-3)...)
-	for _, metric := range []vector.Metric{vector.L2, vector.Cosine} {
+	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.IP} {
 		centres, cells := Partition(vectors, dim, Options{Metric: metric, RowsPerCell: 32})
 		table, missed := NewTable(metric, []*Piece{NewPiece(dim, centres)}), 0
 		for row := others; row < others+copies; row++ {

@@ -86,13 +86,15 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	}
 	d := t.beginDescent(query)
 	defer d.end()
-	home, start := d.home(), len(buf)
+	homes, start := d.homes(), len(buf)
 	buf = d.appendProbes(buf, max(1, int(min(effort, float64(t.cells)))))
-	if !includes(buf[start:], home) {
-		if len(buf) > start {
-			home.Distance = buf[len(buf)-1].Distance
+	for _, home := range homes {
+		if !includes(buf[start:], home) {
+			if len(buf) > start {
+				home.Distance = buf[len(buf)-1].Distance
+			}
+			buf = append(buf, home)
 		}
-		buf = append(buf, home)
 	}
 	return buf
 }
