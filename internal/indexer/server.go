@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/recent"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -30,6 +31,9 @@ const (
 	// maxCompactions bounds the memory that compaction takes on a large machine.
 	// A smaller one runs three for two cores, since a job spends a third of its time waiting.
 	maxCompactions = 8
+	// shelfPerCore is about a minute of what a core writes in a bulk load.
+	shelfPerCore = 640 << 20
+	tidyEvery    = 10 * time.Second
 	// An owner may reach a view a little after it is published. Waiting for it costs
 	// far less than replaying a large collection's deltas.
 	lendTries, lendPause = 10, 300 * time.Millisecond
@@ -38,6 +42,8 @@ const (
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
 	seconds *prometheus.HistogramVec
+	shelf   *recent.Shelf
+	mark    string
 }
 
 // New registers the role's handlers.
@@ -46,7 +52,8 @@ func New(node cluster.Node) *Server {
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
-	w := NewWorker(node.Store)
+	s.shelf, s.mark = recent.NewShelf(node.Store, node.Net, shelfPerCore*min(runtime.GOMAXPROCS(0), maxCompactions)), recent.Mark(node.Net.Self())
+	w := NewWorker(s.shelf)
 	w.Lender = lender(node.Net)
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
 	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), timed(s, "compact", w.Compact))
@@ -69,18 +76,26 @@ func lender(net *transport.Network) Lender {
 	}
 }
 
-// Run waits for ctx to end. The jobs run on the network's goroutines.
+// Run tidies up until ctx ends. The jobs run on the network's goroutines.
 func (s *Server) Run(ctx context.Context) error {
-	<-ctx.Done()
+	for wait.Sleep(ctx, tidyEvery) == nil {
+		s.shelf.Expire(time.Now())
+	}
 	return nil
 }
 
 // Ready is always true: there is nothing to catch up on.
 func (s *Server) Ready() bool { return true }
 
-func timed[Job, Result any](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
+func timed[Job, Result any, Pointer interface {
+	*Job
+	Common() *protocol.Job
+}](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
 	return func(ctx context.Context, job Job) (result Result, err error) {
 		start, outcome := time.Now(), "done"
+		if common := Pointer(&job).Common(); common.Offer {
+			common.Prefix += s.mark
+		}
 		if err = failpoint.Hit("index/job"); err == nil {
 			result, err = run(ctx, job)
 		}

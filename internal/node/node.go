@@ -26,6 +26,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/recent"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -126,6 +127,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 		state.AskShares(network, p.meta.Members)
 	}
 	p.network, p.state = network, state
+	store = recent.NewStore(store, network, p.meta.Members, n.metrics)
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	if err := n.addRoles(p, env, operator); err != nil {

@@ -25,9 +25,9 @@ const (
 	maxRerouted = 320 << 20
 	// maxOverfill bounds the bytes that a region gains while it waits to be compacted.
 	maxOverfill = 256 << 20
-	// A wave of floodCuts that were made for their size shows a bulk load, which is
-	// taken to go on for floodSeals times the age of a seal.
-	floodCuts, floodSeals = 4, 10
+	// floodCuts that wait for one wave, and were made for their size, show a bulk load.
+	// It is taken to go on for floodSeals times the age of a seal.
+	floodCuts, floodSeals = 4, 15
 )
 
 // wave returns the cuts that are being indexed, or whose deltas await a view.
@@ -50,6 +50,9 @@ func (p *Planner) index() {
 	if unwritten := slices.IndexFunc(cuts, func(c *cut) bool { return !c.written() }); unwritten >= 0 {
 		cuts = cuts[:unwritten]
 	}
+	if len(cuts) >= floodCuts && cuts[floodCuts-1].full {
+		p.sealing.flooded = p.now
+	}
 	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.indexers))]
 	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
@@ -67,9 +70,6 @@ func (p *Planner) index() {
 		}
 	}
 	cuts = cuts[:min(len(cuts), max(1, routable/regionsPerCut))]
-	if len(cuts) >= floodCuts && cuts[floodCuts-1].full {
-		p.sealing.flooded = p.now
-	}
 	p.indexWave(cuts, &next, min(len(cuts), maxCarriers, 1+load/p.carries()))
 }
 

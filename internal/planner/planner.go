@@ -149,6 +149,7 @@ func (p *Planner) job(born view.Number) protocol.Job {
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
 		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRowsOf(p.collection.Schema.Dim),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
+		Offer:  p.loading() || len(p.compactions.all) > crowdPerIndexer*len(p.indexers),
 	}
 }
 

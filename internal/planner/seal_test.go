@@ -148,3 +148,30 @@ func TestAnIdleCollectionStillShedsADeadCoordinatorsFiles(t *testing.T) {
 	w.expect(w.store.Put(t.Context(), orphan, []byte("never used")) == nil, "cannot write it")
 	w.untilTidy(2 * sweepEvery)
 }
+
+// The world checks every view, so a remnant's row that outlived a change to its key
+// in an earlier cut of the same wave would show, as would one lost with a failed job.
+func TestAWavesJobsShareTheRemnants(t *testing.T) {
+	for _, spoil := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.fill(3000)
+		w.delay(protocol.KindSealJob, "", 2*time.Second)
+		later := func() (jobs []protocol.SealJob) {
+			for _, call := range w.started(protocol.KindSealJob) {
+				if job := call.Request.(protocol.SealJob); len(job.Earlier) > 0 {
+					jobs = append(jobs, job)
+				}
+			}
+			return jobs
+		}
+		before := len(later())
+		for range 8 {
+			w.insert(0, 3000)
+		}
+		w.until("a later job has remnants", time.Minute, func() bool { return len(later()) > before })
+		if spoil {
+			w.expect(w.store.Delete(t.Context(), later()[before].Remnants[0].File) == nil, "cannot spoil it")
+		}
+		w.untilSealed(2 * time.Minute)
+	}
+}

@@ -15,7 +15,12 @@ type Job struct {
 	RegionRows int // the greatest size of a new region
 	// Prefix begins the name of each file that this attempt writes.
 	Prefix string
+	// Offer asks the node to serve those files from its memory for a while.
+	Offer bool
 }
+
+// Common returns the part that every kind of job has.
+func (j *Job) Common() *Job { return j }
 
 // SealJob asks for the delta of (After, Through]. It routes to Regions both the
 // rows in the shards' seal files and those left behind by compactions.

@@ -45,6 +45,8 @@ const (
 	KindCompactJob transport.Kind = 41
 	// KindMergeJob is a call from the coordinator to an index node: MergeJob, view.Delta.
 	KindMergeJob transport.Kind = 42
+	// KindRange is a call from any node to an index node: AskRange, and bare bytes.
+	KindRange transport.Kind = 47
 
 	// KindUpkeep is a call from a gateway to the coordinator: Upkeep, UpkeepState.
 	KindUpkeep transport.Kind = 50

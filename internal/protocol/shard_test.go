@@ -85,3 +85,5 @@ func TestPacerSlowsOnlyRoundsThatGatherWork(t *testing.T) {
 		}
 	}
 }
+
+func FuzzAskRange(f *testing.F) { fuzzMessage(f, &AskRange{"file", 2, 3}) }
