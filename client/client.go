@@ -48,6 +48,8 @@ const (
 	// which writes must resume.
 	quiet     = 200 * time.Millisecond
 	probeWait = 400 * time.Millisecond
+	// shunFor is how long a gateway that failed a call is not chosen for being idle.
+	shunFor = retryFor
 )
 
 // Milvus's codes for errors.
@@ -60,8 +62,14 @@ const (
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	gateways []*grpc.ClientConn
-	current  atomic.Uint32 // the gateway that calls try first, until it fails one
+	gateways []*gateway
+	current  atomic.Uint32 // the gateway that calls try first, until it fails one or is the busier
+}
+
+type gateway struct {
+	*grpc.ClientConn
+	flying   atomic.Int32 // calls
+	failedAt atomic.Pointer[time.Time]
 }
 
 // Dial returns a client of the gateways at those addresses. It connects when
@@ -83,7 +91,7 @@ func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, err
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("tidewater: gateway %s: %w", addr, err), c.Close())
 		}
-		c.gateways = append(c.gateways, conn)
+		c.gateways = append(c.gateways, &gateway{ClientConn: conn})
 	}
 	c.current.Store(rand.Uint32N(uint32(len(gateways))))
 	return c, nil
@@ -110,7 +118,7 @@ const (
 func (c *Client) call(ctx context.Context, method string, effect effect, request, reply proto.Message) error {
 	began, doubt := time.Now(), false
 	for attempt := 0; ; attempt++ {
-		i := c.current.Load()
+		i := c.choose()
 		round := min(attempt/len(c.gateways), 5)
 		failed := c.attempt(ctx, c.gateways[i], probeWait<<round, method, request, reply)
 		if failed == nil {
@@ -118,6 +126,7 @@ func (c *Client) call(ctx context.Context, method string, effect effect, request
 		}
 		doubt = doubt || failed.doubt && effect != reads
 		if failed.passing && ctx.Err() == nil {
+			c.gateways[i].failedAt.Store(new(time.Now()))
 			c.current.CompareAndSwap(i, (i+1)%uint32(len(c.gateways)))
 		}
 		again := failed.passing && !(doubt && effect == once) && time.Since(began) < retryFor
@@ -129,7 +138,21 @@ func (c *Client) call(ctx context.Context, method string, effect effect, request
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, gateway *grpc.ClientConn, patience time.Duration, method string, request, reply proto.Message) *callError {
+// choose returns the current gateway, unless one drawn at random has fewer calls
+// in flight. So concurrent calls spread out, and a slow gateway gets few.
+func (c *Client) choose() uint32 {
+	current, other := c.current.Load(), rand.Uint32N(uint32(len(c.gateways)))
+	g := c.gateways[other]
+	if failed := g.failedAt.Load(); g.flying.Load() >= c.gateways[current].flying.Load() || failed != nil && time.Since(*failed) < shunFor {
+		return current
+	}
+	c.current.CompareAndSwap(current, other)
+	return other
+}
+
+func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Duration, method string, request, reply proto.Message) *callError {
+	gateway.flying.Add(1)
+	defer gateway.flying.Add(-1)
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	defer time.AfterFunc(quiet, func() {
@@ -156,7 +179,7 @@ func (c *Client) attempt(ctx context.Context, gateway *grpc.ClientConn, patience
 }
 
 // answers tells a slow call from a paused or unreachable gateway.
-func answers(ctx context.Context, gateway *grpc.ClientConn, patience time.Duration) bool {
+func answers(ctx context.Context, gateway *gateway, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, err := milvuspb.NewMilvusServiceClient(gateway).GetVersion(ctx, &milvuspb.GetVersionRequest{})
