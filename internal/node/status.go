@@ -10,9 +10,13 @@ import (
 	"net/http/pprof"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/cluster"
@@ -30,7 +34,7 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	mux.Handle("GET /members", n.onceStarted(members))
 	mux.Handle("GET /console/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.console.ServeHTTP(w, r) }))
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /metrics", n.serveMetrics)
 	admin := http.NewServeMux()
 	admin.Handle("/admin/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.admin.ServeHTTP(w, r) }))
 	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -49,6 +53,18 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 		return err
 	}
 	return nil
+}
+
+// serveMetrics serves all the metrics, or with ?only=a,b just those. Somebody who
+// watches a thousand nodes needs few.
+func (n *node) serveMetrics(w http.ResponseWriter, r *http.Request) {
+	only := r.URL.Query().Get("only")
+	promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		families, err := n.metrics.Gather()
+		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool {
+			return only != "" && !slices.Contains(strings.Split(only, ","), f.GetName())
+		}), err
+	}), promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
 // onceStarted serves a request that needs the node's parts.
