@@ -8,8 +8,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +23,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
-// generatorGCPercent trades memory for fewer collections, whose pauses would
-// be charged to the server as latency.
-const generatorGCPercent = 400
+// The generator collects garbage seldom, since its pauses would be charged to the
+// server as latency. Beside a large ledger, generatorGarbage bytes is seldom enough.
+const generatorGCPercent, generatorGarbage = 400, 1 << 30
 
 var errConditionsMissed = errors.New("the run missed some of its conditions")
 
@@ -39,6 +43,8 @@ type benchOptions struct {
 	sweep      []float64
 	filters    []string
 	json       bool
+	saveTo     string
+	stopped    bool // a run was, so no other follows
 }
 
 func benchCommand() *cobra.Command {
@@ -50,7 +56,8 @@ func benchCommand() *cobra.Command {
 rate, checks every answer, and judges the run by the conditions in
 docs/performance.md. It uses only Milvus's public API, so it can measure Milvus
 too. It replaces any small collection of the same name, and fails if a condition is
-missed. With --state it can be stopped at any moment, and carries on from there.`,
+missed. With --state it can be stopped at any moment, and carries on from there.
+Ctrl-C ends the window early and still reports; a second gives up.`,
 		Example: `  tidewater bench --cluster /tmp/tidewater --rows 1000000 --rate 2000
   tidewater bench --cluster /tmp/tidewater --rate 2000 --search --json
   tidewater bench --discover meta-1:7531 --parts 4 --part 2 --meet load-1:7600 --rows 50000000 --rate 20000
@@ -91,7 +98,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
 	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
-	flags.BoolVar(&o.config.Replace, "replace", false, "drop a collection of the same name even if it is large")
+	flags.BoolVar(&o.config.Replace, "replace", false, "drop a collection of the same name even if it is large, or its state is missing")
 	flags.IntVar(&o.config.Loaders, "loaders", 0, "calls that each part has in flight while loading (default 32)")
 	flags.DurationVar(&o.config.MaxWait, "max-wait", 0, "the longest wait for indexing after the load, and again for quiet (default: none)")
 	flags.BoolVar(&o.config.SkipCompaction, "skip-compaction", false, "do not ask for a full compaction after loading")
@@ -109,9 +116,12 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.DurationVar(&o.load.WarmUp, "warm-up", 15*time.Second, "load before the measured window")
 	flags.DurationVar(&o.load.Duration, "duration", time.Minute, "the measured window, or 0 only to load")
 	flags.DurationVar(&o.load.Interval, "interval", 5*time.Second, "step of the time series")
-	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force")
+	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force, or 0 for none")
+	flags.IntVar(&o.load.Audit, "audit", 0, "afterwards count the rows, and read back about this many written `keys`")
+	flags.BoolVar(&o.config.Failover, "failover", false, "move a call to another gateway if its own dies, as the Go client does")
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
 	flags.BoolVar(&o.json, "json", false, "print JSON instead of a table")
+	flags.StringVar(&o.saveTo, "save", "", "also append each report to this `file`, as a line of JSON")
 	command.MarkFlagsMutuallyExclusive("cluster", "discover", "address")
 	command.MarkFlagsMutuallyExclusive("search", "soak", "sweep")
 	command.MarkFlagsMutuallyExclusive("rate", "sweep")
@@ -137,6 +147,7 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 		}
 		fmt.Fprintf(log, "%s %4.0fs %s: %s\n", time.Now().Format(time.TimeOnly), time.Since(began).Seconds(), p.Phase, p.Note)
 	}
+	o.config.Stop = ctx.Done()
 	b, err := bench.Open(ctx, o.config)
 	if err != nil {
 		return err
@@ -146,7 +157,13 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 		fmt.Fprintf(log, "Ready after %.0f s.\n", time.Since(began).Seconds())
 		return nil
 	}
+	limitGarbage()
+	ctx, stop := untilSecondSignal(ctx)
+	defer stop()
 	for _, o.load.Filter = range filters {
+		if o.stopped {
+			break
+		}
 		if failed := o.measure(ctx, b, out, log); errors.Is(failed, errConditionsMissed) {
 			err = failed
 		} else if failed != nil {
@@ -154,6 +171,25 @@ func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) 
 		}
 	}
 	return err
+}
+
+func limitGarbage() {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	debug.SetGCPercent(int(min(generatorGCPercent, max(10, 100*generatorGarbage/memory.HeapAlloc))))
+}
+
+// untilSecondSignal returns a context that outlasts the signal which ends first.
+func untilSecondSignal(first context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(first))
+	forget := context.AfterFunc(first, func() {
+		second, stop := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM)
+		<-second.Done()
+		stop()
+		cancel()
+	})
+	return ctx, func() { forget(); cancel() }
 }
 
 func (o *benchOptions) measure(ctx context.Context, b *bench.Bench, out, log io.Writer) error {
@@ -174,6 +210,9 @@ func (o *benchOptions) runSweep(ctx context.Context, b *bench.Bench, out io.Writ
 			return err
 		}
 		missed = cmp.Or(missed, o.print(out, report, report.String(), report.Passed))
+		if o.stopped = report.Stopped; o.stopped {
+			break
+		}
 	}
 	return missed
 }
@@ -182,6 +221,7 @@ func (o *benchOptions) runSearch(ctx context.Context, b *bench.Bench, out, log i
 	var steps strings.Builder
 	search, err := b.Search(ctx, o.load, func(step *bench.Report) {
 		fmt.Fprintln(io.MultiWriter(log, &steps), step.Headline())
+		o.stopped = step.Stopped
 	})
 	if err != nil {
 		return err
@@ -196,10 +236,21 @@ func (o *benchOptions) print(out io.Writer, result any, table string, passed boo
 	} else {
 		_, err = io.WriteString(out, table)
 	}
+	if o.saveTo != "" {
+		err = errors.Join(err, appendJSON(o.saveTo, result))
+	}
 	if err == nil && !passed {
 		return errConditionsMissed
 	}
 	return err
+}
+
+func appendJSON(path string, value any) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(value), file.Close())
 }
 
 func (o *benchOptions) resolveTarget(ctx context.Context) error {

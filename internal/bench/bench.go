@@ -10,8 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/meeting"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/workload"
 )
@@ -70,7 +72,7 @@ type Config struct {
 	Part Part
 	// Collection is dropped and made anew, unless StateFile describes it.
 	Collection string
-	// Replace allows that even if the collection is large.
+	// Replace allows that even if the collection is large, or StateFile is missing.
 	Replace bool
 	// Loaders is how many calls each part has in flight while loading, or 0 for a default.
 	Loaders int
@@ -89,6 +91,11 @@ type Config struct {
 	// finds one, it carries on with that collection and its Catalogue, from
 	// wherever the last benchmark was stopped.
 	StateFile string
+	// Failover moves a call to another gateway if its own dies or falls silent, as
+	// the Go client does. Writes then carry an ID, which only Tidewater honours.
+	Failover bool
+	// Stop, once closed in any part, ends a run's window after one more interval.
+	Stop <-chan struct{}
 	// Progress, if set, is called as work proceeds, one call at a time.
 	Progress func(Progress)
 }
@@ -102,6 +109,7 @@ const (
 	Settling  Phase = "settling"
 	WarmingUp Phase = "warming up"
 	Measuring Phase = "measuring"
+	Auditing  Phase = "auditing"
 	Scoring   Phase = "scoring recall"
 )
 
@@ -119,30 +127,37 @@ type Progress struct {
 type Bench struct {
 	config   Config
 	part     Part
-	meeting  *meeting
+	meeting  *meeting.Meeting
 	source   workload.Source
 	attrs    *attributes // nil if the rows have none
 	driver   *driver
-	restored bool    // from a state file
-	loaded   int     // how many of the part's first rows the server has
-	settled  bool    // it has all the parts' rows, and was given time to index them
-	diary    *diary  // nil without a state file
-	ledger   *ledger // nil until the collection is loaded and settled
-	queries  uint64  // asked so far, so that no run repeats another's
+	restored bool     // from a state file
+	loaded   int      // how many of the part's first rows the server has
+	settled  bool     // it has all the parts' rows, and was given time to index them
+	held     *os.File // the state's lock; nil without a state file
+	diary    *diary   // nil without a state file
+	ledger   *ledger  // nil until the collection is loaded and settled
+	queries  uint64   // asked so far, so that no run repeats another's
 }
 
 // Open creates and loads the collection, and waits until the server has
 // indexed it and gone quiet. A reused collection is left as churn has made it.
 func Open(ctx context.Context, config Config) (_ *Bench, err error) {
-	b := &Bench{config: config, part: config.Part}
-	if err := b.part.complete(); err != nil {
+	b := &Bench{config: config}
+	if err := b.lock(); err != nil {
 		return nil, err
 	}
-	if b.meeting, err = meet(ctx, b.part); err != nil {
+	defer func() {
+		if err != nil {
+			b.held.Close()
+		}
+	}()
+	if b.meeting, err = meeting.Open(ctx, meeting.Seat(config.Part)); err != nil {
 		return nil, err
 	}
+	b.part = Part(b.meeting.Seat)
 	if err := b.open(ctx); err != nil {
-		b.meeting.close()
+		b.meeting.Close()
 		return nil, err
 	}
 	return b, nil
@@ -166,7 +181,8 @@ func (b *Bench) open(ctx context.Context) error {
 	if b.driver, err = dial(b.config); err != nil {
 		return err
 	}
-	b.report(Loading, nil, "collection %q, seed %d", b.config.Collection, b.config.Catalogue.Seed)
+	b.report(Loading, nil, "collection %q, %d rows, seed %d; %d gateways, %d processes, %d cores", b.config.Collection, b.config.Catalogue.Rows,
+		b.config.Catalogue.Seed, len(b.config.Target.Addresses), len(b.config.Target.Processes), b.config.Target.cores())
 	if err := b.prepare(ctx); err != nil {
 		return errors.Join(err, b.diary.close(), b.driver.close())
 	}
@@ -175,7 +191,8 @@ func (b *Bench) open(ctx context.Context) error {
 
 // Close leaves the collection in place.
 func (b *Bench) Close() error {
-	b.meeting.close()
+	b.meeting.Close()
+	defer b.held.Close()
 	return errors.Join(b.diary.close(), b.driver.close())
 }
 

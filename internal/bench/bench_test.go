@@ -3,6 +3,7 @@ package bench
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
-var shortLoad = Load{Rate: 200, K: 10, Duration: 1500 * time.Millisecond, Interval: 500 * time.Millisecond, RecallSamples: 1000}
+var shortLoad = Load{Rate: 200, K: 10, Duration: 1500 * time.Millisecond, Interval: 500 * time.Millisecond, RecallSamples: 1000, Audit: 10_000}
 
 func smallConfig(t *testing.T, metric vector.Metric, planted bugs) Config {
 	return Config{
@@ -38,7 +39,7 @@ func runOnce(t *testing.T, config Config, load Load) *Report {
 func requireFlawless(t *testing.T, report *Report) {
 	t.Helper()
 	delete(report.Findings, failedCall)
-	if recall := report.Window.Recall; len(report.Findings) > 0 || recall.Mean != 1 || recall.Samples == 0 {
+	if recall := report.Window.Recall; len(report.Findings) > 0 || recall.Mean != 1 || recall.Samples == 0 || verdictOf(report, "durability") != Met {
 		t.Errorf("an exact server was faulted:\n%v", report)
 	}
 }
@@ -78,6 +79,46 @@ func TestStateFileCarriesOnWithAChurnedCollection(t *testing.T) {
 	requireFlawless(t, second)
 }
 
+func TestALoadedCollectionIsNotDroppedOrSharedByAccident(t *testing.T) {
+	config := smallConfig(t, vector.L2, bugs{})
+	config.StateFile = filepath.Join(t.TempDir(), "state")
+	b, err := Open(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer b.Close()
+	for suffix, want := range map[string]string{"": "another benchmark", "-mistyped": "--replace"} {
+		config := config
+		config.StateFile += suffix
+		if _, err := Open(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with the state %q: %v; want %q", config.StateFile, err, want)
+		}
+	}
+}
+
+func TestAStoppedRunStillReports(t *testing.T) {
+	t.Parallel()
+	config, load, stop := smallConfig(t, vector.L2, bugs{}), shortLoad, make(chan struct{})
+	close(stop)
+	config.Stop, load.Duration, load.RecallSamples = stop, time.Minute, 1<<20
+	report := runOnce(t, config, load)
+	if requireFlawless(t, report); !report.Stopped || report.Window.Seconds != 2*load.Interval.Seconds() {
+		t.Errorf("it was to stop after one more interval:\n%v", report)
+	}
+}
+
+func TestSpellsAreRunsOfDisturbedIntervals(t *testing.T) {
+	var series []Interval
+	for _, ms := range []int32{5, 90, 700, 5, 5, 81} {
+		calls := timingsByKind{strongQuery: {Micros: []int32{1000, 1000 * ms}, Counts: []int32{90, 10}}}
+		series = append(series, Interval{Seconds: 1, calls: calls, Latencies: latenciesOf(calls)})
+	}
+	disturbed, calm := spells(series)
+	if len(disturbed) != 2 || disturbed[0].Seconds != 2 || disturbed[0].Latencies.Strong.Slow != 20 || calm.Latencies.Queries.Count != 300 {
+		t.Errorf("disturbed %+v, calm %+v", disturbed, calm)
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	spoil := func(change func([]hit)) bugs {
 		return bugs{spoil: func(hits []hit) []hit { change(hits); return hits }}
@@ -89,6 +130,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"delete ignored", deletedRow, "takedowns", bugs{keepsDeleted: true}},
 		{"replacement ignored", wrongScore, "answers", bugs{keepsReplaced: true}},
 		{"insert lost", missedRow, "freshness", bugs{losesInserts: true}},
+		{"write forgotten", lostWrite, "durability", bugs{forgets: 9}},
+		{"replacement forgotten", lostWrite, "durability", bugs{keepsReplaced: true}},
 		{"row listed twice", duplicateID, "promises", spoil(func(h []hit) { h[1] = h[0] })},
 		{"row invented", unknownID, "promises", spoil(func(h []hit) { h[0].id = 1 << 40 })},
 		{"rows swapped", unsorted, "answers", spoil(func(h []hit) { h[0], h[1] = h[1], h[0] })},

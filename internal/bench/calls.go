@@ -24,7 +24,7 @@ func (r *run) write(ctx context.Context, c call) {
 		r.record(c, err)
 		return
 	}
-	timestamp, err := r.send(ctx, c, ids)
+	timestamp, err := r.send(r.driver.atMostOnce(ctx), c, ids)
 	r.record(c, err)
 	if err != nil {
 		return
@@ -39,7 +39,7 @@ func (r *run) write(ctx context.Context, c call) {
 	} else if r.findsItself() {
 		r.lastInsert.Store(&c)
 		due := r.nextVisibilityProbe.Load()
-		if c.kind == insertCall && r.third(c.due) >= 0 && int64(acked) > due &&
+		if c.kind == insertCall && r.inWindow(c.due) && int64(acked) > due &&
 			r.nextVisibilityProbe.CompareAndSwap(due, int64(acked+visibilityEvery)) {
 			r.awaitVisible(ctx, c.rows[0], acked)
 		}
@@ -114,7 +114,7 @@ func (r *run) query(ctx context.Context, c call) {
 		r.tokens[c.session].raise(e.token)
 	}
 	r.check(e, c.query%scoreCheckEvery == 0)
-	if r.third(c.due) < 0 {
+	if !r.inWindow(c.due) {
 		return
 	}
 	if e.snapshot != 0 {

@@ -25,6 +25,7 @@ const (
 	unsorted      = "unsorted scores"
 	wrongScore    = "wrong score"
 	filteredRow   = "row that fails the filter"
+	lostWrite     = "acknowledged write lost"
 	missedRow     = "just-written row not found"
 )
 

@@ -27,7 +27,7 @@ func (d *driver) recreate(ctx context.Context) error {
 	}
 	if existing.GetValue() {
 		if err := d.mayDrop(ctx); err != nil {
-			return fmt.Errorf("%w; give --state to reuse it, or --replace to drop it", err)
+			return fmt.Errorf("%w; give its --state to reuse it, or --replace to drop it", err)
 		}
 		if err := failure(d.stub().DropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: name})); err != nil {
 			return err
@@ -61,6 +61,9 @@ func (d *driver) recreate(ctx context.Context) error {
 func (d *driver) mayDrop(ctx context.Context) error {
 	if d.config.Replace {
 		return nil
+	}
+	if d.config.StateFile != "" {
+		return fmt.Errorf("it exists, but %s does not", d.config.StateFile)
 	}
 	rows, err := d.count(ctx)
 	if err != nil {

@@ -5,57 +5,109 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
-// discoveryTimeout is for all of Discover, which may have a thousand nodes to ask.
-const discoveryTimeout = time.Minute
+const (
+	// The first packet to a machine can take seconds, when a thousand are asked together.
+	discoveryTimeout, discoveryAttempts = 8 * time.Second, 3
+	// askingStep spreads requests to many nodes, which would otherwise make the load late.
+	askingStep = time.Millisecond
+)
 
 // Discover returns the live nodes of the cluster in which one node serves its
 // status at address. It takes each to have its machine's cores to itself,
-// unless the node was given fewer.
+// unless the node was given fewer. One that does not answer is taken to have
+// as many as the largest of its role.
 func Discover(ctx context.Context, caller access.Caller, address string) (Target, error) {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
 	target, scheme := Target{Caller: caller}, "http://"
 	if caller.TLS != nil {
 		scheme = "https://"
 	}
+	target.directories = []string{scheme + address + "/members"}
 	var members []meta.Member
-	if err := target.getJSON(ctx, scheme+address+"/members", &members); err != nil {
+	if err := target.persist(ctx, target.directories[0], &members); err != nil {
 		return Target{}, err
 	}
-	statuses := make([]protocol.Status, len(members))
-	var askers errgroup.Group
-	askers.SetLimit(64)
+	members = slices.DeleteFunc(members, func(m meta.Member) bool { return !m.Alive })
+	statuses, largest := make([]protocol.Status, len(members)), map[string]int{}
+	askEach(len(members), func(i int) { _ = target.persist(ctx, members[i].StatusURL, &statuses[i]) })
 	for i, m := range members {
-		if m.Alive {
-			askers.Go(func() error { return target.getJSON(ctx, m.StatusURL, &statuses[i]) })
-		}
-	}
-	if err := askers.Wait(); err != nil {
-		return Target{}, err
+		role := processOf(m).Role
+		largest[role] = max(largest[role], statuses[i].Cores)
 	}
 	for i, m := range members {
-		if !m.Alive {
-			continue
+		p := processOf(m)
+		if statuses[i].Cores == 0 {
+			statuses[i].Cores = largest[p.Role]
 		}
-		target.Cores += statuses[i].Cores
-		target.Processes = append(target.Processes, Process{
-			Role: strings.Join(m.Roles, ","), MetricsURL: strings.TrimSuffix(m.StatusURL, "status") + "metrics",
-		})
+		target.Cores, target.Processes = target.Cores+statuses[i].Cores, append(target.Processes, p)
 		if api := statuses[i].API; api != "" {
 			target.Addresses = append(target.Addresses, api)
 		}
+		if m.Has("meta") {
+			target.directories = append(target.directories, beside(m, "members"))
+		}
 	}
-	return target, nil
+	return target, ctx.Err()
+}
+
+func beside(m meta.Member, page string) string {
+	return strings.TrimSuffix(m.StatusURL, "status") + page
+}
+
+func processOf(m meta.Member) Process {
+	return Process{Role: strings.Join(m.Roles, ","), MetricsURL: beside(m, "metrics") + "?only=" + strings.Join(metricsRead, ",")}
+}
+
+// newcomers returns the live nodes that are not among the target's, and their
+// cores. Any that it fails to learn of are left for another time.
+func (t Target) newcomers(ctx context.Context, turn int) (joined []Process, cores int) {
+	var members []meta.Member
+	if len(t.directories) == 0 || t.getJSON(ctx, t.directories[turn%len(t.directories)], &members) != nil {
+		return nil, 0
+	}
+	known := make(map[Process]bool)
+	for _, p := range t.Processes {
+		known[p] = true
+	}
+	members = slices.DeleteFunc(members, func(m meta.Member) bool { return !m.Alive || known[processOf(m)] })
+	statuses := make([]protocol.Status, len(members))
+	askEach(len(members), func(i int) { _ = t.getJSON(ctx, members[i].StatusURL, &statuses[i]) })
+	for i, s := range statuses {
+		if s.Cores > 0 {
+			joined, cores = append(joined, processOf(members[i])), cores+s.Cores
+		}
+	}
+	return joined, cores
+}
+
+// askEach calls ask with each number below n, a little apart, and waits for all.
+func askEach(n int, ask func(i int)) {
+	var askers sync.WaitGroup
+	for i := range n {
+		askers.Go(func() { ask(i) })
+		time.Sleep(askingStep)
+	}
+	askers.Wait()
+}
+
+func (t Target) persist(ctx context.Context, url string, into any) (err error) {
+	for range discoveryAttempts {
+		limited, cancel := context.WithTimeout(ctx, discoveryTimeout)
+		err = t.getJSON(limited, url, into)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 func (t Target) getJSON(ctx context.Context, url string, into any) error {
@@ -75,5 +127,6 @@ func (t Target) get(ctx context.Context, url string) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Accept-Encoding", "identity") // compressing would cost the node more than answering
 	return t.Caller.HTTP().Do(request)
 }

@@ -8,13 +8,10 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -23,60 +20,31 @@ import (
 const (
 	idField     = "id"
 	vectorField = "embedding"
-
-	// connectionsPerAddress keeps one connection's reader from being the limit.
-	connectionsPerAddress = 4
-	// flowWindow is fixed, which spares both sides gRPC's pings to estimate it.
-	flowWindow = 16 << 20
 )
 
-// driver makes bare Milvus calls, taking the connections in turn. Unlike a
-// client library it never retries, so every failure is seen and counted.
+// driver makes bare Milvus calls. Unlike a client library it never retries what
+// the server refuses, so every failure is seen and counted.
 type driver struct {
-	config      Config
-	connections []*grpc.ClientConn
-	turn        atomic.Uint64
+	*gateways
+	config Config
 	// The search parameters of a query at Session, and of any other.
 	sessionParams, plainParams string
 }
 
 func dial(config Config) (*driver, error) {
-	if len(config.Target.Addresses) == 0 {
-		return nil, errors.New("no server address was given")
+	gateways, err := dialGateways(config.Target, config.Failover)
+	if err != nil {
+		return nil, err
 	}
 	params := jsonValues(config.SearchParams)
-	d := &driver{config: config, plainParams: jsonText(params)}
+	d := &driver{gateways: gateways, config: config, plainParams: jsonText(params)}
 	params["tracks_reads"] = true
 	d.sessionParams = jsonText(params)
-	for range connectionsPerAddress {
-		for _, address := range config.Target.Addresses {
-			connection, err := grpc.NewClient(address, append(config.Target.Caller.DialOptions(), grpc.WithDisableRetry(),
-				grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))...)
-			if err != nil {
-				return nil, errors.Join(err, d.close())
-			}
-			d.connections = append(d.connections, connection)
-		}
-	}
 	return d, nil
 }
 
-func (d *driver) close() (err error) {
-	for _, connection := range d.connections {
-		err = errors.Join(err, connection.Close())
-	}
-	return err
-}
-
-// stub passes over connections that are known to be down, as a load balancer would.
 func (d *driver) stub() milvuspb.MilvusServiceClient {
-	var next *grpc.ClientConn
-	for range d.connections {
-		if next = d.connections[d.turn.Add(1)%uint64(len(d.connections))]; next.GetState() != connectivity.TransientFailure {
-			break
-		}
-	}
-	return milvuspb.NewMilvusServiceClient(next)
+	return milvuspb.NewMilvusServiceClient(d.gateways)
 }
 
 // failure returns the error of a call, whether gRPC or the reply carried it.
@@ -117,6 +85,32 @@ func (d *driver) delete(ctx context.Context, ids []int64) (hlc.Timestamp, error)
 
 func written(reply *milvuspb.MutationResult, err error) (hlc.Timestamp, error) {
 	return hlc.Timestamp(reply.GetTimestamp()), failure(reply.GetStatus(), err)
+}
+
+// get returns those of the keys that a Strong read finds, with their vectors if asked.
+func (d *driver) get(ctx context.Context, keys []int64, withVectors bool) (map[int64][]float32, error) {
+	request := &milvuspb.QueryRequest{
+		CollectionName: d.config.Collection, Expr: idField + " in " + jsonText(keys),
+		OutputFields: []string{idField}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+	}
+	if withVectors {
+		request.OutputFields = append(request.OutputFields, vectorField)
+	}
+	reply, err := d.stub().Query(ctx, request)
+	var (
+		found   []int64
+		vectors []float32
+	)
+	for _, column := range reply.GetFieldsData() {
+		found = append(found, column.GetScalars().GetLongData().GetData()...)
+		vectors = append(vectors, column.GetVectors().GetFloatVector().GetData()...)
+	}
+	rows := make(map[int64][]float32, len(found))
+	for i, key := range found {
+		dim := len(vectors) / len(found)
+		rows[key] = vectors[i*dim:][:dim]
+	}
+	return rows, failure(reply.GetStatus(), err)
 }
 
 // answer is the result of one search.

@@ -26,6 +26,8 @@ import (
 // bugs are faults to plant in a fake server.
 type bugs struct {
 	keepsDeleted, keepsReplaced, losesInserts bool
+	// forgets every n'th write altogether, once it is serving.
+	forgets int
 	// refusesEvery n'th write, having applied it all the same.
 	refusesEvery int
 	// spoil changes an answer's hits, which are all the rows, nearest first.
@@ -67,7 +69,9 @@ func startFake(t *testing.T, metric vector.Metric, planted bugs) Target {
 func (f *fake) write(apply func()) (*pb.MutationResult, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	apply()
+	if f.forgets == 0 || !f.serving || f.writes%f.forgets != 0 {
+		apply()
+	}
 	f.now = f.now.Next(time.Now())
 	if f.writes++; f.refusesEvery > 0 && f.writes%f.refusesEvery == 0 {
 		return &pb.MutationResult{Status: &commonpb.Status{Code: 8, Reason: "rate limit"}}, nil
@@ -152,11 +156,34 @@ func (f *fake) LoadCollection(context.Context, *pb.LoadCollectionRequest) (*comm
 	return &commonpb.Status{}, nil
 }
 
-// The fake has no background work, so the remaining calls succeed at once.
-
-func (*fake) HasCollection(context.Context, *pb.HasCollectionRequest) (*pb.BoolResponse, error) {
-	return &pb.BoolResponse{}, nil
+func (f *fake) HasCollection(context.Context, *pb.HasCollectionRequest) (*pb.BoolResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &pb.BoolResponse{Value: f.serving}, nil
 }
+
+func (f *fake) GetCollectionStatistics(context.Context, *pb.GetCollectionStatisticsRequest) (*pb.GetCollectionStatisticsResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &pb.GetCollectionStatisticsResponse{Stats: []*commonpb.KeyValuePair{{Key: "row_count", Value: strconv.Itoa(len(f.rows))}}}, nil
+}
+
+func (f *fake) Query(_ context.Context, r *pb.QueryRequest) (*pb.QueryResults, error) {
+	var ids []int64
+	err := json.Unmarshal([]byte(strings.TrimPrefix(r.Expr, "id in ")), &ids)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ids = slices.DeleteFunc(ids, func(id int64) bool { return f.rows[id] == nil })
+	vectors := &schemapb.FloatArray{}
+	for _, id := range ids {
+		vectors.Data = append(vectors.Data, f.rows[id]...)
+	}
+	return &pb.QueryResults{FieldsData: []*schemapb.FieldData{integers(idField, ids), {
+		Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{Data: &schemapb.VectorField_FloatVector{FloatVector: vectors}}},
+	}}}, err
+}
+
+// The fake has no background work, so the remaining calls succeed at once.
 
 func (*fake) CreateCollection(context.Context, *pb.CreateCollectionRequest) (*commonpb.Status, error) {
 	return &commonpb.Status{}, nil

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/meeting"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -33,7 +34,7 @@ func (b *Bench) prepare(ctx context.Context) error {
 		if err := b.load(ctx); err != nil {
 			return err
 		}
-		if err := b.meeting.byFirst(ctx, b.settle); err != nil {
+		if err := b.meeting.ByFirst(ctx, b.settle); err != nil {
 			return err
 		}
 		b.settled = true
@@ -41,7 +42,7 @@ func (b *Bench) prepare(ctx context.Context) error {
 	if err := errors.Join(b.save(), b.openLedger()); err != nil {
 		return err
 	}
-	return b.meeting.byFirst(ctx, b.awaitQuiet)
+	return b.meeting.ByFirst(ctx, b.awaitQuiet)
 }
 
 func (b *Bench) openLedger() (err error) {
@@ -69,7 +70,7 @@ func (b *Bench) load(ctx context.Context) error {
 		return fmt.Errorf("the catalogue needs at least one row for each part, not %d", rows)
 	}
 	if !b.restored {
-		if err := b.meeting.byFirst(ctx, b.driver.recreate); err != nil {
+		if err := b.meeting.ByFirst(ctx, b.driver.recreate); err != nil {
 			return fmt.Errorf("creating collection %q: %w", b.config.Collection, err)
 		}
 		if err := b.discardDiary(); err != nil {
@@ -140,7 +141,7 @@ func (b *Bench) followLoad(ctx context.Context, l *loading, sent <-chan struct{}
 		if err := b.save(); err != nil {
 			return err
 		}
-		counts, err := pool(ctx, b.meeting, b.loaded)
+		counts, err := meeting.Pool(ctx, b.meeting, b.loaded)
 		if err != nil {
 			return err
 		}

@@ -1,29 +1,14 @@
 package bench
 
 import (
-	"fmt"
-
+	"github.com/parcelbright/tidewater/internal/meeting"
 	"github.com/parcelbright/tidewater/internal/workload"
 )
 
 // Part says which share of a benchmark one process runs. Part i of n owns every
 // n'th row, key and query from i on, so no two parts ever write one key, and
 // each knows the whole truth about its own. The zero Part runs all of it.
-type Part struct {
-	Index, Count int
-	// Meet is the host and port where part 0 listens for the others.
-	Meet string
-}
-
-func (p *Part) complete() error {
-	if p.Count = max(p.Count, 1); p.Index < 0 || p.Index >= p.Count {
-		return fmt.Errorf("there is no part %d of %d: they count from 0", p.Index, p.Count)
-	}
-	if p.Count > 1 && p.Meet == "" {
-		return fmt.Errorf("%d parts need an address at which to meet", p.Count)
-	}
-	return nil
-}
+type Part meeting.Seat
 
 // first reports whether this part does what only one may: manage the
 // collection, and watch the server's processes.

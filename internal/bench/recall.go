@@ -4,18 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/meeting"
 )
-
-// scanBlock rows of 128 dimensions fit the first-level cache, where they stay
-// while every sample is compared with them.
-const scanBlock = 64
 
 // A sample is an exchange in the form that every part can judge.
 type sample struct {
@@ -39,6 +33,9 @@ func (s sample) exchange(skew time.Duration) *exchange {
 
 // keep sets aside evenly spaced queries for scoring after the run.
 func (r *run) keep(e *exchange, number uint64) {
+	if r.load.RecallSamples == 0 {
+		return
+	}
 	every := max(1, uint64(r.load.Rate*r.load.Duration.Seconds())/uint64(r.load.RecallSamples))
 	if number%every == 0 {
 		r.mu.Lock()
@@ -64,7 +61,10 @@ type evidence struct {
 // them. Each part scans its own rows. It runs after the window so as to take no
 // processor time from the server.
 func (r *run) scoreRecall(ctx context.Context) error {
-	kept, err := pool(ctx, r.meeting, r.kept)
+	if r.load.RecallSamples == 0 {
+		return nil
+	}
+	kept, err := meeting.Pool(ctx, r.meeting, r.kept)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (r *run) scoreRecall(ctx context.Context) error {
 		}
 	}
 	r.report(Scoring, nil, "%d queries against %d rows", len(samples), r.ledger.rowCount.Load())
-	parts, err := pool(ctx, r.meeting, r.bruteForce(ctx, samples))
+	parts, err := meeting.Pool(ctx, r.meeting, r.bruteForce(ctx, samples))
 	if err != nil {
 		return err
 	}
@@ -94,31 +94,6 @@ func (r *run) scoreRecall(ctx context.Context) error {
 		r.scores[i].recall = all.recall()
 	}
 	return nil
-}
-
-// bruteForce regenerates the part's rows in one pass for all the samples.
-func (r *run) bruteForce(ctx context.Context, samples []*exchange) []evidence {
-	scans := make([]*scan, runtime.GOMAXPROCS(0))
-	var (
-		workers sync.WaitGroup
-		claimed atomic.Uint32
-	)
-	for i := range scans {
-		scans[i] = &scan{run: r, samples: samples, nearest: make([]nearest, len(samples))}
-		workers.Go(func() {
-			for ctx.Err() == nil && scans[i].block(claimed.Add(scanBlock)-scanBlock) {
-			}
-		})
-	}
-	workers.Wait()
-	found := make([]evidence, len(samples))
-	for i, e := range samples {
-		found[i] = r.returned(e)
-		for _, s := range scans {
-			found[i].Nearest.merge(s.nearest[i], r.load.K)
-		}
-	}
-	return found
 }
 
 // returned measures the part's rows in an answer. The scans cover the rows that
@@ -172,36 +147,4 @@ func (n *nearest) merge(others nearest, k int) {
 	for _, distance := range others {
 		n.offer(distance, k)
 	}
-}
-
-// A scan is one goroutine's share of the brute force.
-type scan struct {
-	*run
-	samples   []*exchange
-	nearest   []nearest // by sample
-	numbers   []uint32  // of the block's rows
-	vectors   []float32
-	distances [scanBlock]float32
-}
-
-// block scans the rows from first on, and reports whether there were any.
-func (s *scan) block(first uint32) bool {
-	end := min(first+scanBlock, s.ledger.rowCount.Load())
-	s.numbers, s.vectors = s.numbers[:0], s.vectors[:0]
-	for n := first; n < end; n++ {
-		if s.ledger.end(n) != longSettled {
-			s.numbers, s.vectors = append(s.numbers, n), s.source.AppendRow(s.vectors, uint64(n))
-		}
-	}
-	k, distances := s.load.K, s.distances[:len(s.numbers)]
-	for i, e := range s.samples {
-		s.config.Catalogue.Metric.Distances(distances, e.query, s.vectors)
-		for j, distance := range distances {
-			if s.nearest[i].admits(distance, k) && s.attrs.pass(e.filter, s.numbers[j], s.vectors[j*len(e.query):][:len(e.query)]) &&
-				s.ledger.surelyLive(e.horizon, s.numbers[j]) {
-				s.nearest[i].offer(distance, k)
-			}
-		}
-	}
-	return first < end
 }

@@ -14,6 +14,10 @@ type Report struct {
 	// OfferedRate is the queries a second asked for. Arrivals are random, so the
 	// number sent differs a little.
 	OfferedRate float64 `json:"offered_rate"`
+	// Failover says that calls could move between gateways.
+	Failover bool `json:"failover,omitempty"`
+	// Stopped says that the run was asked to stop, so its window may be short.
+	Stopped bool `json:"stopped,omitempty"`
 	// Passed is true if no condition was missed.
 	Passed     bool        `json:"passed"`
 	Conditions []Condition `json:"conditions"`
@@ -28,6 +32,11 @@ type Report struct {
 
 	Window Period    `json:"window"`
 	Thirds [3]Period `json:"thirds"`
+	// Spells are the runs of intervals in which a call failed or a p99 was over its
+	// limit, and Calm is the rest. The conditions are judged on the whole window.
+	Spells []Stretch `json:"spells"`
+	Calm   Stretch   `json:"calm"`
+	Audit  *Audit    `json:"audit,omitempty"`
 	// Visibility runs from an insert's acknowledgement to the first Bounded reply that has it.
 	Visibility Latency `json:"visibility"`
 	// SnapshotAge is how far a query's snapshot lay behind its sending, by the two clocks.
@@ -74,7 +83,7 @@ type Recall struct {
 	StandardError float64 `json:"standard_error"`
 }
 
-func (r *run) summarise(series []Interval) *Report {
+func (r *run) summarise(series []Interval, all totals, audit *Audit) *Report {
 	for i := range series {
 		series[i].Recall = r.recallBetween(series[i].End-series[i].Seconds, series[i].End)
 	}
@@ -82,17 +91,21 @@ func (r *run) summarise(series []Interval) *Report {
 	report := &Report{
 		Catalogue: r.config.Catalogue, Metric: r.config.Catalogue.Metric.String(), K: r.load.K,
 		Filter: r.load.Filter, OfferedRate: r.load.Rate,
-		CoresGiven:  r.config.Target.cores(),
-		Window:      r.period(series, 0, length, r.tally.thirds[:]...),
-		Visibility:  latencyOf(r.tally.visibility),
-		SnapshotAge: latencyOf(r.tally.snapshotAge),
-		Lateness:    latencyOf(r.tally.lateness),
-		FreshSought: r.tally.freshSought.Load(),
-		Findings:    r.findings.byProblem,
-		Series:      series,
+		Failover: r.config.Failover, Stopped: r.stopped, Audit: audit,
+		CoresGiven:         r.config.Target.cores() + series[len(series)-1].CoresJoined,
+		WriteAmplification: r.written / r.insertedBytes(),
+		Window:             r.period(series, 0, length, Stretch{Seconds: length, Latencies: latenciesOf(all.Calls)}),
+		Visibility:         latencyOf(all.Visibility),
+		SnapshotAge:        latencyOf(all.SnapshotAge),
+		Lateness:           latencyOf(all.Lateness),
+		FreshSought:        all.FreshSought,
+		Findings:           r.findings.byProblem,
+		Series:             series,
 	}
-	for i, calls := range r.tally.thirds {
-		report.Thirds[i] = r.period(series, length*float64(i)/3, length*float64(i+1)/3, calls)
+	report.Spells, report.Calm = spells(series)
+	for i := range report.Thirds {
+		intervals := series[len(series)*i/3 : (len(series)*(i+1)+2)/3]
+		report.Thirds[i] = r.period(series, length*float64(i)/3, length*float64(i+1)/3, stretchOf(intervals))
 	}
 	report.RatePerCore = ratio(report.Window.Rate, float64(report.CoresGiven))
 	report.RatePerBusyCore = ratio(report.Window.Rate, report.Window.CoresBusy)
@@ -101,9 +114,9 @@ func (r *run) summarise(series []Interval) *Report {
 }
 
 // period summarises the window between two times, given in seconds.
-func (r *run) period(series []Interval, start, end float64, calls ...histograms) Period {
+func (r *run) period(series []Interval, start, end float64, calls Stretch) Period {
 	p := Period{
-		Seconds: end - start, Latencies: latenciesOf(calls...),
+		Seconds: end - start, Rate: calls.Rate(), Latencies: calls.Latencies,
 		Recall: r.recallBetween(start, end), Roles: make(map[string]Usage),
 	}
 	var withUpkeep float64
@@ -120,7 +133,6 @@ func (r *run) period(series []Interval, start, end float64, calls ...histograms)
 		}
 	}
 	p.HasUpkeep, p.Segments, p.Backlog = withUpkeep > 0, ratio(p.Segments, withUpkeep), ratio(p.Backlog, withUpkeep)
-	p.Rate = float64(p.Latencies.Queries.Count-p.Latencies.Queries.Failed) / p.Seconds
 	p.CPUPerQuery = 1000 * ratio(p.CoresBusy, p.Rate)
 	p.VisitsPerQuery = ratio(total(p.Roles).Visits, p.Rate)
 	return p
@@ -129,11 +141,10 @@ func (r *run) period(series []Interval, start, end float64, calls ...histograms)
 // add folds in an interval that makes up the given share of the period.
 func (p *Period) add(i Interval, weight float64) {
 	for role, u := range i.Roles {
-		sum := p.Roles[role]
-		p.Roles[role] = Usage{
-			Cores: sum.Cores + weight*u.Cores, Memory: sum.Memory + weight*u.Memory,
-			Busiest: sum.Busiest + weight*u.Busiest, Visits: sum.Visits + weight*u.Visits,
-		}
+		u = u.times(weight)
+		sum := p.Roles[role].plus(u)
+		sum.Busiest = p.Roles[role].Busiest + u.Busiest
+		p.Roles[role] = sum
 	}
 	rows := float64(i.LiveRows)
 	p.CoresBusy += weight * i.Usage().Cores

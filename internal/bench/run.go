@@ -9,11 +9,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/meeting"
 )
 
-// maxInFlight bounds the calls awaiting a reply. At the query limit it allows
-// 200,000 a second; a call that finds no room counts as failed.
-const maxInFlight = 16 << 10
+const (
+	// maxInFlight bounds the calls awaiting a reply. It lets 13,000 a second all
+	// time out; a call that finds no room counts as failed.
+	maxInFlight = 64 << 10
+	// maxIdle workers are kept. The stacks of more would slow every collection
+	// for the rest of the run, after one stall.
+	maxIdle = 512
+)
 
 var errTooManyInFlight = errors.New("not sent: too many calls await replies")
 
@@ -29,8 +36,11 @@ type Load struct {
 	WarmUp, Duration time.Duration
 	// Interval is the step of the time series and of progress reports.
 	Interval time.Duration
-	// RecallSamples is about how many queries are scored by brute force.
+	// RecallSamples is about how many queries are scored by brute force, if any.
 	RecallSamples int
+	// Audit, unless zero, is about how many written keys are read back afterwards.
+	// The rows are then counted too.
+	Audit int
 	// Soak deletes as many listings as it adds, and requires the last third of
 	// the window to look like the first.
 	Soak bool
@@ -45,8 +55,8 @@ func (l Load) SoakDuration(rows int) time.Duration {
 }
 
 func (l Load) validate() error {
-	if l.Rate <= 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 1 {
-		return fmt.Errorf("rate, k, duration, interval and recall samples must be positive: %+v", l)
+	if l.Rate <= 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 {
+		return fmt.Errorf("rate, k, duration and interval must be positive, and nothing negative: %+v", l)
 	}
 	return checkWaivers(l.Waive)
 }
@@ -57,6 +67,12 @@ type run struct {
 	load  Load
 	began time.Time
 	skew  time.Duration // the most by which another part's began can differ
+	ends  atomic.Int64  // a time.Duration, at which the window does
+
+	watcher     watcher
+	written     float64                // bytes, to the object store
+	stopped     bool                   // by Config.Stop
+	lastFailure atomic.Pointer[string] // in this interval
 
 	tally    *tally
 	findings findings
@@ -87,22 +103,45 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if err := b.save(); err != nil {
 		return nil, err
 	}
-	written := b.watched().written(ctx)
-	r := &run{Bench: b, load: load, tally: newTally(), findings: findings{byProblem: map[string]Finding{}}}
+	r := &run{Bench: b, load: load, watcher: watcher{target: b.watched()}, tally: newTally(), findings: findings{byProblem: map[string]Finding{}}}
+	r.ends.Store(int64(load.WarmUp + load.Duration))
 	series, err := r.drive(ctx, schedule)
 	if err != nil {
 		return nil, err
 	}
-	written = max(0, b.watched().written(ctx)-written)
+	r.load.Duration = r.end() - load.WarmUp
+	return r.conclude(ctx, series)
+}
+
+// conclude does what would have disturbed the window, and pools the parts' results.
+func (r *run) conclude(ctx context.Context, series []Interval) (*Report, error) {
+	parts, err := meeting.Pool(ctx, r.meeting, r.tally.totals())
+	if err != nil {
+		return nil, err
+	}
+	var all totals
+	for _, part := range parts {
+		all = all.plus(part)
+	}
+	r.report(Measuring, nil, "the whole window: %v", latenciesOf(all.Calls))
+	var audit *Audit
+	if r.load.Audit > 0 {
+		if audit, err = r.audit(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.scoreRecall(ctx); err != nil {
 		return nil, err
 	}
-	if written, err = r.poolResults(ctx, written); err != nil {
+	found, err := meeting.Pool(ctx, r.meeting, r.findings.byProblem)
+	if err != nil {
 		return nil, err
 	}
-	report := r.summarise(series)
-	report.WriteAmplification = written / r.insertedBytes()
-	return report, nil
+	r.findings.byProblem = map[string]Finding{}
+	for _, part := range found {
+		r.findings.merge(part)
+	}
+	return r.summarise(series, all, audit), nil
 }
 
 // watched returns the processes that this part reads. One part does for all.
@@ -116,41 +155,20 @@ func (b *Bench) watched() Target {
 // drive sends the schedule's calls, in step with the other parts, and returns
 // the window's time series.
 func (r *run) drive(ctx context.Context, s *schedule) (series []Interval, err error) {
-	if r.began, r.skew, err = r.meeting.start(ctx); err != nil {
+	r.began = time.Now()
+	first := r.observe(ctx)
+	if r.began, r.skew, err = r.meeting.Start(ctx); err != nil {
 		return nil, err
 	}
+	first.at = 0
 	monitor, ctx := errgroup.WithContext(ctx)
 	monitor.Go(func() (err error) {
-		series, err = r.monitor(ctx)
+		series, err = r.monitor(ctx, first)
 		return err
 	})
 	r.dispatch(ctx, s)
 	err = monitor.Wait()
 	return series, err
-}
-
-// poolResults adds the other parts' timings and findings to the run's own, and
-// returns the first one's count of bytes written.
-func (r *run) poolResults(ctx context.Context, written float64) (float64, error) {
-	type results struct {
-		Timings     []*histogram
-		FreshSought int64
-		Findings    map[string]Finding
-		Written     float64
-	}
-	own := r.tally.ofWindow()
-	parts, err := pool(ctx, r.meeting, results{own, r.tally.freshSought.Load(), r.findings.byProblem, written})
-	if err != nil {
-		return 0, err
-	}
-	for i, part := range parts {
-		if i != r.part.Index {
-			mergeEach(own, part.Timings)
-			r.tally.freshSought.Add(part.FreshSought)
-			r.findings.merge(part.Findings)
-		}
-	}
-	return parts[0].Written, nil
 }
 
 // insertedBytes returns the size of the keys and vectors that the run offers.
@@ -161,13 +179,9 @@ func (r *run) insertedBytes() float64 {
 
 func (r *run) now() time.Duration { return time.Since(r.began) }
 
-// third returns the third of the window in which t lies, or -1 before the window.
-func (r *run) third(t time.Duration) int {
-	if t < r.load.WarmUp {
-		return -1
-	}
-	return min(2, int(3*(t-r.load.WarmUp)/r.load.Duration))
-}
+func (r *run) end() time.Duration { return time.Duration(r.ends.Load()) }
+
+func (r *run) inWindow(due time.Duration) bool { return due >= r.load.WarmUp }
 
 // dispatch hands each call to an idle worker when it is due, and waits for the
 // replies. Workers are reused because growing a new goroutine's stack to
@@ -177,7 +191,8 @@ func (r *run) dispatch(ctx context.Context, s *schedule) {
 	defer workers.Wait()
 	calls := make(chan call)
 	defer close(calls)
-	for hired := 0; s.advance() < r.load.WarmUp+r.load.Duration && ctx.Err() == nil; {
+	var hired, idle atomic.Int32
+	for s.advance() < r.end() && ctx.Err() == nil {
 		time.Sleep(s.now - r.now())
 		c := s.draw()
 		select {
@@ -185,15 +200,18 @@ func (r *run) dispatch(ctx context.Context, s *schedule) {
 			continue
 		default:
 		}
-		if hired == maxInFlight {
+		if hired.Load() == maxInFlight {
 			r.record(c, errTooManyInFlight)
 			continue
 		}
-		hired++
+		hired.Add(1)
 		workers.Go(func() {
-			r.perform(ctx, c)
-			for c := range calls {
+			defer hired.Add(-1)
+			for more := true; more; idle.Add(-1) {
 				r.perform(ctx, c)
+				if more = idle.Add(1) <= maxIdle; more {
+					c, more = <-calls
+				}
 			}
 		})
 	}
@@ -203,8 +221,9 @@ func (r *run) perform(ctx context.Context, c call) {
 	// The deadline does not hang off ctx: every call would contend for its lock.
 	callCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
-	if r.third(c.due) >= 0 {
-		r.tally.lateness.record(r.now() - c.due)
+	late := r.now() - c.due
+	if r.tally.recentLateness.record(late); r.inWindow(c.due) {
+		r.tally.lateness.record(late)
 	}
 	if c.kind.isQuery() {
 		r.query(callCtx, c)
@@ -216,7 +235,9 @@ func (r *run) perform(ctx context.Context, c call) {
 // record counts a call that has just ended.
 func (r *run) record(c call, err error) {
 	if err != nil {
-		r.findings.add(failedCall, "%v at %.1fs: %v", c.kind, c.due.Seconds(), err)
+		text := fmt.Sprintf("%v at %.1fs: %v", c.kind, c.due.Seconds(), err)
+		r.findings.add(failedCall, "%s", text)
+		r.lastFailure.Store(&text)
 	}
-	r.tally.record(c.kind, r.third(c.due), r.now()-c.due, err != nil)
+	r.tally.record(c.kind, r.inWindow(c.due), r.now()-c.due, err != nil)
 }

@@ -30,7 +30,7 @@ func (b *Bench) Search(ctx context.Context, load Load, step func(*Report)) (*Sea
 		rates  bracket
 	)
 	for more := true; more && len(search.Steps) < maxSearchSteps; {
-		if err := b.meeting.byFirst(ctx, b.awaitQuiet); err != nil {
+		if err := b.meeting.ByFirst(ctx, b.awaitQuiet); err != nil {
 			return nil, err
 		}
 		report, err := b.Run(ctx, load)
@@ -46,6 +46,7 @@ func (b *Bench) Search(ctx context.Context, load Load, step func(*Report)) (*Sea
 			search.Best = report
 		}
 		load.Rate, more = rates.next(load.Rate, report.Passed)
+		more = more && !report.Stopped
 	}
 	return &search, nil
 }
@@ -53,7 +54,7 @@ func (b *Bench) Search(ctx context.Context, load Load, step func(*Report)) (*Sea
 // brokenPromise reports whether c shows a wrong answer. Overload may slow a
 // server or make it refuse, but a lower rate does not excuse a wrong answer.
 func brokenPromise(c Condition) bool {
-	return c.Verdict == Missed && (c.Name == "promises" || c.Name == "takedowns")
+	return c.Verdict == Missed && (c.Name == "promises" || c.Name == "takedowns" || c.Name == "durability")
 }
 
 // A bracket holds the highest rate that passed and the lowest that failed, or zero.

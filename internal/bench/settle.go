@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +12,8 @@ import (
 const (
 	// quietShare of its cores is what an idle server may use.
 	quietShare = 0.1
+	// failurePatience is how long a call that is not part of the load may go on failing.
+	failurePatience = time.Minute
 	// remindEvery is how often a long wait says that it goes on.
 	remindEvery = 10 * time.Second
 )
@@ -49,46 +51,70 @@ func (b *Bench) await(ctx context.Context, steps ...step) error {
 		limited, cancel = context.WithTimeout(ctx, b.config.MaxWait)
 		defer cancel()
 	}
-	began := time.Now()
 	for _, s := range steps {
 		err := b.take(limited, s)
-		// A server can report the deadline a moment before the context does.
-		if err != nil && ctx.Err() == nil && b.config.MaxWait > 0 && time.Since(began) > b.config.MaxWait*9/10 {
+		if err != nil && ctx.Err() == nil && limited.Err() != nil {
 			b.report(Settling, nil, "still %s after %v; going on regardless", s.name, b.config.MaxWait)
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("%s: %w", s.name, errors.Join(err, ctx.Err()))
+			return fmt.Errorf("%s: %w", s.name, err)
 		}
 	}
 	return nil
 }
 
+// take starts a step and waits for it. A busy server may fail some of the calls.
 func (b *Bench) take(ctx context.Context, s step) error {
 	b.report(Settling, nil, "%s", s.name)
-	finished, err := s.start(ctx)
-	for told := time.Now(); err == nil; err = wait.Sleep(ctx, pollInterval) {
-		if done, err := finished(); done || err != nil {
+	var finished job
+	began := time.Now()
+	for told, answered := began, began; ; {
+		var (
+			done bool
+			err  error
+		)
+		if finished == nil {
+			if finished, err = s.start(ctx); err != nil {
+				finished = nil
+			}
+		}
+		if finished != nil {
+			done, err = finished()
+		}
+		if err == nil {
+			answered = time.Now()
+		}
+		if done && err == nil || time.Since(answered) > failurePatience {
 			return err
 		}
 		if time.Since(told) > remindEvery {
 			told = time.Now()
-			if l, err := b.driver.layout(ctx); err == nil {
-				b.report(Settling, nil, "%s: %d segments, and %d rows await indexing", s.name, len(l.segments), l.backlog)
-			}
+			b.remind(ctx, s, err)
+		}
+		if stopped := wait.Sleep(ctx, min(max(pollInterval, time.Since(began)/10), time.Second)); stopped != nil {
+			return cmp.Or(err, stopped)
 		}
 	}
-	return err
+}
+
+func (b *Bench) remind(ctx context.Context, s step, failed error) {
+	if failed != nil {
+		b.report(Settling, nil, "%s: %v", s.name, failed)
+	} else if l, err := b.driver.layout(ctx); err == nil {
+		b.report(Settling, nil, "%s: %d segments, and %d rows await indexing", s.name, len(l.segments), l.backlog)
+	}
 }
 
 // quiet is done once the server's processes are nearly idle, or cannot be seen.
 func (b *Bench) quiet(ctx context.Context) (job, error) {
 	target, began := b.config.Target, time.Now()
+	w := watcher{target: target}
+	w.read(ctx)
 	return func() (bool, error) {
 		if len(target.Processes) == 0 || time.Since(began) > patience {
 			return true, nil
 		}
-		before := target.read(ctx)
 		err := wait.Sleep(ctx, time.Second)
-		return total(target.usage(before, target.read(ctx))).Cores < max(1, quietShare*float64(target.cores())), err
+		return total(w.read(ctx).roles).Cores < max(1, quietShare*float64(target.cores())), cmp.Or(err, ctx.Err())
 	}, nil
 }

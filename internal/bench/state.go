@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 
+	"github.com/parcelbright/tidewater/internal/meeting"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
@@ -25,6 +27,20 @@ type state struct {
 	Settled bool
 	// Queries is above the number of any query that has been sent.
 	Queries uint64
+}
+
+// lock keeps a second benchmark from using the state while this one does.
+func (b *Bench) lock() (err error) {
+	if b.config.StateFile == "" {
+		return nil
+	}
+	if b.held, err = os.OpenFile(b.config.StateFile+".lock", os.O_RDWR|os.O_CREATE, 0o644); err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(b.held.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return errors.Join(fmt.Errorf("another benchmark is using %s: %w", b.config.StateFile, err), b.held.Close())
+	}
+	return nil
 }
 
 // restore reads the state file, if there is one.
@@ -56,7 +72,7 @@ func (b *Bench) agree(ctx context.Context) error {
 		Catalogue         Catalogue
 		Restored, Settled bool
 	}
-	all, err := pool(ctx, b.meeting, premise{b.config.Collection, b.config.Catalogue, b.restored, b.settled})
+	all, err := meeting.Pool(ctx, b.meeting, premise{b.config.Collection, b.config.Catalogue, b.restored, b.settled})
 	if err != nil {
 		return err
 	}

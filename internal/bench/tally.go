@@ -1,9 +1,6 @@
 package bench
 
 import (
-	"encoding/binary"
-	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +17,9 @@ type Latency struct {
 	P99    float64 `json:"p99_ms"`
 	P999   float64 `json:"p99_9_ms"`
 	Max    float64 `json:"max_ms"`
+	// Slow counts the calls over their limit, failures too. Unlike a percentile it
+	// can be summed over any intervals: p99 is inside the limit if this is at most 1%.
+	Slow int64 `json:"slow,omitempty"`
 }
 
 // longestLatency is where a histogram's range ends.
@@ -47,54 +47,53 @@ func (h *histogram) recordCall(d time.Duration, failed bool) {
 	_ = h.micros.RecordValue(min(max(d, 0), longestLatency).Microseconds()) // clamped, so in range
 }
 
+// timings are what a histogram held, in a form that is small to keep and to send.
+type timings struct {
+	Micros, Counts []int32
+	Failed         int64
+}
+
 // drain returns what h holds, and empties it.
-func (h *histogram) drain() *histogram {
-	drained := newHistogram()
+func (h *histogram) drain() (t timings) {
+	full := newHistogram().micros
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	drained.micros, h.micros = h.micros, drained.micros
-	drained.failed, h.failed = h.failed, 0
-	return drained
-}
-
-// The methods below are for histograms that are no longer being written.
-
-func (h *histogram) merge(other *histogram) {
-	h.micros.Merge(other.micros)
-	h.failed += other.failed
-}
-
-func mergeEach(sums, others []*histogram) {
-	for i, other := range others {
-		sums[i].merge(other)
+	full, h.micros = h.micros, full
+	t.Failed, h.failed = h.failed, 0
+	h.mu.Unlock()
+	for _, bar := range full.Distribution() {
+		if bar.Count > 0 {
+			t.Micros, t.Counts = append(t.Micros, int32(bar.To)), append(t.Counts, int32(bar.Count))
+		}
 	}
+	return t
 }
 
-// GobEncode lets a histogram go to the other parts.
-func (h *histogram) GobEncode() ([]byte, error) {
-	counts, err := h.micros.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
-	return binary.LittleEndian.AppendUint64(counts, uint64(h.failed)), err
-}
-
-// GobDecode is the inverse of GobEncode.
-func (h *histogram) GobDecode(data []byte) (err error) {
-	end := len(data) - 8
-	if end < 0 {
-		return io.ErrUnexpectedEOF
+func histogramOf(all ...timings) *histogram {
+	h := newHistogram()
+	for _, t := range all {
+		h.failed += t.Failed
+		for i, micros := range t.Micros {
+			_ = h.micros.RecordValues(int64(micros), int64(t.Counts[i])) // it came from the same range
+		}
 	}
-	h.failed = int64(binary.LittleEndian.Uint64(data[end:]))
-	h.micros, err = hdrhistogram.Decode(data[:end])
-	return err
+	return h
 }
 
-// latencyOf summarises histograms that are no longer being written.
-func latencyOf(histograms ...*histogram) Latency {
-	sum := newHistogram()
-	for _, h := range histograms {
-		sum.merge(h)
-	}
+func sumOf(all ...timings) timings { return histogramOf(all...).drain() }
+
+func latencyOf(all ...timings) Latency {
+	sum := histogramOf(all...)
 	at := func(percent float64) float64 { return float64(sum.micros.ValueAtPercentile(percent)) / 1000 }
 	return Latency{Count: sum.micros.TotalCount(), Failed: sum.failed, P50: at(50), P99: at(99), P999: at(99.9), Max: at(100)}
+}
+
+func (t timings) over(limit time.Duration) (count int64) {
+	for i, micros := range t.Micros {
+		if int64(micros) > limit.Microseconds() {
+			count += int64(t.Counts[i])
+		}
+	}
+	return count
 }
 
 // Latencies holds the latency of each kind of call.
@@ -118,22 +117,38 @@ func newHistograms() (h histograms) {
 	return h
 }
 
-func (h histograms) drain() (drained histograms) {
+type timingsByKind [kinds]timings
+
+func (h histograms) drain() (drained timingsByKind) {
 	for k := range h {
 		drained[k] = h[k].drain()
 	}
 	return drained
 }
 
-func latenciesOf(periods ...histograms) Latencies {
+func (t timingsByKind) plus(other timingsByKind) timingsByKind {
+	for k := range t {
+		t[k] = sumOf(t[k], other[k])
+	}
+	return t
+}
+
+func latenciesOf(periods ...timingsByKind) Latencies {
 	of := func(kinds ...kind) Latency {
-		var chosen []*histogram
+		var chosen []timings
 		for _, period := range periods {
 			for _, k := range kinds {
 				chosen = append(chosen, period[k])
 			}
 		}
-		return latencyOf(chosen...)
+		l, limit := latencyOf(chosen...), writeLimit
+		if kinds[0].isQuery() {
+			limit = queryLimit
+		}
+		for _, t := range chosen {
+			l.Slow += t.over(limit)
+		}
+		return l
 	}
 	return Latencies{
 		Strong: of(strongQuery), Session: of(sessionQuery), Bounded: of(boundedQuery),
@@ -144,30 +159,42 @@ func latenciesOf(periods ...histograms) Latencies {
 
 // tally collects a run's timings.
 type tally struct {
-	// thirds files the window's calls by when they were due. recent holds the
-	// calls that ended since the last interval did.
-	thirds [3]histograms
-	recent histograms
+	// window holds the calls that were due inside it, and recent those that ended
+	// since the last interval did.
+	window, recent histograms
 
-	visibility, snapshotAge, lateness *histogram
-	freshSought                       atomic.Int64
+	visibility, snapshotAge, lateness, recentLateness *histogram
+	freshSought                                       atomic.Int64
 }
 
 func newTally() *tally {
 	return &tally{
-		thirds: [3]histograms{newHistograms(), newHistograms(), newHistograms()}, recent: newHistograms(),
-		visibility: newHistogram(), snapshotAge: newHistogram(), lateness: newHistogram(),
+		window: newHistograms(), recent: newHistograms(),
+		visibility: newHistogram(), snapshotAge: newHistogram(), lateness: newHistogram(), recentLateness: newHistogram(),
 	}
 }
 
-// ofWindow returns the histograms that cover the window, always in one order.
-func (t *tally) ofWindow() []*histogram {
-	return slices.Concat(t.thirds[0][:], t.thirds[1][:], t.thirds[2][:], []*histogram{t.visibility, t.snapshotAge, t.lateness})
+func (t *tally) record(k kind, inWindow bool, latency time.Duration, failed bool) {
+	t.recent[k].recordCall(latency, failed)
+	if inWindow {
+		t.window[k].recordCall(latency, failed)
+	}
 }
 
-func (t *tally) record(k kind, third int, latency time.Duration, failed bool) {
-	t.recent[k].recordCall(latency, failed)
-	if third >= 0 {
-		t.thirds[third][k].recordCall(latency, failed)
+// totals are the timings of a whole window.
+type totals struct {
+	Calls                             timingsByKind
+	Visibility, SnapshotAge, Lateness timings
+	FreshSought                       int64
+}
+
+func (t *tally) totals() totals {
+	return totals{t.window.drain(), t.visibility.drain(), t.snapshotAge.drain(), t.lateness.drain(), t.freshSought.Load()}
+}
+
+func (t totals) plus(u totals) totals {
+	return totals{
+		t.Calls.plus(u.Calls), sumOf(t.Visibility, u.Visibility), sumOf(t.SnapshotAge, u.SnapshotAge),
+		sumOf(t.Lateness, u.Lateness), t.FreshSought + u.FreshSought,
 	}
 }

@@ -28,6 +28,9 @@ type Target struct {
 	// Dir, if set, holds all that it stores. Whatever lies outside the processes'
 	// own folders is taken for the object store.
 	Dir string
+
+	// directories are URLs that list its nodes, if it was discovered.
+	directories []string
 }
 
 // Process is one of a server's processes.

@@ -25,7 +25,7 @@ func TestRemoteNodeIsMeasuredByItsMetrics(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := target.read(t.Context())[0]; got.cpu != 1.5 || got.memory != 2e6 {
+	if got := target.read(t.Context(), target.Processes[0]); got.cpu != 1.5 || got.memory != 2e6 {
 		t.Errorf("read %+v", got)
 	}
 	if all, objects := target.stored(); all != int64(len(cluster)) || objects != all {

@@ -6,14 +6,23 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
 // scrapeTimeout keeps a stopped node from holding up the time series.
-const scrapeTimeout = time.Second
+const scrapeTimeout = 2 * time.Second
+
+// The metrics of a node that the benchmark reads.
+const (
+	cpuMetric     = "process_cpu_seconds_total"
+	memoryMetric  = "process_resident_memory_bytes"
+	visitsMetric  = "tidewater_read_calls_total"
+	writtenMetric = "tidewater_blob_written_bytes_total"
+)
+
+var metricsRead = []string{cpuMetric, memoryMetric, visitsMetric, writtenMetric}
 
 // Usage is what some processes used over some time.
 type Usage struct {
@@ -25,10 +34,21 @@ type Usage struct {
 	Busiest float64 `json:"cores_of_busiest"`
 	// Visits is how many calls a second they made to other nodes, to answer reads.
 	Visits float64 `json:"visits_per_second,omitempty"`
+	// Written is how many bytes a second they wrote to the object store.
+	Written float64 `json:"written_bytes_per_second,omitempty"`
+	// Processes is how many of them could be read.
+	Processes float64 `json:"processes"`
 }
 
 func (u Usage) plus(v Usage) Usage {
-	return Usage{u.Cores + v.Cores, u.Memory + v.Memory, max(u.Busiest, v.Busiest), u.Visits + v.Visits}
+	return Usage{
+		u.Cores + v.Cores, u.Memory + v.Memory, max(u.Busiest, v.Busiest),
+		u.Visits + v.Visits, u.Written + v.Written, u.Processes + v.Processes,
+	}
+}
+
+func (u Usage) times(x float64) Usage {
+	return Usage{x * u.Cores, x * u.Memory, x * u.Busiest, x * u.Visits, x * u.Written, x * u.Processes}
 }
 
 func total(byRole map[string]Usage) (sum Usage) {
@@ -41,43 +61,33 @@ func total(byRole map[string]Usage) (sum Usage) {
 // A reading is a process's counters at one moment. It is zero if the process
 // could not be read.
 type reading struct {
-	at          time.Time
-	cpu, memory float64 // seconds and bytes
-	visits      float64
+	at              time.Time
+	cpu, memory     float64 // seconds and bytes
+	visits, written float64
 }
 
 // since returns what a process used between two readings.
 func (r reading) since(before reading) Usage {
 	if r.at.IsZero() || before.at.IsZero() {
-		return Usage{Memory: r.memory}
+		return Usage{Memory: r.memory, Processes: 1}
 	}
-	seconds := r.at.Sub(before.at).Seconds()
-	cores := max(0, r.cpu-before.cpu) / seconds
-	return Usage{Cores: cores, Memory: r.memory, Busiest: cores, Visits: max(0, r.visits-before.visits) / seconds}
+	if r.cpu < before.cpu { // it was restarted
+		before = reading{at: before.at}
+	}
+	rate := func(now, then float64) float64 { return max(0, now-then) / r.at.Sub(before.at).Seconds() }
+	cores := rate(r.cpu, before.cpu)
+	return Usage{cores, r.memory, cores, rate(r.visits, before.visits), rate(r.written, before.written), 1}
 }
 
-// read returns a reading for each of the target's processes.
-func (t Target) read(ctx context.Context) []reading {
-	readings := make([]reading, len(t.Processes))
-	var readers sync.WaitGroup
-	for i, p := range t.Processes {
-		readers.Go(func() {
-			var err error
-			if readings[i], err = readProcess(p.PID); err != nil {
-				readings[i], _ = t.scrape(ctx, p.MetricsURL) // Interval.Unread counts the failures
-			}
-		})
+// read prefers the system's word for a process on this machine to its own.
+func (t Target) read(ctx context.Context, p Process) reading {
+	told, _ := t.scrape(ctx, p.MetricsURL) // Interval.Unread counts the failures
+	seen, err := readProcess(p.PID)
+	if err != nil {
+		return told
 	}
-	readers.Wait()
-	return readings
-}
-
-func (t Target) usage(before, after []reading) map[string]Usage {
-	byRole := make(map[string]Usage)
-	for i, p := range t.Processes {
-		byRole[p.Role] = byRole[p.Role].plus(after[i].since(before[i]))
-	}
-	return byRole
+	seen.visits, seen.written = told.visits, told.written
+	return seen
 }
 
 func readProcess(pid int) (reading, error) {
@@ -111,24 +121,11 @@ func (t Target) scrape(ctx context.Context, url string) (reading, error) {
 	if err != nil {
 		return reading{}, err
 	}
-	cpu, ok := metrics["process_cpu_seconds_total"]
+	cpu, ok := metrics[cpuMetric]
 	if !ok {
 		return reading{}, fmt.Errorf("%s has no process metrics", url)
 	}
-	return reading{at: time.Now(), cpu: cpu, memory: metrics["process_resident_memory_bytes"], visits: metrics["tidewater_read_calls_total"]}, nil
-}
-
-// written returns the bytes that the target's processes say they have written
-// to the object store, or 0 unless all of them answer.
-func (t Target) written(ctx context.Context) (bytes float64) {
-	for _, p := range t.Processes {
-		metrics, err := t.readMetrics(ctx, p.MetricsURL)
-		if err != nil {
-			return 0
-		}
-		bytes += metrics["tidewater_blob_written_bytes_total"]
-	}
-	return bytes
+	return reading{time.Now(), cpu, metrics[memoryMetric], metrics[visitsMetric], metrics[writtenMetric]}, nil
 }
 
 func (t Target) readMetrics(ctx context.Context, url string) (map[string]float64, error) {

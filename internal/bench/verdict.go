@@ -51,6 +51,7 @@ var conditions = []struct {
 	{"recall", trial.recall},
 	{"promises", func(t trial) (Verdict, string) { return t.none(duplicateID, unknownID, deletedRow, staleSnapshot) }},
 	{"takedowns", func(t trial) (Verdict, string) { return t.none(deletedRow, lateTakedown) }},
+	{"durability", trial.durability},
 	{"answers", func(t trial) (Verdict, string) { return t.none(wrongCount, unsorted, wrongScore, filteredRow) }},
 	{"freshness", trial.freshness},
 	{"steady", trial.steady},
@@ -103,6 +104,9 @@ func within(l Latency, limit float64) (Verdict, string) {
 
 func (t trial) recall() (Verdict, string) {
 	r := t.Window.Recall
+	if t.load.RecallSamples == 0 {
+		return Unknown, "no samples were asked for"
+	}
 	return metIf(r.Mean >= recallTarget), fmt.Sprintf("%.4f ± %.4f over %d queries, target %v", r.Mean, r.StandardError, r.Samples, recallTarget)
 }
 
@@ -178,11 +182,14 @@ func (t trial) measured() (Verdict, string) {
 	if len(t.target.Processes) == 0 {
 		return Unknown, "no process was named"
 	}
-	unread := 0
+	unread, intervals := 0, 0
 	for _, i := range t.Series {
-		unread = max(unread, i.Unread)
+		unread, intervals = max(unread, i.Unread), intervals+min(i.Unread, 1)
 	}
-	return metIf(unread == 0), fmt.Sprintf("%d of %d processes read throughout", len(t.target.Processes)-unread, len(t.target.Processes))
+	if unread == 0 {
+		return Met, fmt.Sprintf("%d processes read throughout", len(t.target.Processes))
+	}
+	return Missed, fmt.Sprintf("up to %d of %d processes unread, in %d of %d intervals", unread, len(t.target.Processes), intervals, len(t.Series))
 }
 
 func (t trial) soak() (Verdict, string) {

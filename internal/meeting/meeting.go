@@ -1,4 +1,9 @@
-package bench
+// Package meeting joins the parts of a benchmark or a check that runs on several
+// machines. They need no shared folder or clock.
+//
+// Invariant: every part takes the same steps in the same order, and none leaves a
+// step before all have entered it.
+package meeting
 
 import (
 	"bytes"
@@ -11,11 +16,22 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// A meeting joins the parts of a benchmark. They all run the same steps, and at
-// each step that needs the others they pool what they know, through part 0. So
-// they need no shared folder or clock, and all end with the same report.
-type meeting struct {
-	Part
+// Seat is one part's place. The zero Seat is a part that works alone.
+type Seat struct {
+	Index, Count int
+	// Meet is the host and port where part 0 listens for the others.
+	Meet string
+}
+
+func (s Seat) first() bool { return s.Index == 0 }
+
+// callEvery is how often a part tries to reach part 0.
+const callEvery = 200 * time.Millisecond
+
+// Meeting is one part's connection to the others, all through part 0. Its
+// methods must be called one at a time.
+type Meeting struct {
+	Seat
 	// lines go from part 0 to each of the others, in order, or from another to part 0.
 	lines []*line
 }
@@ -28,9 +44,15 @@ type line struct {
 
 func newLine(c net.Conn) *line { return &line{c, gob.NewEncoder(c), gob.NewDecoder(c)} }
 
-// meet waits until all the parts have started.
-func meet(ctx context.Context, p Part) (*meeting, error) {
-	m := &meeting{Part: p}
+// Open waits until all the parts have started.
+func Open(ctx context.Context, p Seat) (*Meeting, error) {
+	if p.Count = max(p.Count, 1); p.Index < 0 || p.Index >= p.Count {
+		return nil, fmt.Errorf("there is no part %d of %d: they count from 0", p.Index, p.Count)
+	}
+	if p.Count > 1 && p.Meet == "" {
+		return nil, fmt.Errorf("%d parts need an address at which to meet", p.Count)
+	}
+	m := &Meeting{Seat: p}
 	if p.Count == 1 {
 		return m, nil
 	}
@@ -39,13 +61,13 @@ func meet(ctx context.Context, p Part) (*meeting, error) {
 		join = m.host
 	}
 	if err := join(ctx); err != nil {
-		m.close()
+		m.Close()
 		return nil, fmt.Errorf("meeting the other parts at %s: %w", p.Meet, err)
 	}
 	return m, nil
 }
 
-func (m *meeting) host(ctx context.Context) error {
+func (m *Meeting) host(ctx context.Context) error {
 	_, port, _ := net.SplitHostPort(m.Meet) // the others could not call a malformed one either
 	listener, err := net.Listen("tcp", ":"+port)
 	if err != nil {
@@ -59,7 +81,7 @@ func (m *meeting) host(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		l, caller := newLine(c), Part{}
+		l, caller := newLine(c), Seat{}
 		if err := l.Decode(&caller); err != nil || caller.Count != m.Count || caller.first() || m.lines[caller.Index-1] != nil {
 			c.Close()
 			return fmt.Errorf("%v called as part %d of %d, which is not wanted", c.RemoteAddr(), caller.Index, caller.Count)
@@ -69,21 +91,21 @@ func (m *meeting) host(ctx context.Context) error {
 	return nil
 }
 
-func (m *meeting) call(ctx context.Context) error {
+func (m *Meeting) call(ctx context.Context) error {
 	for {
 		c, err := new(net.Dialer).DialContext(ctx, "tcp", m.Meet)
 		if err == nil {
 			m.lines = []*line{newLine(c)}
-			return m.lines[0].Encode(m.Part)
+			return m.lines[0].Encode(m.Seat)
 		}
-		if wait.Sleep(ctx, pollInterval) != nil {
+		if wait.Sleep(ctx, callEvery) != nil {
 			return err
 		}
 	}
 }
 
-// close leaves the meeting, which ends it for all the parts.
-func (m *meeting) close() {
+// Close leaves the meeting, which ends it for all the parts.
+func (m *Meeting) Close() {
 	for _, l := range m.lines {
 		if l != nil {
 			l.Close()
@@ -91,12 +113,12 @@ func (m *meeting) close() {
 	}
 }
 
-// pool waits until every part has brought its value, and returns them in order.
-func pool[T any](ctx context.Context, m *meeting, own T) ([]T, error) {
+// Pool waits until every part has brought its value, and returns them in order.
+func Pool[T any](ctx context.Context, m *Meeting, own T) ([]T, error) {
 	if m.Count == 1 {
 		return []T{own}, ctx.Err()
 	}
-	defer context.AfterFunc(ctx, m.close)()
+	defer context.AfterFunc(ctx, m.Close)()
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(own); err != nil {
 		return nil, err
@@ -107,13 +129,13 @@ func pool[T any](ctx context.Context, m *meeting, own T) ([]T, error) {
 		err = gob.NewDecoder(bytes.NewReader(all[i])).Decode(&values[i])
 	}
 	if err != nil {
-		m.close()
+		m.Close()
 		return nil, fmt.Errorf("another part has stopped: %w", err)
 	}
 	return values, nil
 }
 
-func (m *meeting) swap(own []byte) (all [][]byte, err error) {
+func (m *Meeting) swap(own []byte) (all [][]byte, err error) {
 	if !m.first() {
 		if err := m.lines[0].Encode(own); err != nil {
 			return nil, err
@@ -136,35 +158,35 @@ func (m *meeting) swap(own []byte) (all [][]byte, err error) {
 	return all, nil
 }
 
-// wait returns once every part has called it.
-func (m *meeting) wait(ctx context.Context) error {
-	_, err := pool(ctx, m, true)
+// Wait returns once every part has called it.
+func (m *Meeting) Wait(ctx context.Context) error {
+	_, err := Pool(ctx, m, true)
 	return err
 }
 
-// byFirst has part 0 take a step, while the others wait for it.
-func (m *meeting) byFirst(ctx context.Context, step func(context.Context) error) error {
+// ByFirst has part 0 take a step, while the others wait for it.
+func (m *Meeting) ByFirst(ctx context.Context, step func(context.Context) error) error {
 	if m.first() {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	return m.wait(ctx)
+	return m.Wait(ctx)
 }
 
-// start returns a moment that all the parts share, and by how much their ideas
+// Start returns a moment that all the parts share, and by how much their ideas
 // of it can differ. There was an instant when all were inside the second wait,
 // so none left it later than another by more than the longest stay.
-func (m *meeting) start(ctx context.Context) (began time.Time, skew time.Duration, err error) {
-	if err := m.wait(ctx); err != nil {
+func (m *Meeting) Start(ctx context.Context) (began time.Time, skew time.Duration, err error) {
+	if err := m.Wait(ctx); err != nil {
 		return began, 0, err
 	}
 	entered := time.Now()
-	if err := m.wait(ctx); err != nil {
+	if err := m.Wait(ctx); err != nil {
 		return began, 0, err
 	}
 	began = time.Now()
-	stays, err := pool(ctx, m, began.Sub(entered))
+	stays, err := Pool(ctx, m, began.Sub(entered))
 	for _, stay := range stays {
 		skew = max(skew, stay)
 	}
