@@ -25,6 +25,10 @@ const (
 	// KindParcel is a call from a query node to an index node: AskParcel, and the bytes
 	// that segment.Unpack reads.
 	KindParcel transport.Kind = 24
+	// KindKeys is a call from a gateway to a query node: AskKeys, Keys.
+	KindKeys transport.Kind = 25
+	// KindLocate is a call between gateways: Locate, Located.
+	KindLocate transport.Kind = 26
 
 	// KindBacklog is a call from the coordinator to a stream node: AskBacklog, Backlog.
 	KindBacklog transport.Kind = 30

@@ -40,8 +40,9 @@ type harness struct {
 	server *Server
 	def    *catalog.Collection
 	files  int
-	now    *world                     // published
-	cells  map[view.RegionID][]uint32 // that reads name
+	now    *world                         // published
+	cells  map[view.RegionID][]uint32     // that reads name
+	keys   map[string]protocol.RegionKeys // read so far, by file
 }
 
 // world is a view, and the plain map that it should amount to.
@@ -66,7 +67,7 @@ func start(t *testing.T, seed uint64, key schema.Type, metric vector.Metric) *ha
 }
 
 func startOn(t *testing.T, store blob.Store, seed uint64, key schema.Type, metric vector.Metric) *harness {
-	h := &harness{T: t, rand: rand.New(rand.NewPCG(seed, 0))}
+	h := &harness{T: t, rand: rand.New(rand.NewPCG(seed, 0)), keys: map[string]protocol.RegionKeys{}}
 	network, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	h.must(err)
 	log := slog.New(slog.DiscardHandler)

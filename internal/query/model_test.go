@@ -120,6 +120,7 @@ func (h *harness) check(w *world) {
 	defer func() { h.cells = nil }()
 	if owned := w.owned(); len(owned) > 0 {
 		h.checkPages(w, owned[int(w.Number)%len(owned)])
+		h.checkKeys(w, owned)
 	} else { // Nothing else waits for a view that gives the node no region.
 		h.await("an empty view", func() bool { _, err := h.read(w, nil, read.Request{Mode: read.Count}); return err == nil })
 	}
@@ -159,6 +160,34 @@ func (h *harness) checkPages(w *world, region view.RegionID) {
 	q := read.Request{Mode: read.Scan, Limit: keySpace, WantAttrs: true, WantVector: true}
 	if err := compare(&q, got, h.matching(w, []view.RegionID{region}, &q)); err != nil {
 		h.Fatalf("view %d, pages of region %d: %v", w.Number, region, err)
+	}
+}
+
+// checkKeys carries on reading the regions' keys, as a directory would. It does so
+// from views in any order, and from some that are never published.
+func (h *harness) checkKeys(w *world, regions []view.RegionID) {
+	const half = protocol.Partitions(1<<32 - 1)
+	ask := protocol.AskKeys{Collection: w.Collection, Stamp: w.Stamp, Partitions: half}
+	for _, id := range regions {
+		from := h.keys[w.Region(id).File].Bookmark
+		from.Region = id
+		ask.From = append(ask.From, from)
+	}
+	body, err := h.node.Net.Call(h.Context(), h.node.Net.Self(), transport.Bulk, protocol.KindKeys, codec.Marshal(&ask))
+	h.must(err)
+	var reply protocol.Keys
+	h.must(codec.Unmarshal(body, &reply))
+	for _, got := range reply.Regions {
+		file := w.Region(got.Region).File
+		if had := h.keys[file]; had.Copy == got.Copy {
+			got.Hashes = append(had.Hashes, got.Hashes...)
+		}
+		h.keys[file] = got
+	}
+	for key, row := range w.rows {
+		if slices.Contains(regions, row.region) && slices.Contains(h.keys[w.Region(row.region).File].Hashes, key.Hash()) != half.Holds(key.Hash()) {
+			h.Fatalf("view %d: the keys of region %d are wrong about %v", w.Number, row.region, key)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package sealed
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -21,6 +22,7 @@ type Region struct {
 	shelf      *Shelf
 	slot       slot
 	file       string
+	copy       uint64 // random, and never zero: see protocol.Bookmark
 	normalized bool
 	metric     vector.Metric // of the codes
 	codes      atomic.Pointer[codes]
@@ -86,7 +88,7 @@ func (s *Shelf) newRegion(spec *view.Region, centres []float32, metric vector.Me
 	}
 	r := &Region{
 		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: metric, originals: originals,
-		columns: newColumns(s.schema),
+		columns: newColumns(s.schema), copy: rand.Uint64() | 1,
 	}
 	r.codes.Store(&codes{Index: cell.New(metric, dim, centres)})
 	return r, nil

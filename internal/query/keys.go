@@ -1,0 +1,26 @@
+package query
+
+import (
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+)
+
+// maxKeyCalls is room for every gateway, each of which makes one or two at a time.
+const maxKeyCalls = 128
+
+// keys tells a gateway's directory which keys some regions have gained.
+func (s *Server) keys(_ context.Context, body []byte) ([]byte, error) {
+	var ask protocol.AskKeys
+	if err := codec.Unmarshal(body, &ask); err != nil {
+		return nil, failure.Invalid.Errorf("asking for keys: %w", err)
+	}
+	v, err := s.follower(ask.Collection).pin(ask.Stamp)
+	if err != nil {
+		return nil, err
+	}
+	defer v.unpin()
+	return codec.Marshal(new(v.Keys(&ask))), nil
+}
