@@ -19,11 +19,12 @@ const atlasPatience = 10 * time.Second
 
 // collection is what a gateway keeps for one collection.
 type collection struct {
-	g      *Gateway
-	logs   *snapshot.Follower
-	opened time.Time
-	def    atomic.Pointer[catalog.Collection]
-	held   atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
+	g         *Gateway
+	logs      *snapshot.Follower
+	opened    time.Time
+	def       atomic.Pointer[catalog.Collection]
+	held      atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
+	lastKeyed atomic.Int64                // when it was last read by key
 	// gauges measure recall, for each metric and for limits of 1, 2 to 3, 4 to 7 and so on.
 	gauges [vector.Cosine + 1][16]gauge
 }
@@ -39,6 +40,7 @@ type heldView struct {
 	grown                   []atomic.Pointer[growing.Cells] // by shard; made ahead, or by the first search
 	searched                atomic.Bool                     // by cell
 	readers                 atomic.Int32
+	adopted                 int64 // when
 }
 
 // views returns the views that a read may use, newest first.
@@ -77,7 +79,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 }
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *atlas.Atlas) *heldView {
-	h := &heldView{View: v, metric: def.Metric, atlas: cells, grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
+	h := &heldView{View: v, metric: def.Metric, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
 	for _, region := range v.Regions {
 		whole := part{id: region.ID, owners: c.g.peers.resolve(region.Owners)}
 		if h.regions = append(h.regions, whole); slices.Contains(cells.Strays, region.ID) {
@@ -97,7 +99,7 @@ func (c *collection) release() {
 	if len(held) == 0 {
 		return
 	}
-	oldest := held[0].Oldest
+	oldest := min(held[0].Oldest, c.oldestLocatable(held))
 	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.readers.Load() == 0 })
 	c.held.Store(&held)
 	c.logs.Trim(held[len(held)-1].Frontier)

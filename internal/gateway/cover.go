@@ -7,7 +7,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// part is a region's piece of a read, which any one of its owners can answer.
+// part is a region's piece of a read, which any one of its owners can answer. In a
+// question for the directory it is a partition instead.
 type part struct {
 	id     view.RegionID
 	owners []*peer

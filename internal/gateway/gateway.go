@@ -23,6 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/directory"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -43,7 +44,9 @@ type Gateway struct {
 	samples     chan func(context.Context)
 	slowReads   *semaphore.Weighted
 	gate        gate
-	peers       peers
+	peers       peers // query nodes
+	holders     peers // other gateways
+	keeper      *directory.Keeper
 	hedges      hedgeBudget
 	metrics     *metrics
 	// open is replaced, never modified, and only by follow.
@@ -55,7 +58,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan func(context.Context)),
-		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), startedAt: node.State.Catalog().Version,
+		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), keeper: directory.NewKeeper(node), startedAt: node.State.Catalog().Version,
 	}
 	g.open.Store(&map[catalog.ID]*collection{})
 	node.State.Subscribe(g.follow)
@@ -64,9 +67,10 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 
 // Run serves until ctx ends, and then gives up the gateway's leases.
 func (g *Gateway) Run(ctx context.Context) error {
-	var sampler sync.WaitGroup
-	defer sampler.Wait()
-	sampler.Go(func() { g.takeSamples(ctx) })
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(func() { g.takeSamples(ctx) })
+	helpers.Go(func() { g.keeper.Run(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	calls, hedges, reasks, widenings, restarts, duplicates prometheus.Counter
+	located, unlocated, keyedToQuery, keyedToGateways      prometheus.Counter
 	effort, recall                                         prometheus.Gauge
 	snapshotAge                                            prometheus.Histogram
 }
@@ -16,7 +17,16 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	keyed := auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tidewater_keyed_reads_total", Help: "Reads by key, by whether they asked the regions that the directory named, or all.",
+	}, []string{"regions"})
+	keyedCalls := auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tidewater_keyed_read_calls_total", Help: "Calls made to other nodes to answer reads by key.",
+	}, []string{"to"})
 	return &metrics{
+		located: keyed.WithLabelValues("named"), unlocated: keyed.WithLabelValues("all"),
+		keyedToQuery: keyedCalls.WithLabelValues("query"), keyedToGateways: keyedCalls.WithLabelValues("gateway"),
+
 		calls:      counter("tidewater_read_calls_total", "Calls made to other nodes to answer reads."),
 		hedges:     counter("tidewater_read_hedges_total", "Calls repeated to other replicas because the first was slow or failed."),
 		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),

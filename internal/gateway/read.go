@@ -25,6 +25,7 @@ type Query struct {
 	Requests  []read.Request
 
 	patience time.Duration // the least with a silent node, which grows as attempts fail
+	located  []part        // the only regions that can have an answer, or nil if any may
 }
 
 // Answer holds a result for each request of a Query.
@@ -99,8 +100,20 @@ func giveUp(err error) error {
 	return err
 }
 
-// answer tries the views that the gateway holds, newest first.
+// answer tries the views that the gateway holds, newest first. A read by key first
+// tries just the regions that the directory names.
 func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query, head *headStart) (answer Answer, err error) {
+	if keys, limited := q.keys(); limited {
+		narrowed := q
+		var v *heldView
+		if v, narrowed.located = c.locate(ctx, keys); v != nil {
+			if answer, err = c.answerFrom(ctx, v, at, narrowed, nil); !passing(err) {
+				c.g.metrics.located.Inc()
+				return answer, err
+			}
+		}
+		c.g.metrics.unlocated.Inc()
+	}
 	for _, v := range c.views() {
 		if answer, err = c.answerFrom(ctx, v, at, q, head); !passing(err) {
 			break
@@ -118,7 +131,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	var size atomic.Int64
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
-		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience}
+		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located}
 		if head != nil && head.view == v {
 			s.head = head
 		}

@@ -22,6 +22,9 @@ func (s *search) setEffort(effort float64) {
 // route returns what the search visits on the sealed side and on the growing
 // side, where nil means everything.
 func (s *search) route() ([]part, []schema.Tag) {
+	if s.located != nil {
+		return s.located, nil
+	}
 	if s.effort == 0 {
 		return s.view.regions, nil
 	}

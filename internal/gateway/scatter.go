@@ -7,9 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -36,6 +37,8 @@ var (
 // first asked or by its stand-ins taken together, never by some of each.
 type scatter struct {
 	g      *Gateway
+	kind   transport.Kind
+	tally  prometheus.Counter // of these calls in particular, or nil
 	pace   pace
 	encode func(*codec.Writer, []part)
 }
@@ -56,12 +59,12 @@ func (l *leg) cancel() {
 	}
 }
 
-// outcome ends one attempt at a leg, with a node's reply or its stand-ins' results.
+// outcome ends one attempt at a leg, with a node's reply or its stand-ins' replies.
 type outcome struct {
 	leg     int
 	direct  bool
 	reply   []byte
-	results []read.Result
+	replies [][]byte
 	err     error
 }
 
@@ -89,6 +92,16 @@ var errNoOwner = failure.NotServed.Errorf("no replica is left to ask")
 
 // ask returns results that together cover parts, from nodes not in avoid.
 func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.Result, error) {
+	replies, err := s.collect(ctx, parts, avoid)
+	results := make([]read.Result, len(replies))
+	for i := 0; i < len(replies) && err == nil; i++ {
+		err = codec.Unmarshal(replies[i], &results[i])
+	}
+	return results, err
+}
+
+// collect is ask for replies of any kind.
+func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][]byte, error) {
 	shares, ok := cover(parts, avoid)
 	if !ok {
 		return nil, errNoOwner
@@ -115,6 +128,9 @@ type flight struct {
 func (f *flight) send(shares []share) {
 	f.g.hedges.earn(len(shares))
 	f.g.metrics.calls.Add(float64(len(shares)))
+	if f.tally != nil {
+		f.tally.Add(float64(len(shares)))
+	}
 	f.legs = make([]leg, len(shares))
 	w := codec.Writer{Buf: make([]byte, 0, 1024)}
 	inbox, peers := f.inbox, &f.g.peers
@@ -123,7 +139,7 @@ func (f *flight) send(shares []share) {
 		f.encode(&w, share.parts)
 		peer := share.peer
 		peer.inFlight.Add(1)
-		call := f.g.Net.Go(peer.addr, f.pace.lane, protocol.KindReadSealed, w.Buf, func(reply []byte, err error) {
+		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
 			peers.ended(peer, err)
 			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
 		})
@@ -131,8 +147,8 @@ func (f *flight) send(shares []share) {
 	}
 }
 
-func (f *flight) gather(ctx context.Context) ([]read.Result, error) {
-	results := make([]read.Result, 0, len(f.legs)+1)
+func (f *flight) gather(ctx context.Context) ([][]byte, error) {
+	replies := make([][]byte, 0, len(f.legs)+1)
 	ticker := time.NewTicker(f.pace.hedge)
 	defer ticker.Stop()
 	for left := len(f.legs); ; {
@@ -150,7 +166,7 @@ func (f *flight) gather(ctx context.Context) ([]read.Result, error) {
 				continue
 			}
 			var err error
-			if results, err = f.settle(ctx, o, results); err != nil {
+			if replies, err = f.settle(ctx, o, replies); err != nil {
 				return nil, err
 			}
 			if f.legs[o.leg].done {
@@ -158,7 +174,7 @@ func (f *flight) gather(ctx context.Context) ([]read.Result, error) {
 			}
 		}
 		if left == 0 {
-			return results, nil
+			return replies, nil
 		}
 		if late {
 			if err := f.chase(ctx); err != nil {
@@ -168,24 +184,24 @@ func (f *flight) gather(ctx context.Context) ([]read.Result, error) {
 	}
 }
 
-// settle adds an attempt's results, or turns to the stand-ins if it failed. It
+// settle adds an attempt's replies, or turns to the stand-ins if it failed. It
 // returns an error when the leg has nobody left.
-func (f *flight) settle(ctx context.Context, o outcome, results []read.Result) ([]read.Result, error) {
+func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]byte, error) {
 	l := &f.legs[o.leg]
 	l.waiting--
 	switch {
 	case o.err == nil && o.direct:
-		l.done, results = true, append(results, read.Result{})
-		return results, codec.Unmarshal(o.reply, &results[len(results)-1])
+		l.done = true
+		return append(replies, o.reply), nil
 	case o.err == nil:
 		l.cancel()
 		l.done = true
-		return append(results, o.results...), nil
+		return append(replies, o.replies...), nil
 	case errors.Is(o.err, failure.Invalid):
 		return nil, o.err
 	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
-		return results, nil
+		return replies, nil
 	}
 	return nil, o.err
 }
@@ -230,8 +246,8 @@ func (f *flight) hedge(ctx context.Context, i int) bool {
 	f.stops = append(f.stops, stop)
 	l.waiting++
 	go func() {
-		results, err := s.ask(ctx, parts, avoid)
-		inbox.put(outcome{leg: i, results: results, err: err})
+		replies, err := s.collect(ctx, parts, avoid)
+		inbox.put(outcome{leg: i, replies: replies, err: err})
 	}()
 	return true
 }

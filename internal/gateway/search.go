@@ -22,6 +22,7 @@ type search struct {
 	exhausted bool
 	patience  time.Duration // as in Query
 	head      *headStart    // until the first ask takes it, if there is one
+	located   []part        // as in Query
 }
 
 // firstAsk returns how many rows each side is first asked for.
@@ -96,7 +97,7 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 
 // scatter returns the means to put a request to the regions of a view.
 func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter {
-	return &scatter{g: g, pace: pace, encode: func(w *codec.Writer, parts []part) {
+	s := &scatter{g: g, kind: protocol.KindReadSealed, pace: pace, encode: func(w *codec.Writer, parts []part) {
 		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {
@@ -104,6 +105,10 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 		}
 		m.Encode(w)
 	}}
+	if _, byKey, _ := request.Filter.Keys(); byKey {
+		s.tally = g.metrics.keyedToQuery
+	}
+	return s
 }
 
 // pace says whether the search reads a few rows or all of them.

@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -48,23 +49,31 @@ func setFailpoint(t *testing.T, n *local.Node, name, action string) {
 	}
 }
 
-// requireNoDuplicates checks that the merge's last guard never had to act.
-func requireNoDuplicates(t *testing.T, gateways ...*local.Node) {
-	for _, n := range gateways {
-		metrics, err := url.Parse(n.StatusURL)
-		if err != nil {
-			t.Fatal(err)
-		}
-		metrics.Path = "/metrics"
-		response, err := http.Get(metrics.String())
-		if err != nil {
-			t.Fatal(err)
-		}
+// metric returns the sum of one series over some nodes.
+func metric(t *testing.T, series string, nodes ...*local.Node) (sum float64) {
+	for _, n := range nodes {
+		target, err := url.Parse(n.StatusURL)
+		must(t, err)
+		target.Path = "/metrics"
+		response, err := http.Get(target.String())
+		must(t, err)
 		text, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		if !strings.Contains(string(text), "\ntidewater_merge_duplicates_total 0\n") {
-			t.Fatalf("%s does not report tidewater_merge_duplicates_total 0 (%v)", n.Name, err)
+		must(t, err)
+		_, rest, _ := strings.Cut(string(text), "\n"+series+" ")
+		var value float64
+		if _, err := fmt.Sscan(rest, &value); err != nil {
+			t.Fatalf("%s does not report %s: %v", n.Name, series, err)
 		}
+		sum += value
+	}
+	return sum
+}
+
+// requireNoDuplicates checks that the merge's last guard never had to act.
+func requireNoDuplicates(t *testing.T, gateways ...*local.Node) {
+	if n := metric(t, "tidewater_merge_duplicates_total", gateways...); n != 0 {
+		t.Fatalf("the gateways found %v rows twice", n)
 	}
 }
 

@@ -65,32 +65,47 @@ type driver[K client.Key] struct {
 	nodes    *local.Cluster
 	sessions []*client.Collection[K] // each with a connection of its own
 	model    history[K]
+	victims  []*local.Node
 	down     *local.Node
 	done     map[string]int
 }
 
-func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
+func newDriver[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) *driver[K] {
 	d := &driver[K]{T: t, Rand: rand.New(rand.NewPCG(*seed, uint64(spec.Shards))), spec: spec, nodes: nodes, done: map[string]int{}}
+	d.victims = nodes.Nodes
 	for range 6 {
 		d.sessions = append(d.sessions, open[K](t, nodes, spec))
 	}
-	operations := []struct {
-		name   string
-		weight int
-		do     func()
-	}{
+	return d
+}
+
+func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
+	d := newDriver[K](t, nodes, spec)
+	d.play(*steps, []operation{
 		{"insert", 60, d.insert}, {"delete", 25, d.delete}, {"delete by filter", 4, d.deleteGroup},
 		{"search", 50, d.search}, {"count", 25, d.count}, {"scan", 20, d.scan}, {"get", 10, d.get},
 		{"ordinary search", 50, d.searchRoughly}, {"range search", 20, d.searchRange},
-		{"flush", 4, func() { d.must(d.session().Flush(t.Context())) }},
-		{"compact", 2, func() { d.must(d.session().Compact(t.Context())) }},
+		{"flush", 4, d.flush},
+		{"compact", 2, d.compact},
 		{"kill or restart", 4, d.killOrRestart},
-	}
+	})
+	d.requireRecall()
+	t.Log(d.done)
+}
+
+type operation struct {
+	name   string
+	weight int
+	do     func()
+}
+
+// play draws operations by their weights, and leaves every node running.
+func (d *driver[K]) play(steps int, operations []operation) {
 	var deck []int
 	for i, op := range operations {
 		deck = append(deck, slices.Repeat([]int{i}, op.weight)...)
 	}
-	for range *steps {
+	for range steps {
 		op := operations[deck[d.IntN(len(deck))]]
 		op.do()
 		d.done[op.name]++
@@ -98,10 +113,12 @@ func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
 	if d.down != nil {
 		d.killOrRestart()
 	}
-	requireNoDuplicates(t, nodes.WithRole(cluster.Gateway)...)
-	d.requireRecall()
-	t.Log(d.done)
+	requireNoDuplicates(d.T, d.nodes.WithRole(cluster.Gateway)...)
 }
+
+func (d *driver[K]) flush() { d.must(d.session().Flush(d.Context())) }
+
+func (d *driver[K]) compact() { d.must(d.session().Compact(d.Context())) }
 
 func (d *driver[K]) must(err error) {
 	d.Helper()
@@ -186,7 +203,7 @@ func (d *driver[K]) killOrRestart() {
 		d.down = nil
 		return
 	}
-	d.down = d.nodes.Nodes[d.IntN(len(d.nodes.Nodes))]
+	d.down = d.victims[d.IntN(len(d.victims))]
 	if slices.Contains(d.down.Roles, cluster.Gateway) {
 		requireNoDuplicates(d.T, d.down)
 	}

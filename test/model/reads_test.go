@@ -116,6 +116,10 @@ func (d *driver[K]) scan() {
 
 func (d *driver[K]) get() {
 	keys, _ := d.keys(50)
+	d.getKeys(keys)
+}
+
+func (d *driver[K]) getKeys(keys []K) {
 	result, rows := d.read(false, func(c *client.Collection[K], o client.Options) (client.Result[K], error) {
 		return c.Get(d.Context(), keys, o)
 	})

@@ -43,6 +43,7 @@ var bugs = []bug{
 	{2, "join a barrier that began 20 ms ago", "handoff-races", oldBarrier},
 	{2, "compaction keeps dead rows", "handoff-races", in("segment/track.go", "!t.dead[n+i]", "true")},
 	{2, "answer without a quorum", "stranded-leader", noQuorum},
+	{2, "locate keys by an earlier view", "handoff-races", in("directory/directory.go", "return e.stamp == stamp })", "return true })")},
 	{2, "serve REST at Eventually", "stranded-gateway",
 		in("milvus/rest_entities.go", "return commonpb.ConsistencyLevel(level), nil", "_ = level; return commonpb.ConsistencyLevel_Eventually, nil")},
 	{2, "join a barrier that began 20 ms ago", simulator, oldBarrier},
