@@ -29,7 +29,6 @@ var ErrDamaged = errors.New("damaged file")
 //	parts      each padded to the alignment
 const (
 	magic      = "TIDE"
-	version    = 1
 	prefixSize = 16
 	entrySize  = 16
 	alignment  = 8       // lets a reader use a part's vectors where they lie
@@ -44,6 +43,14 @@ const (
 	baseFile  kind = 'B'
 	deltaFile kind = 'D'
 )
+
+// version numbers a kind's layout. A seal file's first had its keys among its rows.
+func (k kind) version() byte {
+	if k == sealFile {
+		return 2
+	}
+	return 1
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -63,7 +70,7 @@ func newBuilder(k kind, parts, sizeHint int) *builder {
 	b := &builder{parts: parts}
 	head := prefixSize + directorySize(parts)
 	b.Buf = append(make([]byte, 0, head+sizeHint+32*parts), magic...)
-	b.Buf = append(b.Buf, byte(k), version, 0, 0)
+	b.Buf = append(b.Buf, byte(k), k.version(), 0, 0)
 	b.Uint32(uint32(parts))
 	b.Uint32(checksum(b.Buf))
 	b.Buf = b.Buf[:head]
@@ -120,8 +127,8 @@ func open(ctx context.Context, store blob.Store, name string, k kind) (*file, er
 	switch {
 	case string(prefix[:4]) != magic || binary.LittleEndian.Uint32(prefix[12:]) != checksum(prefix[:12]):
 		return nil, f.damaged("its prefix fails its checksum")
-	case prefix[5] != version:
-		return nil, fmt.Errorf("%s has format version %d, and this program reads only version %d", name, prefix[5], version)
+	case prefix[5] != k.version():
+		return nil, fmt.Errorf("%s has format version %d, and this program reads only version %d", name, prefix[5], k.version())
 	case kind(prefix[4]) != k || parts == 0 || parts > maxParts:
 		return nil, f.damaged("it is of kind %q with %d parts, and should be of kind %q", prefix[4], parts, k)
 	}

@@ -20,8 +20,8 @@ func TestFilesOfAnUnknownVersionAreRefusedByName(t *testing.T) {
 	ctx, store := t.Context(), blob.NewMemory()
 	refused := func(_ any, err error) {
 		t.Helper()
-		if err == nil || !strings.Contains(err.Error(), " 2, and this") {
-			t.Errorf("got %v, which should name version 2", err)
+		if err == nil || !strings.Contains(err.Error(), " 9, and this") {
+			t.Errorf("got %v, which should name version 9", err)
 		}
 	}
 	check := (&site{t: t}).check
@@ -29,22 +29,22 @@ func TestFilesOfAnUnknownVersionAreRefusedByName(t *testing.T) {
 		return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
 	}
 	for _, kind := range "SBD" {
-		check(store.Put(ctx, string(kind), summed([]byte("TIDE"+string(kind)+"\x02\x00\x00\x01\x00\x00\x00"))))
+		check(store.Put(ctx, string(kind), summed([]byte("TIDE"+string(kind)+"\x09\x00\x00\x01\x00\x00\x00"))))
 	}
 	refused(segment.ReadSeal(ctx, store, "S"))
 	refused(segment.OpenBase(ctx, store, "B"))
 	_, _, err := segment.MergeDeltas(ctx, store, nil, []view.Delta{{File: "D"}})
 	refused(nil, err)
 
-	check(blob.NewLedger(store, "catalog/").Publish(ctx, 1, []byte(`{"Format": 2}`)))
+	check(blob.NewLedger(store, "catalog/").Publish(ctx, 1, []byte(`{"Format": 9}`)))
 	refused(catalog.NewLedger(store).Latest(ctx))
-	check(blob.NewLedger(store, catalog.ID(1).Folder()+"views/").Publish(ctx, 1, []byte(`{"Version": 2}`)))
+	check(blob.NewLedger(store, catalog.ID(1).Folder()+"views/").Publish(ctx, 1, []byte(`{"Version": 9}`)))
 	refused(view.Latest(ctx, store, 1))
 
 	records, err := store.List(ctx, "catalog/")
 	check(err)
 	check(store.Delete(ctx, records[0].Name))
-	check(store.Put(ctx, records[0].Name, summed([]byte("\x02\x01\x00\x00\x00\x00\x00\x00\x00"))))
+	check(store.Put(ctx, records[0].Name, summed([]byte("\x09\x01\x00\x00\x00\x00\x00\x00\x00"))))
 	refused(blob.NewLedger(store, "catalog/").Get(ctx, 1))
 }
 
