@@ -14,8 +14,8 @@ import (
 const (
 	// usualCuts lets the shards write one seal while the one before is indexed and
 	// loaded. Beyond that only cuts of the greatest size are made, as in a bulk
-	// load, up to maxCuts: one wave in hand and the next.
-	usualCuts, maxCuts = 2, 2 * maxWave
+	// load, up to maxCuts: a wave being loaded, one being indexed and the next.
+	usualCuts, maxCuts = 2, 3 * maxWave
 	// cutsAtOnce may be being written. One alone moves little more than 100 MB/s.
 	cutsAtOnce = 4
 	// replicaPatience is how long a replica may take over a trivial request
@@ -41,10 +41,10 @@ type cut struct {
 	after, through hlc.Timestamp
 	born           view.Number
 	bytes          int
-	full           bool      // it was made for its size
-	seals          []string  // each shard's file, once it is written
-	errands        []*errand // all that were sent for it
-	indexing       bool
+	full           bool          // it was made for its size
+	seals          []string      // each shard's file, once it is written
+	errands        []*errand     // all that were sent for it
+	first          *cut          // of its wave, once it is in one
 	sent, indexed  time.Time     // when its job began and ended
 	commits        []*compaction // that its wave completes, if it is the first
 	sealed         *protocol.Sealed

@@ -11,8 +11,8 @@ import (
 const (
 	// maxWave bounds the cuts that are indexed at once, and that one view adds. A bulk
 	// load moves a wave in the time that it takes to index, load and publish one cut.
-	// Two waves of the largest cuts are about what eight shards may leave unsealed.
-	maxWave = 24
+	// Three waves of the largest cuts are about what the shards may leave unsealed.
+	maxWave = 16
 	// cutsPerIndexer jobs of a wave take about 2 GB of a node.
 	cutsPerIndexer = 3
 	// regionsPerCut keeps a young collection's waves from swamping its few regions.
@@ -30,21 +30,38 @@ const (
 	floodCuts, floodSeals = 4, 15
 )
 
-// wave returns the cuts that are being indexed, or whose deltas await a view.
+// wave returns the oldest wave: cuts that are being indexed together, or whose deltas
+// await one view.
 func (s *sealing) wave() []*cut {
 	n := 0
-	for n < len(s.cuts) && s.cuts[n].indexing {
+	for n < len(s.cuts) && s.cuts[n].first == s.cuts[0] {
 		n++
 	}
 	return s.cuts[:n]
 }
 
-// index has index nodes turn the first cuts' seal files into deltas. Which regions
-// there are changes only between waves, which run one at a time, so each job can
-// route rows to exactly the regions of the view that will name its delta.
+// waiting returns the cuts that are in no wave yet.
+func (s *sealing) waiting() []*cut {
+	n := 0
+	for n < len(s.cuts) && s.cuts[n].first != nil {
+		n++
+	}
+	return s.cuts[n:]
+}
+
+// index has index nodes turn the waiting cuts' seal files into deltas. Which regions
+// there are changes only between waves, so each job can route rows to exactly the
+// regions of the view that will name its delta. A wave may begin once the one before
+// is in a proposed view, since it is sealed again if that view is withdrawn.
 func (p *Planner) index() {
-	cuts := p.sealing.cuts
-	if len(cuts) == 0 || len(p.indexers) == 0 || !cuts[0].written() || cuts[0].indexing || p.outrunsCompaction() {
+	cuts, next := p.sealing.waiting(), *p.view
+	if ahead := len(p.sealing.cuts) - len(cuts); ahead > 0 {
+		if !p.sealing.cuts[ahead-1].proposed || !p.rushing() {
+			return
+		}
+		next = *p.publishing.next
+	}
+	if len(cuts) == 0 || len(p.indexers) == 0 || !cuts[0].written() || p.outrunsCompaction() {
 		return
 	}
 	if unwritten := slices.IndexFunc(cuts, func(c *cut) bool { return !c.written() }); unwritten >= 0 {
@@ -56,11 +73,10 @@ func (p *Planner) index() {
 	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.indexers))]
 	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
-		if done.ready && load < min(len(cuts), maxCarriers)*p.carries() {
+		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.carries() {
 			done.cut, first.commits, load = first, append(first.commits, done), load+p.remnantBytes(done)
 		}
 	}
-	next := *p.view
 	next.Regions = slices.Clone(next.Regions)
 	first.commit(&next)
 	routable := 0 // with none, the first job makes the regions that the others will need
@@ -88,6 +104,7 @@ func (p *Planner) indexWave(cuts []*cut, next *view.View, carriers int) {
 		if jobs[i].Regions = next.Regions; len(jobs[i].Remnants) > 0 {
 			jobs[i].Earlier = earlier
 		}
+		c.first = cuts[0]
 		p.indexCut(c, jobs[i], c.bytes+2*loads[i])
 		earlier = slices.Concat(earlier, c.seals)
 	}
@@ -106,6 +123,12 @@ func (p *Planner) loading() bool {
 	return p.now.Sub(p.sealing.flooded) < floodSeals*p.policy.SealAge
 }
 
+// rushing reports whether handoff should be as fast as it can, at some cost in memory:
+// in a bulk load, or the crowd of compactions that follows one.
+func (p *Planner) rushing() bool {
+	return p.loading() || len(p.compactions.all) > crowdPerIndexer*len(p.indexers)
+}
+
 // overfull reports whether some region is getting too large for a job to hold. A bulk
 // load then gets only the usual cuts, which slows it until compaction has caught up.
 func (p *Planner) overfull() bool {
@@ -117,10 +140,11 @@ func (p *Planner) overfull() bool {
 func (p *Planner) outrunsCompaction() bool {
 	gained := 0
 	for _, c := range p.compactions.all {
-		if c.ready {
+		if !c.ready {
+			gained += p.view.Region(c.input.ID).Added - c.input.Added
+		} else if c.cut == nil {
 			return false
 		}
-		gained += p.view.Region(c.input.ID).Added - c.input.Added
 	}
 	return gained*4*p.collection.Schema.Dim > maxRerouted
 }
@@ -136,13 +160,13 @@ func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 		done: func(_, reply any, err error) {
 			if err != nil {
 				// The wave's other jobs may have routed rows to regions whose remnants this one had.
-				p.sealAgain(p.sealing.cuts[0], "no index node could use the seal files", err)
+				p.sealAgain(c.first, "no index node could use the seal files", err)
 				return
 			}
 			c.sealed, c.indexed = new(reply.(protocol.Sealed)), p.now
 		},
 	}
-	c.indexing, c.sent, c.errands = true, p.now, append(c.errands, e)
+	c.sent, c.errands = p.now, append(c.errands, e)
 	p.send(e)
 }
 
@@ -154,7 +178,7 @@ func (p *Planner) needsCut() bool {
 			waiting, load = true, load+p.remnantBytes(c)
 		}
 	}
-	coming := len(p.sealing.cuts) - len(p.sealing.wave())
+	coming := len(p.sealing.waiting())
 	return waiting && coming < maxCarriers && load >= coming*p.carries()
 }
 
@@ -180,7 +204,7 @@ func admit(next *view.View, regions []view.Region) {
 func (p *Planner) logWave() {
 	if wave := p.sealing.wave(); len(wave) > 1 && wave[0].proposed {
 		indexed := slices.MaxFunc(wave, func(a, b *cut) int { return a.indexed.Compare(b.indexed) }).indexed
-		p.log.Info("published a wave", "cuts", len(wave), "waiting", len(p.sealing.cuts)-len(wave),
+		p.log.Info("published a wave", "cuts", len(wave), "waiting", len(p.sealing.waiting()),
 			"commits", len(wave[0].commits), "compacting", len(p.compactions.all), "regions", len(p.view.Regions),
 			"lag", p.view.Number-p.view.Oldest, "index_ms", indexed.Sub(wave[0].sent).Milliseconds(), "load_ms", p.now.Sub(indexed).Milliseconds())
 	}

@@ -112,10 +112,10 @@ func (p *Planner) Step(now time.Time) Actions {
 		p.watchHosts()
 		p.compact()
 		p.cut()
-		p.index()
 		p.merge()
 		p.move()
 		p.propose()
+		p.index() // a proposal lets the next wave begin
 		p.prepare()
 		p.publish()
 		p.collect()
@@ -149,7 +149,7 @@ func (p *Planner) job(born view.Number) protocol.Job {
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
 		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRowsOf(p.collection.Schema.Dim),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
-		Offer:  p.loading() || len(p.compactions.all) > crowdPerIndexer*len(p.indexers),
+		Offer:  p.rushing(),
 	}
 }
 

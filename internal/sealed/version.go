@@ -19,7 +19,7 @@ type version struct {
 }
 
 // maxTentative covers a rival or two, and news of publication that is a few views late,
-// when each view adds two dozen deltas.
+// when each view adds sixteen deltas.
 const maxTentative = 96
 
 // next returns a draft of the version after a delta.
