@@ -52,6 +52,8 @@ func (m *metrics) count(call planner.Call, err error) {
 		step = "publish"
 	case planner.Collect:
 		step = "collect"
+	case *planner.Settle:
+		step = "settle"
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, planner.ErrHeld) {
 		outcome = "cancelled"

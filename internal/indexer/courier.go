@@ -16,8 +16,8 @@ import (
 const (
 	// maxParcelCalls is room for a large cluster's nodes, each asking for a few deltas.
 	maxParcelCalls = 4096
-	// maxHeld bounds the bytes of the deltas in hand: a bulk load's wave, and a half.
-	maxHeld = 1500 << 20
+	// maxHeld bounds the bytes of the deltas in hand: a bulk load's wave.
+	maxHeld = 2 << 30
 	// holdFor is how long a delta stays in hand once it was last asked for. It is also
 	// how long one may take to read.
 	holdFor = 10 * time.Second

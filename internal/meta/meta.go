@@ -35,6 +35,7 @@ type Member struct {
 	Name        string         `json:"name"`
 	Addr        transport.Addr `json:"addr"`
 	Roles       []string       `json:"roles"`
+	Cores       int            `json:"cores"`
 	StatusURL   string         `json:"status_url"`
 	Incarnation uint64         `json:"incarnation"` // differs at each start; Join sets it
 	Alive       bool           `json:"alive"`

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -98,7 +99,8 @@ func (n *node) run(ctx context.Context) error {
 		defer p.etcd.Close()
 	}
 	p.meta = meta.Join(ctx, n.etcdEndpoints(), n.etcdTLS(), meta.Member{
-		Name: n.Name, Addr: network.Self(), Roles: n.Roles, StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Cores: runtime.GOMAXPROCS(0),
+		StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
 	}, n.log)
 	defer p.meta.Close()
 

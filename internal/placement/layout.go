@@ -11,16 +11,20 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/internal/view"
 )
 
 // slack is how far a node's load may stray from the mean. Less would move
 // regions about after every split; more is memory that every node must have spare.
 const slack = 0.15
 
+// Node is what placement needs to know of one.
+type Node struct {
+	Addr  transport.Addr
+	Cores int // its share is in proportion; 0 counts as 1
+}
+
 // Region is what placement needs to know of one.
 type Region struct {
-	ID     view.RegionID
 	Rows   int
 	Sketch []byte // of its centre
 	Copies int    // how many it should have
@@ -32,15 +36,19 @@ type Region struct {
 // decisions, so that each takes account of those before.
 type Layout struct {
 	nodes   []*node
+	byAddr  map[transport.Addr]*node
 	regions []*region
 	total   int // rows on all nodes
+	cores   int // of all nodes
 }
 
 type node struct {
-	addr transport.Addr
-	load int       // rows
-	sum  []float32 // of its regions' centres, each times its rows
-	home []float32 // their mean, or nil if that is yet to be worked out
+	Node
+	rows    int
+	regions []*region
+	sum     []float32 // of its regions' centres, each times its rows
+	home    []float32 // their mean
+	moved   bool      // home is yet to be worked out
 }
 
 type region struct {
@@ -51,10 +59,12 @@ type region struct {
 }
 
 // New returns the layout of regions on nodes. Copies elsewhere do not count.
-func New(nodes []transport.Addr, regions []Region) *Layout {
-	l := &Layout{}
-	for _, addr := range nodes {
-		l.nodes = append(l.nodes, &node{addr: addr})
+func New(nodes []Node, regions []Region) *Layout {
+	l := &Layout{byAddr: make(map[transport.Addr]*node, len(nodes))}
+	for _, spec := range nodes {
+		spec.Cores = max(spec.Cores, 1)
+		n := &node{Node: spec, sum: make([]float32, sketchDim), home: make([]float32, sketchDim)}
+		l.nodes, l.byAddr[n.Addr], l.cores = append(l.nodes, n), n, l.cores+n.Cores
 	}
 	for _, r := range regions {
 		l.insert(r)
@@ -64,22 +74,26 @@ func New(nodes []transport.Addr, regions []Region) *Layout {
 
 // Place adds a region that nobody has loaded, and returns its owners. It keeps
 // those of r.Owners, such as a parent's, that have room and are nearly the best.
-func (l *Layout) Place(r Region) (owners []transport.Addr) {
+func (l *Layout) Place(r Region) []transport.Addr {
 	heirs := r.Owners
 	r.Owners = nil
 	placed := l.insert(r)
 	for l.short(placed) {
 		to := l.best(placed)
-		for _, n := range l.nodes {
-			if slices.Contains(heirs, n.addr) && !placed.on(n) && l.fits(placed, n) && !better(placed, to, n) {
+		for _, heir := range heirs {
+			if n := l.byAddr[heir]; n != nil && !placed.on(n) && l.fits(placed, n) && !better(placed, to, n) {
 				to = n
 				break
 			}
 		}
 		l.add(placed, to)
 	}
-	for _, n := range placed.holders {
-		owners = append(owners, n.addr)
+	return placed.owners()
+}
+
+func (r *region) owners() (owners []transport.Addr) {
+	for _, n := range r.holders {
+		owners = append(owners, n.Addr)
 	}
 	return owners
 }
@@ -90,46 +104,59 @@ func (l *Layout) insert(r Region) *region {
 	inserted.blur = blur * vector.Dot(inserted.centre, inserted.centre)
 	l.regions = append(l.regions, inserted)
 	for _, owner := range r.Owners {
-		if i := slices.IndexFunc(l.nodes, func(n *node) bool { return n.addr == owner }); i >= 0 {
-			l.add(inserted, l.nodes[i])
+		if n := l.byAddr[owner]; n != nil {
+			l.add(inserted, n)
 		}
 	}
 	return inserted
 }
 
 func (l *Layout) add(r *region, n *node) {
-	r.holders = append(r.holders, n)
+	r.holders, n.regions = append(r.holders, n), append(n.regions, r)
 	n.weigh(r, r.Rows)
 	l.total += r.Rows
 }
 
 func (l *Layout) remove(r *region, n *node) {
 	r.holders = slices.DeleteFunc(r.holders, func(h *node) bool { return h == n })
+	n.regions = slices.DeleteFunc(n.regions, func(other *region) bool { return other == r })
 	n.weigh(r, -r.Rows)
 	l.total -= r.Rows
+}
+
+func (l *Layout) move(r *region, from, to *node) {
+	l.remove(r, from)
+	l.add(r, to)
 }
 
 func (r *region) on(n *node) bool { return slices.Contains(r.holders, n) }
 
 func (l *Layout) short(r *region) bool { return len(r.holders) < min(r.Copies, len(l.nodes)) }
 
-func (l *Layout) mean() float64 { return float64(l.total) / float64(len(l.nodes)) }
+// load returns what n would hold with some more rows, as a multiple of its fair share.
+func (l *Layout) load(n *node, more int) float64 {
+	return float64(n.rows+more) * float64(l.cores) / float64(n.Cores*max(l.total, 1))
+}
 
-func (l *Layout) fits(r *region, n *node) bool { return float64(n.load+r.Rows) <= l.mean()*(1+slack) }
+func (l *Layout) fits(r *region, n *node) bool { return l.load(n, r.Rows) <= 1+slack }
 
 // best returns the node for a further copy of r: the cheapest of those with
 // room, or else the emptiest.
 func (l *Layout) best(r *region) *node {
 	var cheapest, emptiest *node
+	var lowest float64
 	for _, n := range l.nodes {
 		if r.on(n) {
 			continue
 		}
-		if emptiest == nil || n.load < emptiest.load {
+		if emptiest == nil || n.rows*emptiest.Cores < emptiest.rows*n.Cores {
 			emptiest = n
 		}
-		if l.fits(r, n) && (cheapest == nil || cost(r, n) < cost(r, cheapest)) {
-			cheapest = n
+		if !l.fits(r, n) {
+			continue
+		}
+		if c := cost(r, n); cheapest == nil || c < lowest {
+			cheapest, lowest = n, c
 		}
 	}
 	if cheapest == nil {

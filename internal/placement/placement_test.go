@@ -7,44 +7,42 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/transport"
-	"github.com/parcelbright/tidewater/internal/view"
 )
 
-func addrs(n int) (nodes []transport.Addr) {
+func addrs(n int) (nodes []Node) {
 	for i := range n {
-		nodes = append(nodes, transport.Addr(fmt.Sprint("node-", i)))
+		nodes = append(nodes, Node{Addr: transport.Addr(fmt.Sprint("node-", i))})
 	}
 	return nodes
 }
 
-// settle makes moves until there are none, and returns how many it made.
-func settle(t *testing.T, nodes []transport.Addr, regions []Region) (made int) {
+// settle moves copies until none is to move, and returns how many it did.
+func settle(t *testing.T, nodes []Node, regions []Region) (made int) {
 	for range 1000 {
-		moves := New(nodes, regions).Moves(5000)
-		if len(moves) == 0 {
+		before := made
+		for i, owners := range New(nodes, regions).Settle() {
+			made += len(slices.DeleteFunc(slices.Clone(owners), func(o transport.Addr) bool { return slices.Contains(regions[i].Owners, o) }))
+			regions[i].Owners = owners
+		}
+		if made == before {
 			return made
 		}
-		for _, m := range moves {
-			r := &regions[m.Region]
-			r.Owners = slices.DeleteFunc(m.Apply(r.Owners), func(o transport.Addr) bool { return !slices.Contains(nodes, o) })
-		}
-		made += len(moves)
 	}
 	t.Fatal("the moves never end")
 	return 0
 }
 
-func checkBalance(t *testing.T, nodes []transport.Addr, regions []Region) {
+func checkBalance(t *testing.T, nodes []Node, regions []Region) {
 	t.Helper()
 	l := New(nodes, regions)
 	for _, r := range l.regions {
 		if len(r.holders) != r.Copies || len(r.Owners) != r.Copies {
-			t.Fatalf("region %d is on %v", r.ID, r.Owners)
+			t.Fatalf("a region is on %v", r.Owners)
 		}
 	}
 	for _, n := range l.nodes {
-		if share := float64(n.load) / l.mean(); share < 1-slack || share > 1+slack {
-			t.Fatalf("%s has %.2f of the mean", n.addr, share)
+		if share := l.load(n, 0); share < 1-slack || share > 1+slack {
+			t.Fatalf("%s has %.2f of the mean", n.Addr, share)
 		}
 	}
 }
@@ -54,7 +52,7 @@ func scatter(n int) []Region {
 	random, regions := rand.New(rand.NewPCG(1, 2)), make([]Region, n)
 	for i := range regions {
 		centre := []float32{5 + random.Float32(), 5 + random.Float32()}
-		regions[i] = Region{ID: view.RegionID(i), Rows: 500 + random.IntN(500), Sketch: Sketch(centre), Copies: 2}
+		regions[i] = Region{Rows: 500 + random.IntN(500), Sketch: Sketch(centre), Copies: 2}
 	}
 	return regions
 }
@@ -62,7 +60,7 @@ func scatter(n int) []Region {
 func TestAChangeOfNodesMovesAProportionateShare(t *testing.T) {
 	regions := scatter(400)
 	settle(t, addrs(10), regions)
-	for _, nodes := range [][]transport.Addr{addrs(11), addrs(11)[1:]} {
+	for _, nodes := range [][]Node{addrs(11), addrs(11)[1:]} {
 		if moved, share := settle(t, nodes, regions), 2*len(regions)/10; moved == 0 || moved > share*3/2 {
 			t.Fatalf("%d copies moved, and a node holds about %d", moved, share)
 		}
@@ -75,7 +73,7 @@ func TestNeighboursShareNodes(t *testing.T) {
 	settle(t, nodes, regions)
 	l, total := New(nodes, regions), 0.0
 	for _, r := range l.regions {
-		total += cost(r, worst(r))
+		total += cost(r, worst(r, r.holders))
 	}
 	// At random it would be 1/6, and with perfect squares of an eighth each, 1/48.
 	if mean := total / float64(len(regions)); mean > 1.0/24 {
@@ -109,10 +107,10 @@ func TestPlaceUsesEachLiveNodeOnce(t *testing.T) {
 	}
 }
 
-func TestAStaleMoveNeverCostsACopy(t *testing.T) {
-	for _, m := range []Move{{From: "a"}, {From: "a", To: "b"}} {
-		if got := m.Apply([]transport.Addr{"a", "b"}); len(got) != 2 {
-			t.Fatalf("%+v left %v", m, got)
-		}
-	}
+func TestSharesFollowCores(t *testing.T) {
+	regions, nodes := scatter(800), addrs(30)
+	nodes[0].Cores, nodes[1].Cores, nodes[2].Cores = 4, 4, 8
+	settle(t, nodes[:3], regions)
+	settle(t, nodes, regions)
+	checkBalance(t, nodes, regions)
 }

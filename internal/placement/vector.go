@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 const (
@@ -49,26 +50,21 @@ func unsketch(sketch []byte) []float32 {
 
 // weigh adds some rows at r's centre to the node, or takes them away.
 func (n *node) weigh(r *region, rows int) {
-	if n.sum == nil {
-		n.sum = make([]float32, sketchDim)
-	}
-	for i, x := range r.centre {
-		n.sum[i] += float32(rows) * x
-	}
-	n.load, n.home = n.load+rows, nil
+	kernel.AddScaled(n.sum, n.sum, r.centre, float32(rows))
+	n.rows, n.moved = n.rows+rows, true
 }
 
 // cost is the squared distance from a region to the mean of a node's rows.
 // An empty node suits any region.
 func cost(r *region, n *node) float64 {
-	if n.load == 0 {
+	if n.rows == 0 {
 		return 0
 	}
-	if n.home == nil {
-		n.home = make([]float32, sketchDim)
+	if n.moved {
 		for i, x := range n.sum {
-			n.home[i] = x / float32(n.load)
+			n.home[i] = x / float32(n.rows)
 		}
+		n.moved = false
 	}
 	return float64(vector.SquaredL2(r.centre, n.home) + r.blur)
 }

@@ -45,8 +45,10 @@ func (s *hosts) shareOf(v *view.View, node transport.Addr) *view.View {
 type host struct {
 	addr        transport.Addr
 	incarnation uint64
+	cores       int
 	call        CallID    // the Prepare that it is working on, or 0
 	retry       time.Time // when it may be sent the next
+	rested      time.Time // when it may be given a move, after one that failed
 
 	prepared *view.View             // the last that it answered for, published or not
 	loaded   map[view.RegionID]bool // its regions of that view that it can serve
@@ -74,7 +76,7 @@ func (p *Planner) listHosts(members []meta.Member) {
 		}
 		h := p.hosts.byAddr[m.Addr]
 		if h == nil || h.incarnation != m.Incarnation {
-			h = &host{addr: m.Addr, incarnation: m.Incarnation}
+			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores}
 		}
 		p.hosts.all, listed[m.Addr] = append(p.hosts.all, h), h
 	}

@@ -107,3 +107,11 @@ func TestQueryNodesThatAllFailedTheFirstViewAreTriedAgain(t *testing.T) {
 	pause(false)
 	w.untilSealed(30 * time.Second)
 }
+
+func TestAStaleMoveNeverCostsACopy(t *testing.T) {
+	for _, m := range []move{{from: "a"}, {from: "a", to: "b"}} {
+		if got := m.apply([]transport.Addr{"a", "b"}); len(got) != 2 {
+			t.Fatalf("%+v left %v", m, got)
+		}
+	}
+}

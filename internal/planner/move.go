@@ -1,42 +1,81 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/placement"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-const (
-	// reviewEvery spaces out looks at a layout that was last found good.
-	reviewEvery = 5 * time.Second
-	// moveRegions is about how many full regions a node loads in one round of
-	// moves. They share one pass over the deltas, and each round takes a view.
-	moveRegions = 16
-)
+// moveRegions is how many regions a node loads from the store at once. They share one
+// pass over the deltas.
+const moveRegions = 16
 
 // moving is the state of changes to the regions' owners. A new owner loads its
 // copy before any view names it, so a move never holds up a seal, and never
 // costs a region a loaded copy.
 type moving struct {
-	batches   []*batch
+	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
+	batches []*batch
+
+	settling  bool
 	stale     bool // the layout has changed since it was reviewed
 	notBefore time.Time
+}
+
+// move gives to a copy of a region in place of the one on from. If from is empty the
+// region gains a copy, and if to is empty it loses one.
+type move struct {
+	region   view.RegionID
+	from, to transport.Addr
+	lender   transport.Addr // or empty, if the rows come from the store
+}
+
+// apply returns a region's owners after the move. It leaves them as they are if
+// events have overtaken it, so that it never takes a copy that is still needed.
+func (m move) apply(owners []transport.Addr) []transport.Addr {
+	next := slices.DeleteFunc(slices.Clone(owners), func(o transport.Addr) bool { return o == m.from })
+	if m.to != "" && !slices.Contains(owners, m.to) {
+		return append(next, m.to)
+	}
+	if m.to == "" && len(next) >= copies {
+		return next
+	}
+	return owners
 }
 
 // batch is the moves that one node is loading.
 type batch struct {
 	to               transport.Addr
-	moves            []placement.Move
+	moves            []move
 	call             CallID
 	loaded, proposed bool
 }
 
-func (m *moving) review() { m.stale, m.notBefore = true, time.Time{} }
+// traffic counts the moves under way.
+type traffic struct {
+	regions                     map[view.RegionID]bool
+	reading, borrowing, lending map[transport.Addr]int
+}
 
-// move starts a round of moves, if the last is over and the layout needs one.
+func (t *traffic) count(m move, loaded bool) {
+	switch t.regions[m.region] = true; {
+	case loaded:
+	case m.lender == "":
+		t.reading[m.to]++
+	default:
+		t.borrowing[m.to]++
+		t.lending[m.lender]++
+	}
+}
+
+// loans is how many regions a node lends at once, and how many it borrows. Each takes
+// about a third of a core at either end.
+func (h *host) loans() int { return 1 + h.cores/2 }
+
+// move starts every move toward the wanted owners for which there is room.
 func (p *Planner) move() {
 	m := &p.moving
 	m.batches = slices.DeleteFunc(m.batches, func(b *batch) bool {
@@ -45,54 +84,101 @@ func (p *Planner) move() {
 		}
 		return p.down(b.to)
 	})
-	// While a node is in doubt, its copies are neither there nor lost.
-	doubt := slices.ContainsFunc(p.hosts.all, func(h *host) bool { return h.err != nil && !h.down })
-	if !m.stale || doubt || !p.hosts.settled || len(m.batches) > 0 || !p.due(m.notBefore) {
+	if p.settle(); len(m.wanted) == 0 {
 		return
 	}
-	moves := p.evacuate(p.layout(p.view.Regions).Moves(moveRegions * p.policy.regionRows()))
-	if m.stale = len(moves) > 0 || p.loading(); len(moves) == 0 {
-		m.notBefore = p.now.Add(reviewEvery)
+	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
+	for _, b := range m.batches {
+		for _, move := range b.moves {
+			t.count(move, b.loaded)
+		}
 	}
-	if drops := slices.DeleteFunc(slices.Clone(moves), func(m placement.Move) bool { return m.To != "" }); len(drops) > 0 {
-		m.batches = append(m.batches, &batch{to: drops[0].From, moves: drops, loaded: true})
-	}
-	for _, node := range p.healthy() {
-		b := &batch{to: node}
-		var regions []view.Region
-		for _, move := range moves {
-			if move.To == node {
-				b.moves, regions = append(b.moves, move), append(regions, *p.view.Region(move.Region))
+	started, compacting := map[transport.Addr][]move{}, p.compactions.inputs()
+	for _, lone := range []bool{true, false} { // regions that lack a copy come first
+		for i := range p.view.Regions {
+			r := &p.view.Regions[i]
+			if lone != (len(r.Owners) < copies) || m.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !lone {
+				continue
+			}
+			if move, ok := p.nextMove(r, t); ok {
+				t.count(move, move.to == "")
+				started[move.to] = append(started[move.to], move)
 			}
 		}
-		if len(regions) > 0 {
-			b.call = p.preload(node, p.view.Number, regions, func(err error) { p.batchLoaded(b, err) })
-			m.batches = append(m.batches, b)
+	}
+	for _, to := range slices.Sorted(maps.Keys(started)) {
+		p.beginBatch(&batch{to: to, moves: started[to]})
+	}
+}
+
+// nextMove returns a region's next move, if it can be made now.
+func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
+	wanted, arrived := p.moving.wanted[r.ID], true
+	m.region = r.ID
+	if i := slices.IndexFunc(r.Owners, func(o transport.Addr) bool { return !slices.Contains(wanted, o) }); i >= 0 && len(r.Owners) >= len(wanted) {
+		m.from = r.Owners[i]
+	}
+	borrowed := p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+	if borrowed {
+		m.lender = p.lender(r, wanted, t)
+	}
+	for _, m.to = range wanted {
+		if slices.Contains(r.Owners, m.to) {
+			continue
+		}
+		if arrived = false; borrowed && m.lender == "" {
+			break
+		}
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && t.reading[m.to] < moveRegions && t.borrowing[m.to] < h.loans() {
+			return m, true
 		}
 	}
-}
-
-func (p *Planner) batchLoaded(b *batch, err error) {
-	if b.loaded = err == nil; err != nil {
-		p.log.Warn("cannot move regions", "to", b.to, "error", err)
-		p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
-		p.moving.notBefore = p.now.Add(4 * retryPause)
+	if arrived && (m.from == "" || len(r.Owners) <= copies) {
+		delete(p.moving.wanted, r.ID)
+		return m, false
 	}
+	return move{region: r.ID, from: m.from}, arrived
 }
 
-func (p *Planner) layout(regions []view.Region) *placement.Layout {
-	busy, heat := p.compactions.inputs(), p.regions.totalHeat(p.view)
-	placed := make([]placement.Region, len(regions))
-	for i, r := range regions {
-		placed[i] = placeable(r, p.copiesFor(r, heat))
-		// A bulk load rewrites every region soon, and a move would first read all its deltas.
-		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due
+// lender returns the owner to borrow a region from, or "" if none is free. One that is
+// to keep its copy spares those that are being emptied, who have many more to lend.
+func (p *Planner) lender(r *view.Region, wanted []transport.Addr, t *traffic) (best transport.Addr) {
+	keeper := false
+	for _, owner := range r.Owners {
+		h, keeps := p.hosts.byAddr[owner], slices.Contains(wanted, owner)
+		if h == nil || h.err != nil || !h.loaded[r.ID] || keeper && !keeps {
+			continue
+		}
+		if keeps && !keeper {
+			keeper, best = true, ""
+		}
+		if t.lending[owner] < h.loans() && (best == "" || t.lending[owner] < t.lending[best]) {
+			best = owner
+		}
 	}
-	return placement.New(p.healthy(), placed)
+	return best
 }
 
-func placeable(r view.Region, copies int) placement.Region {
-	return placement.Region{ID: r.ID, Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
+func (p *Planner) beginBatch(b *batch) {
+	if p.moving.batches = append(p.moving.batches, b); b.to == "" {
+		b.to, b.loaded = b.moves[0].from, true // nothing is to be loaded
+		return
+	}
+	regions := make([]view.Region, len(b.moves))
+	for i, move := range b.moves {
+		r := *p.view.Region(move.region)
+		first := max(0, slices.Index(r.Owners, move.lender)) // the node asks them in order
+		r.Owners, r.Sketch = slices.Concat(r.Owners[first:], r.Owners[:first]), nil
+		regions[i] = r
+	}
+	h := p.hosts.byAddr[b.to]
+	b.call = p.preload(b.to, p.view.Number, regions, func(err error) {
+		if b.loaded = err == nil; err != nil {
+			p.log.Warn("cannot move regions", "to", b.to, "error", err)
+			p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
+			h.rested = p.now.Add(4 * retryPause)
+		}
+	})
 }
 
 // movesReady reports whether the next view should have different owners.
@@ -107,30 +193,9 @@ func (p *Planner) applyMoves(next *view.View) {
 			continue
 		}
 		for _, move := range b.moves {
-			if r := next.Region(move.Region); r != nil {
-				r.Owners = move.Apply(r.Owners)
+			if r := next.Region(move.region); r != nil {
+				r.Owners = move.apply(r.Owners)
 			}
-		}
-	}
-}
-
-// findOwners drops owners that are down, and places the regions that then have
-// none. A region with one left waits for a move to give it another.
-func (p *Planner) findOwners(next *view.View) {
-	var homeless []*view.Region
-	for i := range next.Regions {
-		r := &next.Regions[i]
-		if slices.ContainsFunc(r.Owners, p.down) {
-			r.Owners = slices.DeleteFunc(slices.Clone(r.Owners), p.down)
-		}
-		if len(r.Owners) == 0 {
-			homeless = append(homeless, r)
-		}
-	}
-	if len(homeless) > 0 {
-		layout := p.layout(next.Regions)
-		for _, r := range homeless {
-			r.Owners = layout.Place(placeable(*r, copies))
 		}
 	}
 }

@@ -14,6 +14,10 @@ import (
 // A wave waits that long for each cut, since until all have it the logs cannot be trimmed.
 const secondCopyWait = 200 * time.Millisecond
 
+// spacingPerNode makes the least time between views, apart from seals', that of a seal
+// at four hundred nodes.
+const spacingPerNode = 5 * time.Millisecond
+
 // publishing is the state of the step from one view to the next.
 type publishing struct {
 	next      *view.View // proposed and being prepared, or nil
@@ -38,7 +42,9 @@ func (p *Planner) propose() {
 	if s.next != nil || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
 	}
-	if !p.sealReady() && p.merging.merged == nil && !p.movesReady() && !p.caughtUp() && !p.mustCondemn() {
+	// A view costs every node something, so among many the rest waits for a seal's.
+	spaced := s.last.Add(min(2*p.policy.SealAge, time.Duration(len(p.hosts.all))*spacingPerNode))
+	if !p.sealReady() && (!p.due(spaced) || p.merging.merged == nil && !p.movesReady() && !p.caughtUp() && !p.mustCondemn()) {
 		return
 	}
 	next := *p.view

@@ -242,18 +242,15 @@ func (s *study) reportFanOut() {
 func place(regions []view.Region, nodes []transport.Addr) []view.Region {
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
-		placed[i] = placement.Region{ID: view.RegionID(i), Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: 2}
+		placed[i] = placement.Region{Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: 2}
 	}
-	for settled := false; !settled; {
-		moves := placement.New(nodes, placed).Moves(1 << 30)
-		for _, m := range moves {
-			placed[m.Region].Owners = m.Apply(placed[m.Region].Owners)
-		}
-		settled = len(moves) == 0
+	sized := make([]placement.Node, len(nodes))
+	for i, addr := range nodes {
+		sized[i].Addr = addr
 	}
 	regions = slices.Clone(regions)
-	for i := range regions {
-		regions[i].Owners = placed[i].Owners
+	for i, owners := range placement.New(sized, placed).Settle() {
+		regions[i].Owners = owners
 	}
 	return regions
 }

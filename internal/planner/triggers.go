@@ -97,6 +97,9 @@ func (p *Planner) oldestBase() (oldest hlc.Timestamp) {
 		allowance *= 4
 	}
 	for _, d := range slices.Backward(p.view.Deltas) {
+		if d.Earliest == 0 {
+			continue // Compaction made it. To count it could chase its rows round for ever.
+		}
 		if allowance -= d.Bytes; allowance < 0 {
 			return max(oldest, d.After+1)
 		}

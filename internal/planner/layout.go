@@ -1,0 +1,114 @@
+package planner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/placement"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// reviewEvery spaces out looks at the layout, unless the nodes change.
+const reviewEvery = 5 * time.Second
+
+// Settle works out a good layout. It needs no store, but with a thousand nodes it takes
+// seconds, which the seals cannot wait for.
+type Settle struct {
+	nodes   []placement.Node
+	regions []placement.Region
+	owners  [][]transport.Addr // the result
+}
+
+// Do implements StoreWork.
+func (w *Settle) Do(context.Context, blob.Store, *view.Ledger) error {
+	w.owners = placement.New(w.nodes, w.regions).Settle()
+	return nil
+}
+
+func (m *moving) review() { m.stale, m.notBefore = true, time.Time{} }
+
+// settle decides anew which owners are wanted. It starts from those wanted so far, so
+// moves carry on meanwhile.
+func (p *Planner) settle() {
+	m := &p.moving
+	if !m.stale || m.settling || !p.hosts.settled || len(p.view.Regions) == 0 || !p.due(m.notBefore) {
+		return
+	}
+	var standing []transport.Addr // a node in doubt keeps its place
+	for _, h := range p.hosts.all {
+		if !h.down {
+			standing = append(standing, h.addr)
+		}
+	}
+	regions := p.view.Regions
+	work := &Settle{nodes: p.sized(p.spareDrained(standing, copies)), regions: p.placeables(regions)}
+	m.settling, m.stale, m.notBefore = true, p.loading(), p.now.Add(reviewEvery)
+	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+		if m.settling = false; err != nil {
+			m.review()
+			return
+		}
+		m.wanted = make(map[view.RegionID][]transport.Addr, len(regions))
+		for i, r := range regions {
+			if p.view.Region(r.ID) != nil && work.owners[i] != nil {
+				m.wanted[r.ID] = work.owners[i]
+			}
+		}
+	})
+}
+
+// layout returns where regions will be once the wanted moves are made.
+func (p *Planner) layout(regions []view.Region) *placement.Layout {
+	return placement.New(p.sized(p.healthy()), p.placeables(regions))
+}
+
+func (p *Planner) sized(addrs []transport.Addr) []placement.Node {
+	nodes := make([]placement.Node, len(addrs))
+	for i, addr := range addrs {
+		nodes[i] = placement.Node{Addr: addr, Cores: p.hosts.byAddr[addr].cores}
+	}
+	return nodes
+}
+
+func (p *Planner) placeables(regions []view.Region) []placement.Region {
+	busy, heat := p.compactions.inputs(), p.regions.totalHeat(p.view)
+	placed := make([]placement.Region, len(regions))
+	for i, r := range regions {
+		placed[i] = placeable(r, p.copiesFor(r, heat))
+		if wanted := p.moving.wanted[r.ID]; wanted != nil {
+			placed[i].Owners = wanted
+		}
+		// A bulk load rewrites every region soon, and a move may first read all its deltas.
+		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due && !p.view.WorthBorrowing(&r, p.collection.Schema.Dim)
+	}
+	return placed
+}
+
+func placeable(r view.Region, copies int) placement.Region {
+	return placement.Region{Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
+}
+
+// findOwners drops owners that are down, and places the regions that then have
+// none. A region with one left waits for a move to give it another.
+func (p *Planner) findOwners(next *view.View) {
+	var homeless []*view.Region
+	for i := range next.Regions {
+		r := &next.Regions[i]
+		if slices.ContainsFunc(r.Owners, p.down) {
+			r.Owners = slices.DeleteFunc(slices.Clone(r.Owners), p.down)
+		}
+		if len(r.Owners) == 0 {
+			homeless = append(homeless, r)
+			delete(p.moving.wanted, r.ID)
+		}
+	}
+	if len(homeless) > 0 {
+		layout := p.layout(next.Regions)
+		for _, r := range homeless {
+			r.Owners = layout.Place(placeable(*r, copies))
+		}
+	}
+}
