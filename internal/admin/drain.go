@@ -30,7 +30,7 @@ func (s *Server) drain(ctx context.Context, r drainRequest, _ reply) error {
 			return nil
 		}
 		c.Drained = append(c.Drained, r.Node.Addr)
-		return checkRoom(c, r.Node, s.Meta.Members())
+		return checkRoom(c, r.Node, s.Members(ctx))
 	})
 }
 

@@ -6,12 +6,14 @@
 package cluster
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -34,4 +36,20 @@ type Node struct {
 	State   *State
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+}
+
+// Members is Meta.Members with every node, even on one that does not follow them all.
+// If no meta node answers, it returns those that this node knows of.
+func (n Node) Members(ctx context.Context) []meta.Member {
+	known := n.Meta.Members()
+	for _, m := range known {
+		if n.State.asker != nil && m.Alive && m.Has(Meta) {
+			ctx, cancel := context.WithTimeout(ctx, sharePatience/4)
+			all, err := protocol.Ask[[]meta.Member](ctx, n.Net, m.Addr, protocol.KindMembers, struct{}{})
+			if cancel(); err == nil {
+				return all
+			}
+		}
+	}
+	return known
 }

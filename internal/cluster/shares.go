@@ -36,7 +36,8 @@ const (
 )
 
 // ServeShares answers the nodes that AskShares.
-func (s *State) ServeShares(net *transport.Network) {
+func (s *State) ServeShares(net *transport.Network, members func() []meta.Member) {
+	protocol.Answer(net, protocol.KindMembers, maxShareCalls, func(context.Context, struct{}) ([]meta.Member, error) { return members(), nil })
 	d := &dealer{state: s, decks: map[catalog.ID]*deck{}}
 	protocol.Answer(net, protocol.KindNews, maxShareCalls, d.news)
 }

@@ -33,7 +33,7 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 	askerNet, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	must(err)
 	defer askerNet.Close()
-	server.ServeShares(serverNet)
+	server.ServeShares(serverNet, nil)
 	asker.AskShares(askerNet, func() []meta.Member {
 		return []meta.Member{{Addr: serverNet.Self(), Roles: []string{Meta}, Alive: true}}
 	})

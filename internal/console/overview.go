@@ -80,9 +80,9 @@ func (c *Console) overview(ctx context.Context) Overview {
 
 // survey asks the nodes how they are. It believes an answer over what etcd says.
 func (c *Console) survey(ctx context.Context) []Node {
+	members := c.node.Members(ctx)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	members := c.node.Meta.Members()
 	nodes := make([]Node, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {

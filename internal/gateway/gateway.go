@@ -70,6 +70,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(func() { g.takeSamples(ctx) })
+	helpers.Go(func() { g.warmLinks(ctx) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()

@@ -44,6 +44,10 @@ type Member struct {
 // Has reports whether the member has a role.
 func (m Member) Has(role string) bool { return slices.Contains(m.Roles, role) }
 
+// InCrowd reports whether the member is a query node and nothing else. There may be a
+// thousand of those, so they do not follow one another.
+func (m Member) InCrowd() bool { return len(m.Roles) == 1 && m.Has("query") }
+
 // Client is one node's registration, and its copy of what etcd holds. Only
 // Campaign and Close block. While etcd is away the copy stays as it was.
 type Client struct {
@@ -89,7 +93,8 @@ func (c *Client) Ready() bool {
 }
 
 // Members returns the nodes, dead ones too, sorted by name. A node that died
-// before etcd was last rebuilt may be missing. The slice must not be modified.
+// before etcd was last rebuilt may be missing, and a node InCrowd knows of no
+// other that is. The slice must not be modified.
 func (c *Client) Members() []Member {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -70,8 +70,8 @@ func (c *cluster) start(i int) {
 	c.Cleanup(server.Close)
 }
 
-func (c *cluster) join(name string) *Client {
-	client := Join(c.Context(), c.addrs, nil, Member{Name: name, Addr: transport.Addr(name + ":1")}, c.logger(name))
+func (c *cluster) join(name string, roles ...string) *Client {
+	client := Join(c.Context(), c.addrs, nil, Member{Name: name, Addr: transport.Addr(name + ":1"), Roles: roles}, c.logger(name))
 	c.Cleanup(client.Close)
 	c.await(name+" to be ready", client.Ready)
 	return client

@@ -21,7 +21,28 @@ const (
 	knownKeys      = allKeys + "known/"      // + name: a Member, Alive unless it said goodbye
 	liveKeys       = allKeys + "live/"       // + name: the same, under its lease
 	noticeKeys     = allKeys + "notice/"     // + topic: a number, padded to sort
+	// crowdKeys sorts last. It stands for allKeys in the keys of a Member that is InCrowd.
+	crowdKeys = allKeys + "~/"
 )
+
+// key returns the member's key among knownKeys or liveKeys.
+func (m Member) key(among string) string {
+	if m.InCrowd() {
+		among = strings.Replace(among, allKeys, crowdKeys, 1)
+	}
+	return among + m.Name
+}
+
+// plainKey undoes what being InCrowd does to a key.
+func plainKey(key []byte) string { return strings.Replace(string(key), crowdKeys, allKeys, 1) }
+
+// horizon returns the end of the keys that the member follows.
+func (m Member) horizon() string {
+	if m.InCrowd() {
+		return crowdKeys
+	}
+	return clientv3.GetPrefixRangeEnd(allKeys)
+}
 
 // mirror is what one connection has shown of etcd, beyond the Client's copy.
 type mirror struct {
@@ -36,7 +57,7 @@ type mirror struct {
 // load reads everything. A node that etcd has never heard of stays as it was,
 // for etcd may have just been rebuilt.
 func (s *session) load(ctx context.Context) error {
-	all, err := s.kv.Get(ctx, allKeys, clientv3.WithPrefix())
+	all, err := s.kv.Get(ctx, allKeys, clientv3.WithRange(s.self.horizon()))
 	if err != nil {
 		return err
 	}
@@ -53,6 +74,9 @@ func (s *session) load(ctx context.Context) error {
 	s.ready, s.coordinator = true, Member{}
 	for _, kv := range all.Kvs {
 		s.put(kv)
+	}
+	if s.self.InCrowd() {
+		s.setMember(s.self, true) // it has just registered
 	}
 	return nil
 }
@@ -76,7 +100,7 @@ func (s *session) apply(change *pb.WatchResponse) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, event := range change.Events {
-		key := string(event.Kv.Key)
+		key := plainKey(event.Kv.Key)
 		name, live := strings.CutPrefix(key, liveKeys)
 		switch {
 		case event.Type == mvccpb.Event_PUT:
@@ -92,7 +116,7 @@ func (s *session) apply(change *pb.WatchResponse) {
 
 // put takes in one key. The caller holds mu.
 func (s *session) put(kv *mvccpb.KeyValue) {
-	key := string(kv.Key)
+	key := plainKey(kv.Key)
 	if topic, ok := strings.CutPrefix(key, noticeKeys); ok {
 		number, _ := strconv.ParseUint(string(kv.Value), 10, 64)
 		s.mirror.notices[topic] = max(s.mirror.notices[topic], number)
@@ -122,15 +146,20 @@ func (s *session) setMember(member Member, alive bool) {
 	s.changed.raise()
 }
 
-// watch passes on every change from a revision onward, until the stream breaks.
-func watch(ctx context.Context, conn *grpc.ClientConn, from int64, changes chan<- *pb.WatchResponse) error {
+// watch passes on the changes that self follows, from a revision until the stream breaks.
+func watch(ctx context.Context, conn *grpc.ClientConn, self Member, from int64, changes chan<- *pb.WatchResponse) error {
 	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	if err != nil {
 		return err
 	}
-	stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte(allKeys), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(allKeys)), StartRevision: from,
-	}}}) // Recv reports any failure
+	follow := func(key, end string) {
+		stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+			Key: []byte(key), RangeEnd: []byte(end), StartRevision: from,
+		}}}) // Recv reports any failure
+	}
+	if follow(allKeys, self.horizon()); self.InCrowd() {
+		follow(self.key(liveKeys), "") // to hear if its lease is revoked
+	}
 	for {
 		change, err := stream.Recv()
 		if err != nil {

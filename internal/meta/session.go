@@ -89,7 +89,7 @@ func (s *session) attend(ctx context.Context) (err error) {
 func (s *session) follow(ctx context.Context) error {
 	changes, broken := make(chan *pb.WatchResponse), make(chan error, 1)
 	from := s.mirror.revision + 1
-	defer background(ctx, func(ctx context.Context) { broken <- watch(ctx, s.conn, from, changes) })()
+	defer background(ctx, func(ctx context.Context) { broken <- watch(ctx, s.conn, s.self, from, changes) })()
 	beats := time.NewTicker(heartbeat)
 	defer beats.Stop()
 	for {
@@ -172,8 +172,8 @@ func (s *session) register(ctx context.Context) error {
 		return err
 	}
 	_, err = s.kv.Txn(ctx).Then(
-		clientv3.OpPut(knownKeys+s.self.Name, card(s.self)),
-		clientv3.OpPut(liveKeys+s.self.Name, card(s.self), clientv3.WithLease(clientv3.LeaseID(grant.ID))),
+		clientv3.OpPut(s.self.key(knownKeys), card(s.self)),
+		clientv3.OpPut(s.self.key(liveKeys), card(s.self), clientv3.WithLease(clientv3.LeaseID(grant.ID))),
 	).Commit()
 	if err != nil {
 		return err
@@ -240,8 +240,8 @@ func (s *session) leaveIfDone(ctx context.Context) {
 		gone.Alive = false
 		s.step(ctx, func(ctx context.Context) error {
 			_, revokeErr := pb.NewLeaseClient(s.conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: s.lease})
-			_, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.Value(knownKeys+s.self.Name), "=", card(s.self))).
-				Then(clientv3.OpPut(knownKeys+s.self.Name, card(gone))).Commit()
+			_, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.Value(s.self.key(knownKeys)), "=", card(s.self))).
+				Then(clientv3.OpPut(s.self.key(knownKeys), card(gone))).Commit()
 			return errors.Join(revokeErr, err)
 		})
 	}

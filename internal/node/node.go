@@ -47,6 +47,7 @@ type parts struct {
 	network *transport.Network
 	state   *cluster.State
 	meta    *meta.Client
+	members func(context.Context) []meta.Member
 	etcd    *meta.Server // or nil
 	roles   []role
 	admin   http.Handler
@@ -124,13 +125,14 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 		return err
 	}
 	if n.has(cluster.Meta) {
-		state.ServeShares(network)
+		state.ServeShares(network, p.meta.Members)
 	} else if slices.Equal(n.Roles, []string{cluster.Query}) {
 		state.AskShares(network, p.meta.Members)
 	}
 	p.network, p.state = network, state
 	store = recent.NewStore(store, network, p.meta.Members, n.metrics)
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
+	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	if err := n.addRoles(p, env, operator); err != nil {
 		return err

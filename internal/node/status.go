@@ -79,9 +79,9 @@ func (n *node) onceStarted(serve func(*parts, http.ResponseWriter, *http.Request
 }
 
 // members lists the cluster's nodes, as this one knows them.
-func members(p *parts, w http.ResponseWriter, _ *http.Request) {
+func members(p *parts, w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(p.meta.Members()) // fails only if the asker has gone
+	_ = json.NewEncoder(w).Encode(p.members(r.Context())) // fails only if the asker has gone
 }
 
 func (n *node) status() protocol.Status {

@@ -22,7 +22,7 @@ const (
 	askAgain       = 10 * time.Millisecond
 )
 
-// hosts are the query nodes that etcd lists as alive.
+// hosts are the query nodes that etcd lists as alive, or that still answer.
 type hosts struct {
 	all     []*host
 	byAddr  map[transport.Addr]*host
@@ -64,6 +64,9 @@ type host struct {
 	failed uint64    // the stamp of the last view that it failed to prepare
 	since  time.Time // when it began to fail
 	down   bool
+
+	unlisted bool // etcd takes it for dead
+	suspect  bool // and it has not been asked since
 }
 
 func (p *Planner) listHosts(members []meta.Member) {
@@ -78,7 +81,15 @@ func (p *Planner) listHosts(members []meta.Member) {
 		if h == nil || h.incarnation != m.Incarnation {
 			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores}
 		}
-		p.hosts.all, listed[m.Addr] = append(p.hosts.all, h), h
+		p.hosts.all, listed[m.Addr], h.unlisted = append(p.hosts.all, h), h, false
+	}
+	// When etcd falters, hundreds of leases can lapse together. So a node that holds
+	// regions is asked again, and keeps them until it fails to answer.
+	for _, h := range old {
+		if listed[h.addr] == nil && h.err == nil && len(h.loaded) > 0 {
+			h.unlisted, h.suspect = true, h.suspect || !h.unlisted
+			p.hosts.all, listed[h.addr] = append(p.hosts.all, h), h
+		}
 	}
 	p.hosts.byAddr = listed
 	for _, h := range old {
@@ -97,6 +108,15 @@ func (p *Planner) watchHosts() {
 		p.hosts.settled = true
 		p.moving.review()
 	}
+	p.hosts.all = slices.DeleteFunc(p.hosts.all, func(h *host) bool {
+		gone := h.unlisted && h.err != nil
+		if gone {
+			delete(p.hosts.byAddr, h.addr)
+			p.cancel(h.call)
+			p.moving.review()
+		}
+		return gone
+	})
 	for _, h := range p.hosts.all {
 		// With no view to prepare, a node has no way to show that it has recovered.
 		if h.err != nil && p.view.Number == 0 && p.publishing.next == nil && p.due(h.retry) {

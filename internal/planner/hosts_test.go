@@ -115,3 +115,29 @@ func TestAStaleMoveNeverCostsACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesThatOnlyEtcdHasLostKeepTheirRegions(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(500)
+	before := w.view()
+	w.node("query-1").unlisted, w.node("query-2").unlisted = true, true
+	w.announce()
+	w.run(time.Minute)
+	w.expect(w.view() == before, "regions moved")
+	w.node("query-1").dead = true
+	w.until("every region has two copies", 2*heatEvery, w.replicated)
+}
+
+func TestAWholeClusterMayTakeMinutesToLoad(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(500)
+	before, began := w.view(), w.now
+	for i, name := range []string{"query-1", "query-2", "query-3"} {
+		w.join(name)
+		w.node(transport.Addr(name)).loading = began.Add(3*time.Minute + time.Duration(i)*20*time.Second)
+	}
+	w.elect()
+	w.planners = w.planners[:1]
+	w.run(5 * time.Minute)
+	w.expect(w.view() == before, "the first to finish was given the others' regions")
+}

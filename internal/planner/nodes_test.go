@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -16,9 +17,10 @@ import (
 type node struct {
 	addr        transport.Addr
 	incarnation uint64
-	dead        bool // calls fail at once
-	paused      bool // calls hang
-	unlisted    bool // etcd has noticed
+	dead        bool      // calls fail at once
+	paused      bool      // calls hang
+	unlisted    bool      // etcd has noticed
+	loading     time.Time // until when it makes progress, but serves nothing
 }
 
 func (w *world) node(addr transport.Addr) *node {
@@ -67,6 +69,9 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	}
 	if newest := w.view(); v.Number <= newest.Number && v.Stamp != newest.Stamp {
 		return nil, failure.NotServed
+	}
+	if w.now.Before(n.loading) {
+		return protocol.Prepared{Steps: uint64(w.now.Unix())}, nil
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, n.addr) })
 	holdings, err := w.replay(v, mine)

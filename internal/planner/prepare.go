@@ -16,9 +16,10 @@ import (
 func (p *Planner) prepare() {
 	v := cmp.Or(p.publishing.next, p.view)
 	for _, h := range p.hosts.all {
-		if v.Number == 0 || h.call != 0 || h.has(v) && !p.wantsHeat(h) || !p.due(h.retry) {
+		if v.Number == 0 || h.call != 0 || h.has(v) && !h.suspect && !p.wantsHeat(h) || !p.due(h.retry) {
 			continue
 		}
+		h.suspect = false
 		share := p.hosts.shareOf(v, h.addr)
 		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {

@@ -62,4 +62,8 @@ const (
 	KindVitals transport.Kind = 60
 	// KindNews is a call from a query node to a meta node: AskNews, News.
 	KindNews transport.Kind = 61
+	// KindMembers is a call from a query node to a meta node: nothing, []meta.Member.
+	KindMembers transport.Kind = 62
+	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
+	KindGreeting transport.Kind = 63
 )
