@@ -13,6 +13,7 @@ type part struct {
 	id     view.RegionID
 	owners []*peer
 	cells  []uint32 // to search; none means all
+	worth  float32  // of those cells; see cellWorth
 }
 
 // share is the parts that one node is asked about, in one call.

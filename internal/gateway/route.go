@@ -111,6 +111,7 @@ func (v *heldView) parts(probes []router.Probe) []part {
 	}
 	for i, probe := range probes {
 		parts[which[i]].cells = append(parts[which[i]].cells, probe.Cell)
+		parts[which[i]].worth += cellWorth(i, len(probes))
 	}
 	return append(parts, v.strays...)
 }

@@ -181,6 +181,7 @@ type reference struct {
 func (s search) reference(ctx context.Context, effort float64) (reference, error) {
 	limit := s.request.Limit
 	s.setEffort(effort)
+	s.thorough = true
 	s.request.Limit, s.request.WantVector = min(limit+4+limit/8, read.MaxLimit), true
 	found, err := s.run(ctx)
 	r := reference{distances: map[schema.Key]float32{}, rows: min(limit, len(found.Hits))}

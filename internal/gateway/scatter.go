@@ -36,11 +36,12 @@ var (
 // Invariant: each part is counted once. A share is answered either by the node
 // first asked or by its stand-ins taken together, never by some of each.
 type scatter struct {
-	g      *Gateway
-	kind   transport.Kind
-	tally  prometheus.Counter // of these calls in particular, or nil
-	pace   pace
-	encode func(*codec.Writer, []part)
+	g       *Gateway
+	kind    transport.Kind
+	tally   prometheus.Counter // of these calls in particular, or nil
+	pace    pace
+	encode  func(*codec.Writer, []part)
+	thrifty bool // leaves out the weak shares
 }
 
 // leg is the progress of one share.
@@ -105,6 +106,9 @@ func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][
 	shares, ok := cover(parts, avoid)
 	if !ok {
 		return nil, errNoOwner
+	}
+	if s.thrifty && len(avoid) == 0 { // stand-ins answer for all that they are given
+		shares = slices.DeleteFunc(shares, share.weak)
 	}
 	if len(shares) == 0 {
 		return nil, nil

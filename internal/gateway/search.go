@@ -18,6 +18,8 @@ type search struct {
 	request read.Request
 	// effort is about how many cells to probe. Zero means every region, whole.
 	effort float64
+	// thorough says that no owner of those cells may be left out.
+	thorough bool
 	// exhausted says that the last ask, under a filter, saw every row that passes.
 	exhausted bool
 	patience  time.Duration // as in Query
@@ -56,6 +58,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 		s.g.metrics.reasks.Inc()
 		if best.complete { // The cells probed hold too few rows.
 			s.setEffort(8 * s.effort)
+			s.thorough = true
 		} else if ask = min(4*ask, 2*max(limit, read.MaxLimit)); round > 0 {
 			sealed, grown = s.mask.all()
 		}
@@ -86,7 +89,9 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 // growing side should search.
 func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
 	parts, cells := s.route()
-	results, err := s.scatter(request, s.pace()).ask(ctx, parts, nil)
+	sealed := s.scatter(request, s.pace())
+	sealed.thrifty = !s.thorough
+	results, err := sealed.ask(ctx, parts, nil)
 	return results, cells, err
 }
 
