@@ -52,6 +52,10 @@ func (p *Planner) dueRegions() (due []view.Region, most float64) {
 		}
 	}
 	slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(urgency[b.ID], urgency[a.ID]) })
+	if p.rushing() && !p.loading() {
+		// A load's deltas can go as its oldest bases do, which makes room in the store for the new ones.
+		slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(a.Base, b.Base) })
+	}
 	return due, most
 }
 
@@ -94,7 +98,7 @@ func (p *Planner) oldestBase() (oldest hlc.Timestamp) {
 		allowance += r.Bytes
 	}
 	if p.loading() { // Most of what they hold is then in no base yet.
-		allowance *= 4
+		allowance *= 2
 	}
 	for _, d := range slices.Backward(p.view.Deltas) {
 		if d.Earliest == 0 {
