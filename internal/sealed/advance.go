@@ -77,7 +77,6 @@ type climb struct {
 	delta  view.Delta
 	bySlot []*climber
 	byID   map[view.RegionID]*climber
-	places []place
 }
 
 func (s *Shelf) newClimb(delta view.Delta, climbers []*climber) *climb {
@@ -114,10 +113,7 @@ func inSlot[T any](table []*T, i slot) *T {
 // version as soon as it has its section, so a retry never appends one twice.
 func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, published hlc.Timestamp) error {
 	for _, batch := range share.Changed {
-		for _, changed := range batch {
-			c.kill(changed)
-			a.step()
-		}
+		a.sweep.run(&c.shelf.keys, batch, c.kill, a.pause)
 	}
 	if err := c.addAll(ctx, a, share.Sections, published); err != nil {
 		return err
@@ -152,13 +148,10 @@ func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Sect
 	return errors.Join(work(a), helpers.Wait())
 }
 
-// kill hides the key's rows in every region that has yet to see the change.
-func (c *climb) kill(changed segment.Changed) {
-	c.places = c.shelf.keys.find(changed.Key, c.places[:0])
-	for _, p := range c.places {
-		if r := inSlot(c.bySlot, p.slot()); r != nil && changed.Time > r.at.through && r.draft.holds(p.row(), changed.Key) {
-			r.draft.hide(p.row())
-		}
+// kill hides the row at p if it has the key, and its region has yet to see the change.
+func (c *climb) kill(changed segment.Changed, p place) {
+	if r := inSlot(c.bySlot, p.slot()); r != nil && changed.Time > r.at.through && r.draft.holds(p.row(), changed.Key) {
+		r.draft.hide(p.row())
 	}
 }
 

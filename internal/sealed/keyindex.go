@@ -51,8 +51,10 @@ func (x *keyIndex) lock(key schema.Key) (t *keyTable, tag uint64) {
 	hash := key.Hash()
 	t = &x.tables[uint8(hash)]
 	t.mu.Lock()
-	return t, hash >> 8 << placeBits
+	return t, tagOf(hash)
 }
+
+func tagOf(hash uint64) uint64 { return hash >> 8 << placeBits }
 
 func (x *keyIndex) add(key schema.Key, p place) {
 	t, tag := x.lock(key)
@@ -67,6 +69,10 @@ func (x *keyIndex) add(key schema.Key, p place) {
 func (x *keyIndex) find(key schema.Key, buf []place) []place {
 	t, tag := x.lock(key)
 	defer t.mu.Unlock()
+	return t.find(tag, buf)
+}
+
+func (t *keyTable) find(tag uint64, buf []place) []place {
 	if t.used == 0 {
 		return buf
 	}

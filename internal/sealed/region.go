@@ -146,7 +146,8 @@ func (r *Region) free() {
 // appender adds rows to regions, where no version shows them yet.
 type appender struct {
 	pacer
-	buf []float32
+	buf   []float32
+	sweep sweep
 }
 
 // floatsPerWrite keeps one write to the local disk well inside a slice of work.
