@@ -83,7 +83,7 @@ groups:
         labels: {severity: warning, promise: "8"}
         annotations: {summary: "Recall at {{ $labels.instance }} may be as low as {{ $value }}"}
 
-      - alert: BacklogGrowing # inserts are refused at 256 MiB
+      - alert: BacklogGrowing # inserts are refused at 256 MiB to 1 GiB
         expr: max by (shard) (tidewater_stream_backlog_bytes) > 128 * 2^20
         for: 5m
         labels: {severity: warning}
