@@ -3,6 +3,7 @@ package bench
 import (
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,12 +58,21 @@ type write struct {
 
 func newLedger(loaded int) *ledger { return ledgerOf(loadedRows(loaded, 0)) }
 
-// loadedRows returns the rows that loading leaves, with room for some more.
+// loadedRows returns the rows that loading leaves, with room for some more and
+// then as many again. Room costs nothing until it is used, and copying gigabytes
+// takes seconds. So does first touching them, unless several threads share it.
 func loadedRows(loaded, room int) []row {
-	rows := make([]row, loaded, loaded+room)
-	for n := range uint32(loaded) {
-		rows[n] = row{ID: n, Latest: n, Put: longSettled}
+	const chunk = 1 << 22
+	rows := make([]row, loaded, 2*loaded+room)
+	var fillers sync.WaitGroup
+	for first := 0; first < loaded; first += chunk {
+		fillers.Go(func() {
+			for n := uint32(first); n < uint32(min(first+chunk, loaded)); n++ {
+				rows[n] = row{ID: n, Latest: n, Put: longSettled}
+			}
+		})
 	}
+	fillers.Wait()
 	return rows
 }
 
