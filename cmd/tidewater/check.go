@@ -12,19 +12,21 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/meeting"
 )
 
 func checkCommand() *cobra.Command {
 	var config history.Config
 	var duration, healing time.Duration
 	var save, load string
+	var seat meeting.Seat
 	cmd := &cobra.Command{
 		Use:   "check --address HOST:PORT,...",
 		Short: "Check every promise against a running cluster, while you break it",
 		Long: "Put a new collection under load through every gateway, record each call, and check the\n" +
 			"record against the promises. Cause any faults meanwhile, and heal them by the end, when\n" +
 			"every row is read back. The exit status is not zero if a promise was broken.\n" +
+			"With --parts, each checks its own reads against all the parts' writes, and all must pass.\n" +
 			"For a secured cluster, set TIDEWATER_CA and an admin TIDEWATER_TOKEN.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -32,7 +34,7 @@ func checkCommand() *cobra.Command {
 			if load != "" {
 				h, err = history.Load(load)
 			} else {
-				h, err = record(cmd.Context(), cmd.OutOrStdout(), config, duration, healing)
+				h, err = record(cmd.Context(), cmd.OutOrStdout(), config, seat, duration, healing)
 			}
 			if h == nil {
 				return err
@@ -41,7 +43,7 @@ func checkCommand() *cobra.Command {
 				err = errors.Join(err, h.Save(save))
 			}
 			report := history.Check(h)
-			fmt.Fprintln(cmd.OutOrStdout(), report)
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\n%v\n", report.StallTable(), report)
 			if broken := report.Broken(); broken != 0 {
 				err = errors.Join(err, fmt.Errorf("broken: %v", broken))
 			}
@@ -55,6 +57,9 @@ func checkCommand() *cobra.Command {
 	f.IntVar(&config.Rows, "rows", 20000, "live rows")
 	f.IntVar(&config.Shards, "shards", 3, "the collection's shards")
 	f.Uint64Var(&config.Seed, "seed", 0, "the clients' seed (default: a fresh one)")
+	f.IntVar(&seat.Count, "parts", 1, "processes that share the work; give each the same flags, but for --part")
+	f.IntVar(&seat.Index, "part", 0, "which of them this is, from 0")
+	f.StringVar(&seat.Meet, "meet", "", "the `host:port` where part 0 listens for the others")
 	f.StringVar(&save, "save", "", "write the history to this file, as gzipped JSON")
 	f.StringVar(&load, "load", "", "check a saved history instead of a cluster")
 	return cmd
@@ -62,7 +67,7 @@ func checkCommand() *cobra.Command {
 
 // record runs the clients and then the audit. If only the audit fails, it
 // returns the history too, and leaves the collection for inspection.
-func record(ctx context.Context, out io.Writer, config history.Config, duration, healing time.Duration) (*history.History, error) {
+func record(ctx context.Context, out io.Writer, config history.Config, seat meeting.Seat, duration, healing time.Duration) (*history.History, error) {
 	if config.Seed == 0 {
 		config.Seed = rand.Uint64()
 	}
@@ -70,18 +75,38 @@ func record(ctx context.Context, out io.Writer, config history.Config, duration,
 	if config.Caller, err = access.CallerFromEnv(); err != nil {
 		return nil, err
 	}
+	if config.Meeting, err = meeting.Open(ctx, seat); err != nil {
+		return nil, err
+	}
+	defer config.Meeting.Close()
 	r, err := history.Record(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(out, "Recording for %v with seed %d.\n", duration, config.Seed)
-	_ = wait.Sleep(ctx, duration) // Ctrl-C only brings the audit forward.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healing)
-	defer cancel()
-	r.Stop()
-	if err := r.Audit(ctx); err != nil {
-		return r.Finish(), fmt.Errorf("the cluster did not heal, so losses may have gone unseen: %w", err)
+	running, stop := context.WithTimeout(ctx, duration) // Ctrl-C only brings the audit forward.
+	defer stop()
+	ctx = context.WithoutCancel(ctx)
+	if err := errors.Join(r.Continue(running), r.Muster(ctx)); err != nil {
+		r.Finish()
+		return nil, err
 	}
-	err = r.Drop(ctx)
+	fmt.Fprintf(out, "%s Reading every row back.\n", time.Now().Format(time.TimeOnly))
+	auditing, cancel := context.WithTimeout(ctx, healing)
+	defer cancel()
+	unhealed := r.Audit(auditing)
+	if err := r.Merge(ctx); err != nil {
+		r.Finish()
+		return nil, err
+	}
+	if unhealed != nil {
+		return r.Finish(), fmt.Errorf("the cluster did not heal, so losses may have gone unseen: %w", unhealed)
+	}
+	if seat.Index == 0 {
+		dropping, cancel := context.WithTimeout(ctx, healing)
+		defer cancel()
+		err = r.Drop(dropping)
+	}
+	fmt.Fprintf(out, "%s Checking; the cluster is no longer needed.\n", time.Now().Format(time.TimeOnly))
 	return r.Finish(), err
 }

@@ -30,10 +30,15 @@ func Check(h *History) *Report {
 	f.checkFreshness()
 	r := &Report{Outcomes: map[Outcome]int{}, Sought: f.sought, Missed: len(f.missed), Gateways: h.Gateways}
 	for _, c := range calls {
+		if c.Origin != nil {
+			r.Foreign++
+			continue
+		}
 		r.Outcomes[c.Outcome]++
 		r.Varieties.count(c)
 	}
 	probes := newProbes(calls, h.End)
+	r.Stalls = probes.stalls(h.Start)
 	for gateway := range h.Gateways {
 		r.Gaps = append(r.Gaps, probes.gaps(0, h.End, func(g int) bool { return g == gateway }))
 	}
@@ -54,7 +59,7 @@ func Check(h *History) *Report {
 
 // checkReads compares the rows in every reply with the writes.
 func checkReads(calls []*Call) (all findings) {
-	m, clients := newModel(calls), map[int][]*Call{}
+	keys, clients := newRoster(newModel(calls), calls), map[int][]*Call{}
 	for _, c := range calls {
 		if c.isRead() && c.Outcome == OK {
 			clients[c.Client] = append(clients[c.Client], c)
@@ -63,7 +68,7 @@ func checkReads(calls []*Call) (all findings) {
 	var wg sync.WaitGroup
 	var judges []*judge
 	for _, client := range slices.Sorted(maps.Keys(clients)) {
-		j := &judge{model: m, seen: map[int64][]*write{}}
+		j := &judge{roster: keys, seen: map[int64][]*write{}}
 		judges = append(judges, j)
 		wg.Go(func() {
 			for _, c := range clients[client] {

@@ -95,14 +95,48 @@ func (all probes) gaps(from, to time.Duration, counts func(gateway int) bool) (g
 		if p.Sent < from || p.Sent > to || !counts(p.Gateway) {
 			continue
 		}
-		g := &gaps[p.service]
-		g.Longest = max(g.Longest, p.wait)
-		if p.Outcome != OK {
-			g.Failed++
-			g.Error = p.Error
-		}
+		gaps[p.service].add(p)
 	}
 	return gaps
+}
+
+// noticeable is the least wait that is listed as a stall.
+const noticeable = 300 * time.Millisecond
+
+// Stall is a time when probes through one gateway failed or waited. A reader who
+// caused the faults can match them up by the clock.
+type Stall struct {
+	At      time.Time
+	Gateway int
+	Gaps    Gaps
+}
+
+func (all probes) stalls(start time.Time) (stalls []Stall) {
+	type latest struct {
+		index int
+		until time.Duration
+	}
+	open := map[int]latest{} // by gateway
+	for _, p := range slices.Backward(all) {
+		if p.wait < noticeable && p.Outcome == OK {
+			continue
+		}
+		l, ok := open[p.Gateway]
+		if !ok || p.Sent > l.until {
+			l.index, stalls = len(stalls), append(stalls, Stall{At: start.Add(p.Sent), Gateway: p.Gateway})
+		}
+		open[p.Gateway] = latest{l.index, max(l.until, p.Sent+p.wait+time.Second)}
+		stalls[l.index].Gaps[p.service].add(p)
+	}
+	return stalls
+}
+
+func (g *Gap) add(p probe) {
+	g.Longest = max(g.Longest, p.wait)
+	if p.Outcome != OK {
+		g.Failed++
+		g.Error = p.Error
+	}
 }
 
 func (f *findings) checkRecovery(fault Fault, gaps Gaps) {

@@ -74,6 +74,9 @@ type Call struct {
 	Probe   bool `json:",omitempty"` // sent on a schedule, to measure gaps
 	Audit   bool `json:",omitempty"` // sent after healing, to look for losses
 	REST    bool `json:",omitempty"` // sent over REST, whose replies have no timestamp
+	// Origin marks another part's write, whose Sent and Returned are widened by what
+	// is unknown of that part's clock.
+	Origin *Origin `json:",omitempty"`
 
 	Keys     []int64       `json:",omitempty"`
 	Version  int64         `json:",omitempty"` // unique to an insert, and stored in its rows; a delete may go by it
@@ -92,6 +95,12 @@ type Call struct {
 	Timestamp      uint64 `json:",omitempty"` // of the write, or the read's snapshot
 	Rows           []Row  `json:",omitempty"`
 	Count          int64  `json:",omitempty"`
+}
+
+// Origin is the part that made a call, and the call's times on that part's clock.
+type Origin struct {
+	Part           int
+	Sent, Returned time.Duration
 }
 
 // Sieve is a filter on the version, which makes a row pass or not as it is

@@ -26,6 +26,9 @@ func (w *write) precedes(later *write) bool {
 	if w.settled < later.Sent {
 		return true
 	}
+	if a, b := w.Origin, later.Origin; a != nil && b != nil && a.Part == b.Part && w.Outcome == OK && a.Returned < b.Sent {
+		return true
+	}
 	// A call reports the highest timestamp of its shards, so only that of a
 	// single key is exact. Any other is an upper bound.
 	exact := later.Outcome == OK && len(later.Keys) == 1 && !later.ByFilter
@@ -37,6 +40,8 @@ type life struct {
 	writes []*write      // starting with unwritten; refused ones too
 	born   time.Duration // when its first insert was sent
 	gone   time.Duration // when a delete that follows all else was acknowledged
+	// goneOverREST says that the delete has no timestamp.
+	goneOverREST bool
 }
 
 // model holds every key's life. Keys are small numbers, so they index it.
@@ -85,8 +90,8 @@ func (m *model) add(key int64, c *Call) {
 func (l *life) findEnd() {
 	for _, d := range l.writes[1:] {
 		outlives := func(w *write) bool { return w.Kind == Insert && w.Outcome != Refused && !w.precedes(d) }
-		if d.Kind == Delete && d.Outcome == OK && !slices.ContainsFunc(l.writes, outlives) {
-			l.gone = min(l.gone, d.Returned)
+		if d.Kind == Delete && d.Outcome == OK && !slices.ContainsFunc(l.writes, outlives) && d.Returned < l.gone {
+			l.gone, l.goneOverREST = d.Returned, d.REST
 		}
 	}
 }

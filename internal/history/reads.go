@@ -2,7 +2,6 @@ package history
 
 import (
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -14,7 +13,7 @@ const justWritten = 5 * time.Second
 
 // judge checks the reads of one client, in the order that it made them.
 type judge struct {
-	model
+	*roster
 	findings
 	// seen holds, for a key, the writes of which this client's reads have shown one.
 	seen    map[int64][]*write
@@ -45,26 +44,6 @@ func (j *judge) read(c *Call) {
 		j.ranking(c)
 		j.leftOut(c, listed)
 		j.freshness(c, listed)
-	}
-}
-
-// asked yields the keys that a read covers. Of a range it skips those that are
-// not yet written, or were deleted for good before the read was sent.
-func (j *judge) asked(c *Call) iter.Seq[int64] {
-	if c.Keys != nil {
-		return slices.Values(c.Keys)
-	}
-	end, skipGone := int64(len(j.model)), c.seesTakedowns() || c.Kind != Count
-	if c.To != 0 {
-		end = min(end, c.To)
-	}
-	return func(yield func(int64) bool) {
-		for key := c.From; key < end; key++ {
-			l := &j.model[key]
-			if l.born <= c.Returned && !(skipGone && l.gone < c.Sent) && !yield(key) {
-				return
-			}
-		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/meeting"
 )
 
 // Config describes the load.
@@ -22,6 +23,9 @@ type Config struct {
 	Seed     uint64
 	Shards   int // of the collection that the recorder creates; 3 if zero
 	Rows     int // to load first, and then keep live; 4,000 if zero
+	// Meeting, if set, joins this recorder to others that share its collection and
+	// its Config. Each keeps clients at its share of the gateways.
+	Meeting *meeting.Meeting
 }
 
 // Recorder keeps a cluster under load, and records every call.
@@ -32,6 +36,7 @@ type Recorder struct {
 	stock    stock
 	stop     context.CancelFunc
 	running  sync.WaitGroup
+	beats    []beat
 
 	mu      sync.Mutex // guards the rest
 	history History
@@ -42,7 +47,11 @@ type Recorder struct {
 // Record creates a collection, loads it, and starts the clients. They run until Finish.
 func Record(ctx context.Context, config Config) (*Recorder, error) {
 	config.Shards, config.Rows = cmp.Or(config.Shards, 3), cmp.Or(config.Rows, 4000)
+	config.Meeting = cmp.Or(config.Meeting, meeting.Alone())
+	seat := config.Meeting.Seat
+	config.Rows = (config.Rows + seat.Count - 1) / seat.Count
 	r := &Recorder{config: config, flying: new(sync.WaitGroup), history: History{Start: time.Now(), Gateways: config.Gateways}}
+	r.stock.seat = seat
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	r.stop = stop
 	listings, err := r.prepare(ctx)
@@ -51,7 +60,7 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, fmt.Errorf("preparing the collection: %w", err)
 	}
 	start := func(loop func(context.Context)) { r.running.Go(func() { loop(background) }) }
-	for g := range r.gateways {
+	for g := seat.Index; g < len(r.gateways); g += seat.Count {
 		for _, tracksReads := range []bool{false, true} {
 			s := r.newSession()
 			s.tracksReads = tracksReads
@@ -78,7 +87,11 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 }
 
 func (r *Recorder) prepare(ctx context.Context) (listings *client.Collection[int64], err error) {
-	name := fmt.Sprintf("history_%016x", rand.Uint64())
+	names, err := step(ctx, r, fmt.Sprintf("history_%016x", rand.Uint64()))
+	if err != nil {
+		return nil, err
+	}
+	name := names[0]
 	for _, address := range r.config.Gateways {
 		g, err := dial(address, name, r.config.Caller)
 		if err != nil {
@@ -89,7 +102,8 @@ func (r *Recorder) prepare(ctx context.Context) (listings *client.Collection[int
 	if r.library, err = client.DialTLS(r.config.Caller.TLS, r.config.Caller.Token, r.config.Gateways...); err != nil {
 		return nil, err
 	}
-	if err := r.gateways[0].create(ctx, r.config.Shards); err != nil {
+	create := func(ctx context.Context) error { return r.gateways[0].create(ctx, r.config.Shards) }
+	if err := r.config.Meeting.ByFirst(ctx, create); err != nil {
 		return nil, err
 	}
 	s := r.newSession()
@@ -97,6 +111,9 @@ func (r *Recorder) prepare(ctx context.Context) (listings *client.Collection[int
 		if err := persist(ctx, func() *Call { return s.insert(ctx, r.stock.fresh(min(left, batch))) }); err != nil {
 			return nil, err
 		}
+	}
+	if _, err := step(ctx, r, true); err != nil { // no read comes before any part's first rows
+		return nil, err
 	}
 	return client.Open[int64](ctx, r.library, name)
 }
@@ -119,13 +136,13 @@ func persist(ctx context.Context, call func() *Call) error {
 	}
 }
 
-// every returns a loop that takes a step at each tick.
-func every(period time.Duration, step func(context.Context)) func(context.Context) {
+// every returns a loop that acts at each tick.
+func every(period time.Duration, act func(context.Context)) func(context.Context) {
 	return func(ctx context.Context) {
 		ticker := time.NewTicker(period)
 		defer ticker.Stop()
 		for ; ctx.Err() == nil; <-ticker.C {
-			step(context.WithoutCancel(ctx)) // stopping must not look like a failure
+			act(context.WithoutCancel(ctx)) // stopping must not look like a failure
 		}
 	}
 }
@@ -206,7 +223,7 @@ func (r *Recorder) Compact(ctx context.Context, gateway int) error {
 	return failed(reply.GetStatus(), err)
 }
 
-// Drop removes the collection. The clients must have been stopped.
+// Drop removes the collection. The clients of every part must have been stopped.
 func (r *Recorder) Drop(ctx context.Context) error {
 	return r.library.Drop(ctx, r.gateways[0].collection)
 }

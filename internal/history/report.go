@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -68,6 +69,8 @@ type Report struct {
 	Gateways       []string
 	Gaps           []Gaps // of each gateway, over the whole run
 	Faults         []FaultGaps
+	Stalls         []Stall
+	Foreign        int // the other parts' writes, which are in no other count
 }
 
 // Broken returns every promise that was broken.
@@ -84,10 +87,15 @@ const examples = 3
 func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d calls succeeded, %d were refused and %d have an unknown outcome.\n", r.Outcomes[OK], r.Outcomes[Refused], r.Outcomes[Unknown])
+	if r.Foreign > 0 {
+		fmt.Fprintf(&b, "They were checked against %d writes of the other parts too.\n", r.Foreign)
+	}
 	fmt.Fprintf(&b, "%d of %d ordinary searches for a just-written row found it.\n\n", r.Sought-r.Missed, r.Sought)
 	b.WriteString(GapHeader("Gateway"))
 	for i, gaps := range r.Gaps {
-		b.WriteString(gaps.Line(r.Gateways[i]))
+		if gaps != (Gaps{}) { // or another part probed it
+			b.WriteString(gaps.Line(r.Gateways[i]))
+		}
 	}
 	shown := map[Promises]int{}
 	for _, v := range r.Violations {
@@ -99,6 +107,15 @@ func (r *Report) String() string {
 		return b.String() + "\nEvery promise held."
 	}
 	return b.String() + fmt.Sprintf("\n\n%d violations of: %v", len(r.Violations), r.Broken())
+}
+
+// StallTable lists the stalls, or is empty if there were none.
+func (r *Report) StallTable() (table string) {
+	for _, s := range r.Stalls {
+		name := fmt.Sprintf("%s %s, %d bounded failed", s.At.Format("15:04:05.0"), r.Gateways[s.Gateway], s.Gaps[BoundedQueries].Failed)
+		table = cmp.Or(table, GapHeader("Stall")) + s.Gaps.Line(name)
+	}
+	return table
 }
 
 // GapHeader starts a Markdown table of longest gaps.

@@ -40,8 +40,9 @@ func (r *Recorder) newSession() *session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.clients++
-	random := rand.New(rand.NewPCG(r.config.Seed, uint64(r.clients)))
-	return &session{Recorder: r, id: r.clients, rand: random, patience: patience, tracksReads: true}
+	id := int(r.stock.own(int64(r.clients)))
+	random := rand.New(rand.NewPCG(r.config.Seed, uint64(id)))
+	return &session{Recorder: r, id: id, rand: random, patience: patience, tracksReads: true}
 }
 
 func (s *session) anyGateway() int { return s.rand.IntN(len(s.gateways)) }

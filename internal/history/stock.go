@@ -4,13 +4,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/parcelbright/tidewater/internal/meeting"
 )
 
 // stock hands out keys, and remembers which are worth aiming at. It only steers
 // the load: the checker never sees it, so it need not be exact.
 type stock struct {
+	seat meeting.Seat // of n parts, each has every n'th key and version
+
 	mu      sync.Mutex // guards the rest
-	next    int64      // the first key never used
+	next    int64      // how many keys it has used or skipped
 	version int64
 	live    []Row
 	written []Row // the latest inserted, oldest first
@@ -27,24 +31,33 @@ func (s *stock) fresh(n int) (keys []int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for range n {
-		keys = append(keys, s.next)
+		keys = append(keys, s.own(s.next))
 		s.next++
 	}
 	return keys
+}
+
+func (s *stock) own(n int64) int64 { return n*int64(s.seat.Count) + int64(s.seat.Index) }
+
+// skipTo counts the keys below used as used, by some part.
+func (s *stock) skipTo(used int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.next = max(s.next, used/int64(s.seat.Count))
 }
 
 func (s *stock) newVersion() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.version++
-	return s.version
+	return s.own(s.version)
 }
 
-// size returns the number of keys used, and about how many of them are live.
+// size returns a bound on the keys used, and about how many of them are live.
 func (s *stock) size() (used int64, live int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.next, len(s.live)
+	return s.next * int64(s.seat.Count), len(s.live)
 }
 
 // take removes up to n live rows of any age, to be replaced or deleted.

@@ -44,6 +44,9 @@ type line struct {
 
 func newLine(c net.Conn) *line { return &line{c, gob.NewEncoder(c), gob.NewDecoder(c)} }
 
+// Alone returns the meeting of a single part.
+func Alone() *Meeting { return &Meeting{Seat: Seat{Count: 1}} }
+
 // Open waits until all the parts have started.
 func Open(ctx context.Context, p Seat) (*Meeting, error) {
 	if p.Count = max(p.Count, 1); p.Index < 0 || p.Index >= p.Count {
