@@ -1,13 +1,14 @@
 # The benchmark
 
 Every other figure in this journal rests on `tidewater bench`, so the question here was how it could lie, and
-how to stop it. It speaks only Milvus's public API, through bare gRPC stubs that never retry. That way it measures
+how to stop it. It speaks only Milvus's public API, through bare gRPC stubs that never retry a refusal. That way it measures
 Milvus too ([peers.md](peers.md)), and a failure cannot hide inside a client library.
 
 ## The data
 
 Storing 32M vectors to check answers would take 16 GB, so a row is a pure function of the seed and its number. It
-took 22 µs to make with plain Go kernels and 8 µs with SIMD, on a busy machine.
+took 22 µs to make with plain Go kernels and 8 µs with SIMD, on a busy machine. Most of that was 384 calls to a dot
+product. As two matrix products, skipping the hidden units that are off, it takes 1.3 µs (1.7 with AVX2).
 
 We want data at least as hard as SIFT: 48 or more of 4,096 k-means lists probed for a recall@10 of 0.95
 on 1M rows. Faiss trained the lists (10 rounds, 100 points a list). For each true neighbour of 2,000 queries we took
@@ -44,7 +45,9 @@ as well; a large figure there means that the machine spoiled the run.
 
 Against a server that does nothing, the generator held 40,000 queries/s and their writes on 8.5 of 10 cores, with a
 lateness of 19 ms at p99. That was before the SIMD kernels, when making vectors alone cost about 3 cores, and with
-nearly a million wrong answers to record. We have not repeated it since.
+nearly a million wrong answers to record. Since then, with a ledger of 100M rows and eight addresses, 8,400 queries/s
+took 1.0 to 1.7 cores and 20,000 took 3, and loading ran at 1.4M rows/s. Lateness at p99 was 1.2 ms in the quiet
+intervals and up to 6 in others, with twice as many busy threads as cores on the machine.
 
 ## Checking answers
 
@@ -70,6 +73,60 @@ Brute force during the run would compete with the server for memory bandwidth. I
 spread, are kept, and one pass afterwards regenerates the catalogue and compares each block with all of them. The
 truth for a query is drawn from the rows that were surely live for it, plus any open row that it did return. Counting
 every open row would punish a server for a write that it had the right not to see.
+
+That pass cost 12 µs a row for 300 samples: an hour of processor time at 300M rows, with the cluster idle. We
+thought of saving the samples and the ledger to score elsewhere, but half an hour's random deletes alone come to
+about 12 MB a part. Making it cheap was simpler. Each row and query is projected on to 32 axes, and keeps the length
+of what is left. From those comes a distance that is never above the true one, whatever the axes, and a row is
+measured in full only if that bound could put it among the ten nearest. A test compares the result with the plain
+scan under each metric. With 1,000 samples a row now costs 2.9 µs (3.8 with AVX2), about half of it to make the row.
+100M rows took 68 s on eight busy cores.
+
+## A run that cannot be repeated
+
+Before the full-size run we read the rig for whatever would waste it.
+
+**The state** was deleted when a run began and written whole when it ended, so a crash meant loading again. Worse, a
+second benchmark started meanwhile found no state and dropped the collection, which happened to us once. Mapping the
+ledger to a file would survive a kill, but the kernel would be writing back gigabytes of randomly dirtied pages during
+the window. So each write goes in a diary before it is sent, about 90 bytes a call, and the ledger is replayed from
+that. After `kill -9` of three parts at 1,500 queries/s, 80 rows were in doubt. The state is locked, and a collection
+is not dropped when its state is missing. Starting with 100M rows took 13 s, nearly all in page faults while the
+ledger was filled and then copied to grow it. Filled in parallel, with room reserved, it takes one or two.
+
+**Lost writes.** Answers show a deleted row, but a lost insert only dents recall. `--audit` takes a strong count, which
+must lie between the rows that are surely live and those that may be. That covers every write since loading, but
+losses can cancel, and failed writes widen the range. So it also reads keys back, with the vectors of replaced ones.
+Half come from within two seconds of a slow or failed write, since that is where a fault would lose them.
+
+**Faults.** The benchmark is not told of them. It lists each spell of intervals that was over a limit or had a failure,
+by the clock, and gives the rest together. That last figure flatters by construction, so the verdict ignores it. Each
+latency also has a count of slow calls, which unlike a percentile can be added over any intervals.
+
+With `--failover` a call moves when its gateway dies or misses a probe, and writes carry a retry ID. A refusal is
+still never retried. On one machine a killed gateway moved 12 calls and a paused one 113, and none failed. It is off
+by default, since Milvus would apply a repeated write twice. Calls go to the less busy of two gateways: virtual
+machines lose a tenth of their time at random, and taking turns would send a slow one its full share.
+
+**A thousand nodes** were each asked for all their metrics, compressed, at one instant, and twice more one after
+another. Now they are asked for four, a millisecond apart. Nodes that restart or join are followed. This was
+reasoned, and not tried on that many.
+
+**The checker** compared each exact search and count with every key ever used, so its time grew with the square of the
+run. It now has a list, for each second, of the keys that may be live. To span machines it needs their calls in one
+order, and we trust no clock. Measuring offsets would assume a drift. Instead the parts pass a barrier every 10 ms,
+and another part's call is stretched to the barriers on either side of it, which surely contain it. Stretching
+*every* call would have lost the sharpest checks, such as a read just after its own write. So each part judges its
+own reads, at their exact times, against everybody's writes, and the checking is spread too. Three parts recorded for
+six minutes, through a paused stream node and a killed gateway, and checked in 42 s on a busy machine, in 1 GB each.
+Both grow in proportion to the run.
+
+**The trial store.** SeaweedFS opens seven volumes at a time, so at most seven machines took writes however many there
+were. Each machine now keeps three open. Its flag for sweeping deleted space sooner seemed to do nothing: the master
+adds up to two minutes at random. Asked every 10 s, it gave 3.2 GB back within 15. Only the two ends of a range are
+read 256 KB at a time, so halving the chunks should halve that wait; on one machine there is no delay to show it.
+On four servers, putting 3.2 GB and reading 2.2 cost about 45 s of processor time, about half of it in MD5 by a short
+profile, and 2 s in the one filer and master.
 
 ## What a pass does not show
 

@@ -103,3 +103,4 @@ it gets, and all keys only in the samples. Its takedown and freshness queries ai
 - Every node watches every member, and every query node reads every changed key. Neither showed at 48
   machines, where the meta nodes used a quarter of a core. Neither has been tried with hundreds.
 - Scoring 300 samples took about 12 µs of a core for each row: at 300M, an hour of processor time.
+  It has since [become cheaper](benchmark.md#recall).
