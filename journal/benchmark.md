@@ -119,7 +119,8 @@ and another part's call is stretched to the barriers on either side of it, which
 *every* call would have lost the sharpest checks, such as a read just after its own write. So each part judges its
 own reads, at their exact times, against everybody's writes, and the checking is spread too. Three parts recorded for
 six minutes, through a paused stream node and a killed gateway, and checked in 42 s on a busy machine, in 1 GB each.
-Both grow in proportion to the run.
+Both grow in proportion to the run. After the change, three of the planted bugs were tried again and each was
+caught, and a check in two parts caught a build with two bugs in it.
 
 **The trial store.** SeaweedFS opens seven volumes at a time, so at most seven machines took writes however many there
 were. Each machine now keeps three open. Its flag for sweeping deleted space sooner seemed to do nothing: the master
