@@ -147,6 +147,10 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	old := changes > 0 && p.now.Sub(s.since) >= p.policy.SealAge
 	if changes > 0 {
 		s.written, s.newest = p.now, newest
+	} else if p.loading() && p.view.Floor < s.newest {
+		// A slow copy may be keeping the logs full. The load has not ended, and a rush of
+		// compactions would only slow that node further.
+		s.written, s.flooded = p.now, p.now
 	}
 	switch {
 	case len(s.cuts) >= usualCuts && limit == hlc.Max && (changes > 0 || !p.needsCut()):

@@ -175,3 +175,17 @@ func TestAWavesJobsShareTheRemnants(t *testing.T) {
 		w.untilSealed(2 * time.Minute)
 	}
 }
+
+func TestALoadThatASlowCopyHoldsUpIsNotTakenToHaveEnded(t *testing.T) {
+	w := newWorld(t, 1, "index-1", "query-1", "query-2")
+	w.fill(1500)
+	w.delay(protocol.KindPrepare, "query-2", 4*time.Second)
+	w.insert(1500, 5000)
+	w.untilSealed(time.Minute)
+	p := w.planner()
+	for w.view().Floor < w.clock {
+		w.expect(p.loading() && w.now.Sub(p.sealing.written) < quietSeals*w.policy.SealAge, "it should still be loading")
+		w.run(100 * time.Millisecond)
+	}
+	w.until("the load is over", time.Minute, func() bool { return !p.loading() })
+}
