@@ -28,9 +28,9 @@ type share struct {
 // part is left with no owner.
 func cover(parts []part, avoid []*peer) ([]share, bool) {
 	var shares []share
-	left := slices.Clone(parts)
+	left, claims := slices.Clone(parts), make(tallies, 0, 128).count(parts, avoid)
 	for len(left) > 0 {
-		best := bestOwner(left, avoid)
+		best := claims.best()
 		if best == nil {
 			return nil, false
 		}
@@ -40,6 +40,7 @@ func cover(parts []part, avoid []*peer) ([]share, bool) {
 			if slices.Contains(p.owners, best) {
 				left[i], left[taken] = left[taken], p
 				taken++
+				claims.strike(p)
 			}
 		}
 		shares, left = append(shares, share{best, left[:taken:taken]}), left[taken:]
@@ -51,33 +52,59 @@ func cover(parts []part, avoid []*peer) ([]share, bool) {
 // node must hold one more of the parts for each so many calls that it is behind.
 const callsPerPart = 8
 
-// bestOwner returns the node that holds the most of parts, for its load.
-func bestOwner(parts []part, avoid []*peer) *peer {
-	type tally struct {
-		peer  *peer
-		parts int
+// tally is a node's claim to be asked: the parts still uncovered that it holds, less a
+// handicap for its load.
+type tally struct {
+	peer     *peer
+	parts    int32
+	handicap float32
+}
+
+// tallies are made once for a search, which may have a hundred nodes to choose from.
+type tallies []tally
+
+func (ts tallies) of(owner *peer) *tally {
+	for i := range ts {
+		if ts[i].peer == owner {
+			return &ts[i]
+		}
 	}
-	tallies := make([]tally, 0, 16)
+	return nil
+}
+
+func (ts tallies) count(parts []part, avoid []*peer) tallies {
+	now := elapsed()
 	for _, p := range parts {
 		for _, owner := range p.owners {
-			if i := slices.IndexFunc(tallies, func(t tally) bool { return t.peer == owner }); i >= 0 {
-				tallies[i].parts++
+			if t := ts.of(owner); t != nil {
+				t.parts++
 			} else if !slices.Contains(avoid, owner) {
-				tallies = append(tallies, tally{owner, 1})
+				handicap := (float32(owner.inFlight.Load()) + rand.Float32()) / callsPerPart
+				if now < owner.suspectUntil.Load() {
+					handicap += 1e6
+				}
+				ts = append(ts, tally{owner, 1, handicap})
 			}
 		}
 	}
-	var best *peer
-	var bestScore float32
-	now := elapsed()
-	for _, t := range tallies {
-		score := float32(t.parts) - (float32(t.peer.inFlight.Load())+rand.Float32())/callsPerPart
-		if now < t.peer.suspectUntil.Load() {
-			score -= 1e6
-		}
-		if best == nil || score > bestScore {
-			best, bestScore = t.peer, score
+	return ts
+}
+
+// best returns the node that holds the most of the uncovered parts, for its load.
+func (ts tallies) best() (best *peer) {
+	var highest float32
+	for _, t := range ts {
+		if score := float32(t.parts) - t.handicap; t.parts > 0 && (best == nil || score > highest) {
+			best, highest = t.peer, score
 		}
 	}
 	return best
+}
+
+func (ts tallies) strike(p part) {
+	for _, owner := range p.owners {
+		if t := ts.of(owner); t != nil {
+			t.parts--
+		}
+	}
 }

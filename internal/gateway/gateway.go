@@ -26,6 +26,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/directory"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -70,7 +71,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(func() { g.takeSamples(ctx) })
-	helpers.Go(func() { g.warmLinks(ctx) })
+	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()

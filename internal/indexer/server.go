@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,7 @@ const (
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
+	node    cluster.Node
 	seconds *prometheus.HistogramVec
 	shelf   *recent.Shelf
 	mark    string
@@ -48,7 +50,7 @@ type Server struct {
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+	s := &Server{node: node, seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
@@ -78,6 +80,9 @@ func lender(net *transport.Network) Lender {
 
 // Run tidies up until ctx ends. The jobs run on the network's goroutines.
 func (s *Server) Run(ctx context.Context) error {
+	var warming sync.WaitGroup
+	defer warming.Wait()
+	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) }) // a compaction that cannot borrow must replay
 	for wait.Sleep(ctx, tidyEvery) == nil {
 		s.shelf.Expire(time.Now())
 	}

@@ -27,6 +27,8 @@ const (
 	// searchedAbove is the probes a second on each query node, about 5% of a core,
 	// from which compaction gives way to searches.
 	searchedAbove = 20_000
+	// Beyond manyHosts it is the store and the couriers that compaction would crowd.
+	manyHosts = 100
 	// waitingPerJob bounds the finished ones that wait for a seal, whose outputs
 	// take memory on query nodes beside their inputs.
 	waitingPerJob = 3
@@ -99,7 +101,7 @@ func (p *Planner) compact() {
 // output, and they speed up only as the most urgent region falls overdue.
 func (p *Planner) pace(urgency float64) int {
 	perIndexer := float64(jobsPerIndexer)
-	if p.regions.totalHeat(p.view) > searchedAbove*float64(len(p.hosts.all)) {
+	if p.regions.totalHeat(p.view) > searchedAbove*float64(min(len(p.hosts.all), manyHosts)) {
 		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
 	}
 	return int(math.Ceil(perIndexer * float64(len(p.indexers))))
