@@ -56,8 +56,8 @@ type batch struct {
 
 // traffic counts the moves under way.
 type traffic struct {
-	regions                     map[view.RegionID]bool
-	reading, borrowing, lending map[transport.Addr]int
+	regions        map[view.RegionID]bool
+	reading, loans map[transport.Addr]int
 }
 
 func (t *traffic) count(m move, loaded bool) {
@@ -66,12 +66,12 @@ func (t *traffic) count(m move, loaded bool) {
 	case m.lender == "":
 		t.reading[m.to]++
 	default:
-		t.borrowing[m.to]++
-		t.lending[m.lender]++
+		t.loans[m.to]++
+		t.loans[m.lender]++
 	}
 }
 
-// loans is how many regions a node lends at once, and how many it borrows. Each takes
+// loans is how many regions a node lends or borrows at once. Each takes
 // about a third of a core at either end.
 func (h *host) loans() int { return 1 + h.cores/2 }
 
@@ -87,7 +87,7 @@ func (p *Planner) move() {
 	if p.settle(); len(m.wanted) == 0 {
 		return
 	}
-	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
+	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
 	for _, b := range m.batches {
 		for _, move := range b.moves {
 			t.count(move, b.loaded)
@@ -129,7 +129,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && t.reading[m.to] < moveRegions && t.borrowing[m.to] < h.loans() {
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < h.loans() {
 			return m, true
 		}
 	}
@@ -152,7 +152,7 @@ func (p *Planner) lender(r *view.Region, wanted []transport.Addr, t *traffic) (b
 		if keeps && !keeper {
 			keeper, best = true, ""
 		}
-		if t.lending[owner] < h.loans() && (best == "" || t.lending[owner] < t.lending[best]) {
+		if t.loans[owner] < h.loans() && (best == "" || t.loans[owner] < t.loans[best]) {
 			best = owner
 		}
 	}
