@@ -22,7 +22,7 @@ A feedback loop on one effort would serve only one target, and would hunt. So a 
 query at efforts of 1, 2, 4… until nothing is missed, which costs about a dozen ordinary searches
 and gives a whole curve. Any `recall` can be read off it. There is a curve for each power of two of k.
 
-The curve is an upper bound on misses: the mean, plus two standard errors, over the last 512
+The curve is an upper bound on misses: the mean, plus two standard errors, over the last 1,024
 samples. With few samples the bound is loose and the effort high, so doubt costs time and not
 recall. It plans to use 85% of the allowed misses, because whoever checks us has sampling
 error too. Runs on the synthetic data from 100,000 to 10M rows have given 0.952 to 0.972, scored by

@@ -16,11 +16,17 @@ const Default = 0.95
 
 const (
 	// window is how many samples are kept. A query's recall has a standard
-	// deviation near 0.08, so this many give the mean to within 0.007.
-	window = 512
+	// deviation near 0.08, so this many give the mean to within 0.005.
+	window = 1024
+	// settled is how many are taken in haste.
+	settled = 256
 	// recent is how many samples are enough to say anything, and so how quickly
 	// a change in the data or the queries is noticed.
 	recent = 24
+	// alarmSigmas is how far the recent samples must stray for the others to be dropped.
+	// Misses are skewed, so 3.5 was met by chance once in 3,000 samples, and each time
+	// the effort rose by half. This is met once in 20,000.
+	alarmSigmas = 4.5
 	// margin is the share of the allowed misses that a Curve plans to use, so
 	// that somebody else's sample of queries also finds the target met.
 	margin = 0.85
@@ -96,7 +102,7 @@ func (t *Tuner) hardened() bool {
 	for rung := 0; ; rung++ {
 		if mean, deviation := moments(t.samples, rung); mean <= 1-Default {
 			latest, _ := moments(t.samples[len(t.samples)-recent:], rung)
-			return latest > max(1-Default, mean+3.5*deviation/math.Sqrt(recent))
+			return latest > max(1-Default, mean+alarmSigmas*deviation/math.Sqrt(recent))
 		}
 	}
 }
@@ -121,7 +127,7 @@ type Curve struct {
 }
 
 // Settled reports whether sampling may slow down, in a collection of so many cells.
-func (c *Curve) Settled(cells int) bool { return c.Knows(window/2, cells) }
+func (c *Curve) Settled(cells int) bool { return c.Knows(settled, cells) }
 
 // Knows reports whether the curve rests on n samples from a collection of about so many cells.
 func (c *Curve) Knows(n, cells int) bool {
