@@ -1,6 +1,7 @@
 package growing
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/filter"
@@ -57,6 +58,9 @@ func NewCells(s *Segment, frontier hlc.Timestamp, tagger Tagger) *Cells {
 // filed, so that the first searches of that view need not wait while they are.
 func (x *Cells) Next(frontier hlc.Timestamp, tagger Tagger) *Cells {
 	next := NewCells(x.segment, frontier, tagger)
+	x.mu.RLock()
+	next.rows = slices.Grow(next.rows, len(x.rows)+len(x.rows)/8) // it will come to hold about as many
+	x.mu.RUnlock()
 	next.catchUp(frontier)
 	next.catchUp(frontier) // what came meanwhile
 	return next
@@ -65,63 +69,92 @@ func (x *Cells) Next(frontier hlc.Timestamp, tagger Tagger) *Cells {
 // Segment returns the segment that x indexes.
 func (x *Cells) Segment() *Segment { return x.segment }
 
-// fetchAhead is how many vectors the prefetches run ahead of the distances.
-const fetchAhead = 4
-
 // Nearest answers q from the rows in cells that are above the frontier, live at
 // through, and no farther than bound.
 func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32, q *read.Request) (read.Result, error) {
 	if _, err := x.segment.Changes(x.frontier, through); err != nil {
 		return read.Result{}, err
 	}
-	return x.nearestOf(x.find(make([]*filed, 0, 512), through, cells), through, bound, q)
-}
-
-func (x *Cells) nearestOf(found []*filed, through hlc.Timestamp, bound float32, q *read.Request) (read.Result, error) {
-	r := x.segment.newReading(through, q)
-	for i, f := range found {
-		if i+fetchAhead < len(found) {
-			kernel.Prefetch(found[i+fetchAhead].vector)
-		}
-		if d := q.Metric.Distance(q.Vector, f.vector); d <= bound && r.top.Admits(d) {
-			r.offer(f.change, int(f.row), d)
-		}
+	r := ranking{reading: x.segment.newReading(through, q), bound: bound}
+	for some := range slices.Chunk(cells, chainsAbreast) {
+		x.walk(&r, some)
 	}
 	return r.finish(x.frontier)
 }
 
-// find appends the rows in cells, some perhaps later than through. It steps down
-// all the chains abreast, so that their cache misses overlap.
-func (x *Cells) find(found []*filed, through hlc.Timestamp, cells []schema.Tag) []*filed {
-	type walk struct {
+// chainsAbreast is how many chains are walked together, so that their cache misses overlap.
+const chainsAbreast = 256
+
+// walk gives r the rows in cells, some perhaps later than its snapshot. A popular
+// cell's chain outlasts the others, and each of its links then arrives while a
+// distance is being worked out.
+func (x *Cells) walk(r *ranking, cells []schema.Tag) {
+	type place struct {
 		cell schema.Tag
 		at   int32
 	}
 	x.mu.RLock()
-	if x.through < through {
+	if x.through < r.snapshot {
 		x.mu.RUnlock()
-		x.catchUp(through)
+		x.catchUp(r.snapshot)
 		x.mu.RLock()
 	}
-	rows, walks := x.rows, make([]walk, 0, 256)
+	rows, places := x.rows, make([]place, 0, chainsAbreast)
 	for _, cell := range cells {
-		walks = append(walks, walk{cell, x.last[chain(cell)]})
+		places = append(places, place{cell, x.last[chain(cell)]})
 	}
 	x.mu.RUnlock()
-	for len(walks) > 0 {
-		going := walks[:0]
-		for _, w := range walks {
-			if w.at == 0 {
-				continue
+	places = slices.DeleteFunc(places, func(p place) bool { return p.at == 0 })
+	for _, p := range places {
+		kernel.Prefetch(rows[p.at:][:1])
+	}
+	for len(places) > 0 {
+		going := places[:0]
+		for _, p := range places {
+			f := &rows[p.at]
+			if f.prev != 0 {
+				kernel.Prefetch(rows[f.prev:][:1])
+				going = append(going, place{p.cell, f.prev})
 			}
-			f := &rows[w.at]
-			if going = append(going, walk{w.cell, f.prev}); f.cell == w.cell {
-				found = append(found, f)
+			if f.cell == p.cell {
+				r.add(f)
 			}
 		}
-		walks = going
+		places = going
 	}
-	return found
+}
+
+// fetchAhead is how many vectors the prefetches run ahead of the distances.
+const fetchAhead = 4
+
+// ranking is a reading of the rows that are no farther than bound.
+type ranking struct {
+	reading
+	bound   float32
+	waiting [fetchAhead]*filed // for their vectors to arrive
+	added   uint
+}
+
+// add takes a row, or nil, and ranks the one that has waited longest.
+func (r *ranking) add(f *filed) {
+	if f != nil {
+		kernel.Prefetch(f.vector)
+	}
+	turn := &r.waiting[r.added%fetchAhead]
+	f, *turn, r.added = *turn, f, r.added+1
+	if f == nil {
+		return
+	}
+	if d := r.q.Metric.Distance(r.q.Vector, f.vector); d <= r.bound && r.top.Admits(d) {
+		r.offer(f.change, int(f.row), d)
+	}
+}
+
+func (r *ranking) finish(after hlc.Timestamp) (read.Result, error) {
+	for range fetchAhead {
+		r.add(nil)
+	}
+	return r.reading.finish(after)
 }
 
 // catchUp files every row so far, which the caller knows to reach through.

@@ -17,13 +17,13 @@ func (x *Cells) Passing(through hlc.Timestamp, bound float32, q *read.Request) (
 	}
 	sieve := q.Filter.Sieve()
 	rows, ranks := x.ranked(through, sieve)
-	found := make([]*filed, 0, 512)
+	r := ranking{reading: x.segment.newReading(through, q), bound: bound}
 	for i := 1; i < len(rows); i++ {
 		if sieve.Admits(ranks, i) {
-			found = append(found, &rows[i])
+			r.add(&rows[i])
 		}
 	}
-	return x.nearestOf(found, through, bound, q)
+	return r.finish(x.frontier)
 }
 
 // ranked returns the rows, some perhaps later than through, and their ranks for each test.
