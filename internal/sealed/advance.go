@@ -37,7 +37,7 @@ func (s *Shelf) Advance(ctx context.Context, regions []*Region, v *view.View, pu
 			climbers = append(climbers, &climber{Region: r, id: id, listed: listed, at: at})
 		}
 	}
-	a := appender{pacer: s.host.newPacer()}
+	a := appender{pacer: s.host.newUpkeepPacer()}
 	n := needs(v, climbers)
 	fetch := func(ctx context.Context, delta view.Delta) (*segment.Share, error) { return s.fetch(ctx, n, delta) }
 	_ = segment.Ahead(ctx, n.deltas, deltasAtOnce, fetch, func(delta view.Delta, share *segment.Share, failed error) error {

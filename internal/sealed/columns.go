@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // Columns grow by chunks, so nothing ever moves. These sizes give a region of
@@ -64,6 +65,15 @@ func (c *columns) appendRecord(key string, attrs []byte) {
 	b = append(binary.AppendUvarint(b, uint64(len(key))), key...)
 	b = append(binary.AppendUvarint(b, uint64(len(attrs))), attrs...)
 	c.used = len(b)
+}
+
+// prefetch starts to load what key will read first.
+func (c *columns) prefetch(row uint32) {
+	w := c.ints
+	if c.stringKeys {
+		w = c.starts
+	}
+	kernel.Prefetch(w[row/chunkWords][row%chunkWords:][:1])
 }
 
 // key returns a row's key, which like row's results points into the region.

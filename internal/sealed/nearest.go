@@ -50,6 +50,9 @@ func (r *Reader) nearest(ctx context.Context) error {
 func (r *Reader) collect() error {
 	hits, err := r.searcher.Finish(r.original)
 	for _, hit := range hits {
+		r.scanned[hit.Source].columns.prefetch(hit.Row)
+	}
+	for _, hit := range hits {
 		r.offer(r.scanned[hit.Source], hit.Row, hit.Distance)
 	}
 	return err

@@ -16,12 +16,17 @@ const (
 	paceEvery    = 64 // steps between looks at the clock
 )
 
+// upkeepPauses returns how many pauses upkeep may take in a row, which leaves it a sixth
+// of the node, or a third of a core if that is more. Every node gets a delta at the
+// same moment, and with single pauses they took enough from a busy machine to set the p99.
+func upkeepPauses(cores int) int { return max(1, min(2*cores, 6-cores)) }
+
 var started = time.Now()
 
 func seconds() int64 { return int64(time.Since(started) / time.Second) }
 
-// noteSearch writes rarely, so that searches do not fight over the cache line.
 func (h *Host) noteSearch() {
+	h.searches.Add(1)
 	if now := seconds(); h.lastSearch.Load() != now {
 		h.lastSearch.Store(now)
 	}
@@ -31,15 +36,23 @@ func (h *Host) searched() bool { return seconds()-h.lastSearch.Load() < quietAft
 
 // pacer cuts one goroutine's long work into slices.
 type pacer struct {
-	host  *Host
-	steps int
-	slice time.Duration
-	until time.Time // the end of this slice
+	host   *Host
+	steps  int
+	pauses int // the most in a row
+	slice  time.Duration
+	until  time.Time // the end of this slice
 }
 
 func (h *Host) newPacer() pacer {
 	slice := slicePerCore * time.Duration(runtime.GOMAXPROCS(0))
-	return pacer{host: h, slice: slice, until: time.Now().Add(slice)}
+	return pacer{host: h, pauses: 1, slice: slice, until: time.Now().Add(slice)}
+}
+
+// newUpkeepPacer is for the steady work of seals and compactions, which no read waits for.
+func (h *Host) newUpkeepPacer() pacer {
+	p := h.newPacer()
+	p.pauses = upkeepPauses(runtime.GOMAXPROCS(0))
+	return p
 }
 
 // step is called for each small piece of work, such as a row.
@@ -49,7 +62,7 @@ func (p *pacer) step() {
 	}
 }
 
-// pause sleeps if the slice is over. When searches fill the node the sleep runs long,
+// pause sleeps if the slice is over, and again while searches keep coming. When searches fill the node the sleep runs long,
 // and the next slice grows to match: a node that starved its deltas would stop the
 // handoff for everybody, whereas a search can go to the other copy.
 func (p *pacer) pause() {
@@ -57,8 +70,10 @@ func (p *pacer) pause() {
 	if now.Before(p.until) {
 		return
 	}
-	if p.host.searched() {
+	for wanted := p.host.searched(); wanted; {
+		before := p.host.searches.Load()
 		time.Sleep(workPause)
+		wanted = p.host.searches.Load() != before && time.Since(now)+workPause <= time.Duration(p.pauses)*workPause
 	}
 	slept := time.Since(now)
 	p.until = now.Add(slept + max(p.slice, min(slept/2, 5*p.slice)))

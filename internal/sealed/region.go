@@ -57,6 +57,9 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 		return nil, err
 	}
 	a := appender{pacer: s.host.newPacer()}
+	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
+		a.pacer = s.host.newUpkeepPacer()
+	}
 	err = rows(base, func(b *segment.Block) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
@@ -126,7 +129,7 @@ func (r *Region) Bytes() int64 { return r.codes.Load().Bytes() + r.columns.bytes
 
 // Close frees the region at once, so no snapshot that has it may still be read.
 func (r *Region) Close() {
-	pacer := r.shelf.host.newPacer()
+	pacer := r.shelf.host.newUpkeepPacer()
 	for row := range r.columns.rows {
 		r.shelf.keys.remove(r.columns.key(row), placeOf(r.slot, row))
 		pacer.step()

@@ -49,7 +49,7 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 			shown[p.region] = append(shown[p.region], p.version)
 		}
 	}
-	pacer, mark, copied := s.host.newPacer(), cell.FindTidemark(), 0
+	pacer, mark, copied := s.host.newUpkeepPacer(), cell.FindTidemark(), 0
 	for _, r := range regions {
 		more = r.closeSpent() || more
 		// The first test spares most regions the union of their bitmaps.

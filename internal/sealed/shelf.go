@@ -28,6 +28,7 @@ type Host struct {
 	files      atomic.Uint64 // how many have been made in dir
 	loaders    chan struct{} // holds a token for each block being encoded
 	lastSearch atomic.Int64  // in seconds since started
+	searches   atomic.Uint64 // ever begun
 }
 
 // NewHost returns a Host that keeps original vectors in dir. It never reads a file
