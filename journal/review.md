@@ -57,6 +57,12 @@ whole after a change of metric take the slow path from the start.
 **Large fields were not counted.** A search guessed 256 bytes of fields a hit, so 100 vectors against 100 rows of
 60 KB built a reply of 600 MB, and more would have built more. Gateways and query nodes now add up real sizes.
 
+**Several long replies at once still failed.** Eight vectors with 15 MB of fields each are well within the limit, but were
+refused as overloaded, and a result that really was too large said the same, or "unavailable", so clients retried it. The
+replies held the quick workers and the fast lane, which breaks if it is given over 32 MB. A read now says how much room
+it has (4 MB on that lane), and a node refuses a longer reply before encoding it. The gateway then asks again on the bulk
+lane, one such search at a time, until the call is answered or passes 512 MiB, which is now an error of its own, "too large".
+
 **A damaged base or delta was for ever.** It was never served, but a restarted query node stayed unready, and after a
 full restart the region was gone, though a good copy had been in memory all along. The node now reports the damage,
 and a compaction borrows the rows from an owner that has them.
@@ -72,4 +78,4 @@ found no use of freed memory, and no file deleted while a view needed it.
 
 - Under IP, a burst that wins by its length, far from the query, still waits for the tuner to sample such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
-- Replies of hundreds of megabytes from several searches at once can still outlast the patience, and fail as unavailable.
+- A call of many vectors that takes over 3 s, while views change, outlives its view and can fail as unavailable.

@@ -22,12 +22,13 @@ const (
 	Unavailable             // a node or a majority cannot be reached; retry
 	NotServed               // this node lacks that view or interval; ask another
 	Denied                  // the caller's token does not allow it
+	TooLarge                // the answer is more than the asker has room for
 	Unknown                 // a write may or may not be applied
 )
 
 var names = [...]string{
 	"internal error", "invalid request", "unsupported", "not found", "already exists",
-	"overloaded", "unavailable", "not served here", "permission denied", "outcome unknown",
+	"overloaded", "unavailable", "not served here", "permission denied", "too large", "outcome unknown",
 }
 
 func (c Code) Error() string {

@@ -44,6 +44,7 @@ type Gateway struct {
 	wake        wait.Signal // tells Run that the catalog or a view has changed
 	samples     chan func(context.Context)
 	slowReads   *semaphore.Weighted
+	bulkyReads  *semaphore.Weighted
 	gate        gate
 	peers       peers // query nodes
 	holders     peers // other gateways
@@ -59,7 +60,8 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan func(context.Context)),
-		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), keeper: directory.NewKeeper(node), startedAt: node.State.Catalog().Version,
+		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), keeper: directory.NewKeeper(node),
+		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
 	g.open.Store(&map[catalog.ID]*collection{})
 	node.State.Subscribe(g.follow)

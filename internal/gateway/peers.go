@@ -47,7 +47,7 @@ func (ps *peers) ended(p *peer, err error) {
 		now := elapsed()
 		p.lastReply.Store(now)
 		ps.lastReply.Store(now)
-	case !errors.Is(err, failure.Invalid):
+	case !askersFault(err):
 		p.suspect()
 	}
 }

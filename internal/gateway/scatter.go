@@ -24,11 +24,15 @@ type pace struct {
 	// patience is how long to wait for a node that has gone silent and has no
 	// stand-in, before giving up on this view.
 	patience time.Duration
+	// room is the longest reply. A lane queues requestsAtOnce quick or slow ones,
+	// or one bulky one, and breaks if it is given more.
+	room int64
 }
 
 var (
-	quick = pace{transport.Fast, 20 * time.Millisecond, 400 * time.Millisecond}
-	slow  = pace{transport.Bulk, 250 * time.Millisecond, 5 * time.Minute}
+	quick = pace{transport.Fast, 20 * time.Millisecond, 400 * time.Millisecond, 4 << 20}
+	slow  = pace{transport.Bulk, 250 * time.Millisecond, 5 * time.Minute, 32 << 20}
+	bulky = pace{slow.lane, slow.hedge, slow.patience, read.MaxBytes}
 )
 
 // scatter asks one question of many parts.
@@ -201,13 +205,18 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 		l.cancel()
 		l.done = true
 		return append(replies, o.replies...), nil
-	case errors.Is(o.err, failure.Invalid):
+	case askersFault(o.err):
 		return nil, o.err
 	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
 		return replies, nil
 	}
 	return nil, o.err
+}
+
+// askersFault reports whether any other node would have refused too.
+func askersFault(err error) bool {
+	return errors.Is(err, failure.Invalid) || errors.Is(err, failure.TooLarge)
 }
 
 // chase hedges the legs that are late. A node that has answered nobody since

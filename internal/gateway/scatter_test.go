@@ -52,7 +52,7 @@ func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(
 	for i := range addrs {
 		parts = append(parts, part{id: view.RegionID(i), owners: g.peers.resolve([]transport.Addr{addrs[i], addrs[(i+1)%3]})})
 	}
-	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, patience}, encode: func(w *codec.Writer, parts []part) {
+	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, patience, 0}, encode: func(w *codec.Writer, parts []part) {
 		for _, p := range parts {
 			w.Byte(byte(p.id))
 		}

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -22,6 +24,7 @@ type search struct {
 	thorough bool
 	// exhausted says that the last ask, under a filter, saw every row that passes.
 	exhausted bool
+	bulky     bool          // its replies may be of any length
 	patience  time.Duration // as in Query
 	head      *headStart    // until the first ask takes it, if there is one
 	located   []part        // as in Query
@@ -30,10 +33,25 @@ type search struct {
 // firstAsk returns how many rows each side is first asked for.
 func firstAsk(limit int) int { return limit + 2 + limit/8 }
 
-// run asks both sides, and asks again while the mask takes too much of what they
+// run answers the request. If some node's reply is too long to share a lane, it
+// starts again, taking turns with the other searches of that kind.
+func (s *search) run(ctx context.Context) (read.Result, error) {
+	result, err := s.converge(ctx)
+	if !errors.Is(err, failure.TooLarge) {
+		return result, err
+	}
+	if err := s.g.bulkyReads.Acquire(ctx, 1); err != nil {
+		return read.Result{}, err
+	}
+	defer s.g.bulkyReads.Release(1)
+	s.bulky = true
+	return s.converge(ctx)
+}
+
+// converge asks both sides, and asks again while the mask takes too much of what they
 // say. A few spare rows nearly always do. A mass takedown of one neighbourhood
 // needs a longer list, and in the end the whole mask goes with the question.
-func (s *search) run(ctx context.Context) (read.Result, error) {
+func (s *search) converge(ctx context.Context) (read.Result, error) {
 	if s.request.Mode == read.Count {
 		sealed, grown := s.mask.all()
 		found, err := s.ask(ctx, 0, sealed, grown)
@@ -96,6 +114,9 @@ func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Re
 }
 
 func (s *search) scatter(request read.Request, pace pace) *scatter {
+	if s.bulky {
+		pace = bulky
+	}
 	pace.patience = max(pace.patience, s.patience)
 	return s.g.scatter(s.view, request, pace)
 }
@@ -103,7 +124,7 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 // scatter returns the means to put a request to the regions of a view.
 func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter {
 	s := &scatter{g: g, kind: protocol.KindReadSealed, pace: pace, encode: func(w *codec.Writer, parts []part) {
-		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request}
+		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request, Room: pace.room}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {
 			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells}

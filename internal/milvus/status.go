@@ -31,6 +31,7 @@ var milvusCodes = map[failure.Code]milvusCode{
 	failure.Internal:    {5, commonpb.ErrorCode_UnexpectedError},
 	failure.Unknown:     {5, commonpb.ErrorCode_UnexpectedError},
 	failure.Invalid:     {1100, commonpb.ErrorCode_IllegalArgument},
+	failure.TooLarge:    {1100, commonpb.ErrorCode_IllegalArgument},
 	failure.Exists:      {1100, commonpb.ErrorCode_IllegalArgument},
 	failure.Unsupported: {10, commonpb.ErrorCode_UnexpectedError},
 	failure.NotFound:    {100, commonpb.ErrorCode_CollectionNotExists},

@@ -16,6 +16,8 @@ type ReadSealed struct {
 	Stamp      uint64 // of the view
 	Regions    []RegionCells
 	Request    read.Request
+	// Room, unless zero, is the Size beyond which the result is failure.TooLarge.
+	Room int64
 }
 
 // RegionCells names a region, and the cells of it that a read.Nearest is to search,
@@ -39,6 +41,7 @@ func (m *ReadSealed) Encode(w *codec.Writer) {
 		}
 	}
 	m.Request.Encode(w)
+	w.Int(m.Room)
 }
 
 // Decode implements codec.Decoder. It reuses the memory of m.Regions.
@@ -54,4 +57,5 @@ func (m *ReadSealed) Decode(r *codec.Reader) {
 		}
 	}
 	m.Request.Decode(r)
+	m.Room = r.Int()
 }

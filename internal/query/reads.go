@@ -143,6 +143,9 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
 		if t.view, err = f.pin(m.Stamp); err != nil {
 			return err
 		}
+		if m.Room == read.MaxBytes { // Long replies go one at a time, and the call may want many more.
+			f.views.extend(t.view, now)
+		}
 		if err := failpoint.Hit("query/read"); err != nil {
 			return failure.Unavailable.Errorf("%w", err)
 		}
@@ -152,8 +155,10 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
 		f.noteFailure(err)
 		return err
 	}
-	if result.Size() > read.MaxBytes {
+	if size := result.Size(); size > read.MaxBytes {
 		return read.ErrTooLarge
+	} else if m.Room > 0 && size > m.Room {
+		return failure.TooLarge.Errorf("a reply of %d bytes needs a lane to itself", size)
 	}
 	result.Encode(&w.reply)
 	return nil

@@ -37,7 +37,7 @@ const (
 )
 
 // ErrTooLarge refuses a read whose results are over MaxBytes.
-var ErrTooLarge = failure.Invalid.Errorf("the result is over %d MiB; ask for fewer rows or fields, or use a query iterator", MaxBytes>>20)
+var ErrTooLarge = failure.TooLarge.Errorf("the result is over %d MiB; ask for fewer rows or fields, or use a query iterator", MaxBytes>>20)
 
 // Request is a question about the live rows that pass Filter, less those in Exclude.
 type Request struct {

@@ -73,19 +73,8 @@ func TestLargeReads(t *testing.T) {
 		const rows = 100
 		c := open[int64](t, nodes, client.Spec{Name: "wide", Dim: 2})
 		insert(t, c, line(0, rows, map[string]any{"text": strings.Repeat("x", 60_000)}))
-		conn, err := grpc.NewClient(nodes.Gateways[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
-		must(t, err)
-		defer conn.Close()
-		vectors, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
-			{Type: commonpb.PlaceholderType_FloatVector, Values: slices.Repeat([][]byte{make([]byte, 8)}, 100)},
-		}})
-		must(t, err)
-		reply, err := milvuspb.NewMilvusServiceClient(conn).Search(t.Context(), &milvuspb.SearchRequest{
-			CollectionName: "wide", SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: vectors},
-			OutputFields: []string{"text"}, SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: fmt.Sprint(rows)}},
-		})
-		if !strings.Contains(reply.GetStatus().GetReason(), "the result is over") {
-			t.Errorf("got %v, %v", reply.GetStatus(), err)
+		if reply := searchWide(t, nodes, 100, rows); !strings.Contains(reply.Status.Reason, "the result is over") {
+			t.Errorf("got %v", reply.Status)
 		}
 	})
 	t.Run("an answer may take longer than a node is usually given", func(t *testing.T) {
@@ -102,4 +91,43 @@ func TestLargeReads(t *testing.T) {
 			must(t, err)
 		}
 	})
+}
+
+// A link breaks if it is sent more than it can queue, and no other search gets past
+// a long reply. So however many there are, long replies must come one at a time.
+func TestLongRepliesFromQueryNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves most of a gigabyte")
+	}
+	const rows = 1000 // 60 MB for each vector
+	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1})
+	c := open[int64](t, nodes, client.Spec{Name: "wide", Dim: 2})
+	for first := 0; first < rows; first += 100 {
+		insert(t, c, line(first, 100, map[string]any{"text": strings.Repeat("x", 60_000)}))
+	}
+	must(t, c.Flush(t.Context()))
+	must(t, c.Compact(t.Context()))
+	if reply := searchWide(t, nodes, 8, rows/4); len(reply.GetResults().GetScores()) != 8*rows/4 {
+		t.Errorf("120 MB: %v", reply.Status)
+	}
+	if reply := searchWide(t, nodes, 100, rows); !strings.Contains(reply.Status.Reason, "too large: the result is over") {
+		t.Errorf("6 GB: %v", reply.Status)
+	}
+}
+
+// searchWide asks for the text of the rows of the collection "wide".
+func searchWide(t *testing.T, nodes *local.Cluster, vectors, limit int) *milvuspb.SearchResults {
+	conn, err := grpc.NewClient(nodes.Gateways[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	group, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
+		{Type: commonpb.PlaceholderType_FloatVector, Values: slices.Repeat([][]byte{make([]byte, 8)}, vectors)},
+	}})
+	must(t, err)
+	reply, err := milvuspb.NewMilvusServiceClient(conn).Search(t.Context(), &milvuspb.SearchRequest{
+		CollectionName: "wide", SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group}, OutputFields: []string{"text"},
+		SearchParams: []*commonpb.KeyValuePair{{Key: "topk", Value: fmt.Sprint(limit)}},
+	}, grpc.MaxCallRecvMsgSize(read.MaxBytes))
+	must(t, err)
+	return reply
 }
