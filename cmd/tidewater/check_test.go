@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -10,21 +9,18 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 )
 
 func TestACheckInPartsMergesTheirWrites(t *testing.T) {
 	binary := localtest.Build(t)
 	cluster := localtest.Start(t, local.Options{Binary: binary, Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 2})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener.Close()
+	meet := portstest.Addr(t)
 	var parts sync.WaitGroup
 	for part := range 2 {
 		parts.Go(func() {
 			out, err := exec.CommandContext(t.Context(), binary, "check", "--address", strings.Join(cluster.Gateways, ","),
-				"--parts=2", "--part", strconv.Itoa(part), "--meet", listener.Addr().String(), "--rows=500", "--duration=2s").CombinedOutput()
+				"--parts=2", "--part", strconv.Itoa(part), "--meet", meet, "--rows=500", "--duration=2s").CombinedOutput()
 			if err != nil || !strings.Contains(string(out), "writes of the other parts") {
 				t.Errorf("part %d: %v\n%s", part, err, out)
 			}

@@ -3,29 +3,25 @@ package bench
 import (
 	"context"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // runInParts returns the reports of three parts, each with a seed of its own.
 func runInParts(t *testing.T, config Config) []*Report {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener.Close()
+	meet := portstest.Addr(t)
 	reports := make([]*Report, 3)
 	parts, ctx := errgroup.WithContext(t.Context())
 	for i := range reports {
 		config := config
-		config.Part, config.Catalogue.Seed = Part{i, len(reports), listener.Addr().String()}, uint64(i+1)
+		config.Part, config.Catalogue.Seed = Part{i, len(reports), meet}, uint64(i+1)
 		parts.Go(func() error {
 			b, err := Open(ctx, config)
 			if err != nil {

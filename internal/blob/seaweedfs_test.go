@@ -3,13 +3,14 @@ package blob
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 )
 
 // startSeaweedFS runs a real S3 server, with fsync on, and returns its endpoint.
@@ -27,9 +28,9 @@ func startSeaweedFS(t *testing.T) string {
 		"-volume.max=100", "-volume.minFreeSpace=0", "-s3.port.iceberg=0", "-s3.port.lance=0",
 		"-filer.localSocket=" + filepath.Join(dir, "f"), "-s3.localSocket=" + filepath.Join(dir, "s"),
 	}
-	ports := freePorts(t, 8)
+	port := portstest.Take(t, 8)
 	for i, part := range []string{"master", "volume", "filer", "s3"} {
-		args = append(args, fmt.Sprintf("-%s.port=%d", part, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", part, ports[2*i+1]))
+		args = append(args, fmt.Sprintf("-%s.port=%d", part, port+2*i), fmt.Sprintf("-%s.port.grpc=%d", part, port+2*i+1))
 	}
 	var log bytes.Buffer
 	server := exec.CommandContext(t.Context(), weed, args...)
@@ -41,7 +42,7 @@ func startSeaweedFS(t *testing.T) string {
 		}
 	})
 
-	endpoint := fmt.Sprint("http://127.0.0.1:", ports[6])
+	endpoint := fmt.Sprint("http://127.0.0.1:", port+6)
 	probe := open(t, "s3://probe?endpoint="+endpoint)
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		err := probe.Put(t.Context(), fmt.Sprint(time.Now().UnixNano()), make([]byte, 10_000))
@@ -52,21 +53,11 @@ func startSeaweedFS(t *testing.T) string {
 		}
 	}
 	shell := exec.CommandContext(t.Context(), weed, "shell",
-		fmt.Sprintf("-master=127.0.0.1:%d.%d", ports[0], ports[1]), fmt.Sprintf("-filer=127.0.0.1:%d.%d", ports[4], ports[5]))
+		fmt.Sprintf("-master=127.0.0.1:%d.%d", port, port+1), fmt.Sprintf("-filer=127.0.0.1:%d.%d", port+4, port+5))
 	shell.Env = append(os.Environ(), "HOME="+dir)
 	shell.Stdin = strings.NewReader("fs.configure -locationPrefix=/buckets/ -fsync -apply\n")
 	if out, err := shell.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("fsync")) {
 		t.Fatalf("cannot turn fsync on: %v\n%s", err, out)
 	}
 	return endpoint
-}
-
-func freePorts(t *testing.T, n int) (ports []int) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
 }

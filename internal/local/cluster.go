@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/ports"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -24,7 +25,7 @@ type Cluster struct {
 	Manifest
 	Dir     string
 	env     []string
-	claimed claims
+	claimed ports.Claims
 }
 
 // Start starts or resumes a cluster, waits until every node is ready, and then
@@ -49,12 +50,12 @@ func Start(ctx context.Context, o Options) (c *Cluster, err error) {
 	c = &Cluster{Dir: o.Dir, env: o.Env}
 	manifest, err := plan(o, &c.claimed)
 	if err != nil {
-		c.claimed.release()
+		c.claimed.Release()
 		return nil, err
 	}
 	c.Manifest = *manifest
 	if status, err := c.Nodes[0].Status(ctx); err == nil {
-		c.claimed.release()
+		c.claimed.Release()
 		return nil, fmt.Errorf("the cluster in %s is already running: %s is process %d", o.Dir, status.Name, status.PID)
 	}
 	path := filepath.Join(o.Dir, "cluster.json")
@@ -138,7 +139,7 @@ func (c *Cluster) Stop() {
 		wg.Go(n.stop)
 	}
 	wg.Wait()
-	c.claimed.release()
+	c.claimed.Release()
 }
 
 func (n *Node) stop() {

@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/ports"
 )
 
 // Options describes a local cluster. A count of zero means as many as Dir
@@ -60,17 +61,17 @@ type Node struct {
 type layout map[string][]int
 
 // plan returns the cluster that o describes, keeping the nodes that o.Dir has.
-func plan(o Options, claimed *claims) (*Manifest, error) {
-	ports, err := loadLayout(o, claimed)
+func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
+	saved, err := loadLayout(o, claimed)
 	if err != nil {
 		return nil, err
 	}
 	var metas []string
-	for _, port := range ports["meta"] {
-		metas = append(metas, loopback(port))
+	for _, port := range saved["meta"] {
+		metas = append(metas, ports.Loopback(port))
 	}
 	if o.Port == 0 {
-		o.Port = claimed.take(len(ports["gateway"]), ports.uses)
+		o.Port = claimed.Take(len(saved["gateway"]), saved.uses)
 	}
 	operator, err := access.CallerIn(o.Security, access.Admin)
 	if err != nil {
@@ -81,24 +82,24 @@ func plan(o Options, claimed *claims) (*Manifest, error) {
 		scheme = "https://"
 	}
 	for _, role := range []string{"meta", "stream", "query", "index", "gateway"} {
-		for i, port := range ports[role] {
+		for i, port := range saved[role] {
 			name := fmt.Sprintf("%s-%d", role, i+1)
 			n := &Node{
 				Name: name, Roles: []string{role}, Dir: filepath.Join(o.Dir, "nodes", name),
-				Addr: loopback(port), StatusURL: scheme + loopback(port+1) + "/status",
+				Addr: ports.Loopback(port), StatusURL: scheme + ports.Loopback(port+1) + "/status",
 				web: operator.HTTP(), log: filepath.Join(o.Dir, "logs", name+".log"),
 			}
 			n.Argv = []string{
 				o.Binary, "node", "--name", name, "--roles", role, "--addr", n.Addr, "--dir", n.Dir,
 				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
-				"--cores", strconv.Itoa(cores(role, len(ports[role]))),
+				"--cores", strconv.Itoa(cores(role, len(saved[role]))),
 			}
 			if o.Security != "" {
 				n.Argv = append(n.Argv, "--security", o.Security)
 			}
 			if role == "gateway" {
-				m.Gateways = append(m.Gateways, loopback(o.Port+i))
-				n.Argv = append(n.Argv, "--api", m.Gateways[i], "--log-replicas", strconv.Itoa(min(3, len(ports["stream"]))))
+				m.Gateways = append(m.Gateways, ports.Loopback(o.Port+i))
+				n.Argv = append(n.Argv, "--api", m.Gateways[i], "--log-replicas", strconv.Itoa(min(3, len(saved["stream"]))))
 			}
 			m.Nodes = append(m.Nodes, n)
 		}
@@ -118,50 +119,48 @@ func cores(role string, nodes int) int {
 }
 
 // loadLayout reads the saved layout, grows it to the counts in o, and saves it.
-func loadLayout(o Options, claimed *claims) (layout, error) {
-	path, ports := filepath.Join(o.Dir, "ports.json"), layout{}
+func loadLayout(o Options, claimed *ports.Claims) (layout, error) {
+	path, saved := filepath.Join(o.Dir, "ports.json"), layout{}
 	if data, err := os.ReadFile(path); err == nil {
-		if err := json.Unmarshal(data, &ports); err != nil {
+		if err := json.Unmarshal(data, &saved); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, bases := range ports {
+	for _, bases := range saved {
 		for _, base := range bases {
-			claimed.claim(base - base%blockPorts)
+			claimed.Claim(base)
 		}
 	}
 	// Stay well clear of the gateways' ports, where a neighbour may soon start.
-	taken := func(port int) bool { return ports.uses(port) || max(port-o.Port, o.Port-port) < 200 }
+	taken := func(port int) bool { return saved.uses(port) || max(port-o.Port, o.Port-port) < 200 }
 	for _, r := range []struct {
 		role           string
 		want, standard int
 	}{{"meta", o.Meta, 3}, {"stream", o.Stream, 3}, {"query", o.Query, 3}, {"index", o.Index, 2}, {"gateway", o.Gateways, 2}} {
-		have := len(ports[r.role])
+		have := len(saved[r.role])
 		want := cmp.Or(r.want, have, r.standard)
 		if want < have || want < 1 || r.role == "meta" && have > 0 && want != have {
 			return nil, fmt.Errorf("%s has %d %s nodes and cannot change to %d", o.Dir, have, r.role, want)
 		}
 		for range want - have {
-			ports[r.role] = append(ports[r.role], claimed.take(portsPerNode, taken))
+			saved[r.role] = append(saved[r.role], claimed.Take(ports.PerNode, taken))
 		}
 	}
-	return ports, writeJSON(path, ports)
+	return saved, writeJSON(path, saved)
 }
 
 func (l layout) uses(port int) bool {
 	for _, bases := range l {
 		for _, base := range bases {
-			if port >= base && port < base+portsPerNode {
+			if port >= base && port < base+ports.PerNode {
 				return true
 			}
 		}
 	}
 	return false
 }
-
-func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 // writeJSON replaces a file in one step, so that no reader sees half of it.
 func writeJSON(path string, v any) error {

@@ -1,12 +1,16 @@
 package local
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/ports"
+)
 
 func TestClustersThatHaveNotStartedYetShareNoPort(t *testing.T) {
 	owners := map[string]bool{}
 	for range 30 {
-		var claimed claims
-		defer claimed.release()
+		var claimed ports.Claims
+		defer claimed.Release()
 		m, err := plan(Options{Dir: t.TempDir(), Query: 6}, &claimed)
 		if err != nil {
 			t.Fatal(err)

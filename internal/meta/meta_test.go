@@ -2,9 +2,7 @@ package meta
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -30,29 +29,13 @@ func startCluster(t *testing.T, size int) *cluster {
 	t.Parallel()
 	c := &cluster{T: t, store: blob.NewMemory(), servers: make([]*Server, size)}
 	for range size {
-		c.addrs, c.dirs = append(c.addrs, freeAddr(t)), append(c.dirs, t.TempDir())
+		c.addrs, c.dirs = append(c.addrs, portstest.Addr(t)), append(c.dirs, t.TempDir())
 	}
 	for i := range size {
 		c.start(i)
 	}
 	c.awaitServers()
 	return c
-}
-
-var nextPort atomic.Int32
-
-// freeAddr stays below the ports that the kernel hands out, so that a stopped
-// member finds its port still free.
-func freeAddr(t *testing.T) string {
-	for range 1000 {
-		addr := fmt.Sprint("127.0.0.1:", 10000+os.Getpid()%200*40+int(nextPort.Add(1)))
-		if listener, err := net.Listen("tcp", addr); err == nil {
-			listener.Close()
-			return addr
-		}
-	}
-	t.Fatal("no free port")
-	return ""
 }
 
 func (c *cluster) logger(name string) *slog.Logger {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 )
 
 // TestMain turns the test binary into a member when it is run as
@@ -38,7 +39,7 @@ func TestMain(m *testing.M) {
 // Whatever happens to etcd's leader, no other node may look dead for it.
 func TestLeaderIsPausedThenKilled(t *testing.T) {
 	t.Parallel()
-	c, store := &cluster{T: t, addrs: []string{freeAddr(t), freeAddr(t), freeAddr(t)}}, t.TempDir()
+	c, store := &cluster{T: t, addrs: []string{portstest.Addr(t), portstest.Addr(t), portstest.Addr(t)}}, t.TempDir()
 	processes := map[string]*os.Process{}
 	launch := func(addr string) {
 		member := exec.CommandContext(t.Context(), os.Args[0], append([]string{"member", store, t.TempDir(), addr}, c.addrs...)...)

@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
@@ -52,7 +53,7 @@ var quiet = slog.New(slog.DiscardHandler)
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, store: blob.NewMemory()}
 	for range 3 {
-		n := r.start("127.0.0.1:0", t.TempDir())
+		n := r.start(transport.Addr(portstest.Addr(t)), t.TempDir())
 		r.nodes, r.members = append(r.nodes, n), append(r.members, n.Net.Self())
 	}
 	c := &catalog.Collection{ID: 1, Name: "c", Shards: []catalog.Shard{{Founders: r.members, Members: r.members}}}

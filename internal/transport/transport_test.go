@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 )
 
 const (
@@ -35,7 +36,7 @@ func listen(t testing.TB, addr Addr, cluster string) *Network {
 
 func pair(t *testing.T) (a, b *Network) {
 	t.Parallel()
-	return listen(t, "127.0.0.1:0", "test"), listen(t, "127.0.0.1:0", "test")
+	return listen(t, "127.0.0.1:0", "test"), listen(t, Addr(portstest.Addr(t)), "test") // b may restart
 }
 
 func awaitEcho(t testing.TB, from, to *Network, lane Lane) {

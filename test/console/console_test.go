@@ -2,6 +2,7 @@
 package console
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"strings"
@@ -17,15 +18,20 @@ import (
 // expect loads the page until, after its scripts have run, it holds all of want.
 func expect(t *testing.T, browser, url string, want ...string) {
 	t.Helper()
+	profile, err := os.MkdirTemp("", "tidewater-browser")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(profile) // It may fail, since the browser's helpers outlive it and still write there.
 	args := []string{
 		"--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=2500", "--dump-dom", url,
+		"--disable-sync", "--user-data-dir=" + profile, "--virtual-time-budget=2500", "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
 	}
 	for deadline := time.Now().Add(2 * time.Minute); ; {
-		page, err := exec.CommandContext(t.Context(), browser, args...).Output()
+		page, err := load(t.Context(), browser, args)
 		var lacking []string
 		for _, text := range want {
 			if !strings.Contains(string(page), text) {
@@ -38,6 +44,15 @@ func expect(t *testing.T, browser, url string, want ...string) {
 			t.Fatalf("the page lacks %q (%v):\n%s", lacking, err, page)
 		}
 	}
+}
+
+// load runs the browser once, and gives up on one that hangs.
+func load(ctx context.Context, browser string, args []string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, browser, args...)
+	cmd.WaitDelay = time.Second
+	return cmd.Output()
 }
 
 func TestTheConsoleShowsHealthSearchesAndAStall(t *testing.T) {

@@ -1,0 +1,72 @@
+// Package ports shares out the loopback ports of one machine, among local clusters
+// and tests that know nothing of each other.
+//
+// Invariant: a port that was taken stays its taker's while nothing listens on it, as
+// when a node starts or restarts.
+package ports
+
+import (
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	// PerNode is how many consecutive ports a node may use.
+	PerNode = 4
+	// blockPorts is enough for the default cluster and its gateways.
+	blockPorts = 64
+	// Blocks lie above the ports at which browsers refuse to open the console, and below
+	// the range of outgoing connections, one of which could take a port that is not in use.
+	firstBlock, lastBlock = 10112 / blockPorts, 32000 / blockPorts
+)
+
+// Claims are the blocks of ports that somebody has for themselves. Others cannot tell
+// that by trying the ports, so the owner listens on the first of each block. The zero
+// value has none.
+type Claims []net.Listener
+
+// Claim takes the block that port is in, if nobody has it.
+func (c *Claims) Claim(port int) {
+	if l, err := net.Listen("tcp", Loopback(port-port%blockPorts)); err == nil {
+		*c = append(*c, l)
+	}
+}
+
+// Take returns the first of n consecutive ports that are free and not taken,
+// claiming blocks as needed.
+func (c *Claims) Take(n int, taken func(port int) bool) int {
+	for i := 0; ; i++ {
+		for i == len(*c) {
+			if block := blockPorts * (firstBlock + rand.IntN(lastBlock-firstBlock)); !taken(block) {
+				c.Claim(block)
+			}
+		}
+		block := (*c)[i].Addr().(*net.TCPAddr).Port
+		for first := block + PerNode; first == block+PerNode || first+n <= block+blockPorts; first += PerNode {
+			free := 0
+			for free < n && !taken(first+free) && canListen(first+free) {
+				free++
+			}
+			if free == n {
+				return first
+			}
+		}
+	}
+}
+
+// Release gives up every block.
+func (c *Claims) Release() {
+	for _, l := range *c {
+		l.Close()
+	}
+	*c = nil
+}
+
+// Loopback returns the address of a port.
+func Loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func canListen(port int) bool {
+	l, err := net.Listen("tcp", Loopback(port))
+	return err == nil && l.Close() == nil
+}
