@@ -26,6 +26,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The routing table](routing-table.md)
 - [How hard to search](recall-tuning.md)
 - [Filtered search, and ranges](filters.md)
+- [Get by ID](get-by-id.md)
 - [The query node](query-node.md)
 - [Memory a live row](memory.md)
 - [Which machines hold a region](placement.md)

@@ -112,4 +112,4 @@ half of an answer, and in the end searches exactly.
 - The quotas are constants fitted on one synthetic data set, with three query nodes. Only the effort that they
   multiply is tuned, and no metric reports filtered recall.
 - A search of every region asks every node for the whole quota, so its cost grows with the cluster.
-- Counts, queries and deletes by filter still read every row, and a get still asks for every region.
+- Counts, queries and deletes by filter still read every row. A get [no longer](get-by-id.md) asks every region.
