@@ -21,9 +21,6 @@ const (
 	jobsPerIndexer = 6
 	// jobsPerUrgency is how quickly compaction stops giving way as regions fall overdue.
 	jobsPerUrgency = 4
-	// crowdPerIndexer compactions under way are a rush, as after a bulk load, in which
-	// the object store is the limit. A trickle never gets there.
-	crowdPerIndexer = 4
 	// searchedAbove is the probes a second on each query node, about 5% of a core,
 	// from which compaction gives way to searches.
 	searchedAbove = 20_000

@@ -189,3 +189,14 @@ func TestALoadThatASlowCopyHoldsUpIsNotTakenToHaveEnded(t *testing.T) {
 	}
 	w.until("the load is over", time.Minute, func() bool { return !p.loading() })
 }
+
+func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
+	w := newWorld(t, 1)
+	p := w.planner()
+	p.policy, p.sealing.flooded = DefaultPolicy, w.now
+	for _, dim := range []int{128, 768, 4096} {
+		w.collection.Schema.Dim = dim
+		r := view.Region{File: "f", Rows: p.policy.regionRowsOf(dim), Added: maxOverfill / (4 * dim)}
+		w.expect(p.urgency(r, 0) >= 1, "at %d dimensions it is overfull but not due", dim)
+	}
+}

@@ -23,9 +23,6 @@ const (
 	// Rows added for each in the base. Growth is geometric, so however large a
 	// collection gets, each row is rewritten about twice on the way.
 	addedLow, addedHigh = 0.6, 1.2
-	// In a bulk load regions wait until they have gained this many times more, and split
-	// three or four ways. That halves the rewriting, while nobody needs good cells.
-	patienceWhenLoading = 2.5
 	// addedWhenQuiet is the share at which cells are redrawn once writes have
 	// stopped for quietSeals, as after a bulk load.
 	addedWhenQuiet, quietSeals = 0.3, 3
@@ -70,7 +67,7 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 	case r.Base >= p.sealing.newest && quiet > settleSeals*p.policy.SealAge:
 		// It has gained only evicted rows. Hurrying could pass them round for ever.
 	case p.loading() && quiet <= quietSeals*p.policy.SealAge:
-		added *= patienceWhenLoading
+		added *= p.patience(r, added)
 	case known.crowd >= crowdedCell*p.policy.cellRows():
 		added = addedWhenCrowded
 	case quiet > quietSeals*p.policy.SealAge:
