@@ -34,6 +34,37 @@ func TestModel(t *testing.T) {
 	}
 }
 
+// TestModelInARush is TestModel with writes enough to keep waves overlapping, so that
+// faults meet a wave that was begun on a view which is then withdrawn or overtaken.
+func TestModelInARush(t *testing.T) {
+	for seed := range *modelSeeds / 4 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.fill(1200)
+			w.slow = func(c Call) time.Duration {
+				if c.Kind == protocol.KindBacklog || c.Kind == protocol.KindSeal {
+					return 0
+				}
+				return time.Duration(w.rand.IntN(1500)) * time.Millisecond
+			}
+			for range 40 {
+				from := w.rand.Int64N(900)
+				w.insert(from, from+600)
+				w.delete(from, from+w.rand.Int64N(100))
+				w.mischief()
+				w.run(500 * time.Millisecond)
+			}
+			for _, n := range w.nodes {
+				w.join(string(n.addr))
+			}
+			w.planners, w.flights = nil, nil
+			w.elect()
+			w.untilSealed(3 * time.Minute)
+		})
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	if a, b := stormyWorld(t, 99), stormyWorld(t, 99); !reflect.DeepEqual(a.published, b.published) {
 		t.Fatal("two runs of one seed published different views")
