@@ -46,7 +46,7 @@ nodes follow when their compactions end.
 
 A large heap may also grow by only a third between collections, since it is mostly vectors, which cost nothing to mark. Peaks during a load were then 0.8 GB on a gateway, 1.1 on a stream node and
 1.0 on an index node, with one shard. With eight shards they were 2.2, 3.8 (eight replicas a node) and 1.3, against 2.5, 4.8 and 1.3 before. The first two follow from the backlog allowed, 256 MB a shard,
-which a replica holds twice. Allow about 0.5 to 1 GB for each replica, and 0.3 GB a shard on each gateway. [Bulk load](bulk-load.md) tells what bounds the index nodes.
+which a replica holds twice. Allow about 0.5 to 1 GB for each replica, and 0.3 GB a shard on each gateway. [Bulk load](bulk-load.md) has since raised that limit, and has newer figures.
 
 ## The page cache is not needed
 
