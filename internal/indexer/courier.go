@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,9 +19,11 @@ const (
 	maxParcelCalls = 4096
 	// maxHeld bounds the bytes of the deltas in hand: a bulk load's wave.
 	maxHeld = 2 << 30
-	// holdFor is how long a delta stays in hand once it was last asked for. It is also
-	// how long one may take to read.
-	holdFor = 10 * time.Second
+	// holdFor is how long a delta stays in hand once it was last asked for: until the
+	// compactions that began before it have had their outputs loaded.
+	holdFor = 20 * time.Second
+	// readPatience gives up on an object store that has stopped answering.
+	readPatience = 10 * time.Second
 )
 
 // courier reads each new delta once, and hands query nodes their parcels of it. Each
@@ -28,14 +31,14 @@ const (
 type courier struct {
 	store blob.Store
 
-	mu    sync.Mutex // guards the rest
-	held  map[string]*held
-	bytes int
+	mu   sync.Mutex // guards held, and when each was asked for
+	held []*held    // the last asked for first
 }
 
 type held struct {
-	read   func() (*segment.Parcels, error) // does its work once
-	expiry *time.Timer
+	read  func() (*segment.Parcels, error) // does its work once
+	delta view.Delta
+	asked time.Time
 }
 
 func (c *courier) parcel(_ context.Context, body []byte) ([]byte, error) {
@@ -43,43 +46,46 @@ func (c *courier) parcel(_ context.Context, body []byte) ([]byte, error) {
 	if err := codec.Unmarshal(body, &ask); err != nil {
 		return nil, failure.Invalid.Errorf("asking for a parcel: %w", err)
 	}
-	h, err := c.hold(ask.Delta)
-	if err != nil {
-		return nil, err
-	}
+	h := c.hold(ask.Delta, time.Now())
 	parcels, err := h.read()
 	if err != nil {
-		c.drop(ask.Delta, h)
+		c.drop(func(other *held) bool { return other == h })
 		return nil, err
 	}
 	return parcels.Pack(ask.Regions), nil
 }
 
-func (c *courier) hold(delta view.Delta) (*held, error) {
+// hold makes room for a delta if it must, at the expense of the least wanted. To refuse
+// a new one would send hundreds of nodes to the store.
+func (c *courier) hold(delta view.Delta, now time.Time) *held {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if h := c.held[delta.File]; h != nil {
-		h.expiry.Reset(holdFor)
-		return h, nil
+	h := &held{delta: delta}
+	if i := slices.IndexFunc(c.held, func(h *held) bool { return h.delta.File == delta.File }); i >= 0 {
+		h = c.held[i]
+		c.held = slices.Delete(c.held, i, i+1)
+	} else {
+		h.read = sync.OnceValues(func() (*segment.Parcels, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), readPatience) // others wait for it too
+			defer cancel()
+			return segment.ReadParcels(ctx, c.store, delta.File)
+		})
 	}
-	if c.bytes+delta.Bytes > maxHeld {
-		return nil, failure.Overloaded.Errorf("this node already holds %d bytes of deltas", c.bytes)
-	}
-	h := &held{read: sync.OnceValues(func() (*segment.Parcels, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), holdFor) // others wait for it too
-		defer cancel()
-		return segment.ReadParcels(ctx, c.store, delta.File)
-	})}
-	h.expiry = time.AfterFunc(holdFor, func() { c.drop(delta, h) })
-	c.held[delta.File], c.bytes = h, c.bytes+delta.Bytes
-	return h, nil
+	h.asked, c.held = now, slices.Insert(c.held, 0, h)
+	bytes := 0
+	c.held = slices.DeleteFunc(c.held, func(other *held) bool {
+		bytes += other.delta.Bytes
+		return bytes > maxHeld && other != h
+	})
+	return h
 }
 
-func (c *courier) drop(delta view.Delta, h *held) {
+func (c *courier) drop(unwanted func(*held) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held[delta.File] == h {
-		delete(c.held, delta.File)
-		c.bytes -= delta.Bytes
-	}
+	c.held = slices.DeleteFunc(c.held, unwanted)
+}
+
+func (c *courier) expire(now time.Time) {
+	c.drop(func(h *held) bool { return now.Sub(h.asked) > holdFor })
 }

@@ -46,11 +46,12 @@ type Server struct {
 	seconds *prometheus.HistogramVec
 	shelf   *recent.Shelf
 	mark    string
+	courier courier
 }
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{node: node, seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+	s := &Server{node: node, courier: courier{store: node.Store}, seconds: promauto.With(node.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
@@ -60,7 +61,7 @@ func New(node cluster.Node) *Server {
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
 	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), timed(s, "compact", w.Compact))
 	protocol.Answer(node.Net, protocol.KindMergeJob, 1, timed(s, "merge", w.Merge))
-	node.Net.Serve(protocol.KindParcel, maxParcelCalls, (&courier{store: node.Store, held: map[string]*held{}}).parcel)
+	node.Net.Serve(protocol.KindParcel, maxParcelCalls, s.courier.parcel)
 	return s
 }
 
@@ -85,6 +86,7 @@ func (s *Server) Run(ctx context.Context) error {
 	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) }) // a compaction that cannot borrow must replay
 	for wait.Sleep(ctx, tidyEvery) == nil {
 		s.shelf.Expire(time.Now())
+		s.courier.expire(time.Now())
 	}
 	return nil
 }
