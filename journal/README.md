@@ -39,6 +39,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Past saturation, and the cost of waking up](overload.md)
 - [Queries a core, in a steady state](steady-state.md)
 - [From one machine to fifty](scaling.md)
+- [A thousand nodes](thousand-nodes.md)
 - [Where the slowest searches came from](tails.md)
 
 ## The API

@@ -56,6 +56,8 @@ differed by as much for no reason that we know. Three nodes are too few to show 
   ever: 3,640 views in two idle minutes, found by a test that was looking for endless compaction.
   Every cost now includes the sketch's own blur.
 
+Shares now follow cores, and the whole layout is [worked out first](thousand-nodes.md#the-layout).
+
 ## Hot regions
 
 Query nodes count the cells probed in each region. A region gains copies when one copy would take

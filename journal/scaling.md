@@ -97,10 +97,7 @@ it gets, and all keys only in the samples. Its takedown and freshness queries ai
 - **Use large query nodes and gateways.** Eight cores each should halve the visits and fill the packets.
   That has not been measured.
 - The barrier alone takes half of a strong query's 80 ms, and grows with the number of shards.
-- A share still names every region, and a Prepare lists every delta, so the meta nodes send regions ×
-  nodes bytes for each view: about 250 MB at 5,000 regions and 1,000 nodes. That needs views sent as
-  differences before the largest runs.
-- Every node watches every member, and every query node reads every changed key. Neither showed at 48
-  machines, where the meta nodes used a quarter of a core. Neither has been tried with hundreds.
+- The meta nodes sent regions × nodes bytes for each view, every node watched every member, and every
+  query node read every changed key from the store. All three have since been [mended](thousand-nodes.md).
 - Scoring 300 samples took about 12 µs of a core for each row: at 300M, an hour of processor time.
   It has since [become cheaper](benchmark.md#recall).

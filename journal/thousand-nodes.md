@@ -1,0 +1,127 @@
+# A thousand nodes
+
+The aim is to grow a loaded cluster of 400 million rows from 30 query nodes of four cores to a
+thousand machines, by adding nodes of one core all at once. Nothing may cost machines times machines,
+and the rows must spread within about three minutes. This entry is the work done **before** any such
+cluster existed: arithmetic, the planner on a fake clock, and 500 processes on one machine.
+
+## What arithmetic found
+
+Take 8,000 regions, a 64 MB delta every 2 s with 150,000 changed keys, and 1,800 deltas since the
+oldest base. The store manages a few thousand requests and about a gigabyte a second.
+
+| At 1,000 nodes | Before | Now |
+|---|---|---|
+| Moving a region | Replay every delta since its base: up to 2 GB of keys and 7,000 requests, **for each node** | Borrow 25 MB from an owner, and make three requests for the centres |
+| A view's deltas | About 11,000 requests and 1.5 GB from the store | 7 index nodes read the file, and send 314 KB to each node |
+| A view's share and Prepare | Over a megabyte for each node | Under 12 KB (`view`'s test) |
+| 500 nodes joining | A million events and 200 MB from etcd, under time limits of 1 s | Events go only to the other roles |
+| A round of moves | 3.3 s of the planner's own goroutine | 2.5 s beside it, once |
+| Choosing owners for a search | 300 µs and 60 KB | 110 µs and 8 KB (`BenchmarkCover`, busy machine) |
+
+"Before" is an estimate in the first four rows, and measured in the last two.
+
+**A bug found by reading.** A node that loaded nothing for a minute was declared down, and a node
+loads all its regions as one batch. After a restart of everything at 300 million rows they would all
+have been down, and the first to finish would have been given every region. Any step of loading now
+counts as headway while the node lacks a region that nobody else serves.
+
+## Moves borrow
+
+Compaction already borrowed rows from a region's owners. A new owner now does so too, by the same rule:
+when the deltas weigh 32 times the region. It takes the rows at a published view, with their cells,
+and catches up from there. A region of 50,000 rows costs 0.16 s of processor time, both ends
+together, against 0.07 s for a bare base file. A move never falls back on the store, where a thousand
+replays would starve the seals. It waits for a lender instead.
+
+The price: compaction compares two owners' rows before it trusts them, and those may now be copies
+of one another. A mistake in one node's memory can so reach a base file. Disk errors cannot, since
+every row is checked as it is read.
+
+## Couriers
+
+Every node needs every changed key, because nobody knows which region holds one. We thought of
+three ways to spare the store, and built only the last.
+
+- **A tree of query nodes.** It puts bulk traffic on one-core nodes in the path of every view, and one
+  slow node holds up its subtree.
+- **The delta's writer serves it.** One node would send 300 MB a view, and a different one each
+  time, over links that have gone cold.
+- **A few index nodes read the whole file**, and each query node stays with one. There are two, and
+  one more for each 200 nodes. Keys go sorted, as steps, without their times: 189 KB for 150,000
+  numbered keys. Random 64-bit keys or strings would be about six times that.
+
+Up to 66 nodes the store is read directly, as before. The threshold shrinks with the seals, so the
+fault suite's small clusters use couriers, and its scenario of usual size does not.
+
+This cost still grows as changes times machines. It no longer passes through one place.
+
+## The layout
+
+Moves used to come in rounds. Each round waited for its slowest node, none began while any node was
+in doubt, and a copy might move several times as the layout converged. Now `placement` converges in
+memory, the planner keeps the wanted owners, and each move starts when its two ends have room: one
+loan at a time on one core, and three on four. Second copies are borrowed from the new nodes.
+
+Quality was judged on a stand-in: 1M rows of the standard data as cells, in 8,033 regions, of which a
+query's nearest 250 touch 80. Nodes visited, with no weak owner left out:
+
+| Nodes | Rounds (equal shares) | Now (shares by cores) | Two k-means from nothing (equal shares) |
+|---|---|---|---|
+| 30 | 9.3 | 7.8 | 8.0 |
+| 530 | 30.2, moving 17,052 copies | 26.6, moving 12,897 | 28.7 |
+| 930 | 36.1, moving 6,920 | 34.3, moving 6,457 | 34.4 |
+
+We expected the greedy layout to be poor after so large a change. It was not, and starting afresh
+gains nothing. Filling a new node by nearness alone, or from a random seed, was up to 2 visits worse.
+Keeping both copies of a neighbourhood on one pair of nodes was 4 worse. **So visits are the cost that
+remains**, and only leaving out weak owners lowers them.
+
+Two tests failed on the way. Losing one node in eleven moved 148 copies where 120 are allowed, until
+copies that are moving anyway were allowed to go anywhere nearer. And the new timing set identical
+rows circling for ever: each compaction passed them on in a delta, whose weight made the next region
+due. Deltas that list no change no longer count toward that.
+
+`TestAThousandNodesJoin` runs the planner against nodes that hold nothing, with a move taking a
+second and one node too slow for any view. With `-regions 8000`, 500 nodes have their shares after
+92 s, and 470 more after 25 s. No copy moves twice, and views keep their pace.
+
+## Hundreds of processes
+
+One machine of 32 cores, shared and busy. A million rows of 64 dimensions in about 1,600 regions, 150
+queries a second with their writes, six query nodes, and then 300 more at once. One run each.
+
+| | Before (33b2301) | After (466bd7f) |
+|---|---|---|
+| Sent by the meta nodes, once settled | 38 to 77 MB/s | 1.3 to 2.1 MB/s |
+| Their cores | 0.9 to 1.4 | 0.4 to 0.6 |
+| Query nodes' requests to the store, once settled | 430 to 580 a second | 3 to 6 |
+| The same, in the first 10 s | 7,400 | 300 |
+| Strong p99, whole run | 234 ms | 55 ms |
+
+Both spread the rows within 20 s, since at this size a replay is cheap. The machine was busier
+during the first, so the latencies prove little.
+
+We then ran 500 twice (3c038bb), killing the coordinator and a query node, and pausing another and a
+courier. **In the first run the gateway answered almost nothing for a minute.** The machine's load
+average was 120 to 200, from other work too, and the stream nodes, which have no part in any of this,
+held an election every few seconds. We take it for starvation, but did not record the gateway's
+processor time. In the second, at a load of 45, no call failed and the strong p99 was 34 ms. Neither
+run broke a promise or lost a row.
+
+## Smaller things
+
+- When etcd falters, hundreds of leases can lapse together, and regions would lose both owners. A
+  node now keeps its regions for as long as it answers the coordinator.
+- Gateways and index nodes greet each query node every 8 s, so that no search or compaction opens a link.
+- Among hundreds of nodes, moves wait for a seal's view and do not make their own.
+- The console already asks only the other roles beyond 100 nodes, and an idle link carries no pulses.
+
+## What is left
+
+- None of this has met a real network. Links between query nodes do start cold, and a lender's
+  slot is held while one opens.
+- Loads are levelled by rows. In the stand-in the busiest twentieth of the nodes took 1.7 to 1.9 times
+  the median's calls, though some of those have four cores.
+- Every other role still reads each view whole, about 3.5 MB of JSON, and a compaction job carries one.
+- If no index node answers, every query node turns to the store.
