@@ -1,6 +1,9 @@
 package cell
 
 import (
+	"math/bits"
+	"unsafe"
+
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
@@ -32,39 +35,39 @@ func runAt(runs []run, n int) run {
 	return runs[i]
 }
 
-// AppendDistances appends a finite figure for each of some cells of a source, the
-// lower the nearer. Sources count the calls to Scan, which need name no cells.
-func (s *Searcher) AppendDistances(dst []float32, source int, cells []uint32) []float32 {
-	s.rotateQuery()
-	x := s.sources[source].index
-	for i, c := range cells {
-		if next := i + 4; next < len(cells) {
-			kernel.Prefetch(x.centre(int(cells[next])))
+// EachRow calls f with the row at each of a set of places in a cell.
+func (x *Index) EachRow(cell int, places []uint32, f func(row uint32)) {
+	for i, word := range places {
+		for ; word != 0; word &= word - 1 {
+			f(x.Row(cell, 32*i+bits.TrailingZeros32(word)))
 		}
-		distance := s.centreDistance(&probe{source: source, centre: x.centre(int(c))})
-		if distance-distance != 0 {
-			distance = overflow
-		}
-		dst = append(dst, distance)
 	}
-	return dst
 }
 
-// Pick adds to the search the rows at some rising places in a cell of a source. It
-// only saves work: accept must still refuse the cell's other rows.
-func (s *Searcher) Pick(source, cell int, places []uint32) {
+// PrefetchCell starts to load what Rows and Pick will need for a cell.
+func (x *Index) PrefetchCell(cell int) { kernel.Prefetch(x.cells[cell:][:1]) }
+
+// Pick adds to the search the rows at a set of n places in a cell of a source. Sources
+// count the calls to Scan, which need name no cells.
+func (s *Searcher) Pick(source, cell int, places []uint32, n int) {
 	x, first := s.sources[source].index, len(s.picked)
+	kernel.Prefetch(unsafe.Slice(x.cells[cell].runs.Load(), 1))
 	s.picked = append(s.picked, places...)
-	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:]})
+	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: n})
+}
+
+// Beat lets the search leave out the rows that are farther than a distance. It must
+// come before any scanning.
+func (s *Searcher) Beat(distance float32) {
+	s.best.ceiling = distance * s.stretch()
+	s.best.limit = s.best.ceiling
 }
 
 // Insist makes the search as careful as one that probes every cell.
 func (s *Searcher) Insist() { s.insisted = true }
 
-// Flush does the scanning that has been put off, and returns the distance of the
-// nearest row that it added to those in the running, or infinity.
-func (s *Searcher) Flush() float32 {
-	s.lately = infinity
+// Flush does the scanning that has been put off.
+func (s *Searcher) Flush() {
 	if s.best.k > 0 {
 		for _, src := range s.sources {
 			src.index.mustBeOpen()
@@ -73,10 +76,14 @@ func (s *Searcher) Flush() float32 {
 		s.scanProbes()
 	}
 	s.picked = s.picked[:0]
-	return s.lately
 }
 
-func (p *probe) sparse() bool { return p.picked != nil && len(p.picked)*sparseShare < p.rows }
+func (p *probe) sparse() bool { return p.picked != nil && p.picks*sparseShare < p.rows }
+
+// includes reports whether a place in the probe's cell is to be searched.
+func (p *probe) includes(place int) bool {
+	return p.picked == nil || place/32 < len(p.picked) && p.picked[place/32]>>(place%32)&1 != 0
+}
 
 // queuePicked sends the rows of a sparse probe straight to their fine codes.
 func (s *Searcher) queuePicked(p *probe) {
@@ -84,8 +91,10 @@ func (s *Searcher) queuePicked(p *probe) {
 		s.rerankWaiting()
 	}
 	p.noise = s.noise(p)
-	for _, place := range p.picked {
-		s.queue(p, int(place), -infinity)
+	for i, word := range p.picked {
+		for ; word != 0; word &= word - 1 {
+			s.queue(p, 32*i+bits.TrailingZeros32(word), -infinity)
+		}
 	}
 }
 
@@ -98,16 +107,9 @@ func (s *Searcher) noise(p *probe) float32 {
 
 // keepPicked rules out the rows not picked, in a batch that begins at first.
 func (p *probe) keepPicked(bounds []float32, first int) {
-	var kept [batchRows]float32
-	n := 0
-	for ; n < len(p.picked) && int(p.picked[n]) < first+len(bounds); n++ {
-		kept[n] = bounds[int(p.picked[n])-first]
-	}
 	for i := range bounds {
-		bounds[i] = infinity
+		if !p.includes(first + i) {
+			bounds[i] = infinity
+		}
 	}
-	for i, place := range p.picked[:n] {
-		bounds[int(place)-first] = kept[i]
-	}
-	p.picked = p.picked[n:]
 }

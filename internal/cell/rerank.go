@@ -49,7 +49,6 @@ func (s *Searcher) rerankWaiting() {
 		}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			s.best.add(c)
-			s.lately = min(s.lately, c.distance/s.stretch())
 		}
 	}
 	s.scanner.waiting = s.scanner.waiting[:0]

@@ -56,9 +56,7 @@ func (s *Searcher) scanProbes() {
 			bounds := sc.bounds[:kernel.WholeLanes(rows)]
 			n := len(bounds) / kernel.Lanes
 			sc.signs.Scan(bounds, blocks[:n], blocks[lookAhead:])
-			if blocks = blocks[n:]; p.picked != nil {
-				p.keepPicked(bounds[:rows], first)
-			}
+			blocks = blocks[n:]
 			s.rerankWaiting()
 			s.sift(p, first, rows)
 		}
@@ -84,6 +82,9 @@ func (s *Searcher) sift(p *probe, first, rows int) {
 	bounds := kernel.PadLanes(sc.bounds[:rows])
 	if s.best.limit == infinity {
 		// With no limit yet every row would pass, so set one from the likeliest.
+		if p.picked != nil {
+			p.keepPicked(bounds, first)
+		}
 		likeliest := s.suspect(p, first, bounds, kernel.Cutoff(bounds, 2*s.best.k, s.best.k))
 		s.rerankWaiting()
 		for _, i := range likeliest {
@@ -101,7 +102,9 @@ func (s *Searcher) sift(p *probe, first, rows int) {
 func (s *Searcher) suspect(p *probe, first int, bounds []float32, limit float32) []uint32 {
 	passed := s.scanner.passed[:kernel.Below(s.scanner.passed[:], bounds, limit)]
 	for _, i := range passed {
-		s.queue(p, first+int(i), bounds[i])
+		if p.includes(first + int(i)) {
+			s.queue(p, first+int(i), bounds[i])
+		}
 	}
 	return passed
 }
@@ -112,7 +115,7 @@ func (s *Searcher) suspectTheRest(p *probe, first, rows int, done []uint32) {
 	for i := range rows {
 		if len(done) > 0 && int(done[0]) == i {
 			done = done[1:]
-		} else {
+		} else if p.includes(first + i) {
 			s.queue(p, first+i, -infinity)
 		}
 	}

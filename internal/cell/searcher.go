@@ -41,14 +41,13 @@ type Searcher struct {
 	rounding float32 // see roundingError
 	work     Work
 
-	probed, cells int     // cells named, out of those that the sources have
-	lately        float32 // the least distance accepted since Flush
+	probed, cells int // cells named, out of those that the sources have
 	insisted      bool
 
 	sources []source
 	rotated []float32 // the query in the coordinates of each source
 	probes  []probe   // not yet scanned
-	picked  []uint32  // the places that they have picked
+	picked  []uint32  // the sets of places that they have picked
 	plan    plan
 	scanner scanner
 	best    shortlist
@@ -73,7 +72,8 @@ type probe struct {
 	centre []float32
 	rows   int // with runs, the cell as it stood when the scan was planned
 	runs   []run
-	picked []uint32 // the places still to search; nil means all
+	picked []uint32 // the set of the places to search; nil means all
+	picks  int      // how many those are
 	noise  float32  // the error that float32 adds to a fine code's, in the same units
 }
 
@@ -87,7 +87,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	clear(s.sources)
 	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.picked = 0, 0, false, s.picked[:0]
-	s.best.reset(k)
+	s.best.reset(k, infinity)
 }
 
 // Scan adds cells of x to the search; name each cell once. Only rows that

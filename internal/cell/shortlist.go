@@ -19,18 +19,19 @@ type candidate struct {
 // shortlist keeps the candidates that may yet be among the k nearest.
 type shortlist struct {
 	k int
-	// limit is a distance within which k candidates surely lie, or infinity.
-	limit      float32
-	uppers     []float32 // a max-heap of the k least upper bounds
-	candidates []candidate
+	// limit is a distance within which k candidates surely lie, or the ceiling,
+	// beyond which none is wanted.
+	limit, ceiling float32
+	uppers         []float32 // a max-heap of the k least upper bounds
+	candidates     []candidate
 }
 
-func (l *shortlist) reset(k int) {
-	l.k, l.limit, l.uppers, l.candidates = k, infinity, l.uppers[:0], l.candidates[:0]
+func (l *shortlist) reset(k int, ceiling float32) {
+	l.k, l.limit, l.ceiling, l.uppers, l.candidates = k, ceiling, ceiling, l.uppers[:0], l.candidates[:0]
 }
 
 func (l *shortlist) wants(c candidate) bool {
-	return c.distance-rankSigmas*c.sigma < l.limit || len(l.uppers) < l.k
+	return c.distance-rankSigmas*c.sigma < l.limit || len(l.uppers) < l.k && l.ceiling == infinity
 }
 
 func (l *shortlist) add(c candidate) {
@@ -46,10 +47,12 @@ func (l *shortlist) add(c candidate) {
 		for i := l.k/2 - 1; i >= 0; i-- {
 			l.sink(i, l.uppers[i])
 		}
-	case upper < l.limit:
+	case upper < l.uppers[0]:
 		l.sink(0, upper)
 	}
-	l.limit = l.uppers[0]
+	if l.limit = l.uppers[0]; l.limit > l.ceiling {
+		l.limit = l.ceiling
+	}
 }
 
 // sink puts x in the heap at position i or below.
@@ -81,7 +84,7 @@ func (l *shortlist) trim() {
 func (l *shortlist) drain() []candidate {
 	l.trim()
 	all := l.candidates
-	l.reset(l.k)
+	l.reset(l.k, l.ceiling)
 	return all
 }
 

@@ -1,48 +1,41 @@
 package filter
 
 import (
-	"math/bits"
+	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 )
 
 const (
-	// ColumnSample is the most ranks that make a Column's bounds. About 0.05% of the
-	// rows then lie between two bounds.
-	ColumnSample = 1<<(15-fineBits) - 1 - len(landmarks)
+	// columnSample is the most ranks that make a Column's bounds, beside the landmarks and
+	// the two extremes. About 0.05% of the rows then lie between two bounds.
+	columnSample = mostBounds - rungs - len(landmarks) - 2
 	// fineBits divide the ranks between two bounds evenly. Without them a search spent
 	// a quarter to a half of its time in Match, on the rows at the ends of a range.
 	fineBits = 4
-	// codesPerGroup makes the widest range a matter of some 200 sets of cells.
-	codesPerGroup = 64
 )
 
 // landmarks are bounds in every Column, so that an open-ended range has one doubtful end.
 var landmarks = [...]Rank{rankNull, rankMissing, leastNumber, mostNumber, mostRank}
 
-// Column is the scalar index of one operand in one region. It has a code for each
-// row, cell by cell, and for each code the set of cells where it occurs.
+// Column is the scalar index of one operand in one region. It has a mark for each
+// row, cell by cell, and for any range of marks a count of rows in each cell.
 // Code 2i+1 is the rank bounds[i], and code 2i any rank between that and the one
 // before. So a common value is known exactly, and no new value needs a new code.
-// A row keeps its code in two bytes, as a mark, with fineBits more.
+// A mark is a row's code in two bytes, with fineBits more.
 //
 // A Column is read without a lock. It grows by a Fork, which no reader has yet.
 type Column struct {
-	bounds []Rank
+	ladder
 	cells  [][]uint16
-	// sets has words for each code, and then for each group of codes. Forks share it.
-	sets  []atomic.Uint64
-	words int
+	counts counts
 }
 
-// NewColumn returns an empty column for ranks like those in sample, and for
-// cells that will have about these sizes.
-func NewColumn(sample []Rank, sizes []int) *Column {
-	sample = slices.Concat(sample, landmarks[:])
-	slices.Sort(sample)
-	c := &Column{bounds: slices.Clone(slices.Compact(sample)), words: (len(sizes) + 63) / 64}
-	c.sets = make([]atomic.Uint64, (c.codes()+c.codes()/codesPerGroup+1)*c.words)
-	room, total := func(size int) int { return size + size/16 + 8 }, 0
+// NewColumn returns an empty column for ranks like these, and for cells that will
+// have about these sizes.
+func NewColumn(ranks []Rank, sizes []int) *Column {
+	c := &Column{ladder: newLadder(boundsOf(ranks))}
+	c.counts = newCounts(c.codes()<<fineBits, len(sizes))
+	room, total := func(size int) int { return (size + size/32 + 32) &^ 31 }, 0
 	for _, size := range sizes {
 		total += room(size)
 	}
@@ -53,38 +46,49 @@ func NewColumn(sample []Rank, sizes []int) *Column {
 	return c
 }
 
+// boundsOf samples ranks. A common value is repeated, which gives it a group to itself.
+// The least and the greatest number are always bounds, since fine bits that reached
+// to infinity would tell nothing.
+func boundsOf(ranks []Rank) []Rank {
+	least, most := mostNumber, leastNumber
+	for _, rank := range ranks {
+		if leastNumber <= rank && rank <= mostNumber {
+			least, most = min(least, rank), max(most, rank)
+		}
+	}
+	n := min(len(ranks)/4, columnSample)
+	bounds := make([]Rank, n, n+len(landmarks)+2)
+	random := rand.NewPCG(0, 0) // since a fixed stride could keep in step with the values
+	for i := range bounds {
+		bounds[i] = ranks[i*len(ranks)/n+int(random.Uint64()%uint64(len(ranks)/n))]
+	}
+	bounds = append(append(bounds, landmarks[:]...), least, most)
+	slices.Sort(bounds)
+	return bounds
+}
+
 // Fork returns a column that can be added to while c is read. Only the latest
 // fork may be added to or forked.
 func (c *Column) Fork() *Column {
 	fork := *c
-	fork.cells = slices.Clone(c.cells)
+	fork.cells, fork.counts = slices.Clone(c.cells), c.counts.fork()
 	return &fork
 }
 
 // Rows returns how many rows a cell has.
 func (c *Column) Rows(cell int) int { return len(c.cells[cell]) }
 
-// Add appends a row to a cell.
+// Add appends a row to a cell. A column is smallest if rows are added cell by cell.
 func (c *Column) Add(cell int, rank Rank) {
-	mark := c.mark(rank)
-	code := int(mark >> fineBits)
-	c.cells[cell] = append(c.cells[cell], uint16(mark))
-	for _, set := range [...]int{code, c.codes() + code/codesPerGroup} {
-		if word, bit := &c.sets[set*c.words+cell/64], uint64(1)<<(cell%64); word.Load()&bit == 0 {
-			word.Or(bit)
-		}
-	}
+	mark := uint16(c.mark(rank))
+	c.cells[cell] = append(c.cells[cell], mark)
+	c.counts.add(mark, cell)
 }
 
 func (c *Column) codes() int { return 2*len(c.bounds) + 1 }
 
-// code searches without branches, which it could not predict.
 func (c *Column) code(rank Rank) int {
-	i := 0
-	for n := len(c.bounds); n > 0; n /= 2 {
-		_, less := bits.Sub64(uint64(c.bounds[i+(n-1)/2]), uint64(rank), 0)
-		i += (n + 1) / 2 & -int(less)
-	}
+	i := c.below(rank)
 	if c.bounds[i] == rank {
 		return 2*i + 1
 	}
@@ -101,34 +105,28 @@ func (c *Column) mark(rank Rank) Rank {
 	return mark
 }
 
-// appendMarks appends the marks that may belong to some ranks, or those that must.
-func (c *Column) appendMarks(marks, ranks spans, must bool) spans {
-	exact := func(mark Rank) bool { return mark>>fineBits%2 == 1 }
+// appendMarks appends the marks that may belong to some ranks.
+func (c *Column) appendMarks(marks, ranks spans) spans {
 	for _, s := range ranks {
-		low, end := c.mark(s.low), c.mark(s.high)+1
-		if must && !exact(low) {
-			low++
-		}
-		if must && !exact(end-1) {
-			end--
-		}
-		if low < end {
-			marks = append(marks, span{low, end - 1})
-		}
+		marks = append(marks, span{c.mark(s.low), c.mark(s.high)})
 	}
 	return marks
 }
 
-// include adds to set the cells that have any code from low to high.
-func (c *Column) include(set []uint64, low, high int) {
-	for code := low; code <= high; {
-		from, step := code, 1
-		if code%codesPerGroup == 0 && (code+codesPerGroup-1 <= high || high == c.codes()-1) {
-			from, step = c.codes()+code/codesPerGroup, codesPerGroup
+// certain leaves of such marks those that must belong to the ranks.
+func certain(marks spans) spans {
+	exact := func(mark Rank) bool { return mark>>fineBits%2 == 1 }
+	kept := marks[:0]
+	for _, s := range marks {
+		if !exact(s.low) {
+			s.low++
 		}
-		for i := range set {
-			set[i] |= c.sets[from*c.words+i].Load()
+		if !exact(s.high) {
+			s.high--
 		}
-		code += step
+		if s.low <= s.high {
+			kept = append(kept, s)
+		}
 	}
+	return kept
 }

@@ -36,7 +36,7 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (und
 	}
 	var f Sifter
 	f.Reset(sieve, columns)
-	candidates := f.AppendCells(nil, cells)
+	candidates := slices.Clone(f.Counts(cells))
 	for cell := range cells {
 		match := func(place int) bool {
 			return e.Match(schema.Key{Int: int64(place*cells + cell)}, rows[place*cells+cell])
@@ -47,11 +47,18 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (und
 			if !match(place) {
 				continue
 			}
-			if want = append(want, uint32(place)); !sieve.Admits(ranks, place*cells+cell) || !slices.Contains(candidates, uint32(cell)) {
+			if want = append(want, uint32(place)); !sieve.Admits(ranks, place*cells+cell) || candidates[cell] == 0 {
 				t.Fatalf("%s: row %d passes, but it or its cell is ruled out", source, place*cells+cell)
 			}
 		}
-		if got := f.Sift(nil, cell, size, func(place int) bool { undecided++; return match(place) }); !slices.Equal(got, want) {
+		places, passing := f.Sift(cell, size, func(place int) bool { undecided++; return match(place) })
+		var got []uint32
+		for place := range uint32(32 * len(places)) {
+			if places[place/32]>>(place%32)&1 != 0 {
+				got = append(got, place)
+			}
+		}
+		if !slices.Equal(got, want) || passing != len(want) {
 			t.Fatalf("%s, with %d sampled: cell %d gives %v, want %v", source, sampled, cell, got, want)
 		}
 	}
@@ -73,7 +80,7 @@ func TestASieveAgreesWithMatchOnEveryKindOfCondition(t *testing.T) {
 		}
 	}
 	for i := range 20_000 {
-		sifted(t, draw(i%6), rows, 1+r.IntN(3), r.IntN(4))
+		sifted(t, draw(i%6), rows, 1+r.IntN(3), r.IntN(len(rows)+1))
 	}
 }
 
@@ -89,7 +96,7 @@ func TestASieveDecidesNearlyEveryRow(t *testing.T) {
 		"id % 100 not in [1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27]",
 		`title == "seller7"`, `title not in ["seller1", "seller2"]`, "region != 4 and (sold or price < -1)",
 	} {
-		if undecided := sifted(t, source, many, 70, ColumnSample); undecided > len(many)/400 { // an end beyond the whole sample leaves the most
+		if undecided := sifted(t, source, many, 70, 4*columnSample); undecided > len(many)/400 { // an end beyond the whole sample leaves the most
 			t.Errorf("%s leaves %d rows undecided", source, undecided)
 		}
 	}

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -18,7 +19,9 @@ type Sifter struct {
 	rules   [maxTests]rule // by test; made when a cell needs them
 	// These are stacks, of the results of the meshes being worked out.
 	verdicts []uint32
-	sets     []uint64
+	counts   []byte
+
+	sums []uint64
 }
 
 // Reset gives f a sieve and a column for each of its tests. A test whose column is
@@ -40,42 +43,74 @@ func (f *Sifter) column(m *mesh) *Column {
 	return f.columns[m.test.place]
 }
 
-// AppendCells appends those of a region's n cells in which a row may pass.
-func (f *Sifter) AppendCells(dst []uint32, n int) []uint32 {
-	f.sets = f.sets[:0]
-	f.pushCells(&f.sieve.root, (n+63)/64)
-	for i, word := range f.sets {
-		for ; word != 0 && 64*i+bits.TrailingZeros64(word) < n; word &= word - 1 {
-			dst = append(dst, uint32(64*i+bits.TrailingZeros64(word)))
+// PrefetchCounts starts to load what Counts will need.
+func (f *Sifter) PrefetchCounts() {
+	for i, c := range f.columns {
+		if c == nil {
+			continue
+		}
+		if r := f.rule(f.sieve.Tests[i], c); len(r.may) > 0 {
+			c.counts.prefetch(int(r.may[0].low), int(r.may[0].high))
 		}
 	}
-	return dst
 }
 
-func (f *Sifter) pushCells(m *mesh, words int) {
-	top := len(f.sets)
+// Counts returns, for each of a region's n cells, about how many rows may pass, up to
+// 255. A count is zero only if none does. They are valid until the next call.
+func (f *Sifter) Counts(n int) []byte {
+	f.counts = f.counts[:0]
+	f.pushCounts(&f.sieve.root, (n+7)/8)
+	return f.counts[:n]
+}
+
+func (f *Sifter) pushCounts(m *mesh, words int) {
+	top := len(f.counts)
 	if len(m.args) > 0 {
-		f.pushCells(&m.args[0], words)
+		f.pushCounts(&m.args[0], words)
 		for i := 1; i < len(m.args); i++ {
-			f.pushCells(&m.args[i], words)
-			f.sets = fold(m.op, f.sets, top)
+			f.pushCounts(&m.args[i], words)
+			f.counts = foldCounts(m.op, f.counts, top)
 		}
 		return
 	}
-	f.sets = slices.Grow(f.sets, words)[:top+words]
-	c := f.column(m)
-	if c == nil {
-		fill(f.sets[top:], ^uint64(0))
-		return
+	f.sums = slices.Grow(f.sums[:0], words)[:words]
+	if c := f.column(m); c == nil {
+		fill(f.sums, ^uint64(0))
+	} else {
+		clear(f.sums)
+		for _, s := range f.rule(m.test, c).may {
+			c.counts.addRange(f.sums, int(s.low), int(s.high))
+		}
 	}
-	clear(f.sets[top:])
-	for _, s := range m.test.may {
-		c.include(f.sets[top:], c.code(s.low), c.code(s.high))
+	for _, word := range f.sums {
+		f.counts = binary.LittleEndian.AppendUint64(f.counts, word)
 	}
 }
 
-// Prefetch starts to load what Sift will need for a cell.
-func (f *Sifter) Prefetch(cell int) {
+// foldCounts is fold for counts. Those of an and are as if its tests were independent.
+func foldCounts(op op, stack []byte, top int) []byte {
+	end := (top + len(stack)) / 2
+	for i, b := range stack[end:] {
+		if a := uint(stack[top+i]); op == opAnd {
+			stack[top+i] = byte((a*uint(b) + mostCount - 1) / mostCount)
+		} else {
+			stack[top+i] = byte(min(a+uint(b), mostCount))
+		}
+	}
+	return stack[:end]
+}
+
+// PrefetchCell starts to load what PrefetchMarks will need.
+func (f *Sifter) PrefetchCell(cell int) {
+	for _, c := range f.columns {
+		if c != nil {
+			kernel.Prefetch(c.cells[cell:][:1])
+		}
+	}
+}
+
+// PrefetchMarks starts to load what Sift will need for a cell.
+func (f *Sifter) PrefetchMarks(cell int) {
 	for _, c := range f.columns {
 		if c != nil && c.Rows(cell) > 0 {
 			kernel.Prefetch(c.cells[cell])
@@ -83,9 +118,10 @@ func (f *Sifter) Prefetch(cell int) {
 	}
 }
 
-// Sift appends the places of the rows that pass, among the first rows of a cell
-// and as far as the columns reach. It asks match about those that it cannot decide.
-func (f *Sifter) Sift(dst []uint32, cell, rows int, match func(place int) bool) []uint32 {
+// Sift returns the set of the places of the rows that pass, among the first rows of a
+// cell and as far as the columns reach, and how many those are. It asks match about
+// those that it cannot decide. The set is valid until the next call.
+func (f *Sifter) Sift(cell, rows int, match func(place int) bool) (places []uint32, passing int) {
 	for _, c := range f.columns {
 		if c != nil {
 			rows = min(rows, c.Rows(cell))
@@ -94,20 +130,19 @@ func (f *Sifter) Sift(dst []uint32, cell, rows int, match func(place int) bool) 
 	words := (rows + 31) / 32
 	f.verdicts = f.verdicts[:0]
 	f.pushVerdicts(&f.sieve.root, cell, rows)
-	for i, may := range f.verdicts[:words] {
-		if left := rows - 32*i; left < 32 {
-			may &= 1<<left - 1
-		}
-		for doubts := may &^ f.verdicts[words+i]; doubts != 0; doubts &= doubts - 1 {
+	places, sure := f.verdicts[:words], f.verdicts[words:]
+	if rows%32 != 0 {
+		places[rows/32] &= 1<<(rows%32) - 1
+	}
+	for i := range places {
+		for doubts := places[i] &^ sure[i]; doubts != 0; doubts &= doubts - 1 {
 			if bit := bits.TrailingZeros32(doubts); !match(32*i + bit) {
-				may &^= 1 << bit
+				places[i] &^= 1 << bit
 			}
 		}
-		for ; may != 0; may &= may - 1 {
-			dst = append(dst, uint32(32*i+bits.TrailingZeros32(may)))
-		}
+		passing += bits.OnesCount32(places[i])
 	}
-	return dst
+	return places, passing
 }
 
 // pushVerdicts pushes the set of the rows that may pass, and then of those that must.
@@ -132,7 +167,7 @@ func (f *Sifter) pushVerdicts(m *mesh, cell, rows int) {
 }
 
 // fold combines the two sets that lie on a stack from top on.
-func fold[W uint32 | uint64](op op, stack []W, top int) []W {
+func fold(op op, stack []uint32, top int) []uint32 {
 	end := (top + len(stack)) / 2
 	for i, word := range stack[end:] {
 		if op == opAnd {
@@ -156,7 +191,11 @@ func (f *Sifter) rule(t *Test, c *Column) *rule {
 	if r.made {
 		return r
 	}
-	r.made, r.may, r.sure = true, c.appendMarks(r.may[:0], t.may, false), c.appendMarks(r.sure[:0], t.sure, true)
+	if r.made, r.may = true, c.appendMarks(r.may[:0], t.may); slices.Equal(t.may, t.sure) {
+		r.sure = certain(append(r.sure[:0], r.may...))
+	} else {
+		r.sure = certain(c.appendMarks(r.sure[:0], t.sure))
+	}
 	if len(r.may) > fewSpans {
 		r.codes = slices.Grow(r.codes[:0], c.codes())[:c.codes()]
 		clear(r.codes)

@@ -6,10 +6,11 @@ import (
 )
 
 type metrics struct {
-	calls, hedges, reasks, widenings, restarts, duplicates prometheus.Counter
-	located, unlocated, keyedToQuery, keyedToGateways      prometheus.Counter
-	effort, recall                                         prometheus.Gauge
-	snapshotAge                                            prometheus.Histogram
+	calls, hedges, reasks, restarts, duplicates       prometheus.Counter
+	widenings, surveys                                prometheus.Counter
+	located, unlocated, keyedToQuery, keyedToGateways prometheus.Counter
+	effort, recall                                    prometheus.Gauge
+	snapshotAge                                       prometheus.Histogram
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -31,6 +32,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		hedges:     counter("tidewater_read_hedges_total", "Calls repeated to other replicas because the first was slow or failed."),
 		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),
 		widenings:  counter("tidewater_read_widenings_total", "Filtered searches widened because too few rows passed."),
+		surveys:    counter("tidewater_read_surveys_total", "Rounds in which a filtered search asked which cells have rows that pass."),
 		restarts:   counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
 		duplicates: counter("tidewater_merge_duplicates_total", "Rows that a merge found twice. Anything but zero is a bug."),
 		effort:     auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_search_effort", Help: "Cells probed by a search like the last one sampled."}),

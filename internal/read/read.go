@@ -21,6 +21,7 @@ const (
 	Exact               // the same, from every row's original vector
 	Scan                // the Limit rows with the lowest keys
 	Count               // how many rows there are
+	Survey              // about how many rows pass in each sealed cell
 )
 
 // MaxLimit is the most rows that a client may ask for, as in Milvus.
@@ -46,11 +47,7 @@ type Request struct {
 	Vector []float32
 	Limit  int
 	Filter *filter.Expr
-	// Quota lets a filtered Nearest stop once the cells that it has searched, the
-	// nearest first, have so much Yield.Worth. Zero means no limit.
-	Quota float32
-	// Rival lets it stop sooner still, when it has long found no row both nearer than
-	// this and among its best.
+	// Rival lets a filtered Nearest leave out the rows that are farther.
 	Rival Bound
 	// Floor leaves the nearest rows out of an Exact.
 	Floor Bound
@@ -83,11 +80,12 @@ func Compare(a, b Hit) int {
 	return a.Key.Compare(b.Key)
 }
 
-// Result is an answer: a Count, or Hits in the order of Compare.
+// Result is an answer: a Count, Regions, or Hits in the order of Compare.
 type Result struct {
-	Hits  []Hit
-	Count int64
-	Yield Yield // of the cells that a filtered Nearest searched
+	Hits    []Hit
+	Count   int64
+	Yield   Yield      // of the cells that were sifted
+	Regions []Surveyed // of a Survey, but for those in which no row passes
 }
 
 // Size returns about how much memory a takes, which is more than its encoding does.
@@ -95,6 +93,9 @@ func (a *Result) Size() (size int64) {
 	for i := range a.Hits {
 		hit := &a.Hits[i]
 		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs))
+	}
+	for _, region := range a.Regions {
+		size += int64(len(region.Counts))
 	}
 	return size
 }
@@ -109,7 +110,6 @@ func (q *Request) Encode(w *codec.Writer) {
 	schema.EncodeKeys(w, q.Exclude)
 	w.Bool(q.WantAttrs)
 	w.Bool(q.WantVector)
-	w.Float32(q.Quota)
 	w.Bool(q.Floor.Set)
 	w.Float32(q.Floor.Distance)
 	w.Bool(q.Rival.Set)
@@ -121,14 +121,14 @@ func (q *Request) Decode(r *codec.Reader) {
 	*q = Request{
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
-		Quota: r.Float32(), Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()},
+		Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()},
 	}
 	most := MaxLimit
 	if q.Mode == Scan {
 		most = MaxScan
 	}
-	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most || !(q.Quota >= 0) {
-		r.Fail("mode, metric, limit or quota out of range")
+	if q.Mode > Survey || q.Mode == Survey && q.Filter == nil || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most {
+		r.Fail("mode, metric or limit out of range")
 	}
 }
 
@@ -136,8 +136,10 @@ func (q *Request) Decode(r *codec.Reader) {
 func (a *Result) Encode(w *codec.Writer) {
 	w.Int(a.Count)
 	w.Uint(uint64(a.Yield.Cells))
+	w.Uint(uint64(a.Yield.Occupied))
 	w.Float32(a.Yield.Shares)
 	w.Float32(a.Yield.Worth)
+	encodeSurveyed(w, a.Regions)
 	w.Count(len(a.Hits))
 	for i := range a.Hits {
 		hit := &a.Hits[i]
@@ -150,7 +152,8 @@ func (a *Result) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (a *Result) Decode(r *codec.Reader) {
-	a.Count, a.Yield = r.Int(), Yield{int(r.Uint()), r.Float32(), r.Float32()}
+	a.Count, a.Yield = r.Int(), Yield{int(r.Uint()), int(r.Uint()), r.Float32(), r.Float32()}
+	a.Regions = decodeSurveyed(r)
 	a.Hits = make([]Hit, r.Count(8))
 	for i := range a.Hits {
 		hit := &a.Hits[i]

@@ -42,13 +42,14 @@ type descent struct {
 	byProduct bool      // scores are distances less |c|²
 	scale     float32   // by which the query was multiplied, if byProduct
 
-	regions []float32 // each region's score, or infinity once it is opened
-	blocks  []*byte   // of the opened regions
-	firsts  []Probe   // the first cell in each of blocks
-	bounds  []float32 // on the score of each cell in blocks, or infinity once it is reranked
-	found   []Probe   // the cells reranked
-	scores  []float32 // theirs, in whole lanes
-	tied    []Probe   // see homes
+	regions    []float32 // each region's score, or infinity once it is opened
+	blocks     []*byte   // of the opened regions
+	firsts     []Probe   // the first cell in each of blocks
+	bounds     []float32 // on the score of each cell in blocks, or infinity once it is reranked
+	found      []Probe   // the cells reranked
+	scores     []float32 // theirs, in whole lanes
+	tied       []Probe   // see homes
+	scarcities []float32 // of the cells in blocks, in a weighted Walk
 
 	from          offset
 	signs         vector.SignScanner
@@ -186,8 +187,11 @@ func (d *descent) scoreRegions() {
 
 // open scans the n best regions not yet opened.
 func (d *descent) open(n int) {
-	t, width := d.table, len(d.query)
-	chosen, block := d.below(d.regions, kernel.Cutoff(d.regions, n, n/16)), len(d.blocks)
+	d.scan(d.below(d.regions, kernel.Cutoff(d.regions, n, n/16)))
+}
+
+func (d *descent) scan(chosen []uint32) {
+	t, width, block := d.table, len(d.query), len(d.blocks)
 	if len(chosen) == 0 {
 		return
 	}

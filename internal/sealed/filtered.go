@@ -1,42 +1,32 @@
 package sealed
 
 import (
+	"bytes"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 const (
-	// firstRing is how many cells are searched before any is judged by the others.
-	firstRing = 32
-	// ringGrowth keeps a ring from overshooting where the cells grow richer.
-	ringGrowth = 1
-	// patience is how many times as far as its last gain a search goes before giving up.
-	patience = 3
 	// flushCells keeps what sifting has loaded in the cache until it is scanned.
-	flushCells = 128
-	// siftAhead is how many cells the prefetches run ahead.
-	siftAhead = 2
+	flushCells = 256
+	// siftAhead is how many cells the prefetches of marks run ahead.
+	siftAhead = 3
 	// A quick Reader sifts, and matches row by row, about 3 ms worth.
-	quickSifts   = 1 << 13
+	quickSifts   = 1 << 12
 	quickMatches = 1 << 15
 )
 
-// walk is the working memory of a filtered search, which goes outward from the query
-// through the cells where a row may pass, until it has seen enough rows that do.
-type walk struct {
-	stops     []stop
-	distances []float32 // of the stops; infinite once visited
-	ring      []uint32  // of the stops
-	cells     []uint32
-	places    []uint32
-	indexes   []*filter.Column
+// sifting is the working memory of a read that uses the scalar indexes.
+type sifting struct {
+	stops    []stop
+	cells    []uint32
+	indexes  []*filter.Column
+	counts   []byte // of surveyed
+	surveyed []read.Surveyed
 
-	gained  float32 // the worth at which a row last came into the running
 	yield   read.Yield
 	matches int
 	coded   int // rows added to scalar indexes
@@ -45,124 +35,141 @@ type walk struct {
 // stop is a cell of one of Reader.scanned.
 type stop struct{ source, cell uint32 }
 
-// filtered searches the nearest of the cells that the read names, for its Quota.
-func (r *Reader) filtered(ctx context.Context) error {
-	if err := r.plan(ctx); err != nil {
+// survey counts the rows that may pass in each cell.
+func (r *Reader) survey() error {
+	if err := r.index(); err != nil {
 		return err
 	}
-	w, quota := &r.walk, r.q.Quota
-	if quota == 0 {
-		quota = float32(math.Inf(1))
-		r.searcher.Insist()
-	}
-	w.gained = 0
-	w.distances = kernel.PadLanes(w.distances)
-	for goal := quota; w.yield.Cells < len(w.stops) && w.yield.Worth < goal; goal = r.goal(quota) {
-		// The next ring should reach the goal, if its cells are like those so far.
-		size := firstRing
-		if w.yield.Cells > 0 {
-			size = max(int(min((goal-w.yield.Worth)/w.yield.Worth, ringGrowth)*float32(w.yield.Cells)), firstRing)
+	w := &r.sifting
+	w.counts = w.counts[:0]
+	for i, s := range r.sources[:r.asked] {
+		if i+1 < r.asked {
+			r.sources[i+1].sifter.PrefetchCounts()
 		}
-		w.ring = slices.Grow(w.ring[:0], len(w.distances))
-		w.ring = w.ring[:kernel.Below(w.ring, w.distances, kernel.Cutoff(w.distances, size, size/8))]
-		for ring := range slices.Chunk(w.ring, flushCells) {
-			if err := r.visit(ctx, ring); err != nil {
-				return err
-			}
+		if counts := s.sifter.Counts(s.codes.Cells()); bytes.Count(counts, []byte{0}) < len(counts) {
+			w.counts = append(w.counts, counts...)
+			w.surveyed = append(w.surveyed, read.Surveyed{ID: uint32(s.id), Counts: w.counts[len(w.counts)-len(counts):]})
+		}
+	}
+	return nil
+}
+
+// filtered searches the rows that pass, in the cells that the read names.
+func (r *Reader) filtered(ctx context.Context) error {
+	if err := r.index(); err != nil {
+		return err
+	}
+	if r.q.Rival.Set {
+		r.searcher.Beat(r.q.Rival.Distance)
+	}
+	r.sifting.stops = r.sifting.stops[:0]
+	for _, s := range r.sources[:r.asked] {
+		if err := r.plan(ctx, s); err != nil {
+			return err
+		}
+	}
+	if !r.Patient && len(r.sifting.stops) > quickSifts {
+		return ErrSlow
+	}
+	for stops := range slices.Chunk(r.sifting.stops, flushCells) {
+		if err := r.visit(ctx, stops); err != nil {
+			return err
 		}
 	}
 	return r.collect()
 }
 
-// goal returns the worth at which to stop. A search with a Rival gives up early if
-// the cells that it has lately searched gave it nothing.
-func (r *Reader) goal(quota float32) float32 {
-	if r.q.Rival.Set {
-		return min(quota, max(quota*read.LeastOfQuota, r.walk.gained*patience))
+// plan adds a source's cells to the stops.
+func (r *Reader) plan(ctx context.Context, s *source) (err error) {
+	w := &r.sifting
+	var cells []uint32
+	if len(s.cells) == 0 {
+		r.searcher.Insist()
+		cells, _ = r.candidates(s)
+	} else if cells, err = r.cellsOf(s); err != nil {
+		return err
 	}
-	return quota
-}
-
-// plan lists the stops.
-func (r *Reader) plan(ctx context.Context) error {
-	w, sieve, now := &r.walk, r.q.Filter.Sieve(), seconds()
-	w.stops, w.distances = w.stops[:0], w.distances[:0]
-	for _, s := range r.sources[:r.asked] {
-		if s.region.metric != r.q.Metric { // so its codes are of no use
-			if err := r.scan(ctx, s); err != nil {
-				return err
-			}
-			continue
-		}
-		cells, err := r.candidates(s, sieve, now)
-		if err != nil {
+	if s.region.metric != r.q.Metric { // so its codes are of no use
+		if err := r.narrow(s, cells); err != nil {
 			return err
 		}
-		if len(cells) == 0 {
-			continue
-		}
-		r.searcher.Scan(s.codes.Index, nil, s.accept)
-		w.distances = r.searcher.AppendDistances(w.distances, len(r.scanned), cells)
-		for _, cell := range cells {
-			w.stops = append(w.stops, stop{uint32(len(r.scanned)), cell})
-		}
-		r.scanned = append(r.scanned, s)
+		return r.scan(ctx, s)
 	}
+	for _, cell := range cells {
+		s.codes.PrefetchCell(int(cell))
+		s.sifter.PrefetchCell(int(cell))
+		w.stops = append(w.stops, stop{uint32(len(r.scanned)), cell})
+	}
+	r.searcher.Scan(s.codes.Index, nil, s.shows)
+	r.scanned = append(r.scanned, s)
+	s.region.probes.Add(uint64(len(cells)))
 	return nil
 }
 
-// candidates readies a source for sifting, and returns the cells that the read
-// names, or if it names none, those that the scalar indexes do.
-func (r *Reader) candidates(s *source, sieve *filter.Sieve, now int64) ([]uint32, error) {
-	w := &r.walk
-	s.codes = s.region.pinCodes()
-	defer func() { clear(w.indexes) }()
-	w.indexes = w.indexes[:0]
-	for _, test := range sieve.Tests {
-		column, err := r.column(s, test, now)
-		if err != nil {
-			return nil, err
+// candidates returns the cells that the scalar indexes name, valid until the next
+// call, and about how many of their rows may pass.
+func (r *Reader) candidates(s *source) (cells []uint32, rows int) {
+	w := &r.sifting
+	w.cells = w.cells[:0]
+	for cell, count := range s.sifter.Counts(s.codes.Cells()) {
+		if count > 0 {
+			w.cells, rows = append(w.cells, uint32(cell)), rows+int(count)
 		}
-		w.indexes = append(w.indexes, column)
 	}
-	if s.sifter.Reset(sieve, w.indexes); len(s.cells) > 0 {
-		return r.cellsOf(s)
-	}
-	w.cells = s.sifter.AppendCells(w.cells[:0], s.codes.Cells())
-	return w.cells, nil
+	return w.cells, rows
 }
 
 // visit searches the rows that pass at some stops.
-func (r *Reader) visit(ctx context.Context, ring []uint32) error {
-	w := &r.walk
-	for i, at := range ring {
-		if i+siftAhead < len(ring) {
-			next := w.stops[ring[i+siftAhead]]
-			r.scanned[next.source].sifter.Prefetch(int(next.cell))
+func (r *Reader) visit(ctx context.Context, stops []stop) error {
+	w := &r.sifting
+	for i := -siftAhead; i < len(stops); i++ {
+		if i+siftAhead < len(stops) {
+			next := stops[i+siftAhead]
+			r.scanned[next.source].sifter.PrefetchMarks(int(next.cell))
 		}
-		r.sift(w.stops[at])
-		w.distances[at] = float32(math.Inf(1))
+		if i < 0 {
+			continue
+		}
+		source, cell := int(stops[i].source), int(stops[i].cell)
+		if places, passing := r.sift(r.scanned[source], cell); passing > 0 {
+			r.searcher.Pick(source, cell, places, passing)
+		}
 	}
-	if r.searcher.Flush() < r.q.Rival.Distance {
-		w.gained = w.yield.Worth
-	}
-	if r.Patient {
+	if r.searcher.Flush(); r.Patient {
 		r.pacer.pause()
-	} else if w.yield.Cells > quickSifts || w.matches > quickMatches {
+	} else if w.matches > quickMatches {
 		return ErrSlow
 	}
 	return ctx.Err()
 }
 
-func (r *Reader) sift(at stop) {
-	w, s, cell := &r.walk, r.scanned[at.source], int(at.cell)
+// sift returns the set of the places in a cell whose rows pass, and how many they are.
+func (r *Reader) sift(s *source, cell int) (places []uint32, passing int) {
 	rows := s.codes.Rows(cell)
-	w.places = s.sifter.Sift(w.places[:0], cell, rows, func(place int) bool {
-		w.matches++
-		return s.accept(s.codes.Row(cell, place))
+	places, passing = s.sifter.Sift(cell, rows, func(place int) bool {
+		r.sifting.matches++
+		row := s.codes.Row(cell, place)
+		return s.shows(row) && r.passes(s, row)
 	})
-	if w.yield.Count(len(w.places), rows); len(w.places) > 0 {
-		r.searcher.Pick(int(at.source), cell, w.places)
-		s.region.probes.Add(1)
+	r.sifting.yield.Count(passing, rows)
+	return places, passing
+}
+
+// narrow hides the rows of a source but for those in some cells that pass.
+func (r *Reader) narrow(s *source, cells []uint32) error {
+	if !r.Patient {
+		return ErrSlow
 	}
+	kept := make(bitmap, len(s.visible))
+	for _, cell := range cells {
+		places, _ := r.sift(s, int(cell))
+		s.codes.EachRow(int(cell), places, func(row uint32) {
+			if s.visible.has(row) {
+				kept.add(row)
+			}
+		})
+		r.step()
+	}
+	s.visible, s.private = kept, true
+	return nil
 }

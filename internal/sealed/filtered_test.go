@@ -38,20 +38,29 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 
 	compare := func(snapshot *Snapshot, source string) {
 		e, err := filter.Parse(source, def, nil)
-		var keys [2][]int64
-		for i, mode := range []read.Mode{read.Nearest, read.Exact} {
-			m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Mode: mode, Vector: data.Query(1), Limit: 10, Filter: e}}
-			result, readErr := (&Reader{Patient: true}).Read(t.Context(), snapshot, m)
-			if err != nil || readErr != nil {
-				t.Error(err, readErr)
+		if err != nil {
+			t.Error(err)
+		}
+		ask := func(mode read.Mode, limit int) (keys []int64, count int64) {
+			m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Mode: mode, Vector: data.Query(1), Limit: limit, Filter: e}}
+			result, err := (&Reader{Patient: true}).Read(t.Context(), snapshot, m)
+			if err != nil {
+				t.Error(err)
 			}
 			for _, hit := range result.Hits {
-				keys[i] = append(keys[i], hit.Key.Int)
+				keys = append(keys, hit.Key.Int)
 			}
-			slices.Sort(keys[i])
+			slices.Sort(keys)
+			return keys, result.Count
 		}
-		if !slices.Equal(keys[0], keys[1]) {
-			t.Errorf("%s finds %v, want %v", source, keys[0], keys[1])
+		want, _ := ask(read.Exact, 10)
+		if got, _ := ask(read.Nearest, 10); !slices.Equal(got, want) {
+			t.Errorf("%s finds %v, want %v", source, got, want)
+		}
+		want, _ = ask(read.Exact, read.MaxLimit)
+		got, _ := ask(read.Scan, read.MaxLimit)
+		if _, count := ask(read.Count, 0); !slices.Equal(got, want) || int(count) != len(want) {
+			t.Errorf("%s lists %d rows and counts %d, want %d", source, len(got), count, len(want))
 		}
 	}
 	snapshots := []*Snapshot{shelf.Snapshot(regions, &v)}

@@ -33,7 +33,7 @@ func (r *Reader) nearest(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.searcher.Scan(s.codes.Index, cells, s.accept)
+		r.searcher.Scan(s.codes.Index, cells, s.shows)
 		r.scanned = append(r.scanned, s)
 		s.region.probes.Add(uint64(len(cells)))
 		if pending += len(cells); pending > sliceCells {
@@ -53,7 +53,9 @@ func (r *Reader) collect() error {
 		r.scanned[hit.Source].columns.prefetch(hit.Row)
 	}
 	for _, hit := range hits {
-		r.offer(r.scanned[hit.Source], hit.Row, hit.Distance)
+		if s := r.scanned[hit.Source]; r.passes(s, hit.Row) { // whatever its marks said
+			r.offer(s, hit.Row, hit.Distance)
+		}
 	}
 	return err
 }

@@ -48,7 +48,7 @@ type Reader struct {
 	original cell.ReadOriginal
 	cells    []uint32 // 0, 1, 2 and so on
 	named    bitmap   // of cells
-	walk     walk
+	sifting  sifting
 	places   []place
 	rows     []uint32
 	floats   []float32
@@ -61,7 +61,7 @@ type source struct {
 	codes   *codes   // pinned, if the read has needed them
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
-	accept  func(row uint32) bool
+	shows   func(row uint32) bool
 	sifter  filter.Sifter
 }
 
@@ -70,7 +70,7 @@ type source struct {
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
 	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
-	r.walk.yield, r.walk.matches, r.walk.coded = read.Yield{}, 0, 0
+	r.sifting.yield, r.sifting.matches, r.sifting.coded, r.sifting.surveyed = read.Yield{}, 0, 0, r.sifting.surveyed[:0]
 	r.top.Reset(max(q.Limit, 1))
 	if r.Patient {
 		r.pacer = r.shelf.host.newPacer()
@@ -84,7 +84,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	switch {
 	case r.ranked() && len(q.Vector) != r.shelf.schema.Dim:
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
-	case q.Mode != read.Count && q.Limit == 0:
+	case q.Mode != read.Count && q.Mode != read.Survey && q.Limit == 0:
 		return read.Result{}, nil
 	case !r.Patient && len(q.Exclude) > quickKeys:
 		return read.Result{}, ErrSlow
@@ -96,7 +96,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	if err := r.fillVectors(hits); err != nil {
 		return read.Result{}, err
 	}
-	return read.Result{Hits: hits, Count: r.count, Yield: r.walk.yield}, nil
+	return read.Result{Hits: hits, Count: r.count, Yield: r.sifting.yield, Regions: r.sifting.surveyed}, nil
 }
 
 // Fetches returns how many times the last Read went to the local disk.
@@ -116,7 +116,7 @@ func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 		}
 		if r.asked == len(r.sources) {
 			s := &source{}
-			s.accept = func(row uint32) bool { return s.visible.has(row) && r.passes(s, row) }
+			s.shows = func(row uint32) bool { return s.visible.has(row) }
 			r.sources = append(r.sources, s)
 		}
 		s := r.sources[r.asked]
@@ -150,12 +150,18 @@ func (r *Reader) gather(ctx context.Context) error {
 		r.countAll()
 		return nil
 	}
+	if r.q.Mode == read.Survey {
+		return r.survey()
+	}
 	r.exclude()
 	if keys, limited, _ := r.q.Filter.Keys(); limited {
 		return r.lookUp(keys)
 	}
 	if r.q.Mode == read.Nearest {
 		return r.nearest(ctx)
+	}
+	if r.q.Mode != read.Exact && r.q.Filter != nil { // an exact search stays a check on the indexes
+		return r.scanSifted(ctx)
 	}
 	for _, s := range r.sources[:r.asked] {
 		if err := r.scan(ctx, s); err != nil {

@@ -50,12 +50,30 @@ func (s *scalars) find(operand string) *scalar {
 	return nil
 }
 
+// index pins the codes of the read's sources, and readies their sifters.
+func (r *Reader) index() error {
+	w, sieve, now := &r.sifting, r.q.Filter.Sieve(), seconds()
+	defer func() { clear(w.indexes) }()
+	for _, s := range r.sources[:r.asked] {
+		s.codes, w.indexes = s.region.pinCodes(), w.indexes[:0]
+		for _, test := range sieve.Tests {
+			column, err := r.column(s, test, now)
+			if err != nil {
+				return err
+			}
+			w.indexes = append(w.indexes, column)
+		}
+		s.sifter.Reset(sieve, w.indexes)
+	}
+	return nil
+}
+
 // column returns an index for a test that covers the source's rows, or nil if the
 // region has no room for one.
 func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column, error) {
 	x := s.codes.scalars.find(test.Operand)
 	if x == nil || x.rows < s.columns.rows {
-		if !r.Patient && r.walk.coded > quickCoded {
+		if !r.Patient && r.sifting.coded > quickCoded {
 			return nil, ErrSlow
 		}
 		if x = r.extend(s, test, now); x == nil {
@@ -77,51 +95,54 @@ func (r *Reader) extend(s *source, test *filter.Test, now int64) *scalar {
 	defer scalars.mu.Unlock()
 	old := scalars.find(test.Operand)
 	if old != nil && old.rows >= s.columns.rows {
-		r.walk.coded += quickCoded / 8 // for having waited on another's work
+		r.sifting.coded += quickCoded / 8 // for having waited on another's work
 		return old
 	}
 	others := slices.DeleteFunc(slices.Clone(scalars.all()), func(x *scalar) bool {
 		return x == old || now-x.used.Load() > scalarIdle
 	})
-	if len(others) >= maxScalars {
+	if len(others) >= maxScalars || s.codes.Cells() > filter.MaxCells {
 		return nil
 	}
 	x := &scalar{operand: test.Operand, rows: s.columns.rows, sampled: s.columns.rows}
 	// New rows may all lie beyond the bounds, as times do, so these are renewed.
 	if old != nil && x.rows <= old.sampled+old.sampled/4 {
 		x.Column, x.sampled = old.Fork(), old.sampled
+		r.sifting.coded += s.code(x.Column, func(row uint32) filter.Rank { return test.Rank(s.columns.row(row)) })
 	} else {
-		x.Column = s.emptyColumn(test)
+		x.Column = s.newColumn(test)
+		r.sifting.coded += int(x.rows)
 	}
-	r.walk.coded += s.code(x.Column, test)
 	x.used.Store(now)
 	others = append(others, x)
 	scalars.list.Store(&others)
 	return x
 }
 
-func (s *source) emptyColumn(test *filter.Test) *filter.Column {
-	rows, sizes := int(s.columns.rows), make([]int, s.codes.Cells())
+// newColumn ranks the rows in their own order, which is that of their attributes in memory.
+func (s *source) newColumn(test *filter.Test) *filter.Column {
+	ranks, sizes := make([]filter.Rank, s.columns.rows), make([]int, s.codes.Cells())
+	for row := range ranks {
+		ranks[row] = test.Rank(s.columns.row(uint32(row)))
+	}
 	for cell := range sizes {
 		sizes[cell] = s.codes.Rows(cell)
 	}
-	sample := make([]filter.Rank, min(rows/4, filter.ColumnSample))
-	for i := range sample {
-		sample[i] = test.Rank(s.columns.row(uint32(i * rows / len(sample))))
-	}
-	return filter.NewColumn(sample, sizes)
+	c := filter.NewColumn(ranks, sizes)
+	s.code(c, func(row uint32) filter.Rank { return ranks[row] })
+	return c
 }
 
 // code adds the source's rows that c lacks, and returns how many. Within a cell
 // the rows rise with their places.
-func (s *source) code(c *filter.Column, test *filter.Test) (added int) {
+func (s *source) code(c *filter.Column, rank func(row uint32) filter.Rank) (added int) {
 	for cell := range s.codes.Cells() {
 		for place, end := c.Rows(cell), s.codes.Rows(cell); place < end; place++ {
 			row := s.codes.Row(cell, place)
 			if row >= s.columns.rows {
 				break
 			}
-			c.Add(cell, test.Rank(s.columns.row(row)))
+			c.Add(cell, rank(row))
 			added++
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	gapFloats = 1 << 11
 )
 
+// siftedShare is the share of a region above which sifting saves a scan nothing.
+const siftedShare = 4
+
 // lookUp offers the rows with those keys.
 func (r *Reader) lookUp(keys []schema.Key) error {
 	if !r.Patient && len(keys) > quickKeys {
@@ -26,6 +29,28 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 			} else if err := r.score(s, r.rows); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// scanSifted offers every row that passes, and reads only those that the scalar
+// indexes cannot rule out.
+func (r *Reader) scanSifted(ctx context.Context) error {
+	if !r.Patient {
+		return ErrSlow
+	}
+	if err := r.index(); err != nil {
+		return err
+	}
+	for _, s := range r.sources[:r.asked] {
+		if cells, rows := r.candidates(s); rows*siftedShare < s.count {
+			if err := r.narrow(s, cells); err != nil {
+				return err
+			}
+		}
+		if err := r.scan(ctx, s); err != nil {
+			return err
 		}
 	}
 	return nil
