@@ -52,9 +52,16 @@ func (d *driver) recreate(ctx context.Context) error {
 	for key, value := range d.config.IndexParams {
 		params = append(params, &commonpb.KeyValuePair{Key: key, Value: value})
 	}
-	return failure(d.stub().CreateIndex(ctx, &milvuspb.CreateIndexRequest{
-		CollectionName: name, FieldName: vectorField, ExtraParams: params,
-	}))
+	indexes := []*milvuspb.CreateIndexRequest{{CollectionName: name, FieldName: vectorField, ExtraParams: params}}
+	for _, field := range d.config.Catalogue.attributeFields() {
+		indexes = append(indexes, &milvuspb.CreateIndexRequest{CollectionName: name, FieldName: field.Name})
+	}
+	for _, index := range indexes {
+		if err := failure(d.stub().CreateIndex(ctx, index)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayDrop keeps a forgotten flag from undoing a long load.
@@ -111,12 +118,12 @@ func (d *driver) index(ctx context.Context) (job, error) {
 }
 
 func (d *driver) describeIndex(ctx context.Context) (*milvuspb.IndexDescription, error) {
-	reply, err := d.stub().DescribeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: d.config.Collection})
+	reply, err := d.stub().DescribeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: d.config.Collection, FieldName: vectorField})
 	if err := failure(reply.GetStatus(), err); err != nil {
 		return nil, err
 	}
 	if n := len(reply.GetIndexDescriptions()); n != 1 {
-		return nil, fmt.Errorf("the collection has %d indexes, not one", n)
+		return nil, fmt.Errorf("the vector has %d indexes, not one", n)
 	}
 	return reply.GetIndexDescriptions()[0], nil
 }

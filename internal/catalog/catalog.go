@@ -33,7 +33,9 @@ type Collection struct {
 	Schema schema.Schema
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric
-	Shards []Shard
+	// Indexed names the fields whose scalar indexes are made before a filter needs them.
+	Indexed []string `json:",omitempty"`
+	Shards  []Shard
 	// Notes holds what the public API must remember and repeat to clients, such
 	// as index names. Nothing else reads it.
 	Notes map[string]string `json:",omitempty"`

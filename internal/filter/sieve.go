@@ -47,6 +47,17 @@ func (e *Expr) Sieve() *Sieve {
 	return s
 }
 
+// FieldTests returns a test of each of the named fields that is a scalar attribute, for
+// its Operand and its Rank.
+func FieldTests(s *schema.Schema, names []string) (tests []*Test) {
+	for _, name := range names {
+		if i := s.Attr(name); i >= 0 && s.Attrs[i].Type != schema.JSON {
+			tests = append(tests, weave(&node{op: opAttr, attr: i}, false).test)
+		}
+	}
+	return tests
+}
+
 func (s *Sieve) collect(m *mesh) {
 	if m.test != nil && len(s.Tests) == maxTests {
 		m.test = nil

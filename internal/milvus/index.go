@@ -18,7 +18,8 @@ import (
 )
 
 // index is what a client asked for. Tidewater indexes every vector in its own
-// way, so only the metric and FLAT change what it does.
+// way, so only the metric and FLAT change what it does. An index on a scalar field has
+// the query nodes make theirs before the first filter needs it.
 type index struct {
 	Field  string
 	Params map[string]string
@@ -84,7 +85,17 @@ func (c *collection) addIndex(name string, x index) (err error) {
 	}
 	note, err := json.Marshal(x)
 	c.indexes[name], c.Notes[noteIndex+name] = x, string(note)
+	c.declareIndexed()
 	return err
+}
+
+func (c *collection) declareIndexed() {
+	c.Indexed = nil
+	for _, attr := range c.Schema.Attrs {
+		if len(c.indexNames(attr.Name, "")) > 0 {
+			c.Indexed = append(c.Indexed, attr.Name)
+		}
+	}
 }
 
 // indexNames returns, in order, the indexes with that field and name. Either may
@@ -104,7 +115,9 @@ func (s *server) dropIndex(ctx context.Context, r *milvuspb.DropIndexRequest) (*
 		}
 		for _, name := range names {
 			delete(c.Notes, noteIndex+name)
+			delete(c.indexes, name)
 		}
+		c.declareIndexed()
 		return nil
 	})
 }

@@ -54,7 +54,9 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	group.SetLimit(f.parallelism)
 	for i := range batch {
 		group.Go(func() (err error) {
-			regions[i], err = f.loadBase(ctx, &batch[i], metric)
+			if regions[i], err = f.loadBase(ctx, &batch[i], metric); err == nil {
+				f.shelf.Index(regions[i])
+			}
 			return err
 		})
 	}

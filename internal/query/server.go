@@ -106,6 +106,9 @@ func (s *Server) notice(context.Context) {
 		if next[c.ID] = old[c.ID]; next[c.ID] == nil {
 			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
 		}
+		if next[c.ID].shelf.Declare(c.Indexed) {
+			next[c.ID].wake.Raise()
+		}
 		next[c.ID].notice(c.Metric, s.node.State.View(c.ID))
 	}
 	if old == nil || !maps.Equal(old, next) {

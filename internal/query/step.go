@@ -63,9 +63,11 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	expiring := f.views.expire(p.published, time.Now())
 	snapshots, draining := f.views.inUse()
 	f.closeUnused(snapshots)
-	shedding := f.shelf.Shed(slices.Collect(maps.Values(p.regions)), snapshots)
+	regions := slices.Collect(maps.Values(p.regions))
+	shedding := f.shelf.Shed(regions, snapshots)
+	indexing := f.shelf.Index(regions...)
 	f.report(p)
-	return more || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
+	return more || expiring || draining || shedding || indexing || len(p.coming) > 0 || p.preloading
 }
 
 // plan settles which regions are wanted, discards the rest and loads the missing.

@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,17 +10,21 @@ import (
 )
 
 const (
-	// maxScalars bounds the operands indexed in one region, at about 6 bytes a row each.
+	// maxScalars bounds the operands indexed in one region, at about 8 bytes a row each.
 	maxScalars = 12
-	// scalarIdle is the seconds without use after which one is dropped, when another next changes.
+	// scalarIdle is the seconds without use after which one is dropped.
 	scalarIdle = 600
-	// A quick Reader codes about 5 ms worth of rows: one new region, or all the deltas.
+	// A quick Reader codes about 10 ms worth of rows: one new region, or all the deltas.
 	quickCoded = 1 << 16
+	// keptCoded bounds the rows coded in one call of Index, which the next view must wait for.
+	keptCoded = 1 << 19
+	// The index of a declared field lacks at most one row in keptShare.
+	keptShare = 32
 )
 
 // scalars are the scalar indexes of one set of codes, whose places they share. The
 // searches that need one make it and bring it up to date, so a field that no
-// filter reads costs nothing.
+// filter reads costs nothing unless it is declared.
 type scalars struct {
 	mu   sync.Mutex // is held to replace list, and to fork what is in it
 	list atomic.Pointer[[]*scalar]
@@ -76,9 +81,11 @@ func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column
 		if !r.Patient && r.sifting.coded > quickCoded {
 			return nil, ErrSlow
 		}
-		if x = r.extend(s, test, now); x == nil {
+		var coded int
+		if x, coded = s.codes.extend(&s.columns, test, now); x == nil {
 			return nil, nil
 		}
+		r.sifting.coded += cmp.Or(coded, quickCoded/8) // or for having waited on another's work
 		if r.Patient {
 			r.pacer.pause() // not under the lock, for which quick Readers wait
 		}
@@ -89,62 +96,103 @@ func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column
 	return x.Column, nil
 }
 
-func (r *Reader) extend(s *source, test *filter.Test, now int64) *scalar {
-	scalars := &s.codes.scalars
-	scalars.mu.Lock()
-	defer scalars.mu.Unlock()
-	old := scalars.find(test.Operand)
-	if old != nil && old.rows >= s.columns.rows {
-		r.sifting.coded += quickCoded / 8 // for having waited on another's work
-		return old
+// extend returns an index for a test that covers some rows, or nil, and how many it coded.
+func (c *codes) extend(rows *columns, test *filter.Test, now int64) (x *scalar, coded int) {
+	c.scalars.mu.Lock()
+	defer c.scalars.mu.Unlock()
+	old := c.scalars.find(test.Operand)
+	if old != nil && old.rows >= rows.rows {
+		return old, 0
 	}
-	others := slices.DeleteFunc(slices.Clone(scalars.all()), func(x *scalar) bool {
-		return x == old || now-x.used.Load() > scalarIdle
-	})
-	if len(others) >= maxScalars || s.codes.Cells() > filter.MaxCells {
-		return nil
+	others := slices.DeleteFunc(slices.Clone(c.scalars.all()), func(x *scalar) bool { return x == old })
+	if len(others) >= maxScalars || c.Cells() > filter.MaxCells {
+		return nil, 0
 	}
-	x := &scalar{operand: test.Operand, rows: s.columns.rows, sampled: s.columns.rows}
+	x = &scalar{operand: test.Operand, rows: rows.rows, sampled: rows.rows}
 	// New rows may all lie beyond the bounds, as times do, so these are renewed.
 	if old != nil && x.rows <= old.sampled+old.sampled/4 {
 		x.Column, x.sampled = old.Fork(), old.sampled
-		r.sifting.coded += s.code(x.Column, func(row uint32) filter.Rank { return test.Rank(s.columns.row(row)) })
+		coded = c.code(x.Column, x.rows, func(row uint32) filter.Rank { return test.Rank(rows.row(row)) })
 	} else {
-		x.Column = s.newColumn(test)
-		r.sifting.coded += int(x.rows)
+		x.Column, coded = c.newColumn(rows, test)
 	}
 	x.used.Store(now)
 	others = append(others, x)
-	scalars.list.Store(&others)
-	return x
+	c.scalars.list.Store(&others)
+	return x, coded
 }
 
 // newColumn ranks the rows in their own order, which is that of their attributes in memory.
-func (s *source) newColumn(test *filter.Test) *filter.Column {
-	ranks, sizes := make([]filter.Rank, s.columns.rows), make([]int, s.codes.Cells())
+func (c *codes) newColumn(rows *columns, test *filter.Test) (column *filter.Column, coded int) {
+	ranks, sizes := make([]filter.Rank, rows.rows), make([]int, c.Cells())
 	for row := range ranks {
-		ranks[row] = test.Rank(s.columns.row(uint32(row)))
+		ranks[row] = test.Rank(rows.row(uint32(row)))
 	}
 	for cell := range sizes {
-		sizes[cell] = s.codes.Rows(cell)
+		sizes[cell] = c.Rows(cell)
 	}
-	c := filter.NewColumn(ranks, sizes)
-	s.code(c, func(row uint32) filter.Rank { return ranks[row] })
-	return c
+	column = filter.NewColumn(ranks, sizes)
+	return column, c.code(column, rows.rows, func(row uint32) filter.Rank { return ranks[row] })
 }
 
-// code adds the source's rows that c lacks, and returns how many. Within a cell
-// the rows rise with their places.
-func (s *source) code(c *filter.Column, rank func(row uint32) filter.Rank) (added int) {
-	for cell := range s.codes.Cells() {
-		for place, end := c.Rows(cell), s.codes.Rows(cell); place < end; place++ {
-			row := s.codes.Row(cell, place)
-			if row >= s.columns.rows {
+// code adds the rows below a number that a column lacks, and returns how many. Within
+// a cell the rows rise with their places.
+func (c *codes) code(column *filter.Column, below uint32, rank func(row uint32) filter.Rank) (added int) {
+	for cell := range c.Cells() {
+		for place, end := column.Rows(cell), c.Rows(cell); place < end; place++ {
+			row := c.Row(cell, place)
+			if row >= below {
 				break
 			}
-			c.Add(cell, rank(row))
+			column.Add(cell, rank(row))
 			added++
 		}
 	}
 	return added
+}
+
+// Declare names the fields whose scalar indexes Index keeps ready, so that no search
+// has to wait for them. It reports whether they have changed.
+func (s *Shelf) Declare(fields []string) (changed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	changed, s.declared = !slices.Equal(s.declared, fields), fields
+	return changed
+}
+
+// Index brings the declared fields' scalar indexes nearly up to date, and drops the
+// others that have long gone unused. It must not race with Advance or Shed for the
+// same regions. It reports whether a later call has more to do.
+func (s *Shelf) Index(regions ...*Region) (more bool) {
+	s.mu.Lock()
+	tests := filter.FieldTests(s.schema, s.declared)
+	s.mu.Unlock()
+	pacer, now, total := s.host.newUpkeepPacer(), seconds(), 0
+	for _, r := range regions {
+		if total > keptCoded {
+			return true
+		}
+		c := r.codes.Load()
+		for _, test := range tests {
+			if x := c.scalars.find(test.Operand); x != nil && (r.columns.rows-x.rows)*keptShare <= x.rows {
+				x.used.Store(now)
+				continue
+			}
+			_, coded := c.extend(&r.columns, test, now)
+			total += coded
+			pacer.pause()
+		}
+		c.scalars.dropIdle(now)
+	}
+	return false
+}
+
+func (s *scalars) dropIdle(now int64) {
+	idle := func(x *scalar) bool { return now-x.used.Load() > scalarIdle }
+	if slices.ContainsFunc(s.all(), idle) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		kept := slices.DeleteFunc(slices.Clone(s.all()), idle)
+		s.list.Store(&kept)
+	}
 }

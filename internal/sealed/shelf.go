@@ -57,8 +57,9 @@ type Shelf struct {
 	keys   keyIndex
 	steps  atomic.Uint64
 
-	mu    sync.Mutex // guards taken
-	taken []bool     // by slot
+	mu       sync.Mutex // guards the fields below
+	declared []string   // fields
+	taken    []bool     // by slot
 }
 
 // NewShelf returns an empty shelf for a collection's regions.
