@@ -112,3 +112,20 @@ Sizes are only loosely held: 90% of cells had 174 to 348 rows.
   allows for overshoot.
 - **Regions of one cell** made `Nearest` open all 250 to reach its quota of
   centres, at 39 µs a row. It now opens 32 at most.
+
+## Thousands of regions
+
+The table opened 35 centres for each unit of effort at any size, and recall had not been measured beyond
+78,000 cells. During the first large load, at 180 million rows in 2,342 regions, a spare gateway ran 800
+queries at each setting, against a search of 4,000 cells. The times are of routing alone, 24 at once on
+eight shared cores, and noisy.
+
+| Centres opened for each unit | Effort 130 | 200 | 300 | 450 | Cells for 0.957 |
+|---|---|---|---|---|---|
+| 35 | 0.906, 90 µs | 0.936, 170 | 0.957, 211 | 0.972, 289 | 328 |
+| 70 | 0.926, 124 µs | 0.953, 171 | 0.971, 242 | 0.983, 387 | about 250 |
+| 140 | 0.939, 166 µs | 0.962, 255 | 0.977, 369 | 0.986, 556 | about 215 |
+
+So what cost 0.25% of recall at ten million rows cost over 2% here, and the tuner would have made that up
+by probing half as many cells again. The best lies between 70 and 140. The breadth now grows as the 0.4th
+power of the number of regions, which passes through both sizes. It is a fit to two points.

@@ -20,6 +20,9 @@ const (
 	// A query scans routeBreadth more centres for each unit of effort. That
 	// costs 0.25% of recall against scanning them all, in a quarter of the time.
 	routeBreadth = 35
+	// That holds up to usualRegions. Among more, a query's cells lie in more of them,
+	// by about this power of their number, as measured on 180 million rows.
+	usualRegions, breadthPower = 250, 0.4
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.
 	routeSigmas = 1
@@ -99,7 +102,7 @@ func (d *descent) homes() []Probe {
 
 // gather carries on from home, and scores the n likeliest cells.
 func (d *descent) gather(n int) {
-	breadth := routeBreadth * n
+	breadth := d.table.breadth * n
 	if d.table.metric == vector.IP {
 		d.turnToProducts()
 		breadth += homeBreadth

@@ -28,6 +28,7 @@ type Table struct {
 	metric   vector.Metric
 	pieces   []*Piece
 	cells    int
+	breadth  int // centres that a query scans for each unit of effort
 	rotation *vector.Rotation
 
 	origin  []float32
@@ -46,6 +47,7 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 	if t.cells == 0 {
 		return t
 	}
+	t.breadth = int(routeBreadth * math.Pow(max(1, float64(len(pieces))/usualRegions), breadthPower))
 	width, lanes := len(pieces[0].origin), kernel.WholeLanes(len(pieces))
 	t.rotation, t.origin = vector.RotationOf(width), make([]float32, width)
 	filled := slices.DeleteFunc(slices.Clone(pieces), func(p *Piece) bool { return p.cells == 0 })

@@ -46,7 +46,7 @@ func (w *Walk) Taken() []Probe { return w.taken }
 // Breadth returns among how many cells the next n should be chosen. The regions that
 // hold a query's nearest cells grow as about the square root of their number.
 func (w *Walk) Breadth(n int) int {
-	return homeBreadth + 2*n + int(routeBreadth*math.Sqrt(float64(w.effort)*float64(len(w.taken)+n)))
+	return homeBreadth + 2*n + int(float64(w.d.table.breadth)*math.Sqrt(float64(w.effort)*float64(len(w.taken)+n)))
 }
 
 // Next returns a ring of about n cells.
