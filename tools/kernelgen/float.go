@@ -1,8 +1,11 @@
 package main
 
 import (
+	"math/bits"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
 )
 
 func (s isa) sumOfProducts(name string, ofDifferences bool) {
@@ -76,56 +79,93 @@ func (s isa) minimum() {
 	finish(s.reduce(VMINPS, least))
 }
 
+// countBelow counts in each lane, and adds the lanes up at the end.
 func (s isa) countBelow() {
+	const greater = 14
 	s.function("countBelow", "func(v []float32, limit float32) int")
 	v, n, i, count := base("v"), length("v"), counter(), counter()
-	limit := s.scalar("limit")
-	loop("whole", i, n, s.lanes, func() {
-		bits := s.lessMask(s.load(at(v, i, 4)), limit)
-		POPCNTL(bits, bits)
-		ADDL(bits, count.As32())
+	limit, one, counts := s.scalar("limit"), s.splat(1), []vec{s.zero(), s.zero()}
+	tally := func(register int) {
+		x, sum := at(v, i, 4).Offset(register*s.bytes()), counts[register%2]
+		if s == avx512 {
+			k := K()
+			VCMPPS(U8(greater), x, limit, k)
+			VPADDD(one, sum, k, sum)
+			return
+		}
+		passed := s.vec()
+		VCMPPS(U8(greater), x, limit, passed)
+		VPSUBD(passed, sum, sum) // a lane that passes is -1
+	}
+	loop("four", i, n, 4*s.lanes, func() {
+		for register := range 4 {
+			tally(register)
+		}
 	})
+	loop("whole", i, n, s.lanes, func() { tally(0) })
+	VPADDD(counts[1], counts[0], counts[0])
+	VMOVD(s.reduce(VPADDD, counts[0]), count.As32())
 	finish(count)
 }
 
-// below has no branch that depends on the data: each register's chosen
-// positions are packed together and stored, even if there are none.
+// below passes over four registers at once if none has a value to list, as is usual.
+// Otherwise each register's positions are packed together and stored, even if there are none.
 func (s isa) below() {
 	s.function("below", "func(dst []uint32, v []float32, limit float32) int")
 	dst, v, n, i, count := base("dst"), base("v"), length("v"), counter(), counter()
-	limit, stride := s.scalar("limit"), s.splat(uint32(s.lanes))
-	positions := s.vec()
-	VPMOVZXBD(table("positions"+s.name, s.lanes, func(i int) byte { return byte(i) }), positions)
-	loop("whole", i, n, s.lanes, func() {
-		bits := s.lessMask(s.load(at(v, i, 4)), limit)
-		VMOVUPS(s.compress(positions, bits), at(dst, count, 4))
-		VPADDD(stride, positions, positions)
-		POPCNTL(bits, bits)
-		ADDL(bits, count.As32())
+	limit, setLanes := s.scalar("limit"), s.setLanes()
+	list := func(masks ...reg.GPVirtual) {
+		x, stride := XMM(), s.splat(uint32(s.lanes))
+		VMOVD(i.As32(), x)
+		first := s.broadcast(x)
+		for _, mask := range masks {
+			positions := setLanes(mask)
+			VPADDD(first, positions, positions)
+			VMOVUPS(positions, at(dst, count, 4))
+			VPADDD(stride, first, first)
+			POPCNTL(mask, mask)
+			ADDL(mask, count.As32())
+		}
+	}
+	loop("four", i, n, 4*s.lanes, func() {
+		masks, some := make([]reg.GPVirtual, 4), counter().As32()
+		for register := range masks {
+			masks[register] = s.lessMask(s.load(at(v, i, 4).Offset(register*s.bytes())), limit)
+			ORL(masks[register], some)
+		}
+		JZ(LabelRef("none"))
+		list(masks...)
+		Label("none")
 	})
+	loop("whole", i, n, s.lanes, func() { list(s.lessMask(s.load(at(v, i, 4)), limit)) })
 	finish(count)
 }
 
-// compress gathers at the front of the result the lanes of v whose bit is set.
-func (s isa) compress(v vec, bits Op) vec {
-	packed := s.vec()
+// setLanes returns an emitter of code that lists the numbers of the bits set in a mask.
+func (s isa) setLanes() func(mask reg.GPVirtual) vec {
 	if s == avx512 {
-		k := K()
-		KMOVW(bits, k)
-		VPCOMPRESSD_Z(v, k, packed)
+		numbers := s.vec()
+		VPMOVZXBD(table("laneNumbers", s.lanes, func(i int) byte { return byte(i) }), numbers)
+		return func(mask reg.GPVirtual) vec {
+			k, packed := K(), s.vec()
+			KMOVW(mask.As32(), k)
+			VPCOMPRESSD_Z(numbers, k, packed)
+			return packed
+		}
+	}
+	lists := GP64()
+	LEAQ(table("setBits", 256*8, func(i int) byte {
+		mask := uint8(i / 8)
+		for range i % 8 {
+			mask &= mask - 1
+		}
+		return byte(bits.TrailingZeros8(mask))
+	}), lists)
+	return func(mask reg.GPVirtual) vec {
+		packed := s.vec()
+		VPMOVZXBD(at(lists, mask.As64(), 8), packed)
 		return packed
 	}
-	chosen, t := GP64(), GP64()
-	MOVL(bits, chosen.As32())
-	MOVQ(U64(0x0101010101010101), t)
-	PDEPQ(t, chosen, chosen)
-	IMUL3Q(U32(0xff), chosen, chosen) // a whole byte for each bit
-	MOVQ(U64(0x0706050403020100), t)
-	PEXTQ(chosen, t, t)
-	VMOVQ(t, packed.AsX())
-	VPMOVZXBD(packed.AsX(), packed)
-	VPERMD(v, packed, packed)
-	return packed
 }
 
 func mix() {

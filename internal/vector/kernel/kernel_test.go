@@ -91,6 +91,19 @@ func TestSelection(t *testing.T) {
 	})
 }
 
+func TestBelowFindsALoneValueAnywhere(t *testing.T) {
+	eachSet(func(name string) {
+		positions := make([]uint32, 11*Lanes)
+		for at := range positions {
+			v := slices.Repeat([]float32{1}, len(positions))
+			v[at] = -1
+			if n := Below(positions, v, 0); n != 1 || int(positions[0]) != at || CountBelow(v, 0) != 1 {
+				t.Errorf("%s: for a value at %d, listed %v and counted %d", name, at, positions[:n], CountBelow(v, 0))
+			}
+		}
+	})
+}
+
 func TestOrderIsAStableSort(t *testing.T) {
 	agree(t, anyWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		v := make([]float32, n)
@@ -191,6 +204,7 @@ func BenchmarkKernels(b *testing.B) {
 	u, v, out, code := normals(r, n), normals(r, n), make([]float32, 256), make([]int8, n)
 	tables, panels := make([]byte, TableBytes(n)), make([]byte, 16*PanelBytes(n))
 	blocks := slices.Repeat([]*byte{&make([]byte, BlockBytes(n))[0]}, 16)
+	many, positions := normals(r, 2048), make([]uint32, 2048)
 	for _, routine := range []struct {
 		name string
 		run  func()
@@ -201,6 +215,8 @@ func BenchmarkKernels(b *testing.B) {
 		{"CodeL2", func() { CodeL2(u, v, code, 1) }},
 		{"BuildTables", func() { BuildTables(tables, code) }},
 		{"Scan256", func() { ScanBlocks(out, blocks, blocks, tables, 0, Estimate{}) }},
+		{"CountBelow2048", func() { CountBelow(many, -2.6) }},
+		{"Below2048", func() { Below(positions, many, -2.6) }},
 		{"Score256", func() { ScorePanels(out, panels, code, 0, 0, 1, 1) }},
 	} {
 		eachSet(func(name string) {
