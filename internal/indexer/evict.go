@@ -3,6 +3,7 @@ package indexer
 import (
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
@@ -30,10 +31,14 @@ func evict(job protocol.Job, region *segment.Region, neighbours *atlas.Atlas, ev
 	centre := func(cell uint32) []float32 { return region.Centres[int(cell)*job.Dim:][:job.Dim] }
 	sizes, point := cellSizes(region, job.Dim), make([]float32, job.Dim)
 	misplaced, ties := make([]bool, region.Len()), make([]float32, len(sizes))
-	for i, cell := range region.Cells {
-		job.Metric.Place(point, region.Row(i).Vector)
-		home, nextDoor := vector.SquaredL2(point, centre(cell)), distanceTo(neighbours, job.Metric, point)
-		misplaced[i], ties[cell] = nextDoor < home, ties[cell]+nextDoor-homesick*home
+	var around router.Vicinity
+	for cell, rows := range rowsByCell(region, len(sizes)) {
+		around.Reset(neighbours.Table, centre(uint32(cell)))
+		for _, i := range rows {
+			job.Metric.Place(point, region.Row(i).Vector)
+			home, nextDoor := vector.SquaredL2(point, centre(uint32(cell))), around.Distance(point)+rounding*vector.Dot(point, point)
+			misplaced[i], ties[cell] = nextDoor < home, ties[cell]+nextDoor-homesick*home
+		}
 	}
 	middle, dissolved := atlas.Middle(region.Centres, job.Dim), make([]bool, len(sizes))
 	for cell := range uint32(len(sizes)) {
@@ -50,12 +55,10 @@ func evict(job protocol.Job, region *segment.Region, neighbours *atlas.Atlas, ev
 	dropEmptyCells(region, job.Dim)
 }
 
-// distanceTo returns the squared distance from a placed point to the nearest
-// cell of an atlas, erring high.
-func distanceTo(a *atlas.Atlas, metric vector.Metric, point []float32) float32 {
-	distance := a.Table.Nearest(point).Distance
-	if metric == vector.Cosine {
-		distance = 2 * (distance + 1) // from a negated cosine
+func rowsByCell(region *segment.Region, cells int) [][]int {
+	rows := make([][]int, cells)
+	for i, cell := range region.Cells {
+		rows[cell] = append(rows[cell], i)
 	}
-	return distance + rounding*vector.Dot(point, point)
+	return rows
 }

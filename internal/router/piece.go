@@ -54,3 +54,11 @@ func NewPiece(dim int, centres []float32) *Piece {
 func (p *Piece) Cells() int { return p.cells }
 
 func (p *Piece) code(cell int) []int8 { return p.codes[cell*len(p.origin):][:len(p.origin)] }
+
+// centre sets dst to a cell's centre, rotated, as nearly as its code tells.
+func (p *Piece) centre(dst []float32, cell int) {
+	step := p.steps[cell]
+	for i, c := range p.code(cell) {
+		dst[i] = p.origin[i] + step*float32(c)
+	}
+}

@@ -261,3 +261,33 @@ func TestAQueryInALooseBurstFindsItsNeighboursAtLittleEffort(t *testing.T) {
 		t.Errorf("%d of %d queries missed the cell of their nearest row", missed, queries)
 	}
 }
+
+func TestAVicinityServesTheRowsAroundItsPoint(t *testing.T) {
+	const cells, queries = 4000, 100
+	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
+		for _, dim := range []int{3, 100} {
+			points := catalogue(0, cells+queries, dim)
+			for point := range slices.Chunk(points, dim) {
+				metric.Place(point, point)
+			}
+			table, _ := tableOver(metric, points[:cells*dim], dim, 80)
+			var around Vicinity
+			missed := 0
+			for point := range slices.Chunk(points[cells*dim:], dim) {
+				around.Reset(table, point)
+				row := slices.Clone(point)
+				row[0] += 0.01
+				least := infinity
+				for centre := range slices.Chunk(points[:cells*dim], dim) {
+					least = min(least, vector.SquaredL2(row, centre))
+				}
+				if got := around.Distance(row); math.Abs(math.Sqrt(float64(got))-math.Sqrt(float64(least))) > 0.02*math.Sqrt(float64(vector.Dot(row, row))) {
+					missed++
+				}
+			}
+			if missed > queries/20 {
+				t.Errorf("%v, %d dimensions: %d of %d distances are not those of the nearest centre", metric, dim, missed, queries)
+			}
+		}
+	}
+}
