@@ -39,11 +39,17 @@ type Index struct {
 	expanded          []int8 // a coarse code
 }
 
-// cell lists its rows as runs. A writer stores runs before rows and a reader
-// loads them in the other order, so the runs always cover the rows.
+// cell lists its rows as runs. A writer stores the fields from last to first and a
+// reader loads them in the other order, so the runs always cover the rows. A slice
+// behind the pointer would cost each probe a cache miss, and the collector an object.
 type cell struct {
-	rows atomic.Int32
-	runs atomic.Pointer[[]run]
+	rows, count atomic.Int32
+	first       atomic.Pointer[run] // of count runs, in an array whose length is the next power of two
+}
+
+func (c *cell) runs() []run {
+	count := c.count.Load()
+	return unsafe.Slice(c.first.Load(), count)
 }
 
 // New returns an empty index with one cell for each of the centres, which lie
@@ -119,28 +125,29 @@ func (x *Index) setSigns(block []byte, lane int, centre []float32, squares float
 
 // runFor returns the run that will hold row n of c, which has n rows.
 func (x *Index) runFor(c *cell, n int) run {
-	var runs []run
-	if n > 0 {
-		runs = *c.runs.Load()
-		if n%kernel.Lanes != 0 {
-			return runs[len(runs)-1]
-		}
+	runs := c.runs()
+	if n%kernel.Lanes != 0 {
+		return runs[len(runs)-1]
 	}
 	next, follows := x.arena.take(x.layout, c)
 	if follows {
 		return runs[len(runs)-1]
 	}
 	next.first = n
-	longer := append(runs, next) // readers of the shorter slice never look at its spare room
-	x.arena.bytes.Add(int64(cap(longer)-cap(runs)) * int64(unsafe.Sizeof(next)))
-	c.runs.Store(&longer)
+	count := len(runs)
+	if count&(count-1) == 0 {
+		roomy := append(make([]run, 0, max(1, 2*count)), runs...)
+		x.arena.bytes.Add(int64(cap(roomy)-count) * int64(unsafe.Sizeof(next)))
+		c.first.Store(unsafe.SliceData(roomy))
+	}
+	unsafe.Slice(c.first.Load(), count+1)[count] = next // where no reader looks yet
+	c.count.Store(int32(count + 1))
 	return next
 }
 
 // Bytes returns the memory that the index holds.
 func (x *Index) Bytes() int64 {
-	const cellBytes = unsafe.Sizeof(cell{}) + unsafe.Sizeof([]run{})
-	return x.arena.bytes.Load() + int64(4*(len(x.centres)+3*x.width)+len(x.cells)*int(cellBytes))
+	return x.arena.bytes.Load() + int64(4*(len(x.centres)+3*x.width)+len(x.cells)*int(unsafe.Sizeof(cell{})))
 }
 
 // Close frees the index's memory for reuse at once, so every search that

@@ -21,7 +21,7 @@ func (x *Index) Rows(cell int) int { return int(x.cells[cell].rows.Load()) }
 
 // Row returns the row at a place in a cell.
 func (x *Index) Row(cell, place int) uint32 {
-	return x.recordIn(*x.cells[cell].runs.Load(), place).row
+	return x.recordIn(x.cells[cell].runs(), place).row
 }
 
 func (l layout) recordIn(runs []run, n int) *record { return l.record(runAt(runs, n), n) }
@@ -51,7 +51,7 @@ func (x *Index) PrefetchCell(cell int) { kernel.Prefetch(x.cells[cell:][:1]) }
 // count the calls to Scan, which need name no cells.
 func (s *Searcher) Pick(source, cell int, places []uint32, n int) {
 	x, first := s.sources[source].index, len(s.picked)
-	kernel.Prefetch(unsafe.Slice(x.cells[cell].runs.Load(), 1))
+	kernel.Prefetch(unsafe.Slice(x.cells[cell].first.Load(), 1))
 	s.picked = append(s.picked, places...)
 	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: n})
 }

@@ -25,7 +25,7 @@ func (s *Searcher) makePlan() {
 	for i := range s.probes {
 		probe := &s.probes[i]
 		if probe.rows = int(probe.cell.rows.Load()); probe.rows > 0 {
-			probe.runs = *probe.cell.runs.Load()
+			probe.runs = probe.cell.runs()
 		}
 	}
 	for i := range s.probes {

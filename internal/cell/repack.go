@@ -27,7 +27,7 @@ func (x *Index) copyCell(to, from *cell, keep func(row uint32) bool) {
 	if rows == 0 {
 		return
 	}
-	runs := *from.runs.Load()
+	runs := from.runs()
 	for n := range rows {
 		if len(runs) > 1 && runs[1].first == n {
 			runs = runs[1:]
