@@ -163,6 +163,9 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 		return
 	}
 	req := protocol.Request{Shard: l.id, Holder: m.holder, Have: l.have(), TickTo: m.target()}
+	if len(l.queued) > 0 { // so the shard makes an entry anyway
+		req.TickTo = max(req.TickTo, m.fastestClock())
+	}
 	l.unacknowledged, l.tickedTo = 0, req.TickTo
 	if probe {
 		req.Probe = now
@@ -181,6 +184,15 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 		bulk := protocol.Request{Shard: l.id, Holder: m.holder, Have: req.Have, Attempts: attempts[i : i+1]}
 		m.post(l.leader, transport.Log, &bulk)
 	}
+}
+
+// fastestClock returns the latest time that any leader has told. A shard whose clock
+// is behind would otherwise need a second round to reach each barrier's T.
+func (m *Machine) fastestClock() (t hlc.Timestamp) {
+	for _, l := range m.links {
+		t = max(t, l.clock)
+	}
+	return t
 }
 
 func (m *Machine) broadcast(l *link, req *protocol.Request) {
