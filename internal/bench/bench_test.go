@@ -141,7 +141,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			report := runOnce(t, smallConfig(t, vector.L2, test.bugs), shortLoad)
+			load := shortLoad
+			if test.problem == missedRow || test.problem == wrongScore {
+				// Few answers are checked for these. A short run has three or four chances,
+				// and a stall of the machine, by leaving writes in doubt, can take them all.
+				load.Duration *= 4
+			}
+			report := runOnce(t, smallConfig(t, vector.L2, test.bugs), load)
 			if report.Findings[test.problem].Count == 0 || verdictOf(report, test.condition) != Missed || report.Passed {
 				t.Errorf("want %q found and %q missed:\n%v", test.problem, test.condition, report)
 			}
