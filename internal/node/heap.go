@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	// cost nothing to mark. A query node makes little garbage, and memory is its measure.
 	usualRoom, queryRoom = 256 << 20, 16 << 20
 	leastHeadroom        = 33
+	// More cores make garbage faster. At usualRoom an eight-core gateway spent 15% on collecting.
+	roomPerCore = 128 << 20
 	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
 	// breaks up as it gives memory back, are mended.
 	gatherEvery = 5
@@ -84,7 +87,7 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
-	room := uint64(usualRoom)
+	room := uint64(max(usualRoom, roomPerCore*runtime.GOMAXPROCS(0)))
 	if slices.Equal(c.Roles, []string{cluster.Query}) {
 		room = queryRoom
 	}
