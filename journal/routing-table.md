@@ -127,5 +127,14 @@ eight shared cores, and noisy.
 | 140 | 0.939, 166 µs | 0.962, 255 | 0.977, 369 | 0.986, 556 | about 215 |
 
 So what cost 0.25% of recall at ten million rows cost over 2% here, and the tuner would have made that up
-by probing half as many cells again. The best lies between 70 and 140. The breadth now grows as the 0.4th
-power of the number of regions, which passes through both sizes. It is a fit to two points.
+by probing half as many cells again. We made the breadth grow as the 0.4th power of the number of regions,
+which passed through both sizes, **and that was wrong**. Those regions were overfull, in the middle of a load.
+At 302 million rows in 6,791 compacted regions, with weak owners left out, 1,000 queries gave:
+
+| Centres opened for each unit | Effort 200 | 300 | 450 | For 0.957: cells, routing | With 1.8 µs a cell |
+|---|---|---|---|---|---|
+| 50 | 0.911, 170 µs | 0.941, 194 | 0.961, 281 | 460, 265 µs | 1.09 ms |
+| 80 | 0.920, 174 µs | 0.947, 250 | 0.965, 352 | 430, 310 µs | 1.08 ms |
+| 130 | 0.925, 252 µs | 0.951, 489 | 0.967, 540 | 400, 510 µs | 1.23 ms |
+
+The last two columns are interpolated. The power is now a sixth, which gives 60 here.

@@ -21,8 +21,8 @@ const (
 	// costs 0.25% of recall against scanning them all, in a quarter of the time.
 	routeBreadth = 35
 	// That holds up to usualRegions. Among more, a query's cells lie in more of them,
-	// by about this power of their number, as measured on 180 million rows.
-	usualRegions, breadthPower = 250, 0.4
+	// by about this power of their number, as measured on 300 million rows.
+	usualRegions, breadthPower = 250, 1.0 / 6
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.
 	routeSigmas = 1
