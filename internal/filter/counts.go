@@ -15,6 +15,8 @@ const (
 	groupsPerBand = 16
 	// A range of wideGroups is rounded out to whole ones, whose tables cost less than postings.
 	wideGroups = 5
+	// One of wideBands is rounded out to whole bands.
+	wideBands = 4
 	// MaxCells is the most cells that a Column can have.
 	MaxCells = 1 << 16
 	// mostCount stands for that many rows or more.
@@ -93,15 +95,17 @@ func (c *counts) addRange(sums []uint64, low, high int) {
 		c.addPostings(sums, first, low, 0xff)
 		c.addTables(sums, first+1, last)
 		c.addPostings(sums, last, 0, high)
-	default:
+	case last-first < wideBands*groupsPerBand:
 		c.addTables(sums, first, last+1)
+	default:
+		c.addTables(sums, first/groupsPerBand*groupsPerBand, min((last/groupsPerBand+1)*groupsPerBand, len(c.postings)))
 	}
 }
 
 func (c *counts) addTables(sums []uint64, group, end int) {
 	for group < end {
 		table, step := group, 1
-		if group%groupsPerBand == 0 && group+groupsPerBand <= end {
+		if group%groupsPerBand == 0 && (group+groupsPerBand <= end || end == len(c.postings)) {
 			table, step = len(c.postings)+group/groupsPerBand, groupsPerBand
 		}
 		words := c.tables[table*c.words:][:len(sums)]

@@ -36,7 +36,7 @@ func TestAddBytesSaturates(t *testing.T) {
 
 // A narrow range is counted exactly, and a wide one no less than it should be.
 func TestCountsOfEveryFork(t *testing.T) {
-	const marks, cells = 1 << 14, 21
+	const marks, cells = 40_000, 21
 	r := rand.New(rand.NewPCG(3, 4))
 	var forks []counts
 	var rows [][2]int
@@ -53,7 +53,7 @@ func TestCountsOfEveryFork(t *testing.T) {
 	}
 	for range 300 {
 		low := r.IntN(marks)
-		high := min(marks-1, low+r.IntN(1<<r.IntN(15)))
+		high := min(marks-1, low+r.IntN(1<<r.IntN(17)))
 		sums, want := make([]uint64, c.words), make([]int, cells)
 		forks[2].addRange(sums, low, high)
 		for _, row := range rows {

@@ -27,6 +27,7 @@ type collection struct {
 	lastKeyed atomic.Int64                // when it was last read by key
 	// gauges measure recall, for each metric and for limits of 1, 2 to 3, 4 to 7 and so on.
 	gauges [vector.Cosine + 1][16]gauge
+	habits [64]habit // by the operands of a filter
 }
 
 // heldView is a view with what a gateway derives from it.

@@ -17,7 +17,7 @@ const (
 	evenWorth = 0.9
 	// unevenReach is for one that goes with them. The rows that pass may then all be
 	// far away, where one cell is about as likely as the next.
-	unevenReach = 4
+	unevenReach = 3.6
 	// Beyond maxWidth, a survey costs less than visiting cells in vain.
 	maxWidth = 8
 	// A ring wider than quickWidth may take a node longer than a hedge's delay.
@@ -35,10 +35,11 @@ func (s *search) sifted() bool { return s.request.Filter != nil && s.effort > 0 
 // Nothing is assumed about the filter: each ring is sized by what those before found.
 type widening struct {
 	*search
-	asking read.Request
-	found  *findings
-	walk   *router.Walk
-	yield  read.Yield
+	asking  read.Request
+	found   *findings
+	walk    *router.Walk
+	visited int // of the cells that it has taken
+	yield   read.Yield
 
 	surveyed int          // about how many cells the surveys have covered
 	counts   router.Tally // that they gave
@@ -46,37 +47,55 @@ type widening struct {
 
 // askSifted also returns the cells that the growing side should search. After a survey,
 // which knows nothing of growing rows, it returns none.
-func (s *search) askSifted(ctx context.Context, request read.Request, found *findings) ([]schema.Tag, error) {
-	table := s.view.atlas.Table
-	walk, ring := table.Walk(request.Vector, firstWidth*s.effort)
-	defer walk.End()
-	w := widening{search: s, asking: request, found: found, walk: walk}
-	for enough := float64(len(ring)) / firstWidth; len(ring) > 0; {
-		if err := w.visit(ctx, ring); err != nil {
+func (s *search) askSifted(ctx context.Context, request read.Request, found *findings) (cells []schema.Tag, err error) {
+	table, habit := s.view.atlas.Table, s.habitOf(request.Filter)
+	w := widening{search: s, asking: request, found: found, walk: table.Walk(request.Vector, firstWidth*s.effort)}
+	defer w.walk.End()
+	if s.effort < leastHabitEffort || !habit.surveys() {
+		enough, err := w.followDistances(ctx)
+		if err != nil {
 			return nil, err
 		}
-		got, goal := float64(w.yield.Worth), max(enough, evenWorth*s.effort)
-		if !w.yield.Even() {
-			got, goal, enough = w.yield.Reach(), unevenReach*s.effort, nearEnough*unevenReach*s.effort
-		}
-		if s.exhausted = len(walk.Taken()) == table.Cells(); s.exhausted {
+		habit.note(!enough)
+		if s.exhausted = w.visited == table.Cells(); s.exhausted {
 			return nil, nil
-		} else if got >= enough {
-			return s.view.tags(walk.Taken()), nil
+		} else if enough {
+			return s.view.tags(w.walk.Taken()), nil
 		}
-		width := float64(len(walk.Taken())) * goal / got
-		if width > maxWidth*s.effort {
-			break
-		}
-		ring, enough = walk.Next(int(width)-len(walk.Taken())+1), nearEnough*goal
 	}
-	err := w.followSurveys(ctx)
-	s.exhausted = walk.Over()
+	err = w.followSurveys(ctx)
+	s.exhausted = w.walk.Over()
 	return nil, err
 }
 
-// visit searches a ring.
-func (w *widening) visit(ctx context.Context, ring []router.Probe) error {
+// followDistances visits the nearest cells, and reports whether they were enough. It
+// gives up if it would take too many.
+func (w *widening) followDistances(ctx context.Context) (bool, error) {
+	w.walk.Route(firstWidth * w.effort)
+	for enough := float64(len(w.walk.Taken())) / firstWidth; w.unvisited(); {
+		if err := w.visit(ctx); err != nil {
+			return false, err
+		}
+		got, goal := float64(w.yield.Worth), max(enough, evenWorth*w.effort)
+		if !w.yield.Even() {
+			got, goal, enough = w.yield.Reach(), unevenReach*w.effort, nearEnough*unevenReach*w.effort
+		}
+		width := float64(w.visited) * goal / got
+		if got >= enough || width > maxWidth*w.effort {
+			return got >= enough, nil
+		}
+		w.walk.Next(int(width) - w.visited + 1)
+		enough = nearEnough * goal
+	}
+	return false, nil
+}
+
+func (w *widening) unvisited() bool { return len(w.walk.Taken()) > w.visited }
+
+// visit searches a ring: the cells that have been taken since the last.
+func (w *widening) visit(ctx context.Context) error {
+	ring := w.walk.Taken()[w.visited:]
+	w.visited += len(ring)
 	parts, pace := w.view.parts(ring), quick
 	if w.asking.Rival.Set {
 		w.g.metrics.widenings.Inc()

@@ -26,7 +26,7 @@ import (
 )
 
 // The shop is small, but has as many small cells as a search needs room to widen in.
-const shopDim, shopRows, shopRegions, shopRowsPerCell = 32, 48_000, 12, 48
+const shopDim, shopRows, shopRegions, shopRowsPerCell = 32, 48_000, 12, 32
 
 var (
 	shopData   = workload.New(workload.Config{Seed: 1, Dim: shopDim})
@@ -107,7 +107,7 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 }
 
 func TestFilteredSearchesWidenUntilTheyHaveTheNearestRows(t *testing.T) {
-	const queries, limit, effort = 12, 10, 40
+	const queries, limit, effort = 12, 10, leastHabitEffort
 	store := blob.NewMemory()
 	v := writeShop(t, store)
 	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, vector.L2)
@@ -138,6 +138,7 @@ func TestFilteredSearchesWidenUntilTheyHaveTheNearestRows(t *testing.T) {
 			must(t, err)
 			sought, found := 0, 0
 			for query := range uint64(queries) {
+				c.habitOf(e).strength.Store(int32(query % 2 * habitMost))
 				got, want := ask(read.Nearest, effort, query, e), ask(read.Exact, 0, query, e)
 				if len(got) != len(want) {
 					t.Errorf("%s: query %d found %d different rows, want %d", source, query, len(got), len(want))

@@ -93,14 +93,17 @@ func (v *heldView) fileAhead(last *heldView) {
 func (v *heldView) parts(probes []router.Probe) []part {
 	type tally struct{ region, cells int }
 	tallies, which := make([]tally, 0, 64), make([]int, 0, 512)
-	i := -1
+	var hints [256]int32 // where a region's tally may be
 	for _, probe := range probes {
-		if i < 0 || tallies[i].region != probe.Region {
+		hint := &hints[uint8(probe.Region)]
+		i := int(*hint) - 1
+		if i >= 0 && tallies[i].region != probe.Region {
 			i = slices.IndexFunc(tallies, func(t tally) bool { return t.region == probe.Region })
 		}
 		if i < 0 {
 			i, tallies = len(tallies), append(tallies, tally{region: probe.Region})
 		}
+		*hint = int32(i + 1)
 		tallies[i].cells++
 		which = append(which, i)
 	}

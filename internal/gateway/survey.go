@@ -10,7 +10,7 @@ import (
 
 const (
 	// surveyedReach is the goal, in efforts, once the richer cells can be taken first.
-	surveyedReach = 3.2
+	surveyedReach = 3
 	// blindReach is the goal if they keep less than leastKept of the surveys' promise,
 	// as they do under a condition that no scalar index can decide.
 	blindReach, leastKept = 6.5, 0.75
@@ -35,14 +35,16 @@ func (w *widening) followSurveys(ctx context.Context) error {
 		if err := w.surveyFor(ctx, wanted); err != nil {
 			return err
 		}
-		ring := w.choose(wanted)
-		if len(ring) == 0 {
+		if w.choose(wanted); !w.unvisited() {
 			break
 		}
-		if err := w.visit(ctx, ring); err != nil {
+		if err := w.visit(ctx); err != nil {
 			return err
 		}
 		promised := yieldOf(w.walk.Promised()).Reach()
+		if promised == 0 { // the ring was only the query's home, and nothing is left
+			break
+		}
 		kept := max(0, w.yield.Reach()-before) / promised
 		if kept < leastKept {
 			goal = blindReach * w.effort
@@ -62,14 +64,13 @@ func yieldOf(counts *router.Tally) (y read.Yield) {
 	return y
 }
 
-// choose returns a ring that promises some reach.
-func (w *widening) choose(wanted float64) []router.Probe {
+// choose takes cells that promise some reach.
+func (w *widening) choose(wanted float64) {
 	start, before := len(w.walk.Taken()), yieldOf(w.walk.Promised()).Reach()
 	for got, each := 0.0, usualReach; got < 0.95*wanted && len(w.walk.Next(int((wanted-got)/each)+1)) > 0; {
 		got = yieldOf(w.walk.Promised()).Reach() - before
 		each = max(got/float64(len(w.walk.Taken())-start), usualReach/2)
 	}
-	return w.walk.Taken()[start:]
 }
 
 // surveyFor surveys the nearest regions until the walk has enough cells from which to

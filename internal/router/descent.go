@@ -52,6 +52,7 @@ type descent struct {
 	found      []Probe   // the cells reranked
 	scores     []float32 // theirs, in whole lanes
 	tied       []Probe   // see homes
+	walked     []Probe   // room for the cells that a Walk takes
 	scarcities []float32 // of the cells in blocks, in a weighted Walk
 
 	from          offset

@@ -2,6 +2,7 @@ package router
 
 import (
 	"math"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
@@ -17,28 +18,37 @@ type Walk struct {
 	weights
 }
 
-// Walk begins a walk, and returns its first ring: the cells that Route would give.
-// The table must have a cell, and the caller must End the walk.
-func (t *Table) Walk(query []float32, effort float64) (*Walk, []Probe) {
+// Walk begins a walk for a search of about some effort, and takes the cells that Route
+// would at any. The table must have a cell, and the caller must End the walk.
+func (t *Table) Walk(query []float32, effort float64) *Walk {
 	d, n := t.beginDescent(query), max(1, int(min(effort, float64(t.cells))))
-	w := &Walk{d: d, effort: n, taken: make([]Probe, 0, 2*n)}
+	w := &Walk{d: d, effort: n, taken: slices.Grow(d.walked[:0], 2*n)}
 	for _, home := range d.homes() {
 		if !includes(w.taken, home) {
 			w.taken = append(w.taken, home)
 		}
 	}
 	w.homes = len(w.taken)
+	return w
+}
+
+// Route takes the rest of the cells that the table's Route gives at an effort. It must
+// be the walk's first call.
+func (w *Walk) Route(effort float64) {
+	d, n := w.d, max(1, int(min(effort, float64(w.d.table.cells))))
 	d.gather(n)
 	limit := d.limit(n)
 	if d.rerank(limit) {
 		limit = d.limit(n)
 	}
 	w.take(limit)
-	return w, w.taken
 }
 
-// End gives back the walk's working memory.
-func (w *Walk) End() { w.d.end() }
+// End gives back the walk's working memory, and with it the cells taken.
+func (w *Walk) End() {
+	w.d.walked = w.taken
+	w.d.end()
+}
 
 // Taken returns the cells of all the rings so far.
 func (w *Walk) Taken() []Probe { return w.taken }

@@ -30,8 +30,9 @@ func TestAWalkBeginsAsRouteDoesAndTakesEveryCountedCellOnce(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
 		table, r := walkTable(metric), rand.New(rand.NewPCG(1, 2))
 		for query := range slices.Chunk(append(catalogue(1e6, 20, walkDim), gaussian(walkDim, 0, 1e14)...), walkDim) {
-			w, first := table.Walk(query, 20)
-			if got, want := numbers(first), numbers(table.Route(query, 20, nil)); !slices.Equal(got, want) {
+			w := table.Walk(query, 20)
+			w.Route(20)
+			if got, want := numbers(w.Taken()), numbers(table.Route(query, 20, nil)); !slices.Equal(got, want) {
 				t.Fatalf("%v: the first ring is %v, not %v", metric, got, want)
 			}
 			w.Next(50)
@@ -61,13 +62,21 @@ func TestAWalkBeginsAsRouteDoesAndTakesEveryCountedCellOnce(t *testing.T) {
 }
 
 func TestAWeightedWalkPrefersRicherCells(t *testing.T) {
-	w, _ := walkTable(vector.L2).Walk(catalogue(1e6, 1, walkDim), 10)
-	defer w.End()
-	w.Weigh(w.Unasked(walkRegions*walkCells), func(uint32) []byte {
-		return slices.Repeat([]byte{10, 40}, walkCells)[:walkCells]
-	}, new(Tally))
-	w.Next(200)
-	if poor, rich := w.Promised()[10], w.Promised()[40]; poor == 0 || rich < 2*poor {
-		t.Errorf("it took %d poor cells and %d rich ones", poor, rich)
+	for _, metric := range []vector.Metric{vector.L2, vector.IP} {
+		table, query := walkTable(metric), catalogue(1e6, 1, walkDim)
+		w := table.Walk(query, 10)
+		w.Weigh(w.Unasked(walkRegions*walkCells), func(uint32) []byte {
+			return slices.Repeat([]byte{10, 40}, walkCells)[:walkCells]
+		}, new(Tally))
+		w.Next(200)
+		if poor, rich := w.Promised()[10], w.Promised()[40]; poor == 0 || 2*rich < 3*poor {
+			t.Errorf("%v: it took %d poor cells and %d rich ones", metric, poor, rich)
+		}
+		for _, near := range table.Route(query, 10, nil) {
+			if !includes(w.Taken(), near) {
+				t.Errorf("%v: it passed over %v", metric, near)
+			}
+		}
+		w.End()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
@@ -61,7 +62,9 @@ func (w *Walk) Unasked(cells int) (regions []uint32) {
 // beginWeights forgets every cell that has been scored, and scores the regions again.
 func (w *Walk) beginWeights() {
 	d, t := w.d, w.d.table
-	if d.scoreRegions(); d.byProduct {
+	if t.metric == vector.IP && !d.byProduct {
+		d.turnToProducts()
+	} else if d.scoreRegions(); d.byProduct {
 		kernel.AddScaled(d.regions, d.regions, t.squares, -1)
 	}
 	d.scarcities = d.scarcities[:0]
@@ -111,16 +114,25 @@ func (w *Walk) Promised() *Tally { return &w.tally }
 func (w *Walk) nextWeighted(n int) {
 	d, left := w.d, w.left
 	if left > n+n/2 {
-		w.weighBounds(n)
-		scored := len(d.found)
-		d.rerank(kernel.Cutoff(d.bounds, 2*n, n/8))
-		for i := scored; i < len(d.found); i++ {
-			d.scores[i] += w.slope * scarcity[w.counts[d.found[i].Region][d.found[i].Cell]]
-		}
+		w.score(n)
 		w.take(kernel.Cutoff(d.scores, n, n/32))
 	}
 	if w.left == left {
 		w.takeRest()
+	}
+}
+
+// score sees to it that there are scored cells enough from which to choose n. Those
+// left over from a large ring will do for a small one.
+func (w *Walk) score(n int) {
+	d, scored := w.d, len(w.d.found)
+	if w.weighed == len(d.bounds) && kernel.CountBelow(d.scores, infinity) >= 2*n {
+		return
+	}
+	w.weighBounds(n)
+	d.rerank(kernel.Cutoff(d.bounds, 2*n, n/2))
+	for i := scored; i < len(d.found); i++ {
+		d.scores[i] += w.slope * scarcity[w.counts[d.found[i].Region][d.found[i].Cell]]
 	}
 }
 
@@ -131,8 +143,9 @@ func (w *Walk) weighBounds(n int) {
 		const least = 1e-30 // which only rules out the cells whose scarcity is infinite
 		kernel.AddScaled(bounds, bounds, scarcities, least)
 		n = max(1, min(n, w.left/8))
-		rise := kernel.Cutoff(bounds, 4*n, n/8) - kernel.Cutoff(bounds, n, n/32)
-		if w.slope = slopeShare * rise / (2 * math.Ln2); !(w.slope > least && w.slope < infinity) {
+		near, far := kernel.Cutoff(bounds, n, n/2), kernel.Cutoff(bounds, 4*n, 2*n)
+		ranks := float64(kernel.CountBelow(bounds, far)) / float64(kernel.CountBelow(bounds, near))
+		if w.slope = slopeShare * (far - near) / float32(math.Log(ranks)); !(w.slope > least && w.slope < infinity) {
 			w.slope = least
 		}
 	}
