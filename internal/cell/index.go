@@ -81,6 +81,9 @@ func (x *Index) rotate(dst, placed, scratch []float32) {
 
 func (x *Index) centre(c int) []float32 { return x.centres[c*x.width:][:x.width] }
 
+// Wide reports whether every search of the index reads originals.
+func (x *Index) Wide() bool { return x.wide }
+
 // Cells returns the number of cells.
 func (x *Index) Cells() int { return len(x.cells) }
 

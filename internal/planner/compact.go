@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -22,7 +23,7 @@ const (
 	// jobsPerUrgency is how quickly compaction stops giving way as regions fall overdue.
 	jobsPerUrgency = 4
 	// searchedAbove is the probes a second on each query node, about 5% of a core,
-	// from which compaction gives way to searches.
+	// from which compaction gives way to searches. A probe of wide rows counts for several.
 	searchedAbove = 20_000
 	// Beyond manyHosts it is the store and the couriers that compaction would crowd.
 	manyHosts = 100
@@ -98,7 +99,8 @@ func (p *Planner) compact() {
 // output, and they speed up only as the most urgent region falls overdue.
 func (p *Planner) pace(urgency float64) int {
 	perIndexer := float64(jobsPerIndexer)
-	if p.regions.totalHeat(p.view) > searchedAbove*float64(min(len(p.hosts.all), manyHosts)) {
+	heat := p.regions.totalHeat(p.view) * float64(vector.Breadth(p.collection.Schema.Dim))
+	if heat > searchedAbove*float64(min(len(p.hosts.all), manyHosts)) {
 		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
 	}
 	return int(math.Ceil(perIndexer * float64(len(p.indexers))))

@@ -36,11 +36,12 @@ func (h *Host) searched() bool { return seconds()-h.lastSearch.Load() < quietAft
 
 // pacer cuts one goroutine's long work into slices.
 type pacer struct {
-	host   *Host
-	steps  int
-	pauses int // the most in a row
-	slice  time.Duration
-	until  time.Time // the end of this slice
+	host     *Host
+	rationed bool // see ration
+	steps    int
+	pauses   int // the most in a row
+	slice    time.Duration
+	until    time.Time // the end of this slice
 }
 
 func (h *Host) newPacer() pacer {
@@ -77,4 +78,17 @@ func (p *pacer) pause() {
 	}
 	slept := time.Since(now)
 	p.until = now.Add(slept + max(p.slice, min(slept/2, 5*p.slice)))
+}
+
+// rationedBytes is a second's worth for each of a node's loaders. At 100 MB/s a node of one
+// core had none left, though the process itself used under half.
+const rationedBytes = 40 << 20
+
+// ration sleeps out the time allowed for some bytes, if the node is being searched. Most of
+// the cost of loading wide rows is the kernel's, in the network, the page cache and the
+// disk that searches are reading. Slices of this goroutine's time cannot see that.
+func (p *pacer) ration(began time.Time, bytes int) {
+	if p.rationed && p.host.searched() {
+		time.Sleep(time.Duration(bytes)*time.Second/rationedBytes - time.Since(began))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -58,11 +59,12 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 	}
 	a := appender{pacer: s.host.newPacer()}
 	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
-		a.pacer = s.host.newUpkeepPacer()
+		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
 	}
 	err = rows(base, func(b *segment.Block) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
+		defer a.ration(time.Now(), 4*len(b.Vectors))
 		return a.append(ctx, r, b)
 	})
 	if err != nil {

@@ -19,6 +19,9 @@ const (
 // encoded. Below 64 bits, signs rule out too little to be worth scanning.
 func CodeWidth(dim int) int { return max(64, (dim+31)/32*32) }
 
+// Breadth returns how many rows of 128 dimensions, at which costs were measured, a row counts for.
+func Breadth(dim int) int { return max(1, dim/128) }
+
 // SignScanner bounds the distances from a query to blocks of residuals, of
 // which it knows only the signs, the norm, and one other number, the bias.
 type SignScanner struct {

@@ -92,13 +92,14 @@ func (v *View) Region(id RegionID) *Region {
 // rows are borrowed. Replaying reads every key that the whole collection has changed,
 // so it costs each region in proportion to the number of regions. At this ratio those
 // keys weigh as much as the region, which one of the usual size reaches at a few
-// million rows. Otherwise the files are preferred, as a check on the query nodes.
+// million rows. Keys are a smaller share of wider rows, so the ratio grows with them.
+// Otherwise the files are preferred, as a check on the query nodes.
 const borrowAbove = 32
 
 // WorthBorrowing reports whether it is much cheaper to ask an owner for a region's
 // rows than to replay its files.
 func (v *View) WorthBorrowing(r *Region, dim int) bool {
-	allowance := borrowAbove * (r.Bytes + 4*dim*r.Added)
+	allowance := borrowAbove * vector.Breadth(dim) * (r.Bytes + 4*dim*r.Added)
 	for _, d := range v.DeltasAfter(r.Base) {
 		if allowance -= d.Bytes; allowance < 0 {
 			return true
