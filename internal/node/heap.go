@@ -32,6 +32,10 @@ const (
 	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
 	// breaks up as it gives memory back, are mended.
 	gatherEvery = 5
+	// On a query node the page cache may fill all the memory, and the kernel must then move
+	// pages to make huge ones: 0.1 to 0.3 s, in which searches wait. So it spends at most
+	// one part in gatherShare of its time on that.
+	gatherShare = 2000
 )
 
 // heapReading is the state of the Go heap at one moment.
@@ -98,6 +102,7 @@ func (c *Config) keepHeap(ctx context.Context) {
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
 	k, headroom := heapKeeper{lull: firstLull}, 100
+	var gatherAfter time.Time
 	for checks := 1; ; checks++ {
 		select {
 		case <-ticker.C:
@@ -112,8 +117,11 @@ func (c *Config) keepHeap(ctx context.Context) {
 		if k.due(h) {
 			debug.FreeOSMemory()
 			k.collected(h, readHeap())
-		} else if searches && checks%gatherEvery == 0 && k.lull == firstLull {
-			gatherHeap()
+		} else if searches && checks%gatherEvery == 0 && k.lull == firstLull && time.Now().After(gatherAfter) {
+			began := time.Now()
+			if gatherHeap(); slices.Contains(c.Roles, cluster.Query) {
+				gatherAfter = began.Add(gatherShare * time.Since(began))
+			}
 		}
 	}
 }
