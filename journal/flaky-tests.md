@@ -21,3 +21,22 @@ Three clients that created and dropped collections for 10 s showed that, and som
 A dropped collection now counts for neither. One made since the gateway started gets 10 s to come up. Not
 counting it until it had first been read would be simpler, but a gateway that could reach no stream node
 would then stay ready for ever in a new cluster.
+
+## Looking for the next one
+
+Tests were run again and again on two cores of a busy machine, with and without the race detector. That found nothing,
+so two kinds of stress were added by hand.
+
+- **Freezing** a test and its processes for up to 0.6 s, about once a second, as a crowded virtual machine does. One test
+  of the benchmark then missed its planted bug, in one run of six. A run of 1.5 s gave it only two to five chances, and a
+  stall leaves writes in doubt, which excuses a wrong answer. Those runs are now four times as long.
+- **Delaying** all that one gateway hears by 120 ms, to expose a stock client's test that counts on a Bounded read
+  being fresh. None does.
+
+Reading found more than running did, though none of these was seen to fail. Six packages' tests chose a free port and
+listened on it later, or again after a restart: most in the range of outgoing connections, and etcd's in that of the
+clusters which other packages start. All now [claim](../internal/ports/ports.go) ports as clusters do. The console's test
+would have failed if the browser's helpers were still writing to its profile as that was removed.
+
+What is left is the fault suite itself. It holds real processes to promise 9's times, so a machine that stalls for
+a second during a failover fails it. Its log says when that happened.

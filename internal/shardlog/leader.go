@@ -112,6 +112,7 @@ func (r *Replica) govern() {
 	if o.resign {
 		o.resign = false
 		if heir := r.heir(); heir != raft.None {
+			r.logger.Info("handing over the lead", "heir", heir, "favourite", o.favourite)
 			r.node.TransferLeader(heir)
 			o.yielding = true
 		}

@@ -21,6 +21,10 @@ const (
 	patience = 200 * time.Millisecond
 	// searchEvery is the pause between probes while no leader is known.
 	searchEvery = 25 * time.Millisecond
+	// strandedAfter is how many searches followers must answer, and their leader not,
+	// before they are told. Counting those, and not time, keeps a gateway that is
+	// itself starved of CPU from blaming the leader.
+	strandedAfter = 12
 	// acknowledgeBytes is how much of a feed may go unacknowledged until the next
 	// probe. It is a fraction of what the leader sends ahead.
 	acknowledgeBytes = 1 << 20
@@ -42,6 +46,7 @@ type link struct {
 	leader  transport.Addr   // who sent grant, unless it has since denied leading
 	hint    transport.Addr   // who else is said to lead
 	hinters []transport.Addr // who have named a leader since the last search for one
+	unheard int              // searches that had hinters, since a leader last replied
 	term    uint64
 	full    bool
 	clock   hlc.Timestamp // the leader's, at clockAt
@@ -100,6 +105,8 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 		if l.hint != "" && !slices.Contains(l.hinters, from) {
 			l.hinters = append(l.hinters, from)
 		}
+	} else {
+		l.unheard = 0
 	}
 	if reply.Grant.Probe > l.grant.Probe {
 		if from != l.leader || reply.Term != l.term {

@@ -196,8 +196,11 @@ func (m *Machine) fastestClock() (t hlc.Timestamp) {
 }
 
 func (m *Machine) broadcast(l *link, req *protocol.Request) {
+	if len(l.hinters) > 0 {
+		l.unheard++
+	}
 	for _, to := range l.candidates() {
-		req.Stranded = slices.Contains(l.hinters, to)
+		req.Stranded = l.unheard >= strandedAfter && slices.Contains(l.hinters, to)
 		m.post(to, transport.Fast, req)
 	}
 	l.hinters = l.hinters[:0]
