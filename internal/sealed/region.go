@@ -174,6 +174,11 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err
 		if a.buf, err = r.originals.write(next, vectors, a.buf); err != nil {
 			return err
 		}
+		// Left alone, the kernel writes every region's file at once each half minute, and
+		// holds up any log on the same disk. A bulk load would rather have the page cache.
+		if r.shelf.host.searched() {
+			writeBehind(r.originals.file)
+		}
 		next += uint32(len(vectors) / dim)
 		a.pause()
 	}

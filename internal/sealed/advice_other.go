@@ -5,3 +5,5 @@ package sealed
 import "os"
 
 func readAhead(*os.File, int64, int64) {}
+
+func writeBehind(*os.File) {}

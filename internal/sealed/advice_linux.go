@@ -11,3 +11,8 @@ import (
 func readAhead(f *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED)
 }
+
+// writeBehind starts to write a file's changed pages to disk, and does not wait for that.
+func writeBehind(f *os.File) {
+	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+}
