@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -39,7 +38,7 @@ func drainCommand() *cobra.Command {
 		if err := awaitEmpty(cmd, node); err != nil {
 			return fmt.Errorf("%w; the drain carries on: run this again to watch it, or with --undo", err)
 		}
-		if say(cmd, "%s holds nothing, and can be stopped.", m.Name); m.Has(cluster.Gateway) {
+		if say(cmd, "%s holds nothing, and can be stopped.", m.Name); m.Has(meta.GatewayRole) {
 			say(cmd, "It is a gateway: point its clients at another first.")
 		}
 		return nil

@@ -14,7 +14,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/backup"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -70,7 +69,7 @@ func operate(cmd *cobra.Command, run func(node admin.Client, args []string) erro
 func transfer(cmd *cobra.Command, run func(job backup.Job, place string) error) {
 	cmd.Args = cobra.ExactArgs(2)
 	operate(cmd, func(node admin.Client, args []string) error {
-		_, gateway, err := node.Find(cmd.Context(), "live gateway", func(m meta.Member) bool { return m.Alive && m.Has(cluster.Gateway) })
+		_, gateway, err := node.Find(cmd.Context(), "live gateway", func(m meta.Member) bool { return m.Serves(meta.GatewayRole) })
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -36,10 +35,10 @@ func (s *Server) drain(ctx context.Context, r drainRequest, _ reply) error {
 
 // checkRoom says why the cluster cannot do without a node that c drains.
 func checkRoom(c *catalog.Catalog, node meta.Member, members []meta.Member) error {
-	needed := map[string]int{cluster.Stream: 1, cluster.Query: 2, cluster.Index: 1, cluster.Gateway: 1}
+	needed := map[string]int{meta.StreamRole: 1, meta.QueryRole: 2, meta.IndexRole: 1, meta.GatewayRole: 1}
 	for _, collection := range c.Collections {
 		for _, shard := range collection.Shards {
-			needed[cluster.Stream] = max(needed[cluster.Stream], len(shard.Members))
+			needed[meta.StreamRole] = max(needed[meta.StreamRole], len(shard.Members))
 		}
 	}
 	listed, staying := map[string]int{}, map[string]int{}
@@ -50,7 +49,7 @@ func checkRoom(c *catalog.Catalog, node meta.Member, members []meta.Member) erro
 			}
 		}
 	}
-	needed[cluster.Meta] = listed[cluster.Meta]/2 + 1
+	needed[meta.MetaRole] = listed[meta.MetaRole]/2 + 1
 	for _, role := range node.Roles {
 		if staying[role] < needed[role] {
 			return failure.Invalid.Errorf("without %s there would be %d %s nodes in service, and the cluster needs %d; start another first",

@@ -17,15 +17,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
-// The roles that a node can have.
-const (
-	Meta    = "meta"
-	Stream  = "stream"
-	Query   = "query"
-	Index   = "index"
-	Gateway = "gateway"
-)
-
 // Node is one role's surroundings.
 type Node struct {
 	Name    string
@@ -43,7 +34,7 @@ type Node struct {
 func (n Node) Members(ctx context.Context) []meta.Member {
 	known := n.Meta.Members()
 	for _, m := range known {
-		if n.State.asker != nil && m.Alive && m.Has(Meta) {
+		if n.State.asker != nil && m.Serves(meta.MetaRole) {
 			ctx, cancel := context.WithTimeout(ctx, sharePatience/4)
 			all, err := protocol.Ask[[]meta.Member](ctx, n.Net, m.Addr, protocol.KindMembers, struct{}{})
 			if cancel(); err == nil {

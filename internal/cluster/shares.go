@@ -125,7 +125,7 @@ func (s *State) AskShares(net *transport.Network, members func() []meta.Member) 
 
 // ask tries each meta node in turn.
 func (a *asker) ask(ctx context.Context, ask protocol.AskNews) (news protocol.News, err error) {
-	servers := slices.DeleteFunc(slices.Clone(a.members()), func(m meta.Member) bool { return !m.Alive || !m.Has(Meta) })
+	servers := slices.DeleteFunc(slices.Clone(a.members()), func(m meta.Member) bool { return !m.Serves(meta.MetaRole) })
 	if len(servers) == 0 && time.Since(a.born) > joinPatience {
 		return news, failure.Unavailable.Errorf("no meta node is known")
 	}

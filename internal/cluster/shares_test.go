@@ -35,7 +35,7 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 	defer askerNet.Close()
 	server.ServeShares(serverNet, nil)
 	asker.AskShares(askerNet, func() []meta.Member {
-		return []meta.Member{{Addr: serverNet.Self(), Roles: []string{Meta}, Alive: true}}
+		return []meta.Member{{Addr: serverNet.Self(), Roles: []string{meta.MetaRole}, Alive: true}}
 	})
 
 	const id = 1

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -20,7 +21,7 @@ func (n Node) WarmLinks(ctx context.Context, lane transport.Lane) {
 		if turn >= len(members) {
 			turn = 0
 		}
-		if turn < len(members) && members[turn].Alive && members[turn].Has(Query) {
+		if turn < len(members) && members[turn].Serves(meta.QueryRole) {
 			n.Net.Send(members[turn].Addr, lane, protocol.KindGreeting, nil)
 		}
 		if wait.Sleep(ctx, warmEvery/time.Duration(max(len(members), 1))) != nil {

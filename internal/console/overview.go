@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -90,7 +89,7 @@ func (c *Console) survey(ctx context.Context) []Node {
 		if *n = (Node{Member: m, State: "dead", Drained: c.node.State.Catalog().Drains(m.Addr)}); m.Alive {
 			n.State = "alive"
 		}
-		if len(members) > askAllUpTo && !m.Has(cluster.Gateway) && !m.Has(cluster.Stream) && !m.Has(cluster.Meta) {
+		if len(members) > askAllUpTo && !m.Has(meta.GatewayRole) && !m.Has(meta.StreamRole) && !m.Has(meta.MetaRole) {
 			continue
 		}
 		asking.Go(func() {

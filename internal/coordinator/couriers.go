@@ -3,7 +3,6 @@ package coordinator
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -24,10 +23,10 @@ func chooseCouriers(members []meta.Member, policy planner.Policy) couriers {
 	var indexers couriers
 	hosts := 0
 	for _, m := range members {
-		if m.Alive && m.Has(cluster.Index) {
+		if m.Serves(meta.IndexRole) {
 			indexers = append(indexers, m.Addr)
 		}
-		if m.Alive && m.Has(cluster.Query) {
+		if m.Serves(meta.QueryRole) {
 			hosts++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -94,7 +95,7 @@ func (k *Keeper) Holders() *Holders {
 	}
 	stale, gateways := k.node.Meta.Changed(), []transport.Addr{k.node.Net.Self()}
 	for _, m := range k.node.Meta.Members() {
-		if m.Alive && m.Has(cluster.Gateway) && !slices.Contains(gateways, m.Addr) {
+		if m.Serves(meta.GatewayRole) && !slices.Contains(gateways, m.Addr) {
 			gateways = append(gateways, m.Addr)
 		}
 	}

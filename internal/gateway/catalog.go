@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -62,9 +62,9 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 		}
 		var alive, dead []transport.Addr
 		for _, m := range g.Meta.Members() {
-			if m.Has(cluster.Stream) && m.Alive {
+			if m.Has(meta.StreamRole) && m.Alive {
 				alive = append(alive, m.Addr)
-			} else if m.Has(cluster.Stream) {
+			} else if m.Has(meta.StreamRole) {
 				dead = append(dead, m.Addr)
 			}
 		}
@@ -122,7 +122,7 @@ func (g *Gateway) change(ctx context.Context, edit func(*catalog.Catalog) error)
 	var missed atomic.Bool
 	var wg sync.WaitGroup
 	for _, m := range g.Meta.Members() {
-		if m.Has(cluster.Stream) || m.Has(cluster.Gateway) {
+		if m.Has(meta.StreamRole) || m.Has(meta.GatewayRole) {
 			wg.Go(func() {
 				if _, err := g.Net.Call(ctx, m.Addr, transport.Bulk, protocol.KindRefresh, nil); err != nil {
 					missed.Store(true)

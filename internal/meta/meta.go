@@ -30,6 +30,15 @@ const (
 	heartbeat = time.Second
 )
 
+// The roles that a node can have.
+const (
+	MetaRole    = "meta"
+	StreamRole  = "stream"
+	QueryRole   = "query"
+	IndexRole   = "index"
+	GatewayRole = "gateway"
+)
+
 // Member is a node of the cluster.
 type Member struct {
 	Name        string         `json:"name"`
@@ -44,9 +53,12 @@ type Member struct {
 // Has reports whether the member has a role.
 func (m Member) Has(role string) bool { return slices.Contains(m.Roles, role) }
 
+// Serves reports whether the member has a role, and is alive.
+func (m Member) Serves(role string) bool { return m.Alive && m.Has(role) }
+
 // InCrowd reports whether the member is a query node and nothing else. There may be a
 // thousand of those, so they do not follow one another.
-func (m Member) InCrowd() bool { return len(m.Roles) == 1 && m.Has("query") }
+func (m Member) InCrowd() bool { return len(m.Roles) == 1 && m.Has(QueryRole) }
 
 // Client is one node's registration, and its copy of what etcd holds. Only
 // Campaign and Close block. While etcd is away the copy stays as it was.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // Config is everything that an operator tells a node.
@@ -37,7 +37,7 @@ type Config struct {
 }
 
 // AllRoles lists the roles.
-var AllRoles = []string{cluster.Meta, cluster.Stream, cluster.Query, cluster.Index, cluster.Gateway}
+var AllRoles = []string{meta.MetaRole, meta.StreamRole, meta.QueryRole, meta.IndexRole, meta.GatewayRole}
 
 // The ports of a node, counted from that of its Addr.
 const (
@@ -72,7 +72,7 @@ func (c *Config) complete() error {
 		return errors.New("--roles is empty")
 	case c.LogReplicas < 1:
 		return errors.New("--log-replicas must be positive")
-	case alone && !c.has(cluster.Meta):
+	case alone && !c.has(meta.MetaRole):
 		return errors.New("a node without the meta role needs --meta or --etcd")
 	case c.Security == "" && !c.Insecure && c.exposed():
 		return errors.New("this node would listen beyond loopback for anybody: " +
@@ -87,12 +87,12 @@ func (c *Config) complete() error {
 func (c *Config) exposed() bool {
 	own, _ := split(c.Addr)
 	api, _ := split(c.API)
-	return !loopback(own) || !loopback(c.Bind) || c.has(cluster.Gateway) && !loopback(api)
+	return !loopback(own) || !loopback(c.Bind) || c.has(meta.GatewayRole) && !loopback(api)
 }
 
 func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-func (c *Config) embedsEtcd() bool { return c.has(cluster.Meta) && len(c.Etcd) == 0 }
+func (c *Config) embedsEtcd() bool { return c.has(meta.MetaRole) && len(c.Etcd) == 0 }
 
 func (c *Config) etcdEndpoints() []string {
 	if len(c.Etcd) > 0 {

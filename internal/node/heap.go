@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // The Go runtime collects only when the heap grows, or every two minutes, and
@@ -92,10 +92,10 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
 	room := uint64(max(usualRoom, roomPerCore*runtime.GOMAXPROCS(0)))
-	if slices.Equal(c.Roles, []string{cluster.Query}) {
+	if slices.Equal(c.Roles, []string{meta.QueryRole}) {
 		room = queryRoom
 	}
-	searches := slices.Contains(c.Roles, cluster.Gateway) || slices.Contains(c.Roles, cluster.Query)
+	searches := slices.Contains(c.Roles, meta.GatewayRole) || slices.Contains(c.Roles, meta.QueryRole)
 	if searches {
 		gatherProgram()
 	}
@@ -119,7 +119,7 @@ func (c *Config) keepHeap(ctx context.Context) {
 			k.collected(h, readHeap())
 		} else if searches && checks%gatherEvery == 0 && k.lull == firstLull && time.Now().After(gatherAfter) {
 			began := time.Now()
-			if gatherHeap(); slices.Contains(c.Roles, cluster.Query) {
+			if gatherHeap(); slices.Contains(c.Roles, meta.QueryRole) {
 				gatherAfter = began.Add(gatherShare * time.Since(began))
 			}
 		}

@@ -92,7 +92,7 @@ func (n *node) run(ctx context.Context) error {
 	if n.embedsEtcd() {
 		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
 			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), Bind: n.Bind, PeerPort: n.port(etcdPeerPort),
-			Dir: filepath.Join(n.Dir, cluster.Meta), Store: store, Guard: n.guard, Log: n.log,
+			Dir: filepath.Join(n.Dir, meta.MetaRole), Store: store, Guard: n.guard, Log: n.log,
 		})
 		if err != nil {
 			return err
@@ -124,9 +124,9 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	if err := n.persist(ctx, state.Refresh); err != nil {
 		return err
 	}
-	if n.has(cluster.Meta) {
+	if n.has(meta.MetaRole) {
 		state.ServeShares(network, p.meta.Members)
-	} else if slices.Equal(n.Roles, []string{cluster.Query}) {
+	} else if slices.Equal(n.Roles, []string{meta.QueryRole}) {
 		state.AskShares(network, p.meta.Members)
 	}
 	p.network, p.state = network, state

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/coordinator"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/indexer"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/milvus"
 	"github.com/parcelbright/tidewater/internal/query"
 	"github.com/parcelbright/tidewater/internal/stream"
@@ -31,20 +32,20 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) erro
 		}
 		env.Dir, env.Log = filepath.Join(n.Dir, name), n.log.With("role", name)
 		switch name {
-		case cluster.Meta:
+		case meta.MetaRole:
 			p.roles = append(p.roles, coordinator.New(env))
 
-		case cluster.Stream:
+		case meta.StreamRole:
 			server := stream.New(env)
 			p.roles, p.stream = append(p.roles, server), server
 			operator.Replicas = server.Replicas
 
-		case cluster.Query:
+		case meta.QueryRole:
 			p.roles = append(p.roles, query.New(env))
-		case cluster.Index:
+		case meta.IndexRole:
 			p.roles = append(p.roles, indexer.New(env))
 
-		case cluster.Gateway:
+		case meta.GatewayRole:
 			p.gateway = gateway.New(env, n.LogReplicas)
 			operator.Gateway = p.gateway
 			p.roles = append(p.roles, p.gateway, &api{addr: n.API, guard: n.guard, gateway: p.gateway})

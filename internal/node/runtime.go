@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // indexNiceness gives an index node a third of a busy core's attention: enough
@@ -19,7 +19,7 @@ func (c *Config) tuneProcess() {
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(c.Cores)
 	}
-	if slices.Equal(c.Roles, []string{cluster.Index}) {
+	if slices.Equal(c.Roles, []string{meta.IndexRole}) {
 		lowerPriority()
 	}
 }

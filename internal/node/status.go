@@ -19,8 +19,8 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -86,7 +86,7 @@ func members(p *parts, w http.ResponseWriter, r *http.Request) {
 
 func (n *node) status() protocol.Status {
 	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: runtime.GOMAXPROCS(0), LeaderOf: []string{}}
-	if n.has(cluster.Gateway) {
+	if n.has(meta.GatewayRole) {
 		status.API = n.publicAPI()
 	}
 	p := n.parts.Load()

@@ -74,7 +74,7 @@ func (p *Planner) listHosts(members []meta.Member) {
 	listed := map[transport.Addr]*host{}
 	p.hosts.all = nil
 	for _, m := range members {
-		if !m.Alive || !m.Has("query") || listed[m.Addr] != nil {
+		if !m.Serves(meta.QueryRole) || listed[m.Addr] != nil {
 			continue
 		}
 		h := p.hosts.byAddr[m.Addr]

@@ -77,7 +77,7 @@ func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
 func (p *Planner) SetMembers(members []meta.Member) {
 	p.indexers = nil
 	for _, m := range members {
-		if m.Alive && m.Has("index") {
+		if m.Serves(meta.IndexRole) {
 			p.indexers = append(p.indexers, m.Addr)
 		}
 	}

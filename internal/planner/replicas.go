@@ -31,7 +31,7 @@ type Replacement struct {
 func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Member) (due []Replacement, again bool) {
 	var live []transport.Addr
 	for _, m := range members {
-		if m.Alive && m.Has("stream") {
+		if m.Serves(meta.StreamRole) {
 			live = append(live, m.Addr)
 		}
 	}

@@ -88,7 +88,7 @@ func (s *Store) writer(name string) transport.Addr {
 		return ""
 	}
 	for _, m := range s.members() {
-		if m.Alive && m.Has("index") && strings.Contains(name, Mark(m.Addr)) && s.worthAsking(m.Addr, name) {
+		if m.Serves(meta.IndexRole) && strings.Contains(name, Mark(m.Addr)) && s.worthAsking(m.Addr, name) {
 			return m.Addr
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -35,12 +34,12 @@ func (w *world) buildSealedSide() {
 	e := &etcd{}
 	for i := range 2 {
 		c := &coordinatorNode{etcd: e}
-		c.process = w.newProcess(cluster.Meta, i+1, c)
+		c.process = w.newProcess(meta.MetaRole, i+1, c)
 		w.coordinators = append(w.coordinators, c)
-		w.newProcess(cluster.Index, i+1, &indexNode{store: w.store})
+		w.newProcess(meta.IndexRole, i+1, &indexNode{store: w.store})
 	}
 	for i := range 3 {
-		w.newProcess(cluster.Query, i+1, idle{})
+		w.newProcess(meta.QueryRole, i+1, idle{})
 	}
 	w.after(0, func() { e.survey(w) })
 }

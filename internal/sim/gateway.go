@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -36,7 +36,7 @@ type answer struct {
 
 func newGatewayNode(w *world, number int) *gatewayNode {
 	g := &gatewayNode{}
-	g.process = w.newProcess(cluster.Gateway, number, g)
+	g.process = w.newProcess(meta.GatewayRole, number, g)
 	return g
 }
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/shardlog"
@@ -43,7 +43,7 @@ type replica struct {
 func newStreamNode(w *world, number int) *streamNode {
 	n := &streamNode{disks: make([]*shardlog.MemFS, w.shape.shards), replicas: make([]*replica, w.shape.shards)}
 	n.synced = make([]time.Duration, w.shape.shards)
-	n.process, n.backup = w.newProcess(cluster.Stream, number, n), slices.Clone(n.disks)
+	n.process, n.backup = w.newProcess(meta.StreamRole, number, n), slices.Clone(n.disks)
 	return n
 }
 

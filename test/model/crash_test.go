@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 func TestKillingEverythingLosesNothing(t *testing.T) {
@@ -54,7 +54,7 @@ func TestKillingEverythingLosesNothing(t *testing.T) {
 		}
 		awaitReady(t, nodes)
 		requireSurvivors(t, collection, writers)
-		requireNoDuplicates(t, nodes.WithRole(cluster.Gateway)...)
+		requireNoDuplicates(t, nodes.WithRole(meta.GatewayRole)...)
 	}
 }
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // Each query node is restarted in turn, so the second can load only mended files.
@@ -41,7 +41,7 @@ func TestADamagedFileIsMendedFromTheOtherCopy(t *testing.T) {
 				data[damage.offset(len(data))] ^= 1
 				must(t, os.WriteFile(file, data, 0o644))
 			}
-			for _, n := range nodes.WithRole(cluster.Query) {
+			for _, n := range nodes.WithRole(meta.QueryRole) {
 				n.Kill()
 				must(t, nodes.Launch(n))
 				awaitReady(t, nodes)

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // TestGets has more gateways than hold any one key, and regions of a few rows, which
@@ -25,15 +25,15 @@ func TestGets(t *testing.T) {
 
 func runGets[K client.Key](t *testing.T, nodes *local.Cluster, name string) {
 	d := newDriver[K](t, nodes, client.Spec{Name: name, Dim: dim, Metric: client.L2, Shards: 2})
-	d.victims = slices.Concat(nodes.WithRole(cluster.Query), nodes.WithRole(cluster.Gateway))
+	d.victims = slices.Concat(nodes.WithRole(meta.QueryRole), nodes.WithRole(meta.GatewayRole))
 	d.play(*steps/5, []operation{
 		{"insert", 40, d.insert}, {"delete", 15, d.delete}, {"get", 100, d.getRecent},
 		{"flush", 8, d.flush}, {"compact", 2, d.compact}, {"kill or restart", 5, d.killOrRestart},
 	})
 	d.moveRegions()
 	d.awaitFewCalls()
-	t.Log(d.done, "; through the directory:", metric(t, `tidewater_keyed_reads_total{regions="named"}`, nodes.WithRole(cluster.Gateway)...),
-		"; without:", metric(t, `tidewater_keyed_reads_total{regions="all"}`, nodes.WithRole(cluster.Gateway)...))
+	t.Log(d.done, "; through the directory:", metric(t, `tidewater_keyed_reads_total{regions="named"}`, nodes.WithRole(meta.GatewayRole)...),
+		"; without:", metric(t, `tidewater_keyed_reads_total{regions="all"}`, nodes.WithRole(meta.GatewayRole)...))
 }
 
 // getRecent favours the keys that were written last, which a directory that lagged
@@ -50,7 +50,7 @@ func (d *driver[K]) getRecent() {
 
 // moveRegions empties a query node, and lets it fill again.
 func (d *driver[K]) moveRegions() {
-	nodes := d.nodes.WithRole(cluster.Query)
+	nodes := d.nodes.WithRole(meta.QueryRole)
 	n := nodes[d.IntN(len(nodes))]
 	for _, args := range [][]string{{"drain", n.Name}, {"drain", n.Name, "--undo"}} {
 		command := exec.CommandContext(d.Context(), n.Argv[0], append(args, "--node", d.nodes.Nodes[0].StatusURL)...)
@@ -89,5 +89,5 @@ func (d *driver[K]) awaitFewCalls() {
 }
 
 func (d *driver[K]) callsByKey() int {
-	return int(metric(d.T, `tidewater_keyed_read_calls_total{to="query"}`, d.nodes.WithRole(cluster.Gateway)...))
+	return int(metric(d.T, `tidewater_keyed_read_calls_total{to="query"}`, d.nodes.WithRole(meta.GatewayRole)...))
 }

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/read"
 )
 
@@ -81,8 +81,8 @@ func TestLargeReads(t *testing.T) {
 		c := open[int64](t, nodes, client.Spec{Name: "slow", Dim: 2})
 		insert(t, c, line(0, 10, nil))
 		must(t, c.Flush(t.Context()))
-		for _, n := range nodes.WithRole(cluster.Query) {
-			for _, gateway := range nodes.WithRole(cluster.Gateway) {
+		for _, n := range nodes.WithRole(meta.QueryRole) {
+			for _, gateway := range nodes.WithRole(meta.GatewayRole) {
 				setFailpoint(t, n, "link/to/"+gateway.Addr, "sleep 600ms")
 			}
 		}

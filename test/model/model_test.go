@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -113,7 +113,7 @@ func (d *driver[K]) play(steps int, operations []operation) {
 	if d.down != nil {
 		d.killOrRestart()
 	}
-	requireNoDuplicates(d.T, d.nodes.WithRole(cluster.Gateway)...)
+	requireNoDuplicates(d.T, d.nodes.WithRole(meta.GatewayRole)...)
 }
 
 func (d *driver[K]) flush() { d.must(d.session().Flush(d.Context())) }
@@ -204,7 +204,7 @@ func (d *driver[K]) killOrRestart() {
 		return
 	}
 	d.down = d.victims[d.IntN(len(d.victims))]
-	if slices.Contains(d.down.Roles, cluster.Gateway) {
+	if slices.Contains(d.down.Roles, meta.GatewayRole) {
 		requireNoDuplicates(d.T, d.down)
 	}
 	d.down.Kill()

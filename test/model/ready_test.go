@@ -4,16 +4,16 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // A cut link draws out the moment between a collection's creation and its first barrier.
 func TestAGatewayStaysReadyWhileACollectionIsCreated(t *testing.T) {
 	t.Parallel()
 	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_FAILPOINTS=1"}})
-	gateway, link := nodes.WithRole(cluster.Gateway)[0], "link/to/"+nodes.WithRole(cluster.Stream)[0].Addr
+	gateway, link := nodes.WithRole(meta.GatewayRole)[0], "link/to/"+nodes.WithRole(meta.StreamRole)[0].Addr
 	setFailpoint(t, gateway, link, "fail")
 	open[int64](t, nodes, client.Spec{Name: "new", Dim: 1})
 	if !saysReady(t, gateway) {

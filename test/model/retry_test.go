@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
 )
 
 // A paused gateway holds first attempts in its sockets, and reads them when it
@@ -24,7 +24,7 @@ func TestPausedGatewayCannotUndoADelete(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	gateways := nodes.WithRole(cluster.Gateway)
+	gateways := nodes.WithRole(meta.GatewayRole)
 	for round, paused := range append(gateways, gateways[0]) {
 		paused.Signal(syscall.SIGSTOP)
 		var keys []int64
