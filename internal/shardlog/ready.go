@@ -36,7 +36,7 @@ func (r *Replica) Ready() Ready {
 	out := r.out
 	out.Write = r.disk.next(r.identity, r.log)
 	out.More = r.node != nil && r.node.HasReady()
-	out.Changed = r.updateStatus()
+	r.updateStatus()
 
 	// The owner is done with the Ready before this one: reuse its slices.
 	clear(r.handed.Messages)
@@ -152,7 +152,6 @@ func (r *Replica) describe() Status {
 		Leading:       r.leading(),
 		Voter:         r.known.votes(r.id),
 		Members:       r.known.members,
-		Trimmed:       r.log.base.through.index,
 		Applied:       r.applied.index,
 		Last:          r.log.last().index,
 		RetainedBytes: r.log.bytes,
@@ -164,15 +163,14 @@ func (r *Replica) describe() Status {
 	return s
 }
 
-// updateStatus reports whether more than indexes and sizes have changed.
-func (r *Replica) updateStatus() bool {
+// updateStatus also logs any change to more than indexes and sizes.
+func (r *Replica) updateStatus() {
 	was, is := r.status, r.describe()
 	r.status = is
 	if was.Phase == is.Phase && was.Term == is.Term && was.Leader == is.Leader && was.Leading == is.Leading &&
 		was.Voter == is.Voter && slices.Equal(was.Members, is.Members) && (was.DiskError == nil) == (is.DiskError == nil) {
-		return false
+		return
 	}
 	r.logger.Info("log replica changed", "phase", is.Phase.String(), "term", is.Term, "leader", is.Leader,
 		"leading", is.Leading, "members", is.Members, "applied", is.Applied)
-	return true
 }

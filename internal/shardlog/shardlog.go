@@ -105,10 +105,6 @@ type Ready struct {
 	Committed []Entry
 	// Reads never run ahead of Committed.
 	Reads []Read
-	// Changed reports that Status differs in more than its indexes and sizes.
-	// When Leading has ended or Term has moved, unanswered reads are void and
-	// the outcome of uncommitted proposals is unknown.
-	Changed bool
 	// More asks for another Ready without waiting for an event.
 	More bool
 }
@@ -147,16 +143,16 @@ type Status struct {
 	// Leader is empty if none is known.
 	Leader transport.Addr
 	// Leading means that this replica leads and has handed out every entry of
-	// earlier terms. Propose and ReadIndex need it.
+	// earlier terms. Propose and ReadIndex need it. When it ends or Term moves,
+	// unanswered reads are void and the outcome of uncommitted proposals is unknown.
 	Leading bool
 	// Voter means that this replica is among the voting Members.
 	Voter bool
 	// Members must not be changed.
 	Members []Member
-	// Trimmed, Applied and Last are the indexes of the snapshot, the last entry
-	// handed out and the last entry held.
-	Trimmed, Applied, Last uint64
-	// RetainedBytes is the memory held by entries after Trimmed.
+	// Applied and Last are the indexes of the last entry handed out and the last held.
+	Applied, Last uint64
+	// RetainedBytes is the memory held by entries that are not trimmed.
 	RetainedBytes int
 	// DiskError is why the last Write failed, if it did.
 	DiskError error
