@@ -2,7 +2,7 @@
 // and reads them as of any timestamp. A shard's replicas hold a Segment to feed
 // and seal from, and every gateway mirrors it to answer queries.
 //
-// Invariant: a Segment holds every write to its shard in (Floor, Newest], with
+// Invariant: a Segment holds every write to its shard in (floor, newest], with
 // no gap, and answers only about intervals inside that one.
 package growing
 
@@ -49,7 +49,7 @@ type Segment struct {
 // New returns an empty segment that will hold the writes above floor.
 func New(floor hlc.Timestamp) *Segment { return &Segment{floor: floor, newest: floor} }
 
-// Append adds the next write, which must be later than Newest.
+// Append adds the next write, which must be later than the newest.
 func (s *Segment) Append(c *Change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -60,9 +60,6 @@ func (s *Segment) Append(c *Change) {
 	s.size += c.Size()
 }
 
-// Size returns roughly how many bytes c takes when encoded.
-func (c *Change) Size() int { return c.Rows.Size() + 10*len(c.Deletes) }
-
 // Advance records that no write at or before t is still to come.
 func (s *Segment) Advance(t hlc.Timestamp) {
 	s.mu.Lock()
@@ -70,7 +67,7 @@ func (s *Segment) Advance(t hlc.Timestamp) {
 	s.newest = max(s.newest, t)
 }
 
-// Trim forgets the writes at or below floor, or below Newest if that is lower.
+// Trim forgets the writes at or below floor, or the newest if that is lower.
 func (s *Segment) Trim(floor hlc.Timestamp) {
 	s.mu.Lock()
 	floor = max(s.floor, min(floor, s.newest))

@@ -45,8 +45,6 @@ func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
 	return r
 }
 
-func (r *reading) ranked() bool { return r.q.Mode == read.Nearest || r.q.Mode == read.Exact }
-
 func (r *reading) version(key schema.Key) *version {
 	h := r.segment.history()
 	defer h.mu.RUnlock()
@@ -61,7 +59,7 @@ func (r *reading) lookUp(keys []schema.Key, after hlc.Timestamp) {
 			continue
 		}
 		var distance float32
-		if r.ranked() {
+		if r.q.Ranked() {
 			distance = r.q.Metric.Distance(r.q.Vector, v.change.Rows.Row(v.row).Vector)
 		}
 		r.offer(v.change, v.row, distance)
@@ -72,7 +70,7 @@ func (r *reading) scan(changes []*Change) {
 	var distances []float32
 	for _, c := range changes {
 		distances = slices.Grow(distances[:0], c.Rows.Len())[:c.Rows.Len()]
-		if r.ranked() && len(distances) > 0 {
+		if r.q.Ranked() && len(distances) > 0 {
 			r.q.Metric.Distances(distances, r.q.Vector, c.Rows.Vectors)
 		}
 		for i, distance := range distances {

@@ -33,8 +33,8 @@ const (
 	MaxBytes = 512 << 20
 	// HitBytes is about what a hit takes before its vector and attributes.
 	HitBytes = 128
-	// MaxScan is the Limit of a Scan for as many rows as MaxBytes can hold.
-	MaxScan = MaxBytes / HitBytes
+	// maxScan is as many rows as MaxBytes can hold.
+	maxScan = MaxBytes / HitBytes
 )
 
 // ErrTooLarge refuses a read whose results are over MaxBytes.
@@ -56,6 +56,9 @@ type Request struct {
 	// WantAttrs and WantVector say what a Hit carries beside its key.
 	WantAttrs, WantVector bool
 }
+
+// Ranked reports whether q's hits are ordered by their distance from Vector.
+func (q *Request) Ranked() bool { return q.Mode == Nearest || q.Mode == Exact }
 
 // Bound is a distance, or if not Set, none.
 type Bound struct {
@@ -123,9 +126,9 @@ func (q *Request) Decode(r *codec.Reader) {
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
 		Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()},
 	}
-	most := MaxLimit
+	most := MaxLimit // and a gateway asks for up to twice that, since it may hide some
 	if q.Mode == Scan {
-		most = MaxScan
+		most = maxScan
 	}
 	if q.Mode > Survey || q.Mode == Survey && q.Filter == nil || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most {
 		r.Fail("mode, metric or limit out of range")

@@ -35,9 +35,12 @@ func (b *Rows) Append(row Row) {
 	b.Attrs = append(b.Attrs, row.Attrs)
 }
 
+// keyBytes is about the most that an integer key takes when encoded.
+const keyBytes = 10
+
 // Size returns roughly how many bytes the rows take when encoded.
 func (b *Rows) Size() int {
-	size := 4*len(b.Vectors) + 10*b.Len()
+	size := 4*len(b.Vectors) + keyBytes*b.Len()
 	for i, key := range b.Keys {
 		size += len(key.Str) + len(b.Attrs[i])
 	}

@@ -18,6 +18,9 @@ type Tag struct {
 	Cell   uint32
 }
 
+// Size returns roughly how many bytes x takes when encoded.
+func (x *Write) Size() int { return x.Rows.Size() + keyBytes*len(x.Deletes) }
+
 // Encode implements codec.Encoder.
 func (x *Write) Encode(w *codec.Writer) {
 	EncodeKeys(w, x.Deletes)

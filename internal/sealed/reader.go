@@ -82,7 +82,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, err
 	}
 	switch {
-	case r.ranked() && len(q.Vector) != r.shelf.schema.Dim:
+	case r.q.Ranked() && len(q.Vector) != r.shelf.schema.Dim:
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
 	case q.Mode != read.Count && q.Mode != read.Survey && q.Limit == 0:
 		return read.Result{}, nil
@@ -101,8 +101,6 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 
 // Fetches returns how many times the last Read went to the local disk.
 func (r *Reader) Fetches() int { return r.fetches }
-
-func (r *Reader) ranked() bool { return r.q.Mode == read.Nearest || r.q.Mode == read.Exact }
 
 func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 	for _, asked := range regions {

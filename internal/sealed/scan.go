@@ -24,7 +24,7 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 	}
 	for _, key := range keys {
 		if s, row := r.locate(key); s != nil && r.passes(s, row) {
-			if r.rows = append(r.rows[:0], row); !r.ranked() {
+			if r.rows = append(r.rows[:0], row); !r.q.Ranked() {
 				r.offer(s, row, 0)
 			} else if err := r.score(s, r.rows); err != nil {
 				return err
@@ -67,7 +67,7 @@ func (r *Reader) scan(ctx context.Context, s *source) error {
 		if !r.passes(s, row) {
 			continue
 		}
-		if !r.ranked() {
+		if !r.q.Ranked() {
 			r.offer(s, row, 0)
 			continue
 		}

@@ -15,6 +15,8 @@ const (
 	maxEntryBytes = 4 << 20
 	// maxQueueBytes bounds the inserts that wait for a round. Deletes get as much again.
 	maxQueueBytes = 64 << 20
+	// attemptBytes is about what an attempt takes beside its write.
+	attemptBytes = 64
 	// maxRetryLife is the longest that a retry ID is remembered.
 	maxRetryLife = 5 * time.Minute
 	// lateMargin is by how much an insert's sending must precede a delete's for it
@@ -41,7 +43,7 @@ func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 		l.tell(g, protocol.Outcome{Number: a.Number, Verdict: protocol.Busy})
 		return
 	}
-	s := submission{a, g, 64 + a.Write.Rows.Size() + 10*len(a.Write.Deletes)}
+	s := submission{a, g, attemptBytes + a.Write.Size()}
 	l.queue, l.queueBytes = append(l.queue, s), l.queueBytes+s.size
 }
 

@@ -146,7 +146,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3)
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
-		attempts, size = append(attempts, p.Attempt), size+p.Write.Rows.Size()+10*len(p.Write.Deletes)
+		attempts, size = append(attempts, p.Attempt), size+p.Write.Size()
 	}
 	clear(l.queued)
 	l.queued = l.queued[:0]
