@@ -1,8 +1,9 @@
 // Package cluster is what every role is given: its node's connections, and that
 // node's copy of the newest catalog and views.
 //
-// Invariant: the copy comes from the object store and only moves forward. It may
-// be late, which costs time, since whoever is asked about a view checks it.
+// Invariant: the copy holds only what the object store has published, whether read
+// there or passed on by a meta node, and only moves forward. It may be late, which
+// costs time, since whoever is asked about a view checks it.
 package cluster
 
 import (

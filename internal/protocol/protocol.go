@@ -39,8 +39,8 @@ const (
 	// KindPreload is a call from the coordinator to a query node: view.View, struct{}.
 	// The view is a draft, never served, of regions that the node is about to own.
 	// The node loads them without holding up any Prepare, and keeps them for a
-	// minute, so that a Prepare that names the same files has only to catch up. If the draft
-	// has a number, the regions are moving, and that published view lists them.
+	// minute, so that a Prepare that names the same files has only to catch up. If
+	// the draft has a number, the regions are moving, and that published view lists them.
 	KindPreload transport.Kind = 33
 
 	// KindSealJob is a call from the coordinator to an index node: SealJob, Sealed.

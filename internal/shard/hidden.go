@@ -28,7 +28,8 @@ func (l *leader) noteReach(now Now, g *gateway, have hlc.Timestamp) {
 	}
 }
 
-// yieldIfHidden hands over to a follower that some gateway can reach, if none can reach this leader.
+// yieldIfHidden hands over to a follower that some gateway can reach, if none can reach
+// this leader.
 func (l *leader) yieldIfHidden(now Now, follower transport.Addr) {
 	if now.Elapsed > l.reached+hiddenAfter {
 		l.reached = now.Elapsed

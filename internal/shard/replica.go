@@ -129,7 +129,7 @@ func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
 	for i := range req.Attempts {
 		reply.Outcomes = append(reply.Outcomes, protocol.Outcome{Number: req.Attempts[i].Number, Verdict: protocol.NotLeader})
 	}
-	r.post(from, transport.Log, protocol.KindReply, &reply)
+	r.post(from, protocol.KindReply, &reply)
 }
 
 // TickTo has a leader bring the log up to t, which some shard has committed.
@@ -173,7 +173,7 @@ func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
 
 func (r *Replica) handle(now Now, out *shardlog.Ready) {
 	for _, m := range out.Messages {
-		r.post(m.To, transport.Log, protocol.KindRaft, &protocol.Raft{
+		r.post(m.To, protocol.KindRaft, &protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Data: m.Data,
 		})
 	}
@@ -207,6 +207,6 @@ func (r *Replica) must(index uint64, err error) {
 	}
 }
 
-func (r *Replica) post(to transport.Addr, lane transport.Lane, kind transport.Kind, m codec.Encoder) {
-	r.Send(to, lane, kind, r.scratch.Marshal(m))
+func (r *Replica) post(to transport.Addr, kind transport.Kind, m codec.Encoder) {
+	r.Send(to, transport.Log, kind, r.scratch.Marshal(m))
 }

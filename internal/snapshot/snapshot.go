@@ -1,3 +1,8 @@
+// Package snapshot is a gateway's side of a collection's logs: it sends writes
+// to them, follows their feeds, and chooses the timestamp at which each query reads.
+//
+// Invariant: no level ever answers early. A snapshot is handed out only when
+// every shard's feed is gapless through it, and it is as fresh as was asked.
 package snapshot
 
 import (

@@ -34,6 +34,16 @@ type Write struct {
 	Retry   Retry
 }
 
+// Retry is what a client says about a write that it may send more than once.
+type Retry struct {
+	// ID, unless zero, makes every write that bears it apply once at most on each
+	// shard. No attempt applies after Expiry.
+	ID     [16]byte
+	Expiry hlc.Timestamp
+	// Sent, unless zero, is when a stock client says that it first sent the write.
+	Sent hlc.Timestamp
+}
+
 // Call is a Write in progress.
 type Call struct {
 	parts    []part
