@@ -38,6 +38,9 @@ type Actions struct {
 // resort. By then etcd has noticed, if it is dead.
 const shunTime = 5 * time.Second
 
+// timeoutPatiences leaves a slow attempt running while three more nodes are tried.
+const timeoutPatiences = 10
+
 type calls struct {
 	last    CallID
 	open    map[CallID]openCall
@@ -106,7 +109,7 @@ func (p *Planner) send(e *errand) {
 func (p *Planner) attempt(e *errand) {
 	node, request := e.nodes[0], e.request()
 	var id CallID
-	id = p.call(Call{To: node, Kind: e.kind, Request: request, Timeout: 10 * e.patience}, func(reply any, err error) {
+	id = p.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutPatiences * e.patience}, func(reply any, err error) {
 		overtaken := slices.Index(e.attempts, id)
 		e.attempts = slices.Delete(e.attempts, overtaken, overtaken+1)
 		if err == nil {

@@ -115,7 +115,7 @@ func (p *Planner) beginCompaction(input view.Region) {
 	p.compactions.all = append(p.compactions.all, c)
 	p.send(&errand{
 		nodes: p.idlest(), kind: protocol.KindCompactJob,
-		patience: allow(10*time.Second, 16*(input.Rows+input.Added)*p.collection.Schema.Dim),
+		patience: allow(10*time.Second, 4*p.bytesOf(input.Rows+input.Added)),
 		request:  func() any { return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID} },
 		done: func(_, reply any, err error) {
 			if err == nil {

@@ -76,7 +76,7 @@ func (p *Planner) cut() {
 	var backlogs []protocol.Backlog
 	answers := 0
 	for i := range shards {
-		ask := protocol.AskBacklog{Shard: p.shard(i), After: after, Budget: p.policy.sealBytes(p.collection.Schema.Dim) / shards}
+		ask := protocol.AskBacklog{Shard: p.shard(i), After: after, Budget: p.sealBytes() / shards}
 		p.send(&errand{
 			nodes: p.replicas(i), kind: protocol.KindBacklog, patience: replicaPatience,
 			request: func() any { return ask },
@@ -159,7 +159,7 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		// No delta spans an empty interval, so an idle log is made to tick.
 		p.beginCut(&cut{
 			after: after, through: max(after+1, min(newest, limit)), full: full,
-			bytes: min(bytes, p.policy.sealBytes(p.collection.Schema.Dim)),
+			bytes: min(bytes, p.sealBytes()),
 		})
 		s.since = p.now
 		if full || s.wanted > newest || p.needsCut() {

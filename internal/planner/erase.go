@@ -2,7 +2,6 @@ package planner
 
 import (
 	"slices"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 )
@@ -23,7 +22,3 @@ func (p *Planner) erasureBase() hlc.Timestamp {
 	}
 	return 0
 }
-
-// defaultEraseWithin costs a collection that is seldom written two rewrites a day
-// at most. One under churn is rewritten more often than that in any case.
-const defaultEraseWithin = 24 * time.Hour

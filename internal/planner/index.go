@@ -17,8 +17,8 @@ const (
 	cutsPerIndexer = 3
 	// regionsPerCut keeps a young collection's waves from swamping its few regions.
 	regionsPerCut = 4
-	// maxCarriers bounds the jobs of a wave that place remnants. Each must read the
-	// keys of all the cuts before it.
+	// maxCarriers bounds the jobs of a wave that place remnants, about a seal's weight
+	// of them each. Each must read the keys of all the cuts before it.
 	maxCarriers = 10
 )
 
@@ -65,7 +65,7 @@ func (p *Planner) index() {
 	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.indexers))]
 	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
-		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.carries() {
+		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.sealBytes() {
 			done.cut, first.commits, load = first, append(first.commits, done), load+p.remnantBytes(done)
 		}
 	}
@@ -78,7 +78,7 @@ func (p *Planner) index() {
 		}
 	}
 	cuts = cuts[:min(len(cuts), max(1, routable/regionsPerCut))]
-	p.indexWave(cuts, &next, min(len(cuts), maxCarriers, 1+load/p.carries()))
+	p.indexWave(cuts, &next, min(len(cuts), maxCarriers, 1+load/p.sealBytes()))
 }
 
 // indexWave shares the remnants of the wave's compactions among its first few jobs.
@@ -102,13 +102,13 @@ func (p *Planner) indexWave(cuts []*cut, next *view.View, carriers int) {
 	}
 }
 
-// carries returns how many bytes of remnants one seal job should place.
-func (p *Planner) carries() int { return p.policy.sealBytes(p.collection.Schema.Dim) }
-
 // remnantBytes counts the rows that a compaction evicted, and those that came too late for it.
 func (p *Planner) remnantBytes(c *compaction) int {
-	return (c.remnant.Rows + p.view.Region(c.input.ID).Added - c.input.Added) * 4 * p.collection.Schema.Dim
+	return p.bytesOf(c.remnant.Rows + p.gained(c))
 }
+
+// gained returns how many rows a compaction's input has been given since it began.
+func (p *Planner) gained(c *compaction) int { return p.view.Region(c.input.ID).Added - c.input.Added }
 
 func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 	job.After, job.Through, job.Seals = c.after, c.through, c.seals
@@ -140,7 +140,7 @@ func (p *Planner) needsCut() bool {
 		}
 	}
 	coming := len(p.sealing.waiting())
-	return waiting && coming < maxCarriers && load >= coming*p.carries()
+	return waiting && coming < maxCarriers && load >= coming*p.sealBytes()
 }
 
 // commit swaps the inputs of the cut's compactions for their outputs. It gives

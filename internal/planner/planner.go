@@ -143,6 +143,11 @@ func (p *Planner) due(t time.Time) bool {
 	return false
 }
 
+// bytesOf returns the weight of so many rows' vectors.
+func (p *Planner) bytesOf(rows int) int { return rows * 4 * p.collection.Schema.Dim }
+
+func (p *Planner) sealBytes() int { return p.policy.sealBytes(p.collection.Schema.Dim) }
+
 // job returns the common part of a new attempt at a job that began under view born.
 func (p *Planner) job(born view.Number) protocol.Job {
 	return protocol.Job{

@@ -22,6 +22,10 @@ type Policy struct {
 // what a query must scan there, without publishing so often that views cost much.
 var DefaultPolicy = Policy{SealRows: 100_000, SealAge: 2 * time.Second, EraseWithin: defaultEraseWithin}
 
+// defaultEraseWithin costs a collection that is seldom written two rewrites a day
+// at most. One under churn is rewritten more often than that in any case.
+const defaultEraseWithin = 24 * time.Hour
+
 // ParsePolicy reads "rows,age", such as "200,150ms". Empty means DefaultPolicy.
 func ParsePolicy(text string) (Policy, error) {
 	if text == "" {

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -213,7 +214,7 @@ func (s *study) perform(call planner.Call) (value any, delay time.Duration) {
 	return value, 20 * time.Millisecond
 }
 
-func cellRows() int { return 256 / *studyShrink }
+func cellRows() int { return router.RowsPerCell / *studyShrink }
 
 func runJob[Job, Result any](s *study, run func(context.Context, Job) (Result, error), job Job) Result {
 	start := cpuTime()

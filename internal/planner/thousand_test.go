@@ -140,7 +140,8 @@ func TestAThousandNodesJoin(t *testing.T) {
 		shares := view.Shares(c.view.Regions)
 		most := len(slices.MaxFunc(slices.Collect(maps.Values(shares)), func(a, b []view.Region) int { return len(a) - len(b) }))
 		fair := 2 * len(c.view.Regions) / (nodes + 90) // for each core
-		t.Logf("%d nodes: %v, %d views, %d copies moved in %d calls, %d Prepares; at most %d regions on a node", nodes, took, views, moved, c.counts[protocol.KindPreload], c.counts[protocol.KindPrepare], most)
+		t.Logf("%d nodes: %v, %d views, %d copies moved in %d calls, %d Prepares; at most %d regions on a node",
+			nodes, took, views, moved, c.counts[protocol.KindPreload], c.counts[protocol.KindPrepare], most)
 		switch {
 		case len(shares) < nodes || most > 6*(fair+1) || len(shares["query-1"]) < 3*fair:
 			t.Errorf("%d nodes have regions, a large one has %d and the fullest %d", len(shares), len(shares["query-1"]), most)

@@ -90,7 +90,7 @@ func (p *Planner) oldestBase() (oldest hlc.Timestamp) {
 	if wanted := p.compactions.wanted; wanted <= p.view.Frontier {
 		oldest = wanted
 	}
-	allowance := p.policy.sealBytes(p.collection.Schema.Dim)
+	allowance := p.sealBytes()
 	for _, r := range p.view.Regions {
 		allowance += r.Bytes
 	}

@@ -1,0 +1,60 @@
+package planner
+
+import (
+	"errors"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// grace is how long a view's files outlive the view that retired it. Other
+	// nodes allow theirs 3 s from when they hear of that.
+	grace = 5 * time.Second
+	// sweepEvery is how often a quiet collection is searched for late orphans.
+	sweepEvery = time.Minute
+)
+
+// collecting is the state of the deletion of files. It works in rounds, grace
+// apart, each of which acts on what the round before saw.
+type collecting struct {
+	seen, kept view.Number // the oldest view in use at the last round, and the one before
+	orphaned   view.Number // a view that left orphans, which its successor will condemn
+	last       time.Time
+	running    bool
+}
+
+// mustCondemn reports whether a view is needed just to condemn orphans, such as
+// those of a coordinator that died, in a collection that has since been idle.
+func (p *Planner) mustCondemn() bool {
+	return p.view.Number > 0 && p.collecting.orphaned == p.view.Number
+}
+
+func (p *Planner) collect() {
+	s := &p.collecting
+	oldest, wait := max(p.oldestWork(p.view.Oldest+1), 1)-1, grace
+	if s.kept >= oldest {
+		wait = sweepEvery
+	}
+	if s.running || oldest == 0 || !p.due(s.last.Add(wait)) {
+		return
+	}
+	s.kept, s.seen, s.last = s.seen, oldest, p.now
+	if p.due(s.last.Add(grace)); s.kept == 0 {
+		return
+	}
+	s.running = true
+	work := Collect{Collection: p.collection.ID, Keep: s.kept, Now: p.now, Idle: s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
+	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+		if s.running = false; errors.Is(err, ErrOrphans) {
+			s.orphaned = work.Keep
+			return
+		}
+		if err != nil {
+			s.kept = 0 // so that the next round comes soon
+		}
+		if err != nil && !errors.Is(err, ErrHeld) {
+			p.log.Warn("cannot delete old files", "error", err)
+		}
+	})
+}
