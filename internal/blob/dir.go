@@ -22,6 +22,8 @@ const (
 	// draftLifetime is far longer than any Put. Sweeping a draft whose writer
 	// is only paused is still safe: that Put fails.
 	draftLifetime = 10 * time.Minute
+	// linkAttempts is far more races than a Put will lose in a row.
+	linkAttempts = 100
 )
 
 // dirStore keeps each object in a file.
@@ -73,7 +75,7 @@ func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
 // link gives a draft its name. It tries again if a Delete removes the folder,
 // for being empty, just as it is needed.
 func (d dirStore) link(draft, name string) (err error) {
-	for range 100 {
+	for range linkAttempts {
 		if err = os.MkdirAll(d.path(path.Dir(name)), 0o755); err != nil {
 			err = fmt.Errorf("make folder for %s: %v", name, err) // not to be taken for ErrExist
 			continue

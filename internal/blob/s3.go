@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"slices"
@@ -83,7 +84,7 @@ func (s *s3Store) do(ctx context.Context, name string, request func(minio.Core) 
 			return exists(name)
 		case reply.Code == minio.PreconditionFailed:
 			return fmt.Errorf("%s exists, perhaps from an attempt whose reply was lost", name)
-		case reply.StatusCode/100 == 4 && reply.StatusCode != 409 && reply.StatusCode != 429:
+		case reply.StatusCode/100 == 4 && reply.StatusCode != http.StatusConflict && reply.StatusCode != http.StatusTooManyRequests:
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {

@@ -50,7 +50,8 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAb
 	parts := make([]minio.CompletePart, (len(data)+partBytes-1)/partBytes)
 	if err := inParts(ctx, data, func(ctx context.Context, i int, part []byte) error {
 		return s.do(ctx, name, func(c minio.Core) error {
-			stored, err := c.PutObjectPart(ctx, s.bucket, key, upload, i+1, bytes.NewReader(part), int64(len(part)), minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: checksum(ctx, part)})
+			options := minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: checksum(ctx, part)}
+			stored, err := c.PutObjectPart(ctx, s.bucket, key, upload, i+1, bytes.NewReader(part), int64(len(part)), options)
 			parts[i] = minio.CompletePart{PartNumber: i + 1, ETag: stored.ETag}
 			return err
 		})

@@ -2,8 +2,8 @@
 // moment. Points are inert until set, and a node accepts settings only if it
 // was started with TIDEWATER_FAILPOINTS=1 in its environment.
 //
-// The registry is global on purpose: a point must be
-// reachable from anywhere without showing in any signature.
+// The registry is global on purpose: a point must be reachable from anywhere
+// without showing in any signature.
 package failpoint
 
 import (
@@ -32,9 +32,6 @@ var (
 	setting sync.Mutex                        // serialises Set
 	points  atomic.Pointer[map[string]action] // nil when no point is set
 )
-
-// Armed reports whether any point is set. Hot paths ask before they build a name.
-func Armed() bool { return points.Load() != nil }
 
 func lookup(name string) action {
 	if set := points.Load(); set != nil {
@@ -112,7 +109,7 @@ func Register(mux *http.ServeMux) {
 // Link returns what to do with traffic in a direction, "to" or "from", between
 // this node and addr, by the points "link/DIRECTION/ADDR" and "link/DIRECTION/*".
 func Link(direction, addr string) (drop bool, delay time.Duration) {
-	if !Armed() {
+	if points.Load() == nil { // so that no name is built
 		return false, 0
 	}
 	one, all := lookup("link/"+direction+"/"+addr), lookup("link/"+direction+"/*")

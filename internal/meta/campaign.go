@@ -60,9 +60,9 @@ func (c *Client) elected() bool {
 	return c.coordinator.Name == c.self.Name && c.coordinator.Incarnation == c.self.Incarnation
 }
 
-func (c *Client) stand(standing bool) {
+func (c *Client) stand(campaigning bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.campaigning = standing
+	c.campaigning = campaigning
 	c.wake.Raise()
 }

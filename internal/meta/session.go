@@ -200,16 +200,16 @@ func (s *session) write(ctx context.Context) error {
 		s.mirror.notices[topic] = number
 	}
 	s.mu.Lock()
-	standing, elected, holder := s.campaigning, s.elected(), s.coordinator.Name
+	campaigning, elected, holder := s.campaigning, s.elected(), s.coordinator.Name
 	s.mu.Unlock()
 	// A coordinator needs to know who is alive, so a new one first gives the
 	// others time to register. A node may succeed its own last incarnation.
 	settled := time.Since(s.since) >= heartbeat
 	var op clientv3.Op
 	switch {
-	case standing && !elected && settled && (holder == "" || holder == s.self.Name):
+	case campaigning && !elected && settled && (holder == "" || holder == s.self.Name):
 		op = clientv3.OpPut(coordinatorKey, card(s.self), clientv3.WithLease(clientv3.LeaseID(s.lease)))
-	case !standing && elected:
+	case !campaigning && elected:
 		op = clientv3.OpDelete(coordinatorKey)
 	default:
 		return nil

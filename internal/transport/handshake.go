@@ -24,6 +24,8 @@ const (
 	connectLimit = 500 * time.Millisecond
 	// greetLimit bounds the whole handshake.
 	greetLimit = 2 * time.Second
+	// maxGreeting holds an address and a cluster's name, or the reason for a refusal.
+	maxGreeting = 1024
 )
 
 var errRefused = errors.New("handshake refused")
@@ -136,4 +138,6 @@ func writeOne(w io.Writer, f frame) error {
 
 // readOne may read past the frame. Nothing is lost, because the dialler is
 // silent until it is welcomed, and the other end until it is spoken to.
-func readOne(r io.Reader) (frame, error) { return readFrame(bufio.NewReaderSize(r, 256), 1024) }
+func readOne(r io.Reader) (frame, error) {
+	return readFrame(bufio.NewReaderSize(r, maxGreeting), maxGreeting)
+}

@@ -18,7 +18,7 @@ func (s *Synthetic) RowCategory(n uint64) float64 {
 // QueryCategory implements Categorised.
 func (s *Synthetic) QueryCategory(n uint64) float64 {
 	r := newRandom(s.config.Seed, forQuery, n)
-	topic := newRandom(s.config.Seed, forTopic, uint64(Zipf(r.uniform(), topics)))
+	topic := s.topic(&r)
 	topic.uniform() // its lag
 	return topic.uniform()
 }

@@ -109,13 +109,18 @@ func (s *Synthetic) AppendQuery(dst []float32, n, newest uint64) []float32 {
 	var buffer [hardLatent]float32
 	point := buffer[:s.latent]
 	r := newRandom(s.config.Seed, forQuery, n)
-	topic := newRandom(s.config.Seed, forTopic, uint64(Zipf(r.uniform(), topics)))
+	topic := s.topic(&r)
 	// Some topics follow the newest categories, and others those on the way out.
 	lag := min(newest, uint64(topic.uniform()*float64(s.config.Drift)))
 	deviation := s.centre(point, topic.uniform(), newest-lag)
 	topic.addNormal(point, deviation*float32(math.Sqrt(topicShare)))
 	r.addNormal(point, deviation*float32(math.Sqrt(1-topicShare)))
 	return s.appendEmbedding(dst, point, &r)
+}
+
+// topic draws a query's topic, and returns the randomness that all its queries share.
+func (s *Synthetic) topic(query *random) random {
+	return newRandom(s.config.Seed, forTopic, uint64(Zipf(query.uniform(), topics)))
 }
 
 // centre picks a category by u, adds to point its centre as of row n, and
