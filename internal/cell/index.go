@@ -107,7 +107,7 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 		x.setSigns(block, lane, centre, squares)
 		x.encodeCoarse(r, block, lane, squares)
 	} else {
-		code := kernel.Encode(x.code(r), residual, finePeak)
+		code := kernel.Encode(x.code(r), residual, kernel.BytePeak)
 		x.setSigns(block, lane, centre, code.Exact)
 		r.step = code.Step
 	}

@@ -38,11 +38,8 @@ type record struct {
 	step float32
 }
 
-const (
-	finePeak = 127
-	// noDirection is the step of a zero vector under Cosine.
-	noDirection = -1
-)
+// noDirection is the step of a zero vector under Cosine.
+const noDirection = -1
 
 // block returns the block that holds row n of a cell, which lies in r.
 func (l layout) block(r run, n int) *byte {

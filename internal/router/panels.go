@@ -29,7 +29,7 @@ func (p *panels) reset(width, n int) {
 
 // set stores point i, of the panels' width, using o as working memory.
 func (p *panels) set(i int, point, origin []float32, o *offset) {
-	o.encode(point, origin, 127)
+	o.encode(point, origin, kernel.BytePeak)
 	kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, o.code, o.Step, o.square())
 }
 

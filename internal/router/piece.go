@@ -41,7 +41,7 @@ func NewPiece(dim int, centres []float32) *Piece {
 		clear(residual)
 		kernel.AddScaled(residual, points.row(c), p.origin, -1)
 		rotation.Apply(residual, scratch)
-		code := kernel.Encode(p.code(c), residual, 127)
+		code := kernel.Encode(p.code(c), residual, kernel.BytePeak)
 		norm := float32(math.Sqrt(float64(code.Exact)))
 		kernel.SetBlock(p.blocks[c/kernel.Lanes*blockBytes:], c%kernel.Lanes, residual, code.Exact, norm)
 		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))

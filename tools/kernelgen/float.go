@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/bits"
 
 	. "github.com/mmcloughlin/avo/build"
@@ -58,7 +59,7 @@ func (s isa) addScaled() {
 func (s isa) measure() {
 	s.function("measure", "func(v []float32) (squares, largest float32)")
 	v, n, i := base("v"), length("v"), counter()
-	squares, largest, magnitude := s.zero(), s.zero(), s.splat(1<<31-1)
+	squares, largest, magnitude := s.zero(), s.zero(), s.splat(allButSign)
 	loop("whole", i, n, s.lanes, func() {
 		x := s.vec()
 		VANDPS(at(v, i, 4), magnitude, x)
@@ -81,7 +82,6 @@ func (s isa) minimum() {
 
 // countBelow counts in each lane, and adds the lanes up at the end.
 func (s isa) countBelow() {
-	const greater = 14
 	s.function("countBelow", "func(v []float32, limit float32) int")
 	v, n, i, count := base("v"), length("v"), counter(), counter()
 	limit, one, counts := s.scalar("limit"), s.splat(1), []vec{s.zero(), s.zero()}
@@ -180,7 +180,7 @@ func mix() {
 	// Stage j of the transform negates the lanes whose number has bit j set.
 	var stages [3]vec
 	for j := range stages {
-		stages[j] = s.load(table("hadamardSigns"+string(rune('0'+j)), 32, func(i int) byte {
+		stages[j] = s.load(table(fmt.Sprint("hadamardSigns", j), 32, func(i int) byte {
 			return [4]byte{0, 0, 0x80, 0x3f | byte(i/4>>j&1)<<7}[i%4] // ±1.0
 		}))
 	}

@@ -49,6 +49,12 @@ var (
 
 type vec = reg.VecVirtual
 
+// allButSign masks a float32 to its magnitude.
+const allButSign = 1<<31 - 1
+
+// Predicates of VCMPPS.
+const less, greater = 1, 14
+
 func (s isa) bytes() int { return 4 * s.lanes }
 
 func (s isa) function(name, signature string) {
@@ -117,7 +123,6 @@ func (s isa) reduce(op func(...Op), v vec) reg.Register {
 
 // lessMask returns a bit for each lane in which a < b.
 func (s isa) lessMask(a, b vec) reg.GPVirtual {
-	const less = 1
 	bits := GP32()
 	if s == avx512 {
 		k := K()

@@ -18,7 +18,7 @@ func setPlanes() {
 	s := avx2
 	s.function("setPlanes", "func(dst []byte, v []float32, planes int, scale, top float32)")
 	dst, v, n, i, planes := base("dst"), base("v"), length("v"), counter(), Load(Param("planes"), GP64())
-	scale, top, magnitude := s.scalar("scale"), s.scalar("top"), s.splat(1<<31-1)
+	scale, top, magnitude := s.scalar("scale"), s.scalar("top"), s.splat(allButSign)
 	spare, shift := GP64(), XMM()
 	MOVQ(U32(32), spare)
 	SUBQ(planes, spare)

@@ -9,11 +9,14 @@ type Code struct {
 	Exact        float32 // the squared length before rounding
 }
 
-// Encode rounds whole lanes to integers of magnitude up to peak, at most 127.
+// BytePeak is the greatest peak that a code can have.
+const BytePeak = math.MaxInt8
+
+// Encode rounds whole lanes to integers of magnitude up to peak.
 func Encode(dst []int8, v []float32, peak float32) (c Code) {
 	// Below this, the reciprocal of the step could overflow.
 	const smallest = 1e-35
-	exact, largest := Measure(v)
+	exact, largest := measure(v)
 	c.Step, c.Exact = max(largest, smallest)/peak, exact
 	c.Sum, c.Squares = quantize(dst[:len(v)], v, 1/c.Step)
 	return c

@@ -47,8 +47,8 @@ func AddScaled(dst, a, b []float32, scale float32) {
 	}
 }
 
-// Measure returns the sum of squares and the largest magnitude of whole lanes.
-func Measure(v []float32) (squares, largest float32) {
+// measure returns the sum of squares and the largest magnitude of whole lanes.
+func measure(v []float32) (squares, largest float32) {
 	switch isa {
 	case avx512:
 		return measureAVX512(v)

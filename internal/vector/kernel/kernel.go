@@ -1,5 +1,5 @@
-// Package kernel holds the inner loops of search, each in AVX-512, AVX2 and
-// plain Go, and chooses among them when the program starts.
+// Package kernel holds the inner loops of search, each in plain Go, in AVX2 and,
+// for most, in AVX-512, and chooses among them when the program starts.
 //
 // Invariant: every version of a routine reads and writes the same layout, and
 // gives the same answer up to float32 rounding. The plain Go is the reference.

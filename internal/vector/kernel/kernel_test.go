@@ -130,7 +130,7 @@ func TestCutoffKeepsTies(t *testing.T) {
 func TestCodes(t *testing.T) {
 	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		v, q, centre, code := normals(r, n), normals(r, n), normals(r, n), make([]int8, n)
-		c := Encode(code, v, 127)
+		c := Encode(code, v, BytePeak)
 		var sum, squares, dot, l2 float32
 		for i, x := range code {
 			x, gap := float32(x), q[i]-centre[i]-c.Step*float32(x)
@@ -162,7 +162,7 @@ func TestScorePanels(t *testing.T) {
 		query, sum := extremes(r, n, QueryPeak, n == 4096)
 		got, panels := make([]float32, 2*Lanes), make([]byte, 2*PanelBytes(n))
 		for row := range got {
-			code, _ := extremes(r, n, 127, row == 0)
+			code, _ := extremes(r, n, BytePeak, row == 0)
 			step, square, dot := r.Float32(), r.Float32(), 0
 			SetPanel(panels[row/Lanes*PanelBytes(n):], row%Lanes, code, step, square)
 			for i := range code {
