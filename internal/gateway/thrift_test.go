@@ -1,6 +1,13 @@
 package gateway
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
+)
 
 func TestOnlyAShareOfUnlikelyCellsIsWeak(t *testing.T) {
 	const probed = 300
@@ -19,5 +26,33 @@ func TestOnlyAShareOfUnlikelyCellsIsWeak(t *testing.T) {
 	}
 	if holding().weak() {
 		t.Error("a region that must be searched whole is left out")
+	}
+}
+
+// Under IP the cell that a row goes to is often far down the list of its own vector's.
+func TestTheOwnerOfARowIsNeverLeftOutOfASearchForIt(t *testing.T) {
+	const regions, cells, rows = 100, 20, 200
+	held, pieces := &heldView{}, make([]*router.Piece, regions)
+	for r := range pieces {
+		var centres []float32
+		for n := range cells {
+			centres = shopData.AppendRow(centres, uint64(rows+r*cells+n))
+		}
+		held.routed, pieces[r] = append(held.routed, part{id: view.RegionID(r)}), router.NewPiece(shopDim, centres)
+	}
+	for _, metric := range []vector.Metric{vector.L2, vector.IP} {
+		table, missed := router.NewTable(metric, pieces), 0
+		for n := range uint64(rows) {
+			row := shopData.AppendRow(nil, n)
+			home := table.Nearest(row)
+			if !slices.ContainsFunc(held.parts(table.Route(row, 32, nil)), func(p part) bool {
+				return int(p.id) == home.Region && slices.Contains(p.cells, home.Cell) && !share{parts: []part{p}}.weak()
+			}) {
+				missed++
+			}
+		}
+		if missed > 0 {
+			t.Errorf("%v: with a node for each region, %d of %d rows' cells are left out", metric, missed, rows)
+		}
 	}
 }

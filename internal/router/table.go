@@ -80,8 +80,8 @@ func (t *Table) regionsHolding(cells int) int { return cells*len(t.pieces)/t.cel
 // Route appends to buf the cells that query should search, nearest first.
 // Effort is about how many on average: an easy query gets as few as a quarter
 // of that and a hard one up to twice, or more inside a burst of near-duplicates.
-// At Cells or more it means every one. The
-// cell that Nearest gives for the same vector is always among them.
+// At Cells or more it means every one. The cell that Nearest gives for the same
+// vector always comes first, so a caller that drops some of the last keeps it.
 func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	if t.cells == 0 {
 		return buf
@@ -98,11 +98,21 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 			buf = append(buf, home)
 		}
 	}
+	promote(buf[start:], homes[0])
 	return buf
 }
 
-func includes(probes []Probe, cell Probe) bool {
-	return slices.ContainsFunc(probes, func(p Probe) bool { return p.Region == cell.Region && p.Cell == cell.Cell })
+// promote moves one of the probes to the front, as if it were as near as the nearest.
+func promote(probes []Probe, cell Probe) {
+	cell.Distance = probes[0].Distance
+	copy(probes[1:], probes[:position(probes, cell)])
+	probes[0] = cell
+}
+
+func includes(probes []Probe, cell Probe) bool { return position(probes, cell) >= 0 }
+
+func position(probes []Probe, cell Probe) int {
+	return slices.IndexFunc(probes, func(p Probe) bool { return p.Region == cell.Region && p.Cell == cell.Cell })
 }
 
 // Nearest returns the cell for a new row. The table must have a cell.
