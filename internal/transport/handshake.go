@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// version covers the frames and every message in them. It is the kind of a
+	// Version covers the frames and every message in them. It is the kind of a
 	// hello frame, whose header must never change.
-	version = 1
+	Version = 2
 
 	// connectLimit is under the kernel's one second between SYNs: after a
 	// partition heals, a fresh attempt gets through before an old one would.
@@ -39,12 +39,12 @@ type hello struct {
 
 func (h hello) frame() frame {
 	body := append(wire.AppendUint64(nil, h.boot), byte(h.lane))
-	return frame{verb: verbHello, kind: version, call: h.dial, body: fmt.Appendf(body, "%s %s", h.peer, h.cluster)}
+	return frame{verb: verbHello, kind: Version, call: h.dial, body: fmt.Appendf(body, "%s %s", h.peer, h.cluster)}
 }
 
 func parseHello(f frame) (hello, error) {
-	if f.verb == verbHello && f.kind != version {
-		return hello{}, fmt.Errorf("protocol version %d is not this node's %d", f.kind, version)
+	if f.verb == verbHello && f.kind != Version {
+		return hello{}, fmt.Errorf("protocol version %d is not this node's %d", f.kind, Version)
 	}
 	if f.verb != verbHello || len(f.body) < 9 || int(f.body[8]) >= len(lanes) {
 		return hello{}, errors.New("malformed hello")

@@ -258,7 +258,7 @@ func FuzzFrame(f *testing.F) {
 	writeOne(&seed, hello{route{"a:1", Log}, "test", 1, 2}.frame())
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		parseHello(frame{verb: verbHello, kind: version, body: b})
+		parseHello(frame{verb: verbHello, kind: Version, body: b})
 		if got, err := readFrame(bufio.NewReader(bytes.NewReader(b)), 1024); err == nil {
 			var again bytes.Buffer
 			if writeOne(&again, got); !bytes.HasPrefix(b, again.Bytes()) {

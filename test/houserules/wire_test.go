@@ -1,0 +1,54 @@
+package houserules
+
+import (
+	"fmt"
+	"hash/crc32"
+	"reflect"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	reads "github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// messages are the bodies that nodes send one another.
+var messages = []any{
+	protocol.Raft{}, protocol.Request{}, protocol.Reply{}, protocol.Feed{}, protocol.Force{}, protocol.Forced{},
+	protocol.ReadSealed{}, reads.Result{}, protocol.AskPage{}, protocol.Page{}, protocol.AskParcel{}, protocol.AskRange{},
+	protocol.AskKeys{}, protocol.Keys{}, protocol.Locate{}, protocol.Located{}, protocol.AskNews{}, protocol.News{},
+	protocol.AskBacklog{}, protocol.Backlog{}, protocol.Seal{}, protocol.Prepare{}, protocol.Prepared{},
+	protocol.SealJob{}, protocol.Sealed{}, protocol.CompactJob{}, protocol.Compacted{}, protocol.MergeJob{},
+	protocol.Upkeep{}, protocol.UpkeepState{},
+}
+
+// shapes has a digest of the messages' fields at each version of the protocol.
+var shapes = map[int]uint32{2: 0xcdff3d2a}
+
+// A node ignores a JSON field that it does not know, and misreads a binary one. Either
+// can lose rows, so nodes whose messages differ must refuse each other.
+func TestTheProtocolsVersionRisesWithItsMessages(t *testing.T) {
+	shape := fmt.Sprint(int(failure.Unknown)) // the last of the codes
+	for _, m := range messages {
+		shape += shapeOf(reflect.TypeOf(m))
+	}
+	if sum := crc32.ChecksumIEEE([]byte(shape)); sum != shapes[transport.Version] {
+		t.Errorf("the messages are not those of version %d: raise transport.Version, and list it in shapes with %#08x", transport.Version, sum)
+	}
+}
+
+// shapeOf describes a type by its exported fields, all the way down.
+func shapeOf(t reflect.Type) string {
+	shape := t.Kind().String()
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return shape + " of " + shapeOf(t.Elem())
+	case reflect.Struct:
+		for i := range t.NumField() {
+			if field := t.Field(i); field.IsExported() {
+				shape += fmt.Sprintf("(%s %s)", field.Name, shapeOf(field.Type))
+			}
+		}
+	}
+	return shape
+}
