@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,6 +58,34 @@ func TestS3(t *testing.T) {
 			wantError(t, store.Put(t.Context(), fmt.Sprint(i), nil), ErrExists)
 		}
 	})
+	t.Run("a checksum catches bytes that change on the way", func(t *testing.T) {
+		store := open(t, "s3://other/garbled?endpoint="+startGarbler(t, endpoint))
+		for _, size := range []int{garbledFrom, 3 * partBytes} {
+			data := make([]byte, size)
+			must(t, store.Put(t.Context(), fmt.Sprint("unchecked/", size), data))
+			if err := store.Put(WithChecksum(t.Context()), fmt.Sprint("checked/", size), data); err == nil {
+				t.Errorf("%d bytes were stored, though one had changed", size)
+			}
+		}
+		wantNames(t, store, "checked/")
+	})
+}
+
+// garbledFrom is longer than any request that is not an object or a part of one.
+const garbledFrom = 1 << 16
+
+// startGarbler returns an endpoint that passes requests on, with a bit wrong in the long ones.
+func startGarbler(t *testing.T, endpoint string) string {
+	server := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(endpoint, "http://")
+		if r.In.ContentLength >= garbledFrom {
+			body, _ := io.ReadAll(r.In.Body) // a short one fails the request
+			body[len(body)/2] ^= 1
+			r.Out.Body = io.NopCloser(bytes.NewReader(body))
+		}
+	}})
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 // conform checks what every Store promises. fresh makes an empty store, and
