@@ -101,8 +101,9 @@ func (d *descent) homes() []Probe {
 	return d.tied
 }
 
-// gather carries on from home, and scores the n likeliest cells.
-func (d *descent) gather(n int) {
+// gather carries on from home, and scores the likeliest cells. It returns the score
+// below which they are worth probing, at an effort of n.
+func (d *descent) gather(n int) (limit float32) {
 	breadth := d.table.breadth * n
 	if d.table.metric == vector.IP {
 		d.turnToProducts()
@@ -110,15 +111,15 @@ func (d *descent) gather(n int) {
 	}
 	d.open(d.table.regionsHolding(breadth))
 	d.rerank(kernel.Cutoff(d.bounds, n, n/8))
+	if limit = d.limit(n); d.rerank(limit) {
+		limit = d.limit(n)
+	}
+	return limit
 }
 
 // appendProbes appends about n cells.
 func (d *descent) appendProbes(buf []Probe, n int) []Probe {
-	d.gather(n)
-	limit := d.limit(n)
-	if d.rerank(limit) {
-		limit = d.limit(n)
-	}
+	limit := d.gather(n)
 	// The chosen go to the front, to be put in order.
 	chosen := d.below(d.scores, limit)
 	for to, from := range chosen {
@@ -132,7 +133,7 @@ func (d *descent) appendProbes(buf []Probe, n int) []Probe {
 	return buf
 }
 
-// limit returns the score below which cells are worth probing, at an effort of n.
+// limit is what gather returns, going by the cells scored so far.
 func (d *descent) limit(n int) float32 {
 	switch {
 	case n >= d.table.cells:
@@ -168,7 +169,6 @@ func (d *descent) turnToProducts() {
 		d.query[i] *= d.scale
 	}
 	d.scoreRegions()
-	kernel.AddScaled(d.regions, d.regions, d.table.squares, -1)
 }
 
 // scoreRegions starts afresh, with no region opened.
@@ -186,6 +186,9 @@ func (d *descent) scoreRegions() {
 				d.regions[r] = kernel.SquaredL2(d.query, p.origin)
 			}
 		}
+	}
+	if d.byProduct {
+		kernel.AddScaled(d.regions, d.regions, t.squares, -1)
 	}
 }
 

@@ -74,6 +74,9 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 // Cells returns the number of cells in all regions.
 func (t *Table) Cells() int { return t.cells }
 
+// wholeEffort returns an effort as a number of the table's cells, at least one.
+func (t *Table) wholeEffort(effort float64) int { return max(1, int(min(effort, float64(t.cells)))) }
+
 // regionsHolding returns how many regions of the mean size have so many cells.
 func (t *Table) regionsHolding(cells int) int { return cells*len(t.pieces)/t.cells + 1 }
 
@@ -89,7 +92,7 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	d := t.beginDescent(query)
 	defer d.end()
 	homes, start := d.homes(), len(buf)
-	buf = d.appendProbes(buf, max(1, int(min(effort, float64(t.cells)))))
+	buf = d.appendProbes(buf, t.wholeEffort(effort))
 	for _, home := range homes {
 		if !includes(buf[start:], home) {
 			if len(buf) > start {

@@ -21,7 +21,7 @@ type Walk struct {
 // Walk begins a walk for a search of about some effort, and takes the cells that Route
 // would at any. The table must have a cell, and the caller must End the walk.
 func (t *Table) Walk(query []float32, effort float64) *Walk {
-	d, n := t.beginDescent(query), max(1, int(min(effort, float64(t.cells))))
+	d, n := t.beginDescent(query), t.wholeEffort(effort)
 	w := &Walk{d: d, effort: n, taken: slices.Grow(d.walked[:0], 2*n)}
 	for _, home := range d.homes() {
 		if !includes(w.taken, home) {
@@ -34,15 +34,7 @@ func (t *Table) Walk(query []float32, effort float64) *Walk {
 
 // Route takes the rest of the cells that the table's Route gives at an effort. It must
 // be the walk's first call.
-func (w *Walk) Route(effort float64) {
-	d, n := w.d, max(1, int(min(effort, float64(w.d.table.cells))))
-	d.gather(n)
-	limit := d.limit(n)
-	if d.rerank(limit) {
-		limit = d.limit(n)
-	}
-	w.take(limit)
-}
+func (w *Walk) Route(effort float64) { w.take(w.d.gather(w.d.table.wholeEffort(effort))) }
 
 // End gives back the walk's working memory, and with it the cells taken.
 func (w *Walk) End() {

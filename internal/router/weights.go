@@ -64,8 +64,8 @@ func (w *Walk) beginWeights() {
 	d, t := w.d, w.d.table
 	if t.metric == vector.IP && !d.byProduct {
 		d.turnToProducts()
-	} else if d.scoreRegions(); d.byProduct {
-		kernel.AddScaled(d.regions, d.regions, t.squares, -1)
+	} else {
+		d.scoreRegions()
 	}
 	d.scarcities = d.scarcities[:0]
 	w.counts, w.unasked, w.pending = make([][]byte, len(t.pieces)), slices.Clone(d.regions), len(t.pieces)
