@@ -51,6 +51,17 @@ func (l layout) record(r run, n int) *record {
 	return (*record)(unsafe.Add(r.records, (n-r.first)*l.recordBytes))
 }
 
+func (l layout) recordIn(runs []run, n int) *record { return l.record(runAt(runs, n), n) }
+
+// runAt returns the run that holds row n of a cell.
+func runAt(runs []run, n int) run {
+	i := 0
+	for i+1 < len(runs) && runs[i+1].first <= n {
+		i++
+	}
+	return runs[i]
+}
+
 func (l layout) code(r *record) []int8 {
 	return unsafe.Slice((*int8)(unsafe.Add(unsafe.Pointer(r), unsafe.Sizeof(*r))), l.width)
 }

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
@@ -22,17 +21,6 @@ func (x *Index) Rows(cell int) int { return int(x.cells[cell].rows.Load()) }
 // Row returns the row at a place in a cell.
 func (x *Index) Row(cell, place int) uint32 {
 	return x.recordIn(x.cells[cell].runs(), place).row
-}
-
-func (l layout) recordIn(runs []run, n int) *record { return l.record(runAt(runs, n), n) }
-
-// runAt returns the run that holds row n of a cell.
-func runAt(runs []run, n int) run {
-	i := 0
-	for i+1 < len(runs) && runs[i+1].first <= n {
-		i++
-	}
-	return runs[i]
 }
 
 // EachRow calls f with the row at each of a set of places in a cell.
@@ -56,28 +44,6 @@ func (s *Searcher) Pick(source, cell int, places []uint32, n int) {
 	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: n})
 }
 
-// Beat lets the search leave out the rows that are farther than a distance. It must
-// come before any scanning.
-func (s *Searcher) Beat(distance float32) {
-	s.best.ceiling = distance * s.stretch()
-	s.best.limit = s.best.ceiling
-}
-
-// Insist makes the search as careful as one that probes every cell.
-func (s *Searcher) Insist() { s.insisted = true }
-
-// Flush does the scanning that has been put off.
-func (s *Searcher) Flush() {
-	if s.best.k > 0 {
-		for _, src := range s.sources {
-			src.index.mustBeOpen()
-		}
-		s.rotateQuery()
-		s.scanProbes()
-	}
-	s.picked = s.picked[:0]
-}
-
 func (p *probe) sparse() bool { return p.picked != nil && p.picks*sparseShare < p.rows }
 
 // includes reports whether a place in the probe's cell is to be searched.
@@ -96,13 +62,6 @@ func (s *Searcher) queuePicked(p *probe) {
 			s.queue(p, 32*i+bits.TrailingZeros32(word), -infinity)
 		}
 	}
-}
-
-func (s *Searcher) noise(p *probe) float32 {
-	if s.metric == vector.IP {
-		return roundoff * sqrt(kernel.Dot(p.centre, p.centre))
-	}
-	return roundoff * s.sources[p.source].length / sqrt(float32(s.width))
 }
 
 // keepPicked rules out the rows not picked, in a batch that begins at first.

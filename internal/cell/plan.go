@@ -9,6 +9,9 @@ import (
 // from 6 to 48 measured the same.
 const lookAhead = 12
 
+// centresAhead is the same for the centres, while their distances are worked out.
+const centresAhead = 4
+
 // plan is the order of a scan. A scan waits on memory more than it computes,
 // and knowing every block in advance lets it prefetch across cells and indexes.
 type plan struct {
@@ -29,7 +32,7 @@ func (s *Searcher) makePlan() {
 		}
 	}
 	for i := range s.probes {
-		if next := i + 4; next < len(s.probes) {
+		if next := i + centresAhead; next < len(s.probes) {
 			kernel.Prefetch(s.probes[next].centre)
 		}
 		probe := &s.probes[i]

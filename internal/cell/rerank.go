@@ -73,7 +73,8 @@ func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
 	return finite(distance, sigma)
 }
 
-// finite passes on a distance and its doubt, unless they overflowed: then only the original can say.
+// finite passes on a distance and its doubt, unless they overflowed: then only the
+// original can say.
 func finite(distance, sigma float32) (float32, float32) {
 	if sum := distance + sigma; sum-sum != 0 {
 		return overflow, overflow / 8

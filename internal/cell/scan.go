@@ -76,6 +76,14 @@ func (s *Searcher) aim(p *probe) {
 	p.noise = s.noise(p)
 }
 
+// noise returns what probe.noise holds.
+func (s *Searcher) noise(p *probe) float32 {
+	if s.metric == vector.IP {
+		return roundoff * sqrt(kernel.Dot(p.centre, p.centre))
+	}
+	return roundoff * s.sources[p.source].length / sqrt(float32(s.width))
+}
+
 // sift picks the suspects out of a batch of rows that begins at first.
 func (s *Searcher) sift(p *probe, first, rows int) {
 	sc := &s.scanner

@@ -106,6 +106,28 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 	s.sources = append(s.sources, source{index: x, accept: accept})
 }
 
+// Beat lets the search leave out the rows that are farther than a distance. It must
+// come before any scanning.
+func (s *Searcher) Beat(distance float32) {
+	s.best.ceiling = distance * s.stretch()
+	s.best.limit = s.best.ceiling
+}
+
+// Insist makes the search as careful as one that probes every cell.
+func (s *Searcher) Insist() { s.insisted = true }
+
+// Flush does the scanning that has been put off.
+func (s *Searcher) Flush() {
+	if s.best.k > 0 {
+		for _, src := range s.sources {
+			src.index.mustBeOpen()
+		}
+		s.rotateQuery()
+		s.scanProbes()
+	}
+	s.picked = s.picked[:0]
+}
+
 // rotateQuery catches up with the sources added since it was last called.
 func (s *Searcher) rotateQuery() {
 	for i := len(s.rotated) / s.width; i < len(s.sources); i++ {
@@ -120,8 +142,9 @@ func (s *Searcher) queryIn(source int) []float32 { return s.rotated[source*s.wid
 
 // Finish returns the k nearest accepted rows, nearest first, or all of them if
 // there are fewer. It calls read for the rare rows whose codes are too coarse
-// to score or rank, or with wide vectors for all that may be in the result. A caller who wants more may Scan further cells and Finish
-// again. The result is valid until the next call of any method.
+// to score or rank, or with wide vectors for all that may be in the result. A caller
+// who wants more may Scan further cells and Finish again. The result is valid
+// until the next call of any method.
 func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	s.Flush()
 	if err := s.settle(read); err != nil {

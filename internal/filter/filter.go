@@ -85,9 +85,7 @@ func (e *Expr) Match(key schema.Key, attrs []byte) bool {
 	}
 	r := row{key: key, attrs: attrs}
 	passes := r.test(&e.root) == yes
-	if r.scratch != nil {
-		scratches.Put(r.scratch)
-	}
+	r.release()
 	return passes
 }
 

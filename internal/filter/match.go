@@ -36,6 +36,13 @@ type row struct {
 
 var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
+// release gives back the scratch, into which the row's values may point.
+func (r *row) release() {
+	if r.scratch != nil {
+		scratches.Put(r.scratch)
+	}
+}
+
 // test evaluates a condition.
 func (r *row) test(n *node) truth {
 	switch n.op {

@@ -29,7 +29,7 @@ var stringSeed = maphash.MakeSeed()
 func rankOf(v schema.Value) Rank {
 	switch family(v.Type) {
 	case schema.Double:
-		x := v.Float + float64(v.Int) // which also turns -0 into 0
+		x := asFloat(v) // which also turns -0 into 0
 		if x != x {
 			return leastNumber
 		}
@@ -51,7 +51,7 @@ func rankOf(v schema.Value) Rank {
 // sharesRank reports whether unequal values have v's rank, as large integers do.
 // Two strings do once in 2^52 pairs, which can cost a search a row but never add one.
 func sharesRank(v schema.Value) bool {
-	return family(v.Type) == schema.Double && math.Abs(v.Float+float64(v.Int)) >= 1<<53
+	return family(v.Type) == schema.Double && math.Abs(asFloat(v)) >= 1<<53
 }
 
 // span is the ranks from low to high, both included.

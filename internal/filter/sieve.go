@@ -73,9 +73,7 @@ func (s *Sieve) collect(m *mesh) {
 func (t *Test) Rank(key schema.Key, attrs []byte) Rank {
 	r := row{key: key, attrs: attrs}
 	rank := rankOf(r.value(t.operand))
-	if r.scratch != nil {
-		scratches.Put(r.scratch)
-	}
+	r.release()
 	return rank
 }
 

@@ -96,7 +96,7 @@ func (t term) beside(other term) term {
 // rounded returns a number as a Float field would hold it, so that a row
 // written with 0.1 is equal to 0.1.
 func rounded(v schema.Value) schema.Value {
-	if x := v.Float + float64(v.Int); math.Abs(x) <= math.MaxFloat32 {
+	if x := asFloat(v); math.Abs(x) <= math.MaxFloat32 {
 		return double(float64(float32(x)))
 	}
 	return v

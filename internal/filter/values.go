@@ -17,6 +17,9 @@ func family(t schema.Type) schema.Type {
 	return t
 }
 
+// asFloat returns a number of any type. Only one of its two fields is set.
+func asFloat(v schema.Value) float64 { return v.Float + float64(v.Int) }
+
 // compare orders values by family, and then by value.
 func compare(a, b schema.Value) int {
 	switch {
@@ -62,7 +65,7 @@ func calculate(op op, a, b schema.Value) schema.Value {
 	case family(a.Type) != schema.Double || family(b.Type) != schema.Double:
 		return missing
 	}
-	x, y := a.Float+float64(a.Int), b.Float+float64(b.Int)
+	x, y := asFloat(a), asFloat(b)
 	var result float64
 	switch op {
 	case opAdd:

@@ -11,16 +11,18 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
+// Pager returns a page of a region's rows. The first, at cursor 0, must list the cells.
+type Pager func(cursor uint64) (protocol.Page, error)
+
 // Borrow is Load from another node's pages of a published view with that frontier,
-// which is where the region then is. The first page must list the cells.
-func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, frontier hlc.Timestamp, metric vector.Metric, page func(cursor uint64) (protocol.Page, error)) (*Region, error) {
-	p, err := page(0) // before the store is troubled
+// which is where the region then is.
+func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, frontier hlc.Timestamp, metric vector.Metric, page Pager) (*Region, error) {
+	first, err := page(0) // before the store is troubled
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.load(ctx, spec, frontier, metric, func(_ *segment.Base, add func(*segment.Block) error) error {
-		cells := p.Cells
-		for p := p; p.Rows.Len() <= len(cells); {
+	r, err := s.load(ctx, spec, frontier, metric, func(_ *segment.Base, add func(*segment.Block) error) (err error) {
+		for p, cells := first, first.Cells; p.Rows.Len() <= len(cells); {
 			if err := add(&segment.Block{Rows: p.Rows, Cells: cells[:p.Rows.Len()]}); err != nil {
 				return err
 			}
@@ -33,10 +35,10 @@ func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, frontier hlc.Time
 				return err
 			}
 		}
-		return fmt.Errorf("the pages of region %d do not hold the %d rows promised", spec.ID, len(p.Cells))
+		return fmt.Errorf("the pages of region %d do not hold the %d rows promised", spec.ID, len(first.Cells))
 	})
 	if err == nil {
-		r.buried = p.Dead
+		r.buried = first.Dead
 	}
 	return r, err
 }

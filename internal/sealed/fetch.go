@@ -14,7 +14,7 @@ import (
 type Courier func(context.Context, view.Delta, []view.RegionID) *segment.Share
 
 // freshDeltas is how many of the newest deltas a courier is asked for: a bulk load's
-// wave. It would read an older one whole, for the sake of one node.
+// wave and a half. It would read an older one whole, for the sake of one node.
 const freshDeltas = 24
 
 // need is what some climbers lacked when they set out.

@@ -63,9 +63,10 @@ func (p *pacer) step() {
 	}
 }
 
-// pause sleeps if the slice is over, and again while searches keep coming. When searches fill the node the sleep runs long,
-// and the next slice grows to match: a node that starved its deltas would stop the
-// handoff for everybody, whereas a search can go to the other copy.
+// pause sleeps if the slice is over, and again while searches keep coming. When they
+// fill the node the sleep runs long, and the next slice grows to match: a node that
+// starved its deltas would stop the handoff for everybody, whereas a search can go to
+// the other copy.
 func (p *pacer) pause() {
 	now := time.Now()
 	if now.Before(p.until) {

@@ -15,7 +15,7 @@ const pageBytes = 1 << 20
 // They are valid only while the snapshot is.
 func (s *Snapshot) Page(id view.RegionID, cursor uint64) (page protocol.Page, err error) {
 	if !s.Serves(id) {
-		return page, failure.NotServed.Errorf("region %d is not loaded", id)
+		return page, notLoaded(id)
 	}
 	// A cursor is a row and the file's salt: a region that is loaded afresh may
 	// number its rows differently.

@@ -106,8 +106,8 @@ func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 	for _, asked := range regions {
 		id := asked.ID
 		p := snap.byID[id]
-		if p == nil || p.region.Damaged() {
-			return failure.NotServed.Errorf("region %d is not loaded", id)
+		if !p.servable() {
+			return notLoaded(id)
 		}
 		if inSlot(r.bySlot, p.region.slot) != nil {
 			return failure.Invalid.Errorf("region %d is asked for twice", id)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,11 +43,16 @@ type Region struct {
 // Load reads a region's base file, and encodes it for the collection's metric. The
 // region is then at its Base, and the caller must close it.
 func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
-	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add func(*segment.Block) error) error { return base.Blocks(ctx, add) })
+	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add func(*segment.Block) error) error {
+		return base.Blocks(ctx, add)
+	})
 }
 
+// rowSource passes a region's rows to add, a block at a time.
+type rowSource func(base *segment.Base, add func(*segment.Block) error) error
+
 // load makes a region of the base file's cells, and of the rows that were live at a time.
-func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, metric vector.Metric, rows func(*segment.Base, func(*segment.Block) error) error) (*Region, error) {
+func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, metric vector.Metric, rows rowSource) (*Region, error) {
 	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
 	if err != nil {
 		return nil, err
@@ -146,48 +150,4 @@ func (r *Region) free() {
 	}
 	r.columns.free()
 	r.originals.remove()
-}
-
-// appender adds rows to regions, where no version shows them yet.
-type appender struct {
-	pacer
-	buf   []float32
-	sweep sweep
-}
-
-// floatsPerWrite keeps one write to the local disk well inside a slice of work.
-const floatsPerWrite = 1 << 16
-
-// append adds all of b, or none of it.
-func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err error) {
-	dim, first, codes := r.originals.dim, r.columns.rows, r.codes.Load()
-	switch {
-	case ctx.Err() != nil || b.Len() == 0:
-		return ctx.Err()
-	case b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
-		return fmt.Errorf("%w: rows for %s do not fit its cells", segment.ErrDamaged, r.file)
-	case int(first)+b.Len() > maxRows:
-		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
-	}
-	next := first
-	for vectors := range slices.Chunk(b.Vectors, floatsPerWrite/dim*dim) {
-		if a.buf, err = r.originals.write(next, vectors, a.buf); err != nil {
-			return err
-		}
-		// Left alone, the kernel writes every region's file at once each half minute, and
-		// holds up any log on the same disk. A bulk load would rather have the page cache.
-		if r.shelf.host.searched() {
-			writeBehind(r.originals.file)
-		}
-		next += uint32(len(vectors) / dim)
-		a.pause()
-	}
-	for i, key := range b.Keys {
-		row := first + uint32(i)
-		r.columns.append(key, b.Attrs[i])
-		codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
-		r.shelf.keys.add(key, placeOf(r.slot, row))
-		a.step()
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package sealed
 import (
 	"iter"
 
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -56,9 +57,12 @@ func (s *Snapshot) Regions() iter.Seq[*Region] {
 }
 
 // Serves reports whether the snapshot can answer for a region.
-func (s *Snapshot) Serves(id view.RegionID) bool {
-	p := s.byID[id]
-	return p != nil && !p.region.Damaged()
+func (s *Snapshot) Serves(id view.RegionID) bool { return s.byID[id].servable() }
+
+func (p *part) servable() bool { return p != nil && !p.region.Damaged() }
+
+func notLoaded(id view.RegionID) error {
+	return failure.NotServed.Errorf("region %d is not loaded", id)
 }
 
 // States describes the regions that the snapshot serves.
