@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -108,7 +107,7 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 		return s.putInParts(ctx, name, data, options)
 	}
 	return s.do(ctx, name, s.withBucket(ctx, func(c minio.Core) error {
-		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(ctx, data), "", options)
+		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, body(ctx, data), int64(len(data)), checksum(ctx, data), "", options)
 		return err
 	}))
 }

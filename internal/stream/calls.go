@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -95,7 +96,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	}
 	var writes errgroup.Group
 	writes.Go(func() error { return takedown.Record(ctx, s.Store, r.collection, seal.Shard.Index, takedowns(changes)) })
-	writes.Go(func() error { return segment.WriteSeal(ctx, s.Store, seal.File, changes) })
+	writes.Go(func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
 	if err := writes.Wait(); err != nil {
 		return none, err
 	}
