@@ -14,8 +14,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// atlasPatience bounds one attempt to read centres. Those read so far are kept.
-const atlasPatience = 10 * time.Second
+const (
+	// atlasPatience bounds one attempt to read centres. Those read so far are kept.
+	atlasPatience = 10 * time.Second
+	// quickRegions is how many regions' centres are read in about half a second.
+	quickRegions = 512
+)
 
 // collection is what a gateway keeps for one collection.
 type collection struct {
