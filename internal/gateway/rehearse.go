@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// usualLimit is the limit of the searches that are rehearsed.
-	usualLimit = 10
 	// rehearseEvery is the pause between looks for a collection that needs it.
 	rehearseEvery = time.Second
 	// rehearseAbove is the most cells that are cheap to search blind.
@@ -27,11 +25,11 @@ func (g *Gateway) rehearse(ctx context.Context) bool {
 		if len(held) == 0 {
 			continue
 		}
-		usual := c.gauge(held[0].metric, usualLimit)
+		usual := c.gauge(held[0].metric, recall.UsualLimit)
 		if cells := held[0].atlas.Table.Cells(); cells <= rehearseAbove || usual.curve.Load().Knows(recall.Rehearsals, cells) {
 			continue
 		}
-		request := read.Request{Metric: held[0].metric, Limit: usualLimit + 1}
+		request := read.Request{Metric: held[0].metric, Limit: recall.UsualLimit + 1}
 		if request.Vector = c.someVector(ctx, held[0]); request.Vector != nil && c.sample(ctx, usual, request, recall.Default, true) {
 			return true
 		}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"math"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -25,8 +24,8 @@ const (
 	// sampleRest keeps sampling to a part of one core while the curve settles.
 	sampleRest = 10 * time.Millisecond
 	// referenceFactor is how much harder the search is that stands in for the
-	// truth. It misses about a thirtieth as much, and unlike an exact search it
-	// costs no more in a larger collection.
+	// truth. Unlike an exact search, it costs no more in a larger collection. What it
+	// misses itself goes uncounted; tidewater bench measures recall by brute force.
 	referenceFactor = 8
 	// leastEffort finds a row by its own vector even if its cell is no longer
 	// quite the nearest, however easy the sampled queries were.
@@ -45,19 +44,11 @@ func (c *collection) gauge(metric vector.Metric, limit int) *gauge {
 	return &c.gauges[metric][bits.Len(uint(limit))]
 }
 
-// effortFor returns what a search needs for a recall. While its own samples are too
-// few it goes by those of the usual limit, and without those by what can be spared.
+// effortFor returns how many of so many cells a search must probe for a recall.
 func (c *collection) effortFor(q *read.Request, target float64, cells int) float64 {
-	own, usual := c.gauge(q.Metric, q.Limit).curve.Load(), c.gauge(q.Metric, usualLimit).curve.Load()
-	effort, known := own.Effort(target, cells), own.Knows(recall.Rehearsals/4, cells)
-	// A sample of a few rows seldom misses any, so it takes many to be sure.
-	if !known || q.Limit < usualLimit/2 && !own.Settled(cells) { // Effort grows as about the cube root of the limit.
-		effort = max(effort, usual.Effort(target, cells)*math.Cbrt(max(1, float64(q.Limit)/usualLimit)))
-	}
-	if !known && !usual.Knows(recall.Rehearsals/4, cells) && c.g.gate.quiet() {
-		effort *= referenceFactor // as noise needs
-	}
-	return max(effort, leastEffort)
+	own, usual := c.gauge(q.Metric, q.Limit).curve.Load(), c.gauge(q.Metric, recall.UsualLimit).curve.Load()
+	need := recall.Need{Recall: target, Limit: q.Limit, Cells: cells}
+	return max(need.Effort(own, usual, c.g.gate.quiet), leastEffort)
 }
 
 // tune gives a routable search the effort that its recall needs, and now and
