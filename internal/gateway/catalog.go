@@ -84,7 +84,7 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 }
 
 // Alter applies edit to a copy of the newest definition, perhaps more than once.
-// It may change the metric and the notes.
+// It may change the metric, the notes and which fields are indexed.
 func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error {
 	_, err := g.change(ctx, func(c *catalog.Catalog) error {
 		def, err := find(c, name)

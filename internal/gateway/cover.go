@@ -28,9 +28,9 @@ type share struct {
 // part is left with no owner.
 func cover(parts []part, avoid []*peer) ([]share, bool) {
 	var shares []share
-	left, claims := slices.Clone(parts), make(tallies, 0, 128).count(parts, avoid)
+	left, open := slices.Clone(parts), make(claims, 0, 128).count(parts, avoid)
 	for len(left) > 0 {
-		best := claims.best()
+		best := open.best()
 		if best == nil {
 			return nil, false
 		}
@@ -40,7 +40,7 @@ func cover(parts []part, avoid []*peer) ([]share, bool) {
 			if slices.Contains(p.owners, best) {
 				left[i], left[taken] = left[taken], p
 				taken++
-				claims.strike(p)
+				open.strike(p)
 			}
 		}
 		shares, left = append(shares, share{best, left[:taken:taken]}), left[taken:]
@@ -52,59 +52,62 @@ func cover(parts []part, avoid []*peer) ([]share, bool) {
 // node must hold one more of the parts for each so many calls that it is behind.
 const callsPerPart = 8
 
-// tally is a node's claim to be asked: the parts still uncovered that it holds, less a
+// suspectHandicap is more parts than any read has.
+const suspectHandicap = 1e6
+
+// claim is a node's case for being asked: the parts still uncovered that it holds, less a
 // handicap for its load.
-type tally struct {
+type claim struct {
 	peer     *peer
 	parts    int32
 	handicap float32
 }
 
-// tallies are made once for a search, which may have a hundred nodes to choose from.
-type tallies []tally
+// claims are made once for a search, which may have a hundred nodes to choose from.
+type claims []claim
 
-func (ts tallies) of(owner *peer) *tally {
-	for i := range ts {
-		if ts[i].peer == owner {
-			return &ts[i]
+func (cs claims) of(owner *peer) *claim {
+	for i := range cs {
+		if cs[i].peer == owner {
+			return &cs[i]
 		}
 	}
 	return nil
 }
 
-func (ts tallies) count(parts []part, avoid []*peer) tallies {
+func (cs claims) count(parts []part, avoid []*peer) claims {
 	now := elapsed()
 	for _, p := range parts {
 		for _, owner := range p.owners {
-			if t := ts.of(owner); t != nil {
-				t.parts++
+			if c := cs.of(owner); c != nil {
+				c.parts++
 			} else if !slices.Contains(avoid, owner) {
 				handicap := (float32(owner.inFlight.Load()) + rand.Float32()) / callsPerPart
 				if now < owner.suspectUntil.Load() {
-					handicap += 1e6
+					handicap += suspectHandicap
 				}
-				ts = append(ts, tally{owner, 1, handicap})
+				cs = append(cs, claim{owner, 1, handicap})
 			}
 		}
 	}
-	return ts
+	return cs
 }
 
 // best returns the node that holds the most of the uncovered parts, for its load.
-func (ts tallies) best() (best *peer) {
+func (cs claims) best() (best *peer) {
 	var highest float32
-	for _, t := range ts {
-		if score := float32(t.parts) - t.handicap; t.parts > 0 && (best == nil || score > highest) {
-			best, highest = t.peer, score
+	for _, c := range cs {
+		if score := float32(c.parts) - c.handicap; c.parts > 0 && (best == nil || score > highest) {
+			best, highest = c.peer, score
 		}
 	}
 	return best
 }
 
-func (ts tallies) strike(p part) {
+func (cs claims) strike(p part) {
 	for _, owner := range p.owners {
-		if t := ts.of(owner); t != nil {
-			t.parts--
+		if c := cs.of(owner); c != nil {
+			c.parts--
 		}
 	}
 }

@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -24,7 +22,7 @@ type headStart struct {
 // acquire returns a snapshot for q, and a head start if one was worth taking.
 // Between machines a barrier and a search each take several round trips.
 func (c *collection) acquire(ctx context.Context, q Query) (at snapshot.Snapshot, head *headStart, err error) {
-	if q.Freshness.Level != snapshot.Strong || len(q.Requests) != 1 || !plain(&q.Requests[0]) {
+	if !q.startsEarly() {
 		at, err = c.logs.Acquire(ctx, q.Freshness)
 		return at, nil, err
 	}
@@ -39,14 +37,22 @@ func (c *collection) acquireBeside(ctx context.Context, q Query) (at snapshot.Sn
 		at, err = c.logs.Acquire(ctx, q.Freshness)
 	}()
 	s := search{collection: c, view: c.views()[0], request: q.Requests[0], patience: q.patience}
-	head = s.startEarly(ctx, cmp.Or(float64(q.Recall), recall.Default))
+	head = s.startEarly(ctx, q.target())
 	<-acquired
 	return at, head, err
 }
 
-// plain reports whether a request begins with one ask, of a size known beforehand.
-func plain(r *read.Request) bool { return r.Mode == read.Nearest && r.Filter == nil && !r.Floor.Set }
+// startsEarly reports whether q must wait for a barrier, and then begins with one ask of
+// a size known beforehand.
+func (q Query) startsEarly() bool {
+	if q.Freshness.Level != snapshot.Strong || len(q.Requests) != 1 {
+		return false
+	}
+	r := &q.Requests[0]
+	return r.Mode == read.Nearest && r.Filter == nil && !r.Floor.Set
+}
 
+// startEarly returns nil for a search that is too slow to gain by it.
 func (s *search) startEarly(ctx context.Context, target float64) *headStart {
 	if s.tune(target); s.pace() != quick {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -28,8 +29,14 @@ const (
 	locatePatience = 250 * time.Millisecond
 )
 
+// byKey reports whether only the keys that a filter lists can pass it.
+func byKey(e *filter.Expr) bool {
+	_, limited, _ := e.Keys()
+	return limited
+}
+
 // keys returns the keys that alone can pass q's filter, if it has just one filter.
-func (q *Query) keys() (keys []schema.Key, limited bool) {
+func (q Query) keys() (keys []schema.Key, limited bool) {
 	if len(q.Requests) == 0 || slices.ContainsFunc(q.Requests, func(r read.Request) bool { return r.Filter != q.Requests[0].Filter }) {
 		return nil, false
 	}
@@ -86,7 +93,7 @@ func (g *Gateway) locate(ctx context.Context, m protocol.Locate) ([]view.RegionI
 
 // askHolders asks other gateways about some partitions, each of which is a part.
 func (g *Gateway) askHolders(ctx context.Context, m protocol.Locate, parts []part) (ids []view.RegionID, err error) {
-	s := scatter{g: g, kind: protocol.KindLocate, pace: quick, tally: g.metrics.keyedToGateways, encode: func(w *codec.Writer, parts []part) {
+	s := scatter{g: g, kind: protocol.KindLocate, pace: quick, keyed: g.metrics.keyedToGateways, encode: func(w *codec.Writer, parts []part) {
 		var asked protocol.Partitions
 		for _, p := range parts {
 			asked |= 1 << p.id

@@ -67,7 +67,8 @@ type hedgeBudget struct{ calls atomic.Int64 }
 
 const (
 	callsPerHedge = 20
-	hedgeBurst    = 200
+	// hedgeBurst may be saved up: about one for each search that the gate lets in.
+	hedgeBurst = 200
 )
 
 func (b *hedgeBudget) earn(calls int) {

@@ -28,6 +28,8 @@ type Query struct {
 	located  []part        // the only regions that can have an answer, or nil if any may
 }
 
+func (q Query) target() float64 { return cmp.Or(float64(q.Recall), recall.Default) }
+
 // Answer holds a result for each request of a Query.
 type Answer struct {
 	Results  []read.Result
@@ -41,7 +43,8 @@ const (
 	// readPatience is how long a read keeps starting again. It outlasts the
 	// replacement of a view that a node can no longer serve.
 	readPatience = 5 * time.Second
-	firstPause   = 5 * time.Millisecond
+	// The pause between attempts doubles. A new view is most often on its way already.
+	firstPause, longestPause = 5 * time.Millisecond, 100 * time.Millisecond
 	// requestsAtOnce bounds the share of the query nodes that one call can take.
 	requestsAtOnce = 8
 )
@@ -58,7 +61,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 		return Answer{}, err
 	}
 	began := time.Now()
-	for pause := firstPause; ; pause = min(2*pause, 100*time.Millisecond) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		at, head, err := c.acquire(ctx, q)
 		if err != nil {
 			return Answer{}, g.explain(id, err)
@@ -127,7 +130,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	defer v.readers.Add(-1)
 	shared := newMask(v, at)
 	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
-	searches := make([]search, len(q.Requests))
+	searches, target := make([]search, len(q.Requests)), q.target()
 	var size atomic.Int64
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
@@ -135,7 +138,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 		if head != nil && head.view == v {
 			s.head = head
 		}
-		answer.Results[i], err = s.answerAbove(ctx, cmp.Or(float64(q.Recall), recall.Default))
+		answer.Results[i], err = s.answerAbove(ctx, target)
 		if size.Add(answer.Results[i].Size()) > read.MaxBytes {
 			return read.ErrTooLarge
 		}

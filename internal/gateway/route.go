@@ -91,26 +91,26 @@ func (v *heldView) fileAhead(last *heldView) {
 
 // parts groups probes by region, and adds the regions that no probe can name.
 func (v *heldView) parts(probes []router.Probe) []part {
-	type tally struct{ region, cells int }
-	tallies, which := make([]tally, 0, 64), make([]int, 0, 512)
-	var hints [256]int32 // where a region's tally may be
+	type group struct{ region, cells int }
+	groups, which := make([]group, 0, 64), make([]int, 0, 512)
+	var hints [256]int32 // where a region's group may be
 	for _, probe := range probes {
 		hint := &hints[uint8(probe.Region)]
 		i := int(*hint) - 1
-		if i >= 0 && tallies[i].region != probe.Region {
-			i = slices.IndexFunc(tallies, func(t tally) bool { return t.region == probe.Region })
+		if i >= 0 && groups[i].region != probe.Region {
+			i = slices.IndexFunc(groups, func(g group) bool { return g.region == probe.Region })
 		}
 		if i < 0 {
-			i, tallies = len(tallies), append(tallies, tally{region: probe.Region})
+			i, groups = len(groups), append(groups, group{region: probe.Region})
 		}
 		*hint = int32(i + 1)
-		tallies[i].cells++
+		groups[i].cells++
 		which = append(which, i)
 	}
-	parts, cells := make([]part, len(tallies), len(tallies)+len(v.strays)), make([]uint32, len(probes))
-	for i, t := range tallies {
-		parts[i] = v.routed[t.region]
-		parts[i].cells, cells = cells[:0:t.cells], cells[t.cells:]
+	parts, cells := make([]part, len(groups), len(groups)+len(v.strays)), make([]uint32, len(probes))
+	for i, g := range groups {
+		parts[i] = v.routed[g.region]
+		parts[i].cells, cells = cells[:0:g.cells], cells[g.cells:]
 	}
 	for i, probe := range probes {
 		parts[which[i]].cells = append(parts[which[i]].cells, probe.Cell)

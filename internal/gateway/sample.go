@@ -55,8 +55,7 @@ func (c *collection) effortFor(q *read.Request, target float64, cells int) float
 // then has it sampled, without its filter.
 func (s *search) tune(target float64) {
 	cells := s.view.atlas.Table.Cells()
-	_, byKey, _ := s.request.Filter.Keys()
-	if s.request.Mode != read.Nearest || byKey || s.request.Metric != s.view.metric || cells <= 1 {
+	if s.request.Mode != read.Nearest || byKey(s.request.Filter) || s.request.Metric != s.view.metric || cells <= 1 {
 		return
 	}
 	s.setEffort(s.effortFor(&s.request, target, cells))

@@ -29,6 +29,8 @@ type pace struct {
 	room int64
 }
 
+// A quick read is hedged at a quarter of the latency target, which leaves its stand-ins
+// time to meet it. A slow one may be an exact search of a whole node.
 var (
 	quick = pace{transport.Fast, 20 * time.Millisecond, 400 * time.Millisecond, 4 << 20}
 	slow  = pace{transport.Bulk, 250 * time.Millisecond, 5 * time.Minute, 32 << 20}
@@ -42,7 +44,7 @@ var (
 type scatter struct {
 	g       *Gateway
 	kind    transport.Kind
-	tally   prometheus.Counter // of these calls in particular, or nil
+	keyed   prometheus.Counter // counts the calls of a read by key; nil for any other
 	pace    pace
 	encode  func(*codec.Writer, []part)
 	thrifty bool // leaves out the weak shares
@@ -136,8 +138,8 @@ type flight struct {
 func (f *flight) send(shares []share) {
 	f.g.hedges.earn(len(shares))
 	f.g.metrics.calls.Add(float64(len(shares)))
-	if f.tally != nil {
-		f.tally.Add(float64(len(shares)))
+	if f.keyed != nil {
+		f.keyed.Add(float64(len(shares)))
 	}
 	f.legs = make([]leg, len(shares))
 	w := codec.Writer{Buf: make([]byte, 0, 1024)}

@@ -131,17 +131,16 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 		}
 		m.Encode(w)
 	}}
-	if _, byKey, _ := request.Filter.Keys(); byKey {
-		s.tally = g.metrics.keyedToQuery
+	if byKey(request.Filter) {
+		s.keyed = g.metrics.keyedToQuery
 	}
 	return s
 }
 
 // pace says whether the search reads a few rows or all of them.
 func (s *search) pace() pace {
-	_, byKey, _ := s.request.Filter.Keys()
 	few := s.effort > 0 || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
-	if byKey || few && len(s.view.strays) == 0 {
+	if byKey(s.request.Filter) || few && len(s.view.strays) == 0 {
 		return quick
 	}
 	return slow

@@ -12,8 +12,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// coordinatorPatience outlasts the election of a new coordinator.
-const coordinatorPatience = 15 * time.Second
+const (
+	// coordinatorPatience outlasts the election of a new coordinator.
+	coordinatorPatience = 15 * time.Second
+	// upkeepPatience ends one call, so that a paused coordinator does not use up the rest.
+	upkeepPatience = 2 * time.Second
+)
 
 // Upkeep asks the coordinator to seal or compact, and reports how far it has got.
 func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error) {
@@ -24,7 +28,7 @@ func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol
 		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Dropped(request.Collection) {
 			return state, err
 		}
-		if wait.Sleep(ctx, 100*time.Millisecond) != nil {
+		if wait.Sleep(ctx, longestPause) != nil {
 			return state, failure.Unavailable.Errorf("the coordinator cannot be reached: %v", err)
 		}
 	}
@@ -35,7 +39,7 @@ func (g *Gateway) askCoordinator(ctx context.Context, request protocol.Upkeep) (
 	if coordinator == "" {
 		return protocol.UpkeepState{}, failure.Unavailable.Errorf("none has been elected")
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, upkeepPatience)
 	defer cancel()
 	return protocol.Ask[protocol.UpkeepState](ctx, g.Net, coordinator, protocol.KindUpkeep, request)
 }

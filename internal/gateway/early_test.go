@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/atlas"
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+func TestOnlyOnePlainStrongSearchStartsEarly(t *testing.T) {
+	where, err := filter.Parse("id > 0", shopSchema, nil)
+	must(t, err)
+	for name, c := range map[string]struct {
+		level    snapshot.Level
+		requests []read.Request
+		want     bool
+	}{
+		"plain":         {snapshot.Strong, []read.Request{{}}, true},
+		"bounded":       {snapshot.Bounded, []read.Request{{}}, false},
+		"two vectors":   {snapshot.Strong, []read.Request{{}, {}}, false},
+		"exact":         {snapshot.Strong, []read.Request{{Mode: read.Exact}}, false},
+		"filtered":      {snapshot.Strong, []read.Request{{Filter: where}}, false},
+		"above a floor": {snapshot.Strong, []read.Request{{Floor: read.Bound{Set: true}}}, false},
+	} {
+		q := Query{Freshness: snapshot.Freshness{Level: c.level}, Requests: c.requests}
+		if got := q.startsEarly(); got != c.want {
+			t.Errorf("%s: starts early: %v", name, got)
+		}
+	}
+}
+
+// earlyShop is one search of the shop, through a gateway that has learnt its effort.
+type earlyShop struct {
+	*collection
+	view  *heldView
+	query Query
+}
+
+func newEarlyShop(t *testing.T) *earlyShop {
+	store := blob.NewMemory()
+	v := writeShop(t, store)
+	serveShop(t, store, v, vector.L2)
+	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, vector.L2)
+	must(t, err)
+	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}}
+	g := c.gauge(vector.L2, recall.UsualLimit)
+	for range recall.Rehearsals {
+		g.curve.Store(g.tuner.Add(recall.Sample{Cells: cells.Table.Cells(), Missed: []float64{0.9, 0.8, 0.7, 0.5, 0.3, 0.1}}))
+	}
+	return &earlyShop{c, c.hold(v, &catalog.Collection{}, cells), Query{
+		Requests: []read.Request{{Vector: shopData.Query(0), Limit: recall.UsualLimit}}, patience: slow.patience,
+	}}
+}
+
+func (s *earlyShop) start(t *testing.T, v *heldView) *headStart {
+	early := search{collection: s.collection, view: v, request: s.query.Requests[0], patience: s.query.patience}
+	return early.startEarly(t.Context(), recall.Default)
+}
+
+// finish answers at the view's frontier, less the rows that have been taken down since.
+func (s *earlyShop) finish(t *testing.T, head *headStart, takenDown ...read.Hit) ([]read.Hit, error) {
+	mirror, takedown := growing.New(s.view.Frontier), &growing.Change{Time: s.view.Frontier + 1}
+	for _, hit := range takenDown {
+		takedown.Deletes = append(takedown.Deletes, hit.Key)
+	}
+	mirror.Append(takedown)
+	at := snapshot.Snapshot{Time: s.view.Frontier, Shards: []*growing.Segment{mirror}}
+	answer, err := s.answerFrom(t.Context(), s.view, at, s.query, head)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Results[0].Hits, nil
+}
+
+func TestAHeadStart(t *testing.T) {
+	s := newEarlyShop(t)
+	want, err := s.finish(t, nil)
+	must(t, err)
+
+	t.Run("changes no answer, and keeps no turn at the gate", func(t *testing.T) {
+		head := s.start(t, s.view)
+		got, err := s.finish(t, head)
+		if must(t, err); head.effort == 0 || len(got) != recall.UsualLimit || !reflect.DeepEqual(got, want) || s.g.gate.inside != 0 {
+			t.Errorf("at effort %v, with %d inside the gate: got %v, want %v", head.effort, s.g.gate.inside, got, want)
+		}
+	})
+	t.Run("passes through the mask, and is not used again", func(t *testing.T) {
+		got, err := s.finish(t, s.start(t, s.view), want...)
+		gone := func(hit read.Hit) bool {
+			return slices.ContainsFunc(want, func(w read.Hit) bool { return w.Key == hit.Key })
+		}
+		if must(t, err); len(got) != recall.UsualLimit || slices.ContainsFunc(got, gone) {
+			t.Errorf("got %v, after %v were taken down", got, want)
+		}
+	})
+	t.Run("stands for the first ask of its own view, and of no other", func(t *testing.T) {
+		if _, err := s.finish(t, &headStart{view: s.view, err: errCrowded}); !errors.Is(err, errCrowded) {
+			t.Errorf("its failure became %v", err)
+		}
+		got, err := s.finish(t, &headStart{view: &heldView{}, err: errCrowded})
+		if must(t, err); !reflect.DeepEqual(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
+	t.Run("is not taken by a slow search", func(t *testing.T) {
+		withStrays := s.hold(s.view.View, &catalog.Collection{}, s.view.atlas)
+		withStrays.strays = withStrays.regions[:1]
+		if head := s.start(t, withStrays); head != nil {
+			t.Errorf("it took %+v", head)
+		}
+	})
+}
