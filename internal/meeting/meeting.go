@@ -85,13 +85,18 @@ func (m *Meeting) host(ctx context.Context) error {
 			return err
 		}
 		l, caller := newLine(c), Seat{}
-		if err := l.Decode(&caller); err != nil || caller.Count != m.Count || caller.first() || m.lines[caller.Index-1] != nil {
+		if err := l.Decode(&caller); err != nil || !m.awaits(caller) {
 			c.Close()
 			return fmt.Errorf("%v called as part %d of %d, which is not wanted", c.RemoteAddr(), caller.Index, caller.Count)
 		}
 		m.lines[caller.Index-1] = l
 	}
 	return nil
+}
+
+// awaits reports whether a seat is one of the others, and still empty.
+func (m *Meeting) awaits(s Seat) bool {
+	return s.Count == m.Count && s.Index > 0 && s.Index < m.Count && m.lines[s.Index-1] == nil
 }
 
 func (m *Meeting) call(ctx context.Context) error {
