@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -39,12 +38,6 @@ type driver struct {
 type upkeep struct {
 	protocol.Upkeep
 	state chan<- protocol.UpkeepState
-}
-
-type result struct {
-	id    planner.CallID
-	reply any
-	err   error
 }
 
 func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, policy planner.Policy, m *metrics) *driver {
@@ -83,64 +76,41 @@ func (d *driver) plan() error {
 
 // drive feeds events to p until it is deposed, or the driver is stopped.
 func (d *driver) drive(p *planner.Planner) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(d.ctx)
-	defer cancel()
-	open, results := map[planner.CallID]context.CancelFunc{}, make(chan result)
+	calls := newCalls(d.ctx, d.perform)
+	defer calls.close()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for members := d.brief(p); !p.Deposed(); {
+	for members := d.inform(p); !p.Deposed(); {
 		actions := p.Step(time.Now())
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		for _, call := range actions.Start {
-			callCtx, cancel := context.WithTimeout(ctx, call.Timeout)
-			open[call.ID] = cancel
 			if call.Kind == protocol.KindPrepare {
 				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: d.couriers.of(call.To)}
 			}
-			calls.Go(func() {
-				reply, err := d.perform(callCtx, call)
-				select {
-				case results <- result{call.ID, reply, err}:
-				case <-ctx.Done():
-				}
-			})
+			calls.start(call)
 		}
 		for _, id := range actions.Cancel {
-			if cancel := open[id]; cancel != nil { // its result may have come since
-				cancel()
-			}
+			calls.cancel(id)
 		}
 		timer.Reset(time.Until(actions.Wake))
 		select {
-		case r := <-results:
-			// A Step looks at every region, so it is shared by all the results that wait.
-			for more := true; more; {
-				open[r.id]()
-				delete(open, r.id)
-				p.Done(time.Now(), r.id, r.reply, r.err)
-				select {
-				case r = <-results:
-				default:
-					more = false
-				}
-			}
+		case r := <-calls.results:
+			calls.report(r, p)
 		case u := <-d.upkeeps:
 			u.state <- p.Upkeep(u.Upkeep)
 		case <-members:
-			members = d.brief(p)
+			members = d.inform(p)
 		case <-d.changed:
-			members = d.brief(p)
+			members = d.inform(p)
 		case <-timer.C:
-		case <-ctx.Done():
+		case <-d.ctx.Done():
 			return
 		}
 	}
 }
 
-// brief tells p how the cluster stands, and returns notice of new members.
-func (d *driver) brief(p *planner.Planner) <-chan struct{} {
+// inform tells p how the cluster stands, and returns notice of new members.
+func (d *driver) inform(p *planner.Planner) <-chan struct{} {
 	changed := d.node.Meta.Changed()
 	members := d.node.Meta.Members()
 	p.SetMembers(members)
