@@ -32,9 +32,11 @@ const (
 	// maxCompactions bounds the memory that compaction takes on a large machine.
 	// A smaller one runs three for two cores, since a job spends a third of its time waiting.
 	maxCompactions = 8
-	// shelfPerCore is about a minute of what a core writes in a bulk load.
-	shelfPerCore = 640 << 20
-	tidyEvery    = 10 * time.Second
+	// shelfPerCore is about a minute of what a core writes in a bulk load. It is
+	// allowed for shelfCores at most.
+	shelfPerCore, shelfCores = 640 << 20, 8
+	// tidyEvery is how long the shelf and the courier may keep what has expired.
+	tidyEvery = 10 * time.Second
 	// An owner may reach a view a little after it is published. Waiting for it costs
 	// far less than replaying a large collection's deltas.
 	lendTries, lendPause = 10, 300 * time.Millisecond
@@ -55,12 +57,12 @@ func New(node cluster.Node) *Server {
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
-	s.shelf, s.mark = recent.NewShelf(node.Store, node.Net, shelfPerCore*min(runtime.GOMAXPROCS(0), maxCompactions)), recent.Mark(node.Net.Self())
+	s.shelf, s.mark = recent.NewShelf(node.Store, node.Net, shelfPerCore*min(runtime.GOMAXPROCS(0), shelfCores)), recent.Mark(node.Net.Self())
 	w := NewWorker(s.shelf)
 	w.Lender = lender(node.Net)
-	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, timed(s, "seal", w.Seal))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), timed(s, "compact", w.Compact))
-	protocol.Answer(node.Net, protocol.KindMergeJob, 1, timed(s, "merge", w.Merge))
+	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, handler(s, "seal", w.Seal))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), handler(s, "compact", w.Compact))
+	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", w.Merge))
 	node.Net.Serve(protocol.KindParcel, maxParcelCalls, s.courier.parcel)
 	return s
 }
@@ -94,7 +96,8 @@ func (s *Server) Run(ctx context.Context) error {
 // Ready is always true: there is nothing to catch up on.
 func (s *Server) Ready() bool { return true }
 
-func timed[Job, Result any, Pointer interface {
+// handler times a kind of job, and marks the files of one that offers them to its readers.
+func handler[Job, Result any, Pointer interface {
 	*Job
 	Common() *protocol.Job
 }](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {

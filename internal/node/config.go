@@ -49,6 +49,8 @@ const (
 
 func (c *Config) has(role string) bool { return slices.Contains(c.Roles, role) }
 
+func (c *Config) only(role string) bool { return slices.Equal(c.Roles, []string{role}) }
+
 // complete checks c and fills in its defaults.
 func (c *Config) complete() error {
 	for _, role := range c.Roles {

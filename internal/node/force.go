@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 
@@ -26,7 +25,7 @@ func (n *node) force(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
-	_ = json.NewEncoder(w).Encode(forced) // fails only if the asker has gone
+	reply(w, forced)
 }
 
 func findShard(c *catalog.Catalog, name string) (catalog.ShardID, bool) {

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -92,10 +91,10 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
 	room := uint64(max(usualRoom, roomPerCore*runtime.GOMAXPROCS(0)))
-	if slices.Equal(c.Roles, []string{meta.QueryRole}) {
+	if c.only(meta.QueryRole) {
 		room = queryRoom
 	}
-	searches := slices.Contains(c.Roles, meta.GatewayRole) || slices.Contains(c.Roles, meta.QueryRole)
+	searches := c.has(meta.GatewayRole) || c.has(meta.QueryRole)
 	if searches {
 		gatherProgram()
 	}
@@ -119,7 +118,7 @@ func (c *Config) keepHeap(ctx context.Context) {
 			k.collected(h, readHeap())
 		} else if searches && checks%gatherEvery == 0 && k.lull == firstLull && time.Now().After(gatherAfter) {
 			began := time.Now()
-			if gatherHeap(); slices.Contains(c.Roles, meta.QueryRole) {
+			if gatherHeap(); c.has(meta.QueryRole) {
 				gatherAfter = began.Add(gatherShare * time.Since(began))
 			}
 		}

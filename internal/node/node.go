@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +30,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
+
+// maxRefreshes is room for every gateway to change the catalog at once.
+const maxRefreshes = 64
 
 type node struct {
 	Config
@@ -126,7 +128,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	}
 	if n.has(meta.MetaRole) {
 		state.ServeShares(network, p.meta.Members)
-	} else if slices.Equal(n.Roles, []string{meta.QueryRole}) {
+	} else if n.only(meta.QueryRole) {
 		state.AskShares(network, p.meta.Members)
 	}
 	p.network, p.state = network, state
@@ -134,12 +136,10 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
 	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
-	if err := n.addRoles(p, env, operator); err != nil {
-		return err
-	}
+	n.addRoles(p, env, operator)
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
 	p.admin = operator.Handler()
-	network.Serve(protocol.KindRefresh, 64, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
+	network.Serve(protocol.KindRefresh, maxRefreshes, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
 	return nil
 }
 

@@ -25,7 +25,7 @@ type role interface {
 	Ready() bool
 }
 
-func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) error {
+func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 	for _, name := range AllRoles {
 		if !n.has(name) {
 			continue
@@ -51,7 +51,6 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) erro
 			p.roles = append(p.roles, p.gateway, &api{addr: n.API, guard: n.guard, gateway: p.gateway})
 		}
 	}
-	return nil
 }
 
 // api is the door by which clients reach a gateway.

@@ -3,7 +3,6 @@ package node
 import (
 	"os"
 	"runtime"
-	"slices"
 	"strconv"
 	"syscall"
 
@@ -19,7 +18,7 @@ func (c *Config) tuneProcess() {
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(c.Cores)
 	}
-	if slices.Equal(c.Roles, []string{meta.IndexRole}) {
+	if c.only(meta.IndexRole) {
 		lowerPriority()
 	}
 }

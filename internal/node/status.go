@@ -27,10 +27,7 @@ import (
 // serveStatus serves the node's status, metrics and profiles until ctx ends.
 func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(n.status()) // fails only if the asker has gone
-	})
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { reply(w, n.status()) })
 	mux.Handle("GET /members", n.onceStarted(members))
 	mux.Handle("GET /console/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.console.ServeHTTP(w, r) }))
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
@@ -79,9 +76,11 @@ func (n *node) onceStarted(serve func(*parts, http.ResponseWriter, *http.Request
 }
 
 // members lists the cluster's nodes, as this one knows them.
-func members(p *parts, w http.ResponseWriter, r *http.Request) {
+func members(p *parts, w http.ResponseWriter, r *http.Request) { reply(w, p.members(r.Context())) }
+
+func reply(w http.ResponseWriter, v any) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(p.members(r.Context())) // fails only if the asker has gone
+	_ = json.NewEncoder(w).Encode(v) // fails only if the asker has gone
 }
 
 func (n *node) status() protocol.Status {
