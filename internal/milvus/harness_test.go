@@ -93,6 +93,18 @@ func (g *stub) Upkeep(_ context.Context, request protocol.Upkeep) (protocol.Upke
 	return protocol.UpkeepState{}, nil
 }
 
+func (g *stub) requireWholeRows(t *testing.T) {
+	t.Helper()
+	if m := g.mutation; m != nil && (len(m.Rows.Vectors) != 2*m.Rows.Len() || len(m.Rows.Attrs) != m.Rows.Len()) {
+		t.Fatalf("ragged rows were written: %v", m.Rows)
+	}
+}
+
+// oneHit returns a row of the stub's collection, with those dynamic fields.
+func oneHit(dynamic string) []read.Hit {
+	return []read.Hit{{Row: schema.Row{Vector: []float32{1, 2}, Attrs: schema.AppendAttrs(nil, []schema.Value{{}, jsonValue([]byte(dynamic))})}}}
+}
+
 // newStub returns a stub that has the collection of validCreate.
 func newStub(t testing.TB) (*stub, *server) {
 	g := &stub{}
@@ -161,9 +173,9 @@ func scalars(name string, dataType schemapb.DataType, values ...schema.Value) *s
 	return &schemapb.FieldData{FieldName: name, Type: dataType, Field: &schemapb.FieldData_Scalars{Scalars: columnOf(values, fieldTypes[dataType])}}
 }
 
-func vectors(dim int64, floats ...float32) *schemapb.FieldData {
+func vectors(dim int, floats ...float32) *schemapb.FieldData {
 	return &schemapb.FieldData{FieldName: "vector", Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
-		Vectors: &schemapb.VectorField{Dim: dim, Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}},
+		Vectors: vectorColumn(dim, floats),
 	}}
 }
 

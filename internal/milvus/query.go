@@ -65,8 +65,7 @@ func (s *server) count(ctx context.Context, c *collection, f snapshot.Freshness,
 	}, nil
 }
 
-// scan returns every row that the request selects, up to the limit if there is
-// one.
+// scan returns every row that the request selects, up to any limit.
 func (s *server) scan(ctx context.Context, c *collection, f snapshot.Freshness, request read.Request, fields []string, o options) (*milvuspb.QueryResults, error) {
 	out, err := c.output(fields)
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -154,7 +153,7 @@ func FuzzHandlers(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
 		g, s := newStub(t)
-		g.hits = []read.Hit{{Row: schema.Row{Vector: []float32{1, 2}, Attrs: schema.AppendAttrs(nil, []schema.Value{{}, jsonValue([]byte(`{"n":1}`))})}}}
+		g.hits = oneHit(`{"n":1}`)
 		reply, err := s.handlers()[methods[int(method)%len(methods)]].run(t.Context(), body)
 		if err != nil {
 			if reply = statusOf(err, true); g.mutation != nil || failure.CodeOf(err) == failure.Internal {
@@ -162,9 +161,7 @@ func FuzzHandlers(f *testing.F) {
 			}
 		}
 		marshal(reply)
-		if m := g.mutation; m != nil && (len(m.Rows.Vectors) != 2*m.Rows.Len() || len(m.Rows.Attrs) != m.Rows.Len()) {
-			t.Fatalf("ragged rows were written: %v", m.Rows)
-		}
+		g.requireWholeRows(t)
 		for _, def := range g.catalog.Collections {
 			if _, err := newCollection(def); errors.Join(err, def.Schema.Check()) != nil {
 				t.Fatalf("the catalog holds %+v", def)

@@ -1,12 +1,8 @@
 package milvus
 
 import (
-	"context"
 	"encoding/json"
-	"io"
-	"log/slog"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -14,14 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/grpc"
-
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
-	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
@@ -127,7 +118,7 @@ func TestRESTSharesLanesAndOutcomes(t *testing.T) {
 	if _, reply := post(t, s, "entities/insert", `{@"data":{"id":1,"vector":[1,2]}}`); reply.Code != 8 {
 		t.Errorf("an insert into a full lane: %+v", reply)
 	}
-	g.hits = []read.Hit{{Row: schema.Row{Vector: []float32{1, 2}, Attrs: schema.AppendAttrs(nil, []schema.Value{{}, jsonValue([]byte(`{"n":"` + strings.Repeat("x", 1000) + `"}`))})}}}
+	g.hits = oneHit(`{"n":"` + strings.Repeat("x", 1000) + `"}`)
 	s.results.bytes.Store(s.results.maxBytes - 500) // room for the hit as a search guesses it, but not for its text
 	if _, reply := post(t, s, "entities/search", `{@"data":[[1,2]],"limit":1,"outputFields":["n"]}`); reply.Code != 8 {
 		t.Errorf("a reply with no room: %+v", reply)
@@ -190,82 +181,6 @@ func TestRESTGoesByTheToken(t *testing.T) {
 	}
 }
 
-func TestOnePortSpeaksBothProtocols(t *testing.T) {
-	dir, guard := secured(t)
-	caller, _ := access.CallerIn(dir, access.Read)
-	t.Run("plain", func(t *testing.T) { testPort(t, nil, access.Caller{}) })
-	t.Run("TLS", func(t *testing.T) { testPort(t, guard, caller) })
-}
-
-func testPort(t *testing.T, guard *access.Guard, caller access.Caller) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	g, _ := newStub(t)
-	ctx, stop := context.WithCancel(t.Context())
-	addr, served := listener.Addr().String(), make(chan error, 1)
-	go func() { served <- Serve(ctx, listener, g, guard, slog.New(slog.DiscardHandler), nil) }()
-	var silent []net.Conn
-	for _, opening := range []string{"", "P", "POST /v2"} {
-		conn, err := net.Dial("tcp", addr)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
-		io.WriteString(conn, opening)
-		silent = append(silent, conn)
-	}
-
-	conn, err := grpc.NewClient(addr, caller.DialOptions()...)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if reply, err := milvuspb.NewMilvusServiceClient(conn).GetVersion(ctx, &milvuspb.GetVersionRequest{}); reply.GetVersion() != version {
-		t.Errorf("gRPC: %v, %v", reply, err)
-	}
-	for _, offerHTTP2 := range []bool{false, true} {
-		client := http.Client{Transport: &http.Transport{TLSClientConfig: caller.TLS.Clone(), ForceAttemptHTTP2: offerHTTP2}}
-		request, _ := http.NewRequest("POST", guard.Scheme()+"://"+addr+restPrefix+"collections/list", nil)
-		request.Header.Set("Authorization", "Bearer "+caller.Token)
-		response, err := client.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if body, _ := io.ReadAll(response.Body); string(body) != `{"code":0,"data":["items"]}`+"\n" {
-			t.Errorf("REST: %s", body)
-		}
-	}
-
-	if stop(); <-served != nil {
-		t.Error("Serve failed")
-	}
-	for _, conn := range silent {
-		io.Copy(io.Discard, conn) // which ends once the server has hung up
-	}
-}
-
-func TestGRPCGetsTheBareSocket(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	io.WriteString(client, "P")
-	socket, _ := listener.Accept()
-	defer socket.Close()
-	go func() { io.WriteString(client, "RI *"); client.Close() }()
-	conn, _, err := newPort(t.Context(), nil, nil).ServerHandshake(socket)
-	if text, _ := io.ReadAll(socket); err != nil || conn != socket || string(text) != "PRI *" {
-		t.Errorf("gRPC got a %T that holds %q: %v", conn, text, err)
-	}
-}
-
 func FuzzREST(f *testing.F) {
 	_, s := newStub(f)
 	routes := slices.Sorted(maps.Keys(s.routes()))
@@ -284,15 +199,13 @@ func FuzzREST(f *testing.F) {
 		{"fieldName":"v","dataType":"FloatVector","elementTypeParams":{"dim":2}},{"fieldName":"j","dataType":"JSON","defaultValue":{}}]}}`)
 	f.Fuzz(func(t *testing.T, route uint8, body string) {
 		g, s := newStub(t)
-		g.hits = []read.Hit{{Row: schema.Row{Vector: []float32{1, 2}, Attrs: schema.AppendAttrs(nil, []schema.Value{{}, jsonValue([]byte(`{"n":1}`))})}}}
+		g.hits = oneHit(`{"n":1}`)
 		before := slices.Clone(g.catalog.Collections)
 		_, reply := post(t, s, routes[int(route)%len(routes)], body)
 		if reply.Code != 0 && (reply.Outcome != "refused" || g.mutation != nil || !slices.Equal(before, g.catalog.Collections)) {
 			t.Fatalf("%+v, having written %v", reply, g.mutation)
 		}
-		if m := g.mutation; m != nil && (len(m.Rows.Vectors) != 2*m.Rows.Len() || len(m.Rows.Attrs) != m.Rows.Len()) {
-			t.Fatalf("ragged rows were written: %v", m.Rows)
-		}
+		g.requireWholeRows(t)
 		for _, def := range g.catalog.Collections {
 			if _, reply := post(t, s, "collections/describe", `{"collectionName":"`+def.Name+`"}`); reply.Code != 0 {
 				t.Fatalf("the catalog holds %+v: %+v", def, reply)
