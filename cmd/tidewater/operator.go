@@ -2,11 +2,9 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,11 +29,10 @@ const askPatience = 30 * time.Second
 // dialNode returns a client of the node with that status URL or, given a local
 // cluster's folder, of its last gateway.
 func dialNode(node string) (admin.Client, error) {
-	if data, err := os.ReadFile(filepath.Join(node, "cluster.json")); err == nil {
-		var manifest local.Manifest
-		if err := json.Unmarshal(data, &manifest); err != nil || len(manifest.Nodes) == 0 {
-			return admin.Client{}, errors.Join(errors.New("cluster.json lists no nodes"), err)
-		}
+	manifest, err := local.ReadManifest(node)
+	if _, noFile := errors.AsType[*fs.PathError](err); err != nil && !noFile {
+		return admin.Client{}, err
+	} else if err == nil {
 		node = manifest.Nodes[len(manifest.Nodes)-1].StatusURL
 	}
 	caller, err := access.CallerFromEnv()

@@ -2,15 +2,12 @@ package bench
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
 	"io/fs"
-	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/local"
 )
 
 // Target is the server under test.
@@ -42,35 +39,15 @@ type Process struct {
 	Dir        string
 }
 
-// ReadCluster returns the cluster that dir/cluster.json describes.
+// ReadCluster returns the cluster that "tidewater up" started in dir.
 func ReadCluster(dir string) (Target, error) {
-	path := filepath.Join(dir, "cluster.json")
-	text, err := os.ReadFile(path)
+	cluster, err := local.ReadManifest(dir)
 	if err != nil {
 		return Target{}, err
 	}
-	var cluster struct {
-		Gateways []string
-		Nodes    []struct {
-			Roles     []string
-			PID       int
-			Dir       string
-			StatusURL string `json:"status_url"`
-		}
-	}
-	if err := json.Unmarshal(text, &cluster); err != nil {
-		return Target{}, fmt.Errorf("reading %s: %w", path, err)
-	}
 	target := Target{Addresses: cluster.Gateways, Dir: dir}
-	for _, node := range cluster.Nodes {
-		metrics, err := url.Parse(node.StatusURL)
-		if err != nil {
-			return Target{}, fmt.Errorf("reading %s: %w", path, err)
-		}
-		metrics.Path = "/metrics"
-		target.Processes = append(target.Processes, Process{
-			Role: strings.Join(node.Roles, ","), PID: node.PID, MetricsURL: metrics.String(), Dir: node.Dir,
-		})
+	for _, n := range cluster.Nodes {
+		target.Processes = append(target.Processes, Process{Role: strings.Join(n.Roles, ","), PID: n.PID, MetricsURL: n.URL("/metrics"), Dir: n.Dir})
 	}
 	return target, nil
 }

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -58,7 +57,7 @@ func Start(ctx context.Context, o Options) (c *Cluster, err error) {
 		c.claimed.Release()
 		return nil, fmt.Errorf("the cluster in %s is already running: %s is process %d", o.Dir, status.Name, status.PID)
 	}
-	path := filepath.Join(o.Dir, "cluster.json")
+	path := filepath.Join(o.Dir, manifestFile)
 	err = os.RemoveAll(path)
 	for i := 0; err == nil && i < len(c.Nodes); i++ {
 		err = c.Launch(c.Nodes[i])
@@ -83,7 +82,7 @@ func (c *Cluster) WithRole(role string) []*Node {
 
 // ConsoleURL returns the address of the first gateway's web console.
 func (c *Cluster) ConsoleURL() string {
-	return strings.TrimSuffix(c.WithRole("gateway")[0].StatusURL, "status") + "console/"
+	return c.WithRole("gateway")[0].URL("/console/")
 }
 
 // Launch starts the process of a node that is not running.

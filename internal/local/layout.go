@@ -41,6 +41,25 @@ type Manifest struct {
 	Security string   `json:"security,omitempty"`
 }
 
+const manifestFile = "cluster.json"
+
+// ReadManifest describes the cluster that was started in dir. Its nodes are only data:
+// they cannot be asked or signalled.
+func ReadManifest(dir string) (m Manifest, err error) {
+	path := filepath.Join(dir, manifestFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return m, err
+	}
+	if err := json.Unmarshal(data, &m); err != nil {
+		return m, fmt.Errorf("reading %s: %w", path, err)
+	}
+	if len(m.Nodes) == 0 {
+		return m, fmt.Errorf("%s lists no nodes", path)
+	}
+	return m, nil
+}
+
 // Node is one process of the cluster.
 type Node struct {
 	Name      string   `json:"name"`
@@ -55,6 +74,9 @@ type Node struct {
 	log    string
 	exited chan struct{} // closed when the process with PID has been reaped
 }
+
+// URL returns the address of a path on the node's status port, such as "/metrics".
+func (n *Node) URL(path string) string { return strings.TrimSuffix(n.StatusURL, "/status") + path }
 
 // layout holds the base port of each node, by role. It is saved, because a
 // node's address is its identity.

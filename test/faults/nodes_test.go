@@ -120,15 +120,13 @@ func stopped(n *local.Node) bool {
 	return err != nil || !n.Running() || strings.Contains(string(stat), ") T ")
 }
 
-func url(n *local.Node, path string) string { return strings.TrimSuffix(n.StatusURL, "status") + path }
-
 // put sets a failpoint. It gives up once the node has stopped.
 func (r *run) put(n *local.Node, point, action string) {
 	r.await(n.Name+" to set "+point, func() bool {
 		if stopped(n) {
 			return true
 		}
-		request, err := http.NewRequest(http.MethodPut, url(n, "failpoints/"+point), strings.NewReader(action))
+		request, err := http.NewRequest(http.MethodPut, n.URL("/failpoints/"+point), strings.NewReader(action))
 		r.must(err)
 		reply, err := r.web.Do(request)
 		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
@@ -146,7 +144,7 @@ func (r *run) set(n *local.Node, point, action string) {
 
 // samples returns the values of a node's metrics that start with prefix.
 func (r *run) samples(n *local.Node, prefix string) (values []float64) {
-	reply, err := r.web.Get(url(n, "metrics"))
+	reply, err := r.web.Get(n.URL("/metrics"))
 	if err != nil {
 		return nil
 	}
@@ -173,8 +171,8 @@ func (r *run) metric(prefix string, list ...*local.Node) (sum float64) {
 // saveDiagnostics keeps what each node that answers is doing, beside its log.
 func (r *run) saveDiagnostics() {
 	for _, n := range r.Nodes {
-		for suffix, path := range map[string]string{".metrics": "metrics", ".goroutines": "debug/pprof/goroutine?debug=1"} {
-			if reply, err := r.admin.HTTP().Get(url(n, path)); err == nil {
+		for suffix, path := range map[string]string{".metrics": "/metrics", ".goroutines": "/debug/pprof/goroutine?debug=1"} {
+			if reply, err := r.admin.HTTP().Get(n.URL(path)); err == nil {
 				body, _ := io.ReadAll(reply.Body) // part is better than none
 				r.must(errors.Join(reply.Body.Close(), os.WriteFile(filepath.Join(r.dir, "logs", n.Name+suffix), body, 0o644)))
 			}

@@ -9,16 +9,12 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -46,8 +42,7 @@ var series = []string{
 
 func main() {
 	flag.Parse()
-	var cluster local.Manifest
-	check(json.Unmarshal(must(os.ReadFile(filepath.Join(*dir, "cluster.json"))), &cluster))
+	cluster := must(local.ReadManifest(*dir))
 	c := must(client.Open[int64](context.Background(), must(client.Dial(cluster.Gateways...)), "bench"))
 
 	before := scrape(cluster.Nodes)
@@ -93,9 +88,7 @@ func draw() []int64 {
 func scrape(nodes []*local.Node) map[string]float64 {
 	sums := map[string]float64{}
 	for _, n := range nodes {
-		target := must(url.Parse(n.StatusURL))
-		target.Path = "/metrics"
-		response, err := http.Get(target.String())
+		response, err := http.Get(n.URL("/metrics"))
 		if err != nil {
 			continue // it has been killed, to see what that does
 		}
@@ -113,12 +106,8 @@ func scrape(nodes []*local.Node) map[string]float64 {
 }
 
 func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	return v
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -37,10 +36,7 @@ func awaitReady(t *testing.T, nodes *local.Cluster) {
 }
 
 func setFailpoint(t *testing.T, n *local.Node, name, action string) {
-	target, err := url.Parse(n.StatusURL)
-	must(t, err)
-	target.Path = "/failpoints/" + name
-	request, err := http.NewRequest(http.MethodPut, target.String(), strings.NewReader(action))
+	request, err := http.NewRequest(http.MethodPut, n.URL("/failpoints/"+name), strings.NewReader(action))
 	must(t, err)
 	response, err := http.DefaultClient.Do(request)
 	must(t, err)
@@ -52,10 +48,7 @@ func setFailpoint(t *testing.T, n *local.Node, name, action string) {
 // metric returns the sum of one series over some nodes.
 func metric(t *testing.T, series string, nodes ...*local.Node) (sum float64) {
 	for _, n := range nodes {
-		target, err := url.Parse(n.StatusURL)
-		must(t, err)
-		target.Path = "/metrics"
-		response, err := http.Get(target.String())
+		response, err := http.Get(n.URL("/metrics"))
 		must(t, err)
 		text, err := io.ReadAll(response.Body)
 		response.Body.Close()

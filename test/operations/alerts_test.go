@@ -41,7 +41,7 @@ func TestAlertsUseMetricsThatNodesExport(t *testing.T) {
 func (s *site) metrics() string {
 	var all strings.Builder
 	for _, n := range s.Nodes {
-		reply, err := s.caller.HTTP().Get(strings.TrimSuffix(n.StatusURL, "status") + "metrics")
+		reply, err := s.caller.HTTP().Get(n.URL("/metrics"))
 		s.check(err)
 		_, err = io.Copy(&all, reply.Body)
 		reply.Body.Close()

@@ -90,7 +90,7 @@ func (s *secured) testAPI(t *testing.T) {
 }
 
 func (s *secured) get(level access.Level, n *local.Node, path string) (int, string) {
-	reply := must(s.callers[level].HTTP().Get(strings.TrimSuffix(n.StatusURL, "/status") + path))
+	reply := must(s.callers[level].HTTP().Get(n.URL(path)))
 	defer reply.Body.Close()
 	return reply.StatusCode, string(must(io.ReadAll(reply.Body)))
 }
