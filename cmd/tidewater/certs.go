@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/parcelbright/tidewater/internal/access"
@@ -20,8 +18,8 @@ func certsCommand() *cobra.Command {
 			if err := access.Create(args[0], hosts); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Start every node with --security %[1]s. Keep %[1]s/ca-key.pem off them.\n"+
-				"Give each client %[1]s/ca.pem, and one token from %[1]s/tokens.\n", args[0])
+			say(cmd, "Start every node with --security %[1]s. Keep %[1]s/ca-key.pem off them.\n"+
+				"Give each client %[1]s/ca.pem, and one token from %[1]s/tokens.", args[0])
 			return nil
 		},
 	}

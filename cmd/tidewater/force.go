@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 
 	"github.com/spf13/cobra"
@@ -29,15 +28,15 @@ func forceCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !accepted {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", forceWarning)
+				say(cmd, "%s\n", forceWarning)
 				return errors.New("nothing was done; to go ahead, add --accept-data-loss")
 			}
 			var forced protocol.Forced
 			if err := askNode(cmd.Context(), http.MethodPost, node, "/force/"+args[0], &forced); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Shard %s carries on from this replica, and has fenced %v.\n"+
-				"Every write up to %s is kept. Later ones may be lost:\nrepeat them, the takedowns first. Restart the gateways, which may still show them.\n",
+			say(cmd, "Shard %s carries on from this replica, and has fenced %v.\n"+
+				"Every write up to %s is kept. Later ones may be lost:\nrepeat them, the takedowns first. Restart the gateways, which may still show them.",
 				args[0], forced.Fenced, when(forced.Certain))
 			return nil
 		},

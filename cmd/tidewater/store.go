@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -24,7 +22,7 @@ func checkStoreCommand() *cobra.Command {
 			if err := blob.Verify(cmd.Context(), store, races); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Each of %d races had one winner.\n", races)
+			say(cmd, "Each of %d races had one winner.", races)
 			return nil
 		},
 	}

@@ -28,7 +28,7 @@ func upCommand() *cobra.Command {
 				return err
 			}
 			defer c.Stop()
-			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are ready. Connect to %s.\nThe console is at %s. Press Ctrl-C to stop.\n",
+			say(cmd, "%d nodes are ready. Connect to %s.\nThe console is at %s. Press Ctrl-C to stop.",
 				len(c.Nodes), strings.Join(c.Gateways, " or "), c.ConsoleURL())
 			<-cmd.Context().Done()
 			return nil

@@ -2,11 +2,9 @@ package bench
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -14,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
@@ -159,12 +158,8 @@ func (d *driver) search(ctx context.Context, query []float32, filter band, k int
 }
 
 func placeholderGroup(query []float32) ([]byte, error) {
-	raw := make([]byte, 0, 4*len(query))
-	for _, x := range query {
-		raw = binary.LittleEndian.AppendUint32(raw, math.Float32bits(x))
-	}
 	return proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
-		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{raw}},
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{codec.FloatBytes(query)}},
 	}})
 }
 

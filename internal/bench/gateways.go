@@ -113,15 +113,15 @@ func (c *connection) call(ctx context.Context, method string, request, reply any
 }
 
 func (g *gateways) next() *connection {
-	a, b := g.any(), g.any()
+	a, b := g.draw(), g.draw()
 	if b.flying.Load() < a.flying.Load() {
 		return b
 	}
 	return a
 }
 
-// any returns a usable connection, or else one that may yet become so.
-func (g *gateways) any() (c *connection) {
+// draw returns a usable connection, or else one that may yet become so.
+func (g *gateways) draw() (c *connection) {
 	if c = g.connections[rand.IntN(len(g.connections))]; c.usable() {
 		return c
 	}

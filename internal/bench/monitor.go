@@ -56,9 +56,7 @@ type Upkeep struct {
 }
 
 // Rate returns the queries answered a second.
-func (i *Interval) Rate() float64 {
-	return float64(i.Latencies.Queries.Count-i.Latencies.Queries.Failed) / i.Seconds
-}
+func (i *Interval) Rate() float64 { return i.Latencies.rate(i.Seconds) }
 
 // Usage returns what all of the server's processes used.
 func (i *Interval) Usage() Usage { return total(i.Roles) }

@@ -67,15 +67,15 @@ func principalAxes(rows [][]float32) (axes [][]float64) {
 			for _, row := range wide {
 				addScaled(pulled, row, dot(row, axis))
 			}
-			next = appendSquare(next, pulled)
+			next = appendOrthogonal(next, pulled)
 		}
 		axes = next
 	}
 	return axes
 }
 
-// appendSquare appends the direction of v that axes lack, if there is one.
-func appendSquare(axes [][]float64, v []float64) [][]float64 {
+// appendOrthogonal appends the direction of v that axes lack, if there is one.
+func appendOrthogonal(axes [][]float64, v []float64) [][]float64 {
 	before := dot(v, v)
 	for _, axis := range slices.Concat(axes, axes) { // twice, to undo rounding
 		addScaled(v, axis, -dot(v, axis))

@@ -27,8 +27,10 @@ func stretchOf(intervals []Interval) (s Stretch) {
 }
 
 // Rate returns the queries answered a second.
-func (s Stretch) Rate() float64 {
-	return ratio(float64(s.Latencies.Queries.Count-s.Latencies.Queries.Failed), s.Seconds)
+func (s Stretch) Rate() float64 { return s.Latencies.rate(s.Seconds) }
+
+func (l Latencies) rate(seconds float64) float64 {
+	return ratio(float64(l.Queries.Count-l.Queries.Failed), seconds)
 }
 
 // disturbed reports whether any call failed, or any p99 was over its limit.

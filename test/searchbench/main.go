@@ -44,8 +44,8 @@ var (
 
 func main() {
 	flag.Parse()
-	metric := vector.Metric(slices.Index([]string{"L2", "IP", "COSINE"}, *metricName))
-	if *dir == "" || metric > vector.Cosine {
+	metric, known := vector.ParseMetric(*metricName)
+	if *dir == "" || !known {
 		flag.Usage()
 		os.Exit(2)
 	}
