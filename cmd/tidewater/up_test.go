@@ -7,20 +7,11 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
-
-func await(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for ", what)
-		}
-	}
-}
 
 func start(t *testing.T, argv ...string) *exec.Cmd {
 	t.Helper()
@@ -37,7 +28,7 @@ func TestUpStopsARestartedNodeTooAndResumes(t *testing.T) {
 		path, manifest := filepath.Join(dir, "cluster.json"), local.Manifest{}
 		os.Remove(path)
 		cmd := start(t, append([]string{binary, "up", "--dir", dir, "--port", "0"}, flags...)...)
-		await(t, "cluster.json", func() bool {
+		waittest.Until(t, "cluster.json", func() bool {
 			data, _ := os.ReadFile(path)
 			return json.Unmarshal(data, &manifest) == nil
 		})
@@ -55,9 +46,9 @@ func TestUpStopsARestartedNodeTooAndResumes(t *testing.T) {
 	first, manifest := up("--meta=1", "--stream=1", "--query=1", "--index=1", "--gateways=1")
 	victim := manifest.Nodes[1]
 	syscall.Kill(victim.PID, syscall.SIGKILL)
-	await(t, "the node to die", func() bool { return syscall.Kill(victim.PID, 0) != nil })
+	waittest.Until(t, "the node to die", func() bool { return syscall.Kill(victim.PID, 0) != nil })
 	restarted := start(t, victim.Argv...)
-	await(t, "the node to be ready", func() bool {
+	waittest.Until(t, "the node to be ready", func() bool {
 		var status struct{ Ready bool }
 		return askNode(t.Context(), "GET", victim.StatusURL, "/status", &status) == nil && status.Ready
 	})

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/stream"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
 
 // rig is three stream nodes with one shard, and a gateway's end, on real sockets.
@@ -100,22 +100,13 @@ func (r *rig) edit(change func(*catalog.Catalog)) {
 	}
 }
 
-func (r *rig) await(what string, holds func() bool) {
-	r.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.Fatal("gave up waiting until", what)
-		}
-	}
-}
-
 func (r *rig) awaitReady() {
 	r.Helper()
-	r.await("every node is ready", func() bool { return !slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.Ready() }) })
+	waittest.Until(r.T, "every node to be ready", func() bool { return !slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.Ready() }) })
 }
 
 func (r *rig) leader() (i int) {
-	r.await("a node leads", func() bool {
+	waittest.Until(r.T, "a leader", func() bool {
 		i = slices.IndexFunc(r.nodes, func(n *node) bool { return len(n.LeaderOf()) > 0 })
 		return i >= 0
 	})
@@ -140,7 +131,7 @@ func (r *rig) expect(n *node, want ...int64) {
 	at, err := r.logs.Acquire(r.Context(), snapshot.Freshness{Level: snapshot.Strong})
 	r.check(err)
 	seal := protocol.Seal{Shard: r.shard, Through: at.Time, File: "expect/" + rand.Text()}
-	r.await("the node seals", func() bool {
+	waittest.Until(r.T, "the node to seal", func() bool {
 		_, err = protocol.Ask[struct{}](r.Context(), r.net, n.Net.Self(), protocol.KindSeal, seal)
 		return err == nil
 	})
@@ -232,11 +223,11 @@ func TestShardMovesAndIsDropped(t *testing.T) {
 	empty := func(n *node) func() bool {
 		return func() bool { entries, _ := os.ReadDir(n.Dir); return len(entries) == 0 }
 	}
-	r.await("the old member has removed its log", empty(old))
+	waittest.Until(r.T, "the old member to remove its log", empty(old))
 
 	r.edit(func(next *catalog.Catalog) { next.Collections = nil })
 	for _, n := range r.nodes {
-		r.await("the dropped collection's log is gone", empty(n))
+		waittest.Until(r.T, "the dropped collection's log to go", empty(n))
 	}
 }
 

@@ -16,23 +16,17 @@ import (
 // open starts a session, on a connection of its own, creating the collection if need be.
 func open[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) *client.Collection[K] {
 	c, err := client.Dial(nodes.Gateways...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	t.Cleanup(func() { c.Close() })
 	collection, err := client.Create[K](t.Context(), c, spec)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return collection
 }
 
 func awaitReady(t *testing.T, nodes *local.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := nodes.AwaitReady(ctx, nodes.Nodes...); err != nil {
-		t.Fatal(err)
-	}
+	must(t, nodes.AwaitReady(ctx, nodes.Nodes...))
 }
 
 func setFailpoint(t *testing.T, n *local.Node, name, action string) {
@@ -70,12 +64,9 @@ func requireNoDuplicates(t *testing.T, gateways ...*local.Node) {
 	}
 }
 
-// await waits for something that must come about.
-func await(t *testing.T, what string, done func() bool) {
+func must(t *testing.T, err error) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(25 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for " + what)
-		}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

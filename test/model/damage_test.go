@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
 
 // Each query node is restarted in turn, so the second can load only mended files.
@@ -74,7 +75,7 @@ func TestAClusterRestartsWithTheNewestRecordOfEveryLedgerDamaged(t *testing.T) {
 		return filepath.Base(slices.Max(append(files, "")))
 	}
 	ledgers := []string{"catalog", "meta/generations", "collections/1/views"}
-	await(t, "spares of the newest records", func() bool {
+	waittest.Until(t, "spares of the newest records", func() bool {
 		return !slices.ContainsFunc(ledgers, func(l string) bool {
 			return newest(l, "records") != newest(l, "spares")
 		})

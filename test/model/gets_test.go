@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
 
 // TestGets has more gateways than hold any one key, and regions of a few rows, which
@@ -77,7 +78,7 @@ func (d *driver[K]) awaitFewCalls() {
 	d.must(err)
 	d.flush()
 	for key, want := range map[K]int{present: 1, absent: 0} {
-		await(d.T, fmt.Sprintf("a get of %v that makes %d calls", key, want), func() bool {
+		waittest.Until(d.T, fmt.Sprintf("a get of %v that makes %d calls", key, want), func() bool {
 			before := d.callsByKey()
 			result, err := d.session().Get(d.Context(), []K{key}, client.Options{Level: client.Strong})
 			if d.must(err); len(result.Hits) != want {

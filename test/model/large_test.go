@@ -29,13 +29,6 @@ func line(first, n int, fields map[string]any) (rows []client.Row[int64]) {
 	return rows
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func insert(t *testing.T, c *client.Collection[int64], rows []client.Row[int64]) {
 	t.Helper()
 	_, err := c.Insert(t.Context(), rows...)

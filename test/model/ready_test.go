@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
 
 // A cut link draws out the moment between a collection's creation and its first barrier.
@@ -19,11 +20,11 @@ func TestAGatewayStaysReadyWhileACollectionIsCreated(t *testing.T) {
 	if !saysReady(t, gateway) {
 		t.Fatal("a collection that is being created made the gateway unready")
 	}
-	await(t, "a collection that never comes up to make it unready", func() bool { return !saysReady(t, gateway) })
+	waittest.Until(t, "a collection that never comes up to make it unready", func() bool { return !saysReady(t, gateway) })
 }
 
 func saysReady(t *testing.T, n *local.Node) (ready bool) {
-	await(t, n.Name+"'s status", func() bool {
+	waittest.Until(t, n.Name+"'s status", func() bool {
 		status, err := n.Status(t.Context())
 		ready = status.Ready
 		return err == nil
