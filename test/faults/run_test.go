@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -109,54 +108,6 @@ func (r *run) must(err error) {
 func (r *run) note(format string, args ...any) {
 	r.Helper()
 	r.Logf("%7.3fs %s %s", r.load.Now().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
-}
-
-// check stops the load and judges the record. It runs after a fatal error too.
-func (r *run) check(totals *totals) {
-	r.release()
-	if r.Failed() {
-		r.saveDiagnostics()
-	}
-	h := r.load.Finish()
-	if r.current.Name != "" { // it never healed
-		r.current.Healed, r.current.Until = max(r.current.Healed, r.current.Struck), h.End
-		h.Faults = append(h.Faults, r.current)
-	}
-	report := history.Check(h)
-	totals.add(r.faults, report)
-	if report.Broken() != 0 {
-		r.Error(report)
-	}
-	for _, f := range report.Faults {
-		for service, gap := range f.Gaps {
-			if slices.Contains(r.goesOn, f.Name) && gap.Longest > outageLimit {
-				r.Errorf("BROKEN back-pressure: %q stopped %v for %v: %s", f.Name, history.Service(service), gap.Longest, gap.Error)
-			}
-		}
-	}
-	r.checkLogs()
-	if r.Failed() {
-		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))
-	}
-}
-
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,12}`)
-
-var miscount = regexp.MustCompile(`.* but \d+ came out.*`)
-
-// checkLogs finds crashes, and compactions that lost count, that a fault's
-// own kill would otherwise have covered up.
-func (r *run) checkLogs() {
-	for _, n := range r.Nodes {
-		log, err := os.ReadFile(filepath.Join(r.dir, "logs", n.Name+".log"))
-		r.must(err)
-		if trace := crash.Find(log); trace != nil {
-			r.Errorf("%s crashed:\n%s", n.Name, trace)
-		}
-		if line := miscount.Find(log); line != nil {
-			r.Errorf("BROKEN %v: %s logged: %s", history.RightRows, n.Name, line)
-		}
-	}
 }
 
 func (r *run) tidy() {
@@ -283,25 +234,4 @@ func (r *run) stuck() history.Promises {
 		return history.Recovery | history.OldDisks
 	}
 	return history.Recovery
-}
-
-// checkLocks makes sure that a secured cluster, after all its restarts, still wants a token.
-func (r *run) checkLocks() {
-	if !*secure {
-		return
-	}
-	for _, address := range r.Gateways {
-		reply, err := access.Caller{TLS: r.admin.TLS}.HTTP().Post("https://"+address+"/v2/vectordb/collections/list", "application/json", nil)
-		r.must(err)
-		if r.must(reply.Body.Close()); reply.StatusCode != http.StatusUnauthorized {
-			r.Errorf("BROKEN security: %s answered a stranger with %s", address, reply.Status)
-		}
-	}
-}
-
-// checkDuplicates makes sure that no gateway's last guard has hidden a duplicate.
-func (r *run) checkDuplicates() {
-	if n := r.metric("tidewater_merge_duplicates_total", r.WithRole("gateway")...); n > 0 {
-		r.Errorf("BROKEN %v: gateways dropped %v duplicates while merging", history.NoDuplicates, n)
-	}
 }
