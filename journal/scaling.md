@@ -72,7 +72,8 @@ Two remedies were built, and neither paid at this size:
 
 The first saves far more visits than the commit that removed it says, which was written from a
 misread figure. It should be tried again on hundreds of nodes, where visits dominate, and there the
-tuner's reference must not leave anybody out.
+tuner's reference must not leave anybody out. It was put back for that reason in 7c57571, and is
+[thrift.go](../internal/gateway/thrift.go).
 
 ## Faults under load
 
