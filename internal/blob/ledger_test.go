@@ -23,21 +23,21 @@ func wantError(t testing.TB, err, want error) {
 	}
 }
 
-func body(n uint64) []byte { return fmt.Append(nil, "record ", n) }
+func recordOf(n uint64) []byte { return fmt.Append(nil, "record ", n) }
 
 func publishThrough(t *testing.T, l *Ledger, last uint64) {
 	t.Helper()
 	n, _, err := l.Latest(t.Context())
 	must(t, err)
 	for n++; n <= last; n++ {
-		must(t, l.Publish(t.Context(), n, body(n)))
+		must(t, l.Publish(t.Context(), n, recordOf(n)))
 	}
 }
 
 func wantLatest(t *testing.T, l *Ledger, want uint64) {
 	t.Helper()
 	n, data, err := l.Latest(t.Context())
-	if err != nil || n != want || !bytes.Equal(data, body(want)) {
+	if err != nil || n != want || !bytes.Equal(data, recordOf(want)) {
 		t.Fatalf("Latest = %d, %q, %v; want %d", n, data, err, want)
 	}
 }
@@ -87,9 +87,9 @@ func (s lostReplies) Put(ctx context.Context, name string, data []byte) error {
 
 func TestLedgerRecognisesItsOwnRecord(t *testing.T) {
 	l := NewLedger(lostReplies{NewMemory()}, "v/")
-	wantError(t, l.Publish(t.Context(), 1, body(1)), context.DeadlineExceeded)
-	must(t, l.Publish(t.Context(), 1, body(1)))
-	wantError(t, l.Publish(t.Context(), 1, body(2)), ErrExists)
+	wantError(t, l.Publish(t.Context(), 1, recordOf(1)), context.DeadlineExceeded)
+	must(t, l.Publish(t.Context(), 1, recordOf(1)))
+	wantError(t, l.Publish(t.Context(), 1, recordOf(2)), ErrExists)
 }
 
 func TestLedgerHasOneWinnerANumberWhilePruning(t *testing.T) {
@@ -118,8 +118,8 @@ func TestLedgerHasOneWinnerANumberWhilePruning(t *testing.T) {
 }
 
 func TestLedgerRefusesDamage(t *testing.T) {
-	for i := range frame(1, body(1)) {
-		store, damaged := NewMemory(), frame(1, body(1))
+	for i := range frame(1, recordOf(1)) {
+		store, damaged := NewMemory(), frame(1, recordOf(1))
 		l := NewLedger(store, "v/")
 		damaged[i] ^= 4
 		must(t, store.Put(t.Context(), l.record(1), damaged))
@@ -129,7 +129,7 @@ func TestLedgerRefusesDamage(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add(frame(7, body(7)))
+	f.Add(frame(7, recordOf(7)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if data, err := unframe(7, b); err == nil && !bytes.Equal(frame(7, data), b) {
 			t.Errorf("accepted %x", b)
@@ -138,7 +138,7 @@ func FuzzRecord(f *testing.F) {
 }
 
 func TestLedgerReadsTheSpareOfADamagedRecordAndNeverAnOlderOne(t *testing.T) {
-	for name, damaged := range map[string][]byte{"empty": {}, "short": frame(2, body(2))[:12], "another's": frame(1, body(1))} {
+	for name, damaged := range map[string][]byte{"empty": {}, "short": frame(2, recordOf(2))[:12], "another's": frame(1, recordOf(1))} {
 		t.Run(name, func(t *testing.T) {
 			ctx, store := t.Context(), NewMemory()
 			spoil := func(name string) { must(t, errors.Join(store.Delete(ctx, name), store.Put(ctx, name, damaged))) }

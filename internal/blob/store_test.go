@@ -243,7 +243,7 @@ func checkLedger(t *testing.T, open func() Store) {
 	publishThrough(t, sleeper, 2)
 	publishThrough(t, usurper, pruneBlock+5)
 	must(t, usurper.Prune(t.Context(), pruneBlock))
-	wantError(t, sleeper.Publish(t.Context(), 3, body(3)), ErrPruned)
+	wantError(t, sleeper.Publish(t.Context(), 3, recordOf(3)), ErrPruned)
 	wantLatest(t, sleeper, pruneBlock+5)
 }
 
