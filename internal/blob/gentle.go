@@ -20,8 +20,8 @@ func Gently(ctx context.Context) context.Context {
 	return context.WithValue(ctx, gentleKey{}, true)
 }
 
-// body returns a request's body.
-func body(ctx context.Context, data []byte) io.Reader {
+// requestBody returns what a put sends.
+func requestBody(ctx context.Context, data []byte) io.Reader {
 	if ctx.Value(gentleKey{}) == nil {
 		return bytes.NewReader(data)
 	}

@@ -11,7 +11,7 @@ import (
 func TestAGentleBodyIsWholeAndSpreadOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		data, began := bytes.Repeat([]byte("0123456789"), gentleRate/10/4), time.Now()
-		if got, err := io.ReadAll(body(Gently(t.Context()), data)); err != nil || !bytes.Equal(got, data) {
+		if got, err := io.ReadAll(requestBody(Gently(t.Context()), data)); err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("read %d bytes of %d: %v", len(got), len(data), err)
 		}
 		if took := time.Since(began); took.Round(10*time.Millisecond) != time.Second/4 {

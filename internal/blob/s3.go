@@ -108,7 +108,7 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 		return s.putInParts(ctx, name, data, options)
 	}
 	return s.do(ctx, name, s.withBucket(ctx, func(c minio.Core) error {
-		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, body(ctx, data), int64(len(data)), checksum(ctx, data), "", options)
+		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, requestBody(ctx, data), int64(len(data)), checksum(ctx, data), "", options)
 		return err
 	}))
 }
