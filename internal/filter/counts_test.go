@@ -69,3 +69,21 @@ func TestCountsOfEveryFork(t *testing.T) {
 		}
 	}
 }
+
+// A delete by filter passes over a cell whose count is zero. Among many rows the counts
+// saturate, and would hide a range that stops short.
+func TestALoneRowAtEitherEndOfARangeIsCounted(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	for range 3000 {
+		marks := 1 + r.IntN(1<<16)
+		low := r.IntN(marks)
+		high := min(marks-1, low+r.IntN(1<<r.IntN(17)))
+		c, sums := newCounts(marks, 3), make([]uint64, 1)
+		for cell, mark := range []int{low, low + r.IntN(high-low+1), high} {
+			c.add(uint16(mark), cell)
+		}
+		if c.addRange(sums, low, high); sums[0] != 0x010101 {
+			t.Fatalf("marks %d to %d of %d count %06x", low, high, marks, sums[0])
+		}
+	}
+}

@@ -46,6 +46,10 @@ func TestAFileIsReadFromItsWriterUntilThatCannotServeIt(t *testing.T) {
 	oldest, older, newest := put("a"+mark), put("b"+mark), put("c"+mark)
 	expect(oldest, false)
 	expect(older, true)
+	if shelf.Put(t.Context(), oldest, bytes.Repeat([]byte{1}, 100)) == nil {
+		t.Fatal("the store refused a file, and the shelf did not say so")
+	}
+	expect(oldest, false)
 	if through.ReadAt(t.Context(), older, make([]byte, 11), 90) == nil {
 		t.Fatal("read past the end")
 	}
