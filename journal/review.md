@@ -74,8 +74,59 @@ kill and an emptied disk; dropping and re-creating under load; one to five nodes
 that died and came back empty; takedowns of a neighbourhood and of everything; 768 dimensions; k = 1,000. The reading
 found no use of freed memory, and no file deleted while a view needed it.
 
+## A second reading, after the work for scale
+
+Some 13,000 lines came in within an hour (from 33b2301). Somebody who wrote none of them read the changes to the
+tests and to every path that a row takes, and then tried to break what looked weakest.
+
+**Under IP, a row's own vector could miss it.** The router promised that a search includes the cell to which the same
+vector would be written. The gateway then began to leave out nodes that hold only a search's last cells. Under IP
+that cell is ranked by its product, or added at the very end, so the two rules met. No test of a cluster has
+nodes enough to show it. The route now begins with that cell. Below, 100,000 rows lie in 100 regions, each on a
+node of its own. Of 400 searches, only those count whose row is among its own true ten. Efforts are 8, 32 and 128.
+
+| Rows, under IP | Searches | Cell left out, before | After |
+|---|--:|---|---|
+| Standard | 161 | 27, 27, 12 | 0 |
+| Of unit length | 400 | 2, 3, 1 | 0 |
+| Of log-normal length | 29 | 5, 7, 4 | 0 |
+
+L2 never lost the cell. Nor did rows that were still growing, since that side searches the whole route.
+
+**The protocol's version had not been raised,** though a dozen messages had changed. A gateway of 33b2301 joined a
+newer cluster and stayed unready, and no node logged why. By reading, worse was possible: an old index node ignores
+`SealJob.Earlier` and so would bring deleted rows back, and an old node's "outcome unknown" had become the code for
+"too large". It is now refused by name, and a house rule fails when a message's fields change and the version does not.
+
+**Three safeguards had no test.** Of 17 bugs planted in the new code, the packages' own tests caught 12. Two of the rest
+mattered, and now fail a test: a count that stops short of a wide range, which would make a delete by filter skip rows, and
+a shelf that hides the store's refusal. Three still survive: a borrowed region dated at its base, a parcel given to
+a region that has had part of the delta, and strays searched in every ring. And nothing showed that the store checks
+the MD5 of a file that nobody reads back. SeaweedFS does, for whole objects and for parts; a test now flips a bit on the way.
+
+**The changed tests are as strict as they were,** and `make mutants` caught every planted bug at ceb5d0d.
+
+- The checker's roster leaves out of a read only the keys not yet born, or gone by a delete that the read owes. The new
+  clause of `precedes` is the old one on another part's own clock, and only orders more. Across parts a call is
+  widened by a beat or two of 10 ms, so a read that is stale by less is caught only if its own part made the write.
+- The unknown file version went from 2 to 9 because 2 became a real one. Hiding a node from the gateways is now held to promise 9.
+- The benchmark's test of itself gives two rare bugs four times as long to be caught. That asks less of a short run,
+  which had three or four chances, but what counts as caught is the same.
+
+**What held.** By reading: overlapping waves and shared remnants, files served from memory, shares as differences, parcels,
+the directory's slots and editions, ledger spares, the hidden leader's handover, trimming outside the lock, passing on
+the fastest clock, k rows after weak owners or rings, and wide rows, whose scores all come from originals. By running:
+
+- Eight fault scenarios on the sealed side, with a build that always borrows, overlaps its waves and reads files from
+  their writers: 166 faults, 356,346 calls and no promise broken.
+- 100 seeds of the planner's model in a rush, and 600 fresh seeds of the simulator.
+- 9,000 filters over the extremes of integers and floats, nulls and mixed JSON, sifted and compared with plain matching.
+
 ## Still open
 
+- Weak owners cost a burst of near-duplicates some recall, which no effort wins back: 0.99 became 0.93 with the burst
+  spread over several nodes, in the trial above. Real regions have 16 times as many cells, so a burst lies in fewer.
+- A moved or restarted copy is borrowed from the other, so compaction's two owners may [share one mistake](thousand-nodes.md).
 - Under IP, a burst that wins by its length, far from the query, still waits for the tuner to sample such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
 - A call of many vectors that takes over 3 s, while views change, outlives its view and can fail as unavailable.

@@ -34,7 +34,8 @@ type Request struct {
 	Have hlc.Timestamp
 	// Probe, unless zero, asks for a Grant. It is the gateway's elapsed time.
 	Probe time.Duration
-	// TickTo asks the log to reach a timestamp that some shard has committed.
+	// TickTo asks the log to reach a timestamp that some shard has committed, or that
+	// its leader would have stamped with.
 	TickTo hlc.Timestamp
 	// Leaving gives up the lease for good.
 	Leaving bool
