@@ -146,6 +146,7 @@ func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	}
 	err := f.advance(ctx, regions, v, p.published)
 	if !served {
+		f.shelf.Warm(regions)
 		f.views.install(v, f.shelf.Snapshot(regions, v))
 	}
 	return err

@@ -80,6 +80,9 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 		must(t, segment.WriteDelta(t.Context(), store, delta.File, changed, []segment.Section{{Region: 1, Block: spread(first, first+step)}}))
 		v.Frontier, v.Deltas = next, append(v.Deltas, delta)
 		must(t, shelf.Advance(t.Context(), regions, &v, next))
+		if round%2 == 0 {
+			shelf.Warm(regions)
+		}
 		shelf.Shed(regions, snapshots)
 		searches.Wait()
 		snapshots = []*Snapshot{snapshots[len(snapshots)-1], shelf.Snapshot(regions, &v)}

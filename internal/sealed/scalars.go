@@ -18,6 +18,8 @@ const (
 	quickCoded = 1 << 16
 	// keptCoded bounds the rows coded in one call of Index, which the next view must wait for.
 	keptCoded = 1 << 19
+	// A scalar index is extended ahead of searches for hotFor seconds after one has used it.
+	hotFor = 5
 	// The index of a declared field lacks at most one row in keptShare.
 	keptShare = 32
 )
@@ -33,10 +35,10 @@ type scalars struct {
 // scalar is the index of one operand, for every row below a number.
 type scalar struct {
 	*filter.Column
-	operand string
+	test    *filter.Test // of any filter with its operand
 	rows    uint32
 	sampled uint32       // rows when the bounds were chosen
-	used    atomic.Int64 // as seconds gives it
+	used    atomic.Int64 // by a search, as seconds gives it
 }
 
 func (s *scalars) all() []*scalar {
@@ -48,7 +50,7 @@ func (s *scalars) all() []*scalar {
 
 func (s *scalars) find(operand string) *scalar {
 	for _, x := range s.all() {
-		if x.operand == operand {
+		if x.test.Operand == operand {
 			return x
 		}
 	}
@@ -82,7 +84,7 @@ func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column
 			return nil, ErrSlow
 		}
 		var coded int
-		if x, coded = s.codes.extend(&s.columns, test, now); x == nil {
+		if x, coded = s.codes.extend(&s.columns, test); x == nil {
 			return nil, nil
 		}
 		r.sifting.coded += cmp.Or(coded, quickCoded/8) // or for having waited on another's work
@@ -97,7 +99,7 @@ func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column
 }
 
 // extend returns an index for a test that covers some rows, or nil, and how many it coded.
-func (c *codes) extend(rows *columns, test *filter.Test, now int64) (x *scalar, coded int) {
+func (c *codes) extend(rows *columns, test *filter.Test) (x *scalar, coded int) {
 	c.scalars.mu.Lock()
 	defer c.scalars.mu.Unlock()
 	old := c.scalars.find(test.Operand)
@@ -108,7 +110,7 @@ func (c *codes) extend(rows *columns, test *filter.Test, now int64) (x *scalar, 
 	if len(others) >= maxScalars || c.Cells() > filter.MaxCells {
 		return nil, 0
 	}
-	x = &scalar{operand: test.Operand, rows: rows.rows, sampled: rows.rows}
+	x = &scalar{test: test, rows: rows.rows, sampled: rows.rows}
 	// New rows may all lie beyond the bounds, as times do, so these are renewed.
 	if old != nil && x.rows <= old.sampled+old.sampled/4 {
 		x.Column, x.sampled = old.Fork(), old.sampled
@@ -116,7 +118,9 @@ func (c *codes) extend(rows *columns, test *filter.Test, now int64) (x *scalar, 
 	} else {
 		x.Column, coded = c.newColumn(rows, test)
 	}
-	x.used.Store(now)
+	if x.used.Store(-hotFor); old != nil {
+		x.used.Store(old.used.Load())
+	}
 	others = append(others, x)
 	c.scalars.list.Store(&others)
 	return x, coded
@@ -174,21 +178,37 @@ func (s *Shelf) Index(regions ...*Region) (more bool) {
 		}
 		c := r.codes.Load()
 		for _, test := range tests {
-			if x := c.scalars.find(test.Operand); x != nil && (r.columns.rows-x.rows)*keptShare <= x.rows {
-				x.used.Store(now)
-				continue
+			if x := c.scalars.find(test.Operand); x == nil || (r.columns.rows-x.rows)*keptShare > x.rows {
+				_, coded := c.extend(&r.columns, test)
+				total += coded
+				pacer.pause()
 			}
-			_, coded := c.extend(&r.columns, test, now)
-			total += coded
-			pacer.pause()
 		}
-		c.scalars.dropIdle(now)
+		c.scalars.dropIdle(now, tests)
 	}
 	return false
 }
 
-func (s *scalars) dropIdle(now int64) {
-	idle := func(x *scalar) bool { return now-x.used.Load() > scalarIdle }
+// Warm extends the scalar indexes that searches are using to the regions' newest rows.
+// Left to the searches of a new view, they would all queue behind each other to do it.
+// It must not race with Advance or Shed for the same regions.
+func (s *Shelf) Warm(regions []*Region) {
+	now := seconds()
+	for _, r := range regions {
+		c := r.codes.Load()
+		for _, x := range c.scalars.all() {
+			if now-x.used.Load() < hotFor {
+				c.extend(&r.columns, x.test)
+			}
+		}
+	}
+}
+
+func (s *scalars) dropIdle(now int64, declared []*filter.Test) {
+	idle := func(x *scalar) bool {
+		return now-x.used.Load() > scalarIdle &&
+			!slices.ContainsFunc(declared, func(t *filter.Test) bool { return t.Operand == x.test.Operand })
+	}
 	if slices.ContainsFunc(s.all(), idle) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
