@@ -13,6 +13,8 @@ const (
 	tidyEvery = time.Second
 	// idleTrimEvery is how often a log with little in it is trimmed all the same.
 	idleTrimEvery = 30 * time.Second
+	// largeSnapshot is the size from which making one shows in the latency of writes.
+	largeSnapshot = 1 << 20
 	// keptEntries are never trimmed, so that a follower a moment behind needs no snapshot.
 	keptEntries = 16
 	// deletionLife is how long a delete guards its keys against late retries:
@@ -24,6 +26,15 @@ const (
 type trimmed struct {
 	at   time.Duration
 	size int
+}
+
+// worthFreeing returns how much log must go to pay for another snapshot. At full load
+// one is megabytes of retry IDs, and making it holds up the replica for 10 to 20 ms.
+func (t trimmed) worthFreeing() int {
+	if t.size > largeSnapshot {
+		return 10 * t.size
+	}
+	return max(2*t.size, 4<<10)
 }
 
 // SetFloor says that a published view holds every write at or below t. They need
@@ -68,7 +79,7 @@ func (r *Replica) trimLog(now Now) {
 	for ; n < len(r.marks)-keptEntries && r.marks[n].time < needed; n++ {
 		freed += r.marks[n].size
 	}
-	if n == 0 || freed < max(2*r.trimmed.size, 4<<10) && now.Elapsed < r.trimmed.at+idleTrimEvery {
+	if n == 0 || freed < r.trimmed.worthFreeing() && now.Elapsed < r.trimmed.at+idleTrimEvery {
 		return
 	}
 	last := r.marks[n-1]
