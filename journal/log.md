@@ -90,6 +90,36 @@ Three things were wrong at first, and the stories in the tests found each:
 - **A follower that had just restarted helped to unseat a healthy leader**, in 2 seeds of 10, because it
   knew of no leader for its first 100 ms. It now learns of one from the answers it waited for.
 
+## Spreading the leaders
+
+In the run of 300 million rows, a pause and a power cut left one of four stream nodes leading three of the
+four shards, for good. A leader sends each write to two followers and every gateway, so that node's network
+set the p99 of strong searches and writes.
+
+The coordinator now asks the stream nodes every 5 s who leads. Once every replica of a collection has served
+for 30 s with no election, it [moves](../internal/planner/leaders.go) one lead from a node that has at least
+two more than another member of that shard, and waits 30 s again. Each move lowers the sum of the squares of
+the counts, so left alone the moves end. The risk was a fight with the two rules that make a leader step down,
+so a move is declined unless every gateway can reach the heir and its clock is within 250 ms of the leader's.
+The leader also waits up to 400 ms for a moment when the heir holds all that has committed. If a node loses
+such a lead within ten minutes all the same, it gets no other for ten minutes, then twenty, and so on.
+
+On one machine under `tidewater bench`, with leads heaped up by pausing nodes for 1.2 s:
+
+| p99.9 of each second, in ms | Strong | Insert | Delete |
+|---|---|---|---|
+| 4 shards, 500 queries/s: the second of a pause | 504 to 528 | 505 to 548 | 483 to 544 |
+| the five seconds before the one move | 10 to 12 | 10 to 31 | 11 to 19 |
+| the second of the move | 13 | 25 | 32 |
+| two seconds later, cause unknown | 34 | 63 | 12 |
+
+Twelve shards went from 4, 0, 5 and 3 leads to 3 each in three moves, and stayed there. The machine's load
+average rose past 200 in that run, and the moves could not be told from the 100 to 350 ms of the seconds round
+them. No call failed in those seconds, and neither run gave a wrong answer.
+
+Replicas are not evened out, so a node whose replicas were made again elsewhere stays empty. Collections are
+evened one by one, and a move that would need a chain of two is not found.
+
 ## Tests
 
 `TestStorm` runs shards of 1, 2, 3 and 5 through forty faults a seed: kills, power loss, pauses, one-way

@@ -76,6 +76,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	defer s.follow(ctx, &catalog.Catalog{}, policy, &running)
 	repair, sweep := wait.NewSignal(), wait.NewSignal()
 	running.Go(func() { s.repairReplicas(ctx, repair) })
+	running.Go(func() { s.spreadLeaders(ctx) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
 	running.Go(func() { s.pruneTakedowns(ctx) })
 	for version := uint64(0); ; {

@@ -25,6 +25,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/directory"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -64,6 +65,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
 	g.open.Store(&map[catalog.ID]*collection{})
+	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	node.State.Subscribe(g.follow)
 	return g
 }

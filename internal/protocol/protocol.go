@@ -42,6 +42,13 @@ const (
 	// minute, so that a Prepare that names the same files has only to catch up. If
 	// the draft has a number, the regions are moving, and that published view lists them.
 	KindPreload transport.Kind = 33
+	// KindStandings is a call from the coordinator or a gateway to a stream node: struct{}, []Standing.
+	KindStandings transport.Kind = 34
+	// KindHandOver is a call from the coordinator to a stream node: HandOver, struct{}.
+	KindHandOver transport.Kind = 35
+	// KindReach is a call from the coordinator to a gateway: transport.Addr, struct{}.
+	// It fails unless the stream node at that address answers the gateway.
+	KindReach transport.Kind = 36
 
 	// KindSealJob is a call from the coordinator to an index node: SealJob, Sealed.
 	KindSealJob transport.Kind = 40

@@ -54,3 +54,9 @@ func (c *clock) read(now Now, members []shardlog.Member) time.Time {
 	}
 	return now.Wall
 }
+
+// agrees reports whether a peer's clock is well within maxSkew of wall.
+func (c *clock) agrees(now Now, peer transport.Addr, wall time.Time) bool {
+	i := slices.IndexFunc(c.peers, func(p peerClock) bool { return p.addr == peer })
+	return i >= 0 && c.peers[i].read(now).Sub(wall).Abs() <= maxSkew/2
+}

@@ -139,6 +139,16 @@ func (r *Replica) TickTo(t hlc.Timestamp) {
 	}
 }
 
+// Cede has the leader of term begin to hand over, and reports whether it has. It does
+// not if the heir is behind, or has a clock for which it might have to step down.
+func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
+	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, r.leader.wall(now)) {
+		return false
+	}
+	r.Log.HandOver(heir)
+	return true
+}
+
 // Step acts on the events so far. It returns disk work for the log's Written, or
 // nil, and the elapsed time at which to call it again.
 func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {

@@ -12,8 +12,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
-// maxBacklog bounds the bytes proposed and not yet committed.
-const maxBacklog = 64 << 20
+const (
+	// maxBacklog bounds the bytes proposed and not yet committed.
+	maxBacklog = 64 << 20
+	// levelBacklog is as many of them as a follower can take and sync in about 10 ms.
+	levelBacklog = 1 << 20
+)
 
 // office is the state of one term's leader. It is dropped, with its queues,
 // when the term ends.
@@ -76,6 +80,16 @@ func (r *Replica) HandOver(to transport.Addr) {
 	if r.office != nil {
 		r.office.resign, r.office.favourite = true, to
 	}
+}
+
+// Level reports whether a follower could take over at once: it votes, is in touch,
+// holds all that has committed, and has little more on its way.
+func (r *Replica) Level(addr transport.Addr) bool {
+	if !r.leading() || r.office.yielding || r.office.backlog > levelBacklog {
+		return false
+	}
+	f := r.office.follower(addr)
+	return f.active() && r.known.votes(f.id) && r.wants(addr) && r.progress(f.id).Match >= r.log.hard.commit
 }
 
 // govern gives Raft what the leader has queued since the last Ready.

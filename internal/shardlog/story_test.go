@@ -224,3 +224,15 @@ func TestVoterStaysUntilItsSuccessorVotes(t *testing.T) {
 	clear(c.cut)
 	c.awaitWhole(leader, b, spare)
 }
+
+func TestOnlyAFollowerThatHoldsAllIsLevel(t *testing.T) {
+	forSeeds(t, 10, func(t *testing.T, seed uint64) {
+		c := running(t, seed, 3, 1)
+		leader, slow, quick := c.roles()
+		slow.slowDisk = time.Minute
+		c.commit(1)
+		if leader.Level(slow.addr) || leader.Level(c.nodes[3].addr) || !leader.Level(quick.addr) || quick.Level(leader.addr) {
+			c.fail("only %s is level with %s", quick.addr, leader.addr)
+		}
+	})
+}

@@ -68,6 +68,7 @@ type placement struct {
 type report struct {
 	segment                 *growing.Segment // nil until the log is open
 	leader                  transport.Addr
+	term                    uint64
 	serving, leading, voter bool
 	dismissed               bool
 	holders, logBytes       int
@@ -205,7 +206,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
-		dismissed: replica.Dismissed(now),
+		term: status.Term, dismissed: replica.Dismissed(now),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -47,6 +47,8 @@ func New(node cluster.Node) *Server {
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
+	protocol.Answer(node.Net, protocol.KindStandings, maxCalls, s.standings)
+	protocol.Answer(node.Net, protocol.KindHandOver, maxCalls, s.handOver)
 	node.State.Subscribe(func(context.Context) { s.wake.Raise() })
 	return s
 }

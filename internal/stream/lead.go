@@ -1,0 +1,48 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+// cedeEvery is the pause between tries at handing over. It is out of step with the commits.
+const cedeEvery = 3 * time.Millisecond
+
+func (s *Server) standings(context.Context, struct{}) (standings []protocol.Standing, _ error) {
+	for id, r := range s.all() {
+		if last := r.report(); last.serving && last.voter {
+			standings = append(standings, protocol.Standing{Shard: id, Term: last.term, Leading: last.leading})
+		}
+	}
+	return standings, nil
+}
+
+// handOver waits a little for a moment when the heir is level with the leader.
+func (s *Server) handOver(ctx context.Context, h protocol.HandOver) (none struct{}, err error) {
+	r, err := s.runner(h.Shard)
+	if err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	begun := make(chan bool, 1)
+	for ctx.Err() == nil {
+		r.offer(0, func(replica *shard.Replica, now shard.Now) {
+			begun <- ctx.Err() == nil && replica.Cede(now, h.Term, h.To)
+		})
+		select {
+		case ok := <-begun:
+			if ok {
+				return none, nil
+			}
+			_ = wait.Sleep(ctx, cedeEvery) // The loop looks at ctx.
+		case <-ctx.Done():
+		}
+	}
+	return none, failure.Unavailable.Errorf("shard %s on %s cannot hand term %d over to %s now", r.name, s.Name, h.Term, h.To)
+}
