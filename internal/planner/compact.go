@@ -33,6 +33,8 @@ const (
 	// secondLoadWait is how long a compaction's output, once one owner has loaded
 	// it, waits for the others. Its input serves meanwhile, so it can be patient.
 	secondLoadWait = 3 * time.Second
+	// swampedAt is how many compactions' outputs a node may be loading before it is spared more.
+	swampedAt = 2
 )
 
 // compactions is the state of the rewriting of regions.
@@ -40,6 +42,7 @@ type compactions struct {
 	all       []*compaction
 	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore time.Time
+	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 }
 
 // compaction goes from its job, to the loading of its outputs, to a seal job
@@ -88,6 +91,11 @@ func (p *Planner) compact() {
 		return
 	}
 	due, urgency := p.dueRegions()
+	// A node that is being searched rations its loading of wide rows. If outputs came faster
+	// than that it would never have a view whole, and old regions would pile up everywhere.
+	if vector.Breadth(p.collection.Schema.Dim) > 1 && p.searched() {
+		due = slices.DeleteFunc(due, s.swamps)
+	}
 	room = min(room, len(due), p.pace(urgency)-running)
 	for _, r := range due[:max(room, 0)] {
 		p.beginCompaction(r)
@@ -99,11 +107,20 @@ func (p *Planner) compact() {
 // output, and they speed up only as the most urgent region falls overdue.
 func (p *Planner) pace(urgency float64) int {
 	perIndexer := float64(jobsPerIndexer)
-	heat := p.regions.totalHeat(p.view) * float64(vector.Breadth(p.collection.Schema.Dim))
-	if heat > searchedAbove*float64(min(len(p.hosts.all), manyHosts)) {
+	if p.searched() {
 		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
 	}
 	return int(math.Ceil(perIndexer * float64(len(p.indexers))))
+}
+
+func (p *Planner) searched() bool {
+	heat := p.regions.totalHeat(p.view) * float64(vector.Breadth(p.collection.Schema.Dim))
+	return heat > searchedAbove*float64(min(len(p.hosts.all), manyHosts))
+}
+
+// swamps reports whether an owner of r has enough outputs to load already.
+func (s *compactions) swamps(r view.Region) bool {
+	return slices.ContainsFunc(r.Owners, func(owner transport.Addr) bool { return s.loads[owner] >= swampedAt })
 }
 
 func (p *Planner) beginCompaction(input view.Region) {
@@ -161,8 +178,16 @@ func (p *Planner) loadOutputs(c *compaction) {
 	}
 	shares := view.Shares(c.outputs)
 	c.loading = slices.Sorted(maps.Keys(shares))
+	if p.compactions.loads == nil {
+		p.compactions.loads = map[transport.Addr]int{}
+	}
+	loads := p.compactions.loads
 	for _, owner := range c.loading {
+		loads[owner]++
 		p.preload(owner, 0, shares[owner], func(err error) {
+			if loads[owner]--; loads[owner] == 0 {
+				delete(loads, owner)
+			}
 			c.loading = slices.DeleteFunc(c.loading, func(o transport.Addr) bool { return o == owner })
 			if err == nil {
 				c.loaded = append(c.loaded, owner)

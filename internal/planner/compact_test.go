@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -68,4 +69,16 @@ func TestACompactionThatMiscountsIsRefused(t *testing.T) {
 	w.until("a job is sent", 2*time.Second, func() bool { return len(w.started(protocol.KindCompactJob)) > 0 })
 	w.planner().Done(w.now, w.started(protocol.KindCompactJob)[0].ID, protocol.Compacted{Dropped: 1}, nil)
 	w.run(time.Minute) // the world would notice the lost rows
+}
+
+func TestAnOwnerCountsAsSwampedUntilItHasLoadedCommittedOutputs(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(600)
+	slow := w.view().Regions[0].Owners[0]
+	swamped := func() bool { return w.planner().compactions.swamps(view.Region{Owners: []transport.Addr{slow}}) }
+	w.delay(protocol.KindPreload, slow, 30*time.Second)
+	ask := protocol.Upkeep{Compact: w.clock}
+	w.until("it is done", 20*time.Second, func() bool { return w.planner().Upkeep(ask).Compacted })
+	w.expect(swamped(), "the slow owner should have outputs yet to load")
+	w.until("it catches up", 2*time.Minute, func() bool { return !swamped() })
 }
