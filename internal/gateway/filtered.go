@@ -104,7 +104,7 @@ func (w *widening) visit(ctx context.Context) error {
 	if float64(len(ring)) > quickWidth*w.effort {
 		pace = slow
 	}
-	results, err := w.scatter(w.asking, pace).ask(ctx, parts, nil)
+	results, err := w.scatter(w.asking, pace).ask(ctx, parts)
 	for _, result := range results {
 		w.yield.Add(result.Yield)
 	}

@@ -40,7 +40,7 @@ func (g *Gateway) rehearse(ctx context.Context) bool {
 // someVector returns the vector of a sealed row, or nil.
 func (c *collection) someVector(ctx context.Context, v *heldView) []float32 {
 	request := read.Request{Mode: read.Scan, Limit: 1 + rand.IntN(64), WantVector: true}
-	results, err := c.g.scatter(v, request, slow).ask(ctx, []part{v.regions[rand.IntN(len(v.regions))]}, nil)
+	results, err := c.g.scatter(v, request, slow).ask(ctx, []part{v.regions[rand.IntN(len(v.regions))]})
 	if err != nil || len(results[0].Hits) == 0 {
 		return nil
 	}

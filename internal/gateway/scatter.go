@@ -97,9 +97,9 @@ func (in *inbox) put(o outcome) {
 
 var errNoOwner = failure.NotServed.Errorf("no replica is left to ask")
 
-// ask returns results that together cover parts, from nodes not in avoid.
-func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.Result, error) {
-	replies, err := s.collect(ctx, parts, avoid)
+// ask returns results that together cover parts.
+func (s *scatter) ask(ctx context.Context, parts []part) ([]read.Result, error) {
+	replies, err := s.collect(ctx, parts, nil)
 	results := make([]read.Result, len(replies))
 	for i := 0; i < len(replies) && err == nil; i++ {
 		err = codec.Unmarshal(replies[i], &results[i])
@@ -107,7 +107,7 @@ func (s *scatter) ask(ctx context.Context, parts []part, avoid []*peer) ([]read.
 	return results, err
 }
 
-// collect is ask for replies of any kind.
+// collect is ask for replies of any kind, from nodes not in avoid.
 func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][]byte, error) {
 	shares, ok := cover(parts, avoid)
 	if !ok {

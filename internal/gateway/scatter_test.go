@@ -58,7 +58,7 @@ func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(
 		}
 	}}
 	for range times {
-		results, err := s.ask(t.Context(), parts, nil)
+		results, err := s.ask(t.Context(), parts)
 		if err != nil {
 			return err
 		}

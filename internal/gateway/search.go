@@ -109,7 +109,7 @@ func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Re
 	parts, cells := s.route()
 	sealed := s.scatter(request, s.pace())
 	sealed.thrifty = !s.thorough
-	results, err := sealed.ask(ctx, parts, nil)
+	results, err := sealed.ask(ctx, parts)
 	return results, cells, err
 }
 

@@ -102,7 +102,7 @@ func (w *widening) survey(ctx context.Context, regions []uint32) error {
 	for i, r := range regions {
 		parts[i] = w.view.routed[r]
 	}
-	results, err := w.scatter(read.Request{Mode: read.Survey, Filter: w.request.Filter}, surveying).ask(ctx, parts, nil)
+	results, err := w.scatter(read.Request{Mode: read.Survey, Filter: w.request.Filter}, surveying).ask(ctx, parts)
 	if err != nil {
 		return err
 	}
