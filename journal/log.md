@@ -117,6 +117,9 @@ Twelve shards went from 4, 0, 5 and 3 leads to 3 each in three moves, and stayed
 average rose past 200 in that run, and the moves could not be told from the 100 to 350 ms of the seconds round
 them. No call failed in those seconds, and neither run gave a wrong answer.
 
+A drain had the same fault: a leader that was leaving chose the follower with the longest log, and all four
+leads went to one node. It now prefers the first of the catalog's members, which placement has spread.
+
 Replicas are not evened out, so a node whose replicas were made again elsewhere stays empty. Collections are
 evened one by one, and a move that would need a chain of two is not found.
 

@@ -39,9 +39,10 @@ type office struct {
 	forsaken bool // it has not heard from a majority for an election timeout
 	yielding bool // Raft is handing over, and takes no proposals
 
-	untold time.Duration // elapsed time that Raft has yet to be told of
-	ticks  int
-	pace   uint64 // the commit index a moment ago; see keepsPace
+	untold   time.Duration // elapsed time that Raft has yet to be told of
+	ticks    int
+	retiring int    // reviews that found it unwanted; see retire
+	pace     uint64 // the commit index a moment ago; see keepsPace
 }
 
 // leading reports whether this replica leads, and has applied every earlier term.

@@ -46,9 +46,21 @@ func (r *Replica) nextMembers() []Member {
 		return now.without(m)
 	}
 	if !r.wants(r.cfg.Self) {
-		r.office.resign = true // Its heir will remove it.
+		r.retire()
 	}
 	return nil
+}
+
+// retire has a leader that is no longer wanted hand over, so that its heir can remove it.
+// The first wanted member differs from shard to shard, so it gets a second to draw level.
+// Otherwise the quickest node would inherit every lead of a drained one.
+func (r *Replica) retire() {
+	o := r.office
+	if o.retiring++; r.Level(r.wanted[0]) {
+		r.HandOver(r.wanted[0])
+	} else if o.retiring > paceTicks {
+		r.StepDown()
+	}
 }
 
 // canSpare reports whether a majority of the voters other than m is in touch.

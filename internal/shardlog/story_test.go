@@ -236,3 +236,16 @@ func TestOnlyAFollowerThatHoldsAllIsLevel(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnwantedLeaderHandsOverToTheFirstWantedMember(t *testing.T) {
+	forSeeds(t, 12, func(t *testing.T, seed uint64) {
+		c := running(t, seed, 3, 1)
+		_, first, second := c.roles()
+		wanted := []*node{first, second, c.nodes[3]}
+		wanted[0], wanted[seed%3] = wanted[seed%3], wanted[0]
+		c.want(wanted...)
+		if c.awaitWhole(wanted...); c.leader() != wanted[0] {
+			c.fail("%s leads, and not %s", c.leader().addr, wanted[0].addr)
+		}
+	})
+}
