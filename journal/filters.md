@@ -8,6 +8,8 @@ whether or not they go with the vector, and down to 1% a third of the unfiltered
 differ from query to query, so nothing may be kept for one filter, and a collection that is never
 filtered must pay nothing.
 
+Recall is met. **A third of the throughput is missed**, after two designs: see [Measured](#measured).
+
 ## How far to search
 
 The k nearest of a share s of the rows are among the k/s nearest of all, and the cells needed had
@@ -17,14 +19,19 @@ that pass, and a search goes outward until the count, its *worth*, reaches the e
 so a filter that excludes the query's neighbourhood needs no case of its own.
 
 The gateway has the routing table and the query nodes have the rows. The first round is a slightly
-wide ordinary search, and its reply says what the cells were worth. That sizes the second. If it would
-be too wide, every region is asked, and each node orders by itself the cells that its scalar indexes
-name. It stops early once it has gone three times as far as the last row that it gained.
+wide ordinary search, and its reply says what the cells were worth. That sizes the next *ring*, which has
+only new cells, and is pruned by the best rows so far. If it would be too wide, the gateway takes a *survey*:
+the scalar indexes say how many rows pass in each cell of the nearest regions, and it chooses by distance
+and count together. Where filters on a field keep needing a survey, it begins with one.
+
+The first design (0fce625, replaced in 692059e) searched the first round's cells again in the second. In place
+of a survey, each node measured the distance to every cell with a passing row, and searched a quota of its own.
 
 These were considered, and not built:
 
 - **Guess the selectivity**, from a sample or from the last filter of that shape. It saves a round,
   but `category == 7` is dense near one query and absent near the next, and no guess can know.
+  A guess now decides which round comes first, but never where a search stops.
 - **Always let the nodes choose.** One round, but every search then asks every node.
 - **Tune filtered searches apart.** Near and far filters have one shape, so the tuner would meet the
   target on their average and miss it on the far ones.
@@ -34,16 +41,50 @@ These were considered, and not built:
 A [column](../internal/filter/column.go) has two bytes for each row, in the order of the cell's
 codes. They are an order-preserving mark against some 2,000 sampled bounds, so a new value never
 needs a new code, and a common one is known exactly. A mark says yes, no or perhaps, and only the last
-reads the row. The column also has, for each code, the set of cells where it occurs, which is the scalar
-index for rare values. Sorted postings would be more exact, but cannot be appended to, and a range that
-passes a tenth of 10M rows would have a million of them to read.
+reads the row. The column also [counts](../internal/filter/counts.go) each cell's rows for any range of marks,
+from a table for each 200 rows or so, and lists for the two ends. Sorted postings would be more exact, but cannot be
+appended to, and a range that passes a tenth of 10M rows would have a million of them to read. Counts, queries and
+deletes by filter use the same columns. At 10M rows, counting 986 rows took 6 ms, and counting half of them, which
+still scans, 1.5 to 4.6 s on an overloaded machine. Exact searches do not use them, and so remain a check on them.
 
-Searches make and extend the columns, so there is no file format, setting or step of the handoff.
+Columns are in no file. Making one takes some 200 ns a row, so under load the first searches by a field were refused for
+seconds. A field that has had `CreateIndex` is now indexed as each region is loaded, and any other by its first search.
+Indexing every field unasked would have cost some 8 bytes a row and copy for each, filtered by or not.
 Whatever the marks say, a row is matched against the real filter before it can be returned.
+
+## Which cells are needed
+
+We listed, for 400 queries over 10M rows in 39,000 cells, the cells that held the true ten, and how many rows passed
+in every cell. These are the cells with a passing row that must be searched for a recall of 0.96, where an unfiltered
+search needs about 130. `own`, `other` and `opposite` are explained [below](#measured).
+
+| Order | `own` 1% | `other` 10% | `other` 1% | `opposite` 10% | `opposite` 1% |
+|---|---|---|---|---|---|
+| By distance | 154 | 771 | 764 | 1,216 | 1,221 |
+| And the region's mean count | 147 | 625 | 619 | 991 | 1,002 |
+| And whether the cell has three rows | 143 | 583 | 583 | 957 | 818 |
+| And the cell's count | 127 | 478 | 488 | 441 | 447 |
+| The first design sifted, empty ones too | 1,333 | 1,689 | 3,623 | 2,198 | 3,803 |
+
+The nearest rows that pass lie on the filter's edge, scattered over cells that have one or two, and only a count for each
+cell tells those from the rich ones. A rule that stops by the ratio of a cell's distance to the kth row's would save `own`
+over half of its cells, but that ratio depends on the data, and it was not built.
 
 ## Wrong guesses
 
-These are from 2M rows unless they say otherwise, and a machine at five times its capacity.
+**Fewer cells would be enough.** A survey that gave only sets of cells left 1,600 to 2,000 to search. Counts cut those
+to under 800, and at first saved almost nothing: counting took 730 µs a query. Cheaper counting, and beginning with the survey, made the gain.
+
+**One machine would speak for another.** We tuned on a Xeon with AVX-512 and 260 MB of cache, where the dearest filters added
+2.0 to 2.3 ms to a query at light load, before the last savings. On an EPYC with 32 MB, near saturation, they added 3 or more, after them. A filtered search
+reads a little of many cells, and an unfiltered one streams through few.
+
+**Scanning short codes in sparser cells** (down to a 24th, 48th or 100th of the rows, for a 12th) gained nothing.
+
+Two bugs were caught by tests before they landed. Bounds sampled at a fixed stride kept in step with `id % 100`, and left
+15% of the rows in doubt. And just after a change of metric, rows in doubt were counted as passing, so searches stopped short.
+
+The rest are from the first design, at 2M rows unless they say otherwise, and a machine at five times its capacity.
 
 **The cube root alone is not enough for filters that go with the vector.** The first version
 had a recall of 0.96 or more for unrelated filters, but 0.901 for a tenth of the rows in
@@ -66,36 +107,32 @@ work. Hence the rule for giving up.
 
 ## Measured
 
-At 0fce625, with 10.3M rows under churn, three query nodes, and 450 queries a second for 6 s a filter:
-
-    tidewater bench --cluster DIR --rows 10000000 --rate 450 --filter none,price:0.01,other:0.1
-
 `price` is unrelated to the vector, `own` includes the query's category, `other` excludes it, and
-`opposite` is the far end of the space. Each entry is recall@10 from some 320 queries (standard error
-0.004 at most), then milliseconds of CPU a query in all roles, and in brackets the query nodes' part.
-Three unfiltered runs among these gave 0.959 to 0.962, and 2.5 to 2.9 (0.75 to 0.84).
+`opposite` is the far end of the space.
+
+**The sealed side alone**, with routing and messages, in one process on a busy Xeon: 10M rows at rest and 400 queries.
+Each entry is CPU as a multiple of an unfiltered search's, for the first design and then just before ceb5d0d, and the later recall.
+The unfiltered recalls were 0.957 and 0.968, at efforts of 130 and 163. Single figures vary by a fifth.
 
 | Passing | `price` | `own` | `other` | `opposite` |
 |---|---|---|---|---|
-| 50% | 0.968, 3.3 (1.4) | 0.985, 5.8 (3.2) | 0.975, 7.1 (3.9) | 0.984, 5.9 (3.6) |
-| 10% | 0.980, 4.6 (2.7) | 0.991, 7.7 (4.7) | 0.984, 7.8 (5.5) | 0.974, 7.8 (6.0) |
-| 1% | 0.981, 5.9 (3.3) | 0.990, 6.8 (4.5) | 0.991, 7.7 (5.6) | 0.973, 8.3 (6.2) |
-| 0.01% | 0.998, 8.0 (5.9) | 0.997, 7.6 (5.3) | 0.994, 7.7 (5.8) | 0.994, 7.2 (5.0) |
+| 50% | 2.0, 1.8, 0.976 | 4.7, 3.9, 0.992 | 5.5, 3.9, 0.981 | 6.7, 3.9, 0.984 |
+| 10% | 4.4, 2.9, 0.976 | 8.6, 4.9, 0.993 | 11.3, 4.8, 0.969 | 14.9, 5.3, 0.974 |
+| 1% | 6.1, 3.8, 0.974 | 7.5, 6.8, 0.994 | 10.6, 5.7, 0.964 | 13.6, 5.2, 0.987 |
+| 0.01% | 11.4, 11.5, 1.000 | 9.6, 6.7, 1.000 | 11.0, 6.7, 1.000 | 8.8, 3.2, 1.000 |
 
-Recall is met everywhere, and no answer was short or had a row that fails its filter. **A third of the
-throughput is not shown.** The machine was at two to four times its capacity, and at so low a rate
-idle costs swell the unfiltered figure and flatter the ratios, which are 1.3 to 2.3 for `price` down to 1%
-and 2.2 to 3.2 for the rest. Applying each role's ratio to its cost on a quiet machine near saturation
-suggests about 2.9 for `price` at 1%, and 3 to 4.5 for filters that go with the vector. Those pay for a
-first round that finds little, the distance to every cell that has a passing row, and the whole quota on
-each node. The recall to spare suggests that the quotas could be cut by a quarter.
+An unfiltered search took a median of 397 µs before 692059e, and 392 at f1367bc, in seven turns each.
 
-On a quiet machine (80ac686, six cores, 1.1M to 1.4M rows, 1,500 queries/s, one run each) a query cost 1.30 ms
-unfiltered, 2.16 with `price` at 1% and 2.73 with `other` at 10%, at recalls of 0.958, 0.982 and 0.990. That load
-is still light.
+**The whole cluster under churn** is in [docs/performance.md](../docs/performance.md#filtered-search). Recall was 0.957
+to 0.990. CPU a query was at best 1.9 times the unfiltered figure for `price` at 10%, 2.5 at 1%, about 2.8 for related filters at 50%,
+and 3.3 to 4.7 for those at 10% and 1%. No filtered run there met the p99. We began each search near a third of the unfiltered rate
+and stepped down, too slowly, so the rates that do pass are not known. A first attempt with three clusters on
+the machine fared worse, and lost one cluster's output, probably to a full disk.
 
-Three indexed fields took the query nodes from 434 to 469 bytes a row for both copies, or 6 a field and
-copy. An unfiltered scan of 60 cells took at best 56 µs before and 52 after; end to end, noise hid any change.
+Filtered searches missed the p99 with fewer cores busy than unfiltered ones did. One suspect is that every new view left each column a few rows short,
+and searches queued to extend them. e272827 does that before the view is served, and has not been measured on a quiet machine.
+
+On the first design, 0.01% under churn had a recall of 0.994 to 0.998. That was not run again.
 
 ## Ranges
 
@@ -106,10 +143,11 @@ half of an answer, and in the end searches exactly.
 
 ## What is left
 
-- **A cold field.** The first searches by a field build its columns. At 10M rows and 700 to 1,200 filtered
-  queries a second, that had searches refused as overloaded for several seconds. It recurs when a query node
-  restarts, and after ten minutes in which other fields were used and that one was not.
-- The quotas are constants fitted on one synthetic data set, with three query nodes. Only the effort that they
-  multiply is tuned, and no metric reports filtered recall.
-- A search of every region asks every node for the whole quota, so its cost grows with the cluster.
-- Counts, queries and deletes by filter still read every row. A get [no longer](get-by-id.md) asks every region.
+- **A third of the throughput**, and the rates that do pass. Past saturation a filtered search also seems to cost up to a third
+  more. Hedges, and reads redone by patient workers, are the suspects.
+- A field without an index, a JSON path or arithmetic is still indexed by its first searches, which under load may be refused for
+  seconds. So may those in the first seconds after `CreateIndex` on a loaded collection.
+- The quotas are constants fitted on one synthetic data set. Only the effort that they multiply is tuned, and no metric reports
+  filtered recall. `other` at 1% has the least to spare.
+- A survey covers 32M rows at first and more if they have too few that pass, at a byte for each cell. None has been run above 12M rows.
+- Two strings with the same 52-bit hash would let `!=` or `not in` miss a row, now in counts and deletes too.
