@@ -49,7 +49,8 @@ still scans, 1.5 to 4.6 s on an overloaded machine. Exact searches do not use th
 
 Columns are in no file. Making one takes some 200 ns a row, so under load the first searches by a field were refused for
 seconds. A field that has had `CreateIndex` is now indexed as each region is loaded, and any other by its first search.
-Indexing every field unasked would have cost some 8 bytes a row and copy for each, filtered by or not.
+Indexing every field unasked would have cost memory for each, filtered by or not: two fields added 14 and 11 resident bytes a row and copy,
+where the first design's columns took 6.
 Whatever the marks say, a row is matched against the real filter before it can be returned.
 
 ## Which cells are needed

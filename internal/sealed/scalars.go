@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxScalars bounds the operands indexed in one region, at about 8 bytes a row each.
+	// maxScalars bounds the operands indexed in one region, at about 12 bytes a row each.
 	maxScalars = 12
 	// scalarIdle is the seconds without use after which one is dropped.
 	scalarIdle = 600
