@@ -29,6 +29,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Get by ID](get-by-id.md)
 - [The query node](query-node.md)
 - [Memory a live row](memory.md)
+- [Wide vectors: originals larger than memory](wide-vectors.md)
 - [Which machines hold a region](placement.md)
 
 ## The cluster
