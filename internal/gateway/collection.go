@@ -14,12 +14,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-const (
-	// atlasPatience bounds one attempt to read centres. Those read so far are kept.
-	atlasPatience = 10 * time.Second
-	// quickRegions is how many regions' centres are read in about half a second.
-	quickRegions = 512
-)
+// atlasPatience bounds one attempt to read centres. Those read so far are kept.
+const atlasPatience = 10 * time.Second
 
 // collection is what a gateway keeps for one collection.
 type collection struct {

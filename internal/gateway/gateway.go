@@ -141,14 +141,12 @@ func (g *Gateway) follow(context.Context) {
 }
 
 // collection waits, if need be, for the first view of a collection that is new here.
-// A large one's takes seconds to open, so the caller is sent to another gateway at once.
 func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, error) {
 	for waited := time.Duration(0); ; waited += firstPause {
 		if c := (*g.open.Load())[id]; c != nil && len(c.views()) > 0 {
 			return c, nil
 		}
-		v := g.State.View(id)
-		if g.State.Catalog().Dropped(id) || waited > readPatience || v != nil && len(v.Regions) > quickRegions {
+		if g.State.Catalog().Dropped(id) || waited > readPatience {
 			return nil, g.explain(id, errNoView)
 		}
 		if err := wait.Sleep(ctx, firstPause); err != nil {

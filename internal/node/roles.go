@@ -62,6 +62,7 @@ type api struct {
 }
 
 func (a *api) Run(ctx context.Context) error {
+	a.gateway.AwaitViews(ctx)
 	listener, err := net.Listen("tcp", a.addr)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
