@@ -61,7 +61,8 @@ After loading 5M rows, at effort 80:
 
 Scanning 45% more rows buys about 0.025, so the last saves roughly a third of a search against the
 first. I nearly chose the second: with cells shrunk to 8 rows, moving single rows seemed to gain
-almost nothing for 60% more CPU. Only the run at real size showed otherwise.
+almost nothing for 60% more CPU. Only the run at real size showed otherwise. It has since been
+[made cheaper](steady-state.md#what-a-steady-state-is).
 
 Under churn, at 1.5M rows with deletes equal to inserts, after each half turnover:
 

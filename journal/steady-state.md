@@ -1,14 +1,72 @@
 # Queries a core, in a steady state
 
-The profiles of gateways and query nodes were flat, so the gains had to come from costs that are spread
-over everything, which a Go profile does not show.
+Short windows at 10M rows reached 750 queries/s a core, and long runs missed the p99. The goal was 1,000. It was not reached:
+[the figures](../docs/performance.md#a-steady-state) are about a tenth less CPU a query, and a truer idea of what a steady state costs.
 
-## The monitor thread
+Profiles and small trials are from a shared Xeon whose load average was 20 to 70, at 7M rows and 5,000 queries/s. Two gateways under one load
+made a fair test there, since whatever disturbed one disturbed the other. Whole runs are from quiet EPYC machines.
 
-The kernel's own accounts, thread by thread, showed one thread of every node waking 2,300 to 5,500 times a second. It was Go's
-monitor, which naps for 20 µs at a time after each spell of idleness. At 5,000 queries/s it took 124 ms of each second on a gateway,
-78 on a query node and 47 on a shard's leader: a tenth, a tenth and a fifth of their CPU. With a timer slack of 1 ms it took 25, 22 and 14.
+## The profile was flat
 
-## Huge pages for the heap
+No function had more than 5% of a gateway, and on a query node only the scan did. So we looked for costs that are spread over everything.
 
-With two gateways side by side under one load, gathering one's heap into huge pages took it from 2% dearer than the other to 8% cheaper.
+**The monitor thread.** The kernel's accounts, thread by thread, showed one thread of every node waking 2,300 to 5,500 times a second. It was Go's
+monitor, which naps for 20 µs at a time after each spell of idleness, and which Go's own profiles do not show. It took 124 ms of each second on a gateway,
+78 on a query node and 47 on a shard's leader: a tenth, a tenth and a fifth of their CPU. With a timer slack of 1 ms it took 25, 22 and 14. A thread may set only its own slack, so
+a node sets it and then starts its program again. We chose 0.5 ms, since every other timer is late by as much. The gain shrinks as the cores fill up: at a
+load average of 90, with this and huge pages both, we could measure none on a gateway.
+
+**Huge pages for the heap.** Gathering one gateway's heap into huge pages took it from 2% dearer than the other to 8% cheaper. Gathering all of it also
+took it from 231 MB to 617, so only stretches that are resident anyway are gathered. This brought a bug. On a query node whose page cache filled the memory,
+each gathering took 135 to 300 ms and set the p99; our machines had memory to spare, and it was found on smaller ones. Query nodes now back off. Gateways do not.
+
+**Selection.** Under AVX2, counting and listing the values below a limit was 6% of the whole cluster. Taking four registers at once made the one twice as fast, and
+the other over three times when few values pass. A table in place of `PEXT`, tried first, gained nothing alone.
+
+**The tuner took fright.** We widened its window to narrow its margin, and its test failed from *more* overshoot. Its alarm for harder queries was going off by chance, once in 3,000
+samples, and each time it forgot all it knew. In its model:
+
+| Window | Alarm, in standard errors | False alarms in 40,000 | Mean effort | Samples to notice twice the hardness: median, worst of ten |
+|---|---|---|---|---|
+| 512 | 3.5 | 14 | 12.6 | 22, 40 |
+| 512 | 4.5 | 1 | 12.1 | 30, 267 |
+| **1,024** | **4.5** | 2 | 11.8 | 35, 255 |
+| 2,048 | 4.5 | 1 | 11.5 | 62, 188 |
+
+We left the margin alone, so recall still runs a point above its target.
+
+## What a steady state is
+
+We had thought that compactions fell due together, in a wave that pacing would spread. But under the standard workload each inserted row is rewritten two or three
+times, and that starts only some five minutes after a load. Three windows of 110 s on one collection rewrote 3, 21 and 68 regions, and the last is by estimate 2.5 rows for each one inserted. The
+"wave" is the steady state, and the calm before it is what short windows measure. A query cost 24% more in the third window than in the first. Under a third of that
+was index nodes. Most was on query nodes, which load the outputs, and meanwhile search cells that have grown and drifted.
+
+**Compaction's cost** was four fifths eviction, which routed every row through the whole table. Now the 256 cells around each centre are found once, and its rows are scored against those.
+From `BenchmarkChurn`, at 2M rows growing to 3.5M:
+
+| | Loaded | First third | Second | Last |
+|---|---|---|---|---|
+| Jobs' µs a row, before and after | 29, 19 | 12, 11 | 48, 31 | 46, 35 |
+| Recall at effort 70 | 0.970, 0.969 | 0.954, 0.957 | 0.931, 0.930 | 0.927, 0.920 |
+
+The last pair differs by less than two fresh clusterings of the same rows did (0.919 and 0.931). But a shrunken run also ended lower, 0.858 against 0.867, so there may be a small loss.
+
+**Bursts.** In steps of 100 ms, searches took a level 3.7 cores, and everything else 1.2 on average but 3.5 at its peaks: every query node applies a delta at the same moment, and loads a compaction's output.
+Nodes of two to four cores now pause for longer while searches keep coming. With the tuner's change and one to the growing side, that took the bounded p99 at 6,400 queries/s from 69 ms to 53, in one run.
+
+**The writes' p99** missed when the queries' did not, and in two clusters on one disk at the same moments. Query nodes never sync their originals, so the kernel wrote
+them all at once every half minute. Beside a model of that, 800 MB in 100 files, a log's slowest sync took 173 and 199 ms; with each write sent on at once, 7 and 16. Query nodes now do that.
+
+## Past saturation
+
+Throughput still falls: with 7,200 offered a cluster answered 6,641, and then with 8,000 offered, 3,332. Writes are never shed and grow with the load offered, a refusal costs its gRPC call,
+and that second window was also the one in which compaction reached its full rate. We did not mend it.
+
+## Not tried
+
+- **Idle priority for compaction.** A starved thread that holds one of Go's processors would hold up the seals in the same process. It needs a process of its own.
+- **Profile-guided builds.** Every test that builds the program would compile all its dependencies again.
+- **Fewer allocations.** A gateway allocates 35 KB a query, and spends about 15% on that and on collecting. No site is over 9% of it, and a quarter is gRPC's.
+- **Short codes for growing rows.** They would matter with a long backlog, and are about 1% otherwise.
+- **Rewriting hot regions sooner.** A fresh region gives the same recall from about half the rows. Now that a rewrite is cheaper, this is where we would look next.
