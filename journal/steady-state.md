@@ -2,9 +2,10 @@
 
 Short windows at 10M rows reached 750 queries/s a core, and long runs missed the p99. The goal was 1,000. It was not reached:
 [the figures](../docs/performance.md#a-steady-state) are about a tenth less CPU a query, and a truer idea of what a steady state costs.
+In that state neither 625 nor 700 a core met the p99.
 
 Profiles and small trials are from a shared Xeon whose load average was 20 to 70, at 7M rows and 5,000 queries/s. Two gateways under one load
-made a fair test there, since whatever disturbed one disturbed the other. Whole runs are from quiet EPYC machines.
+made a fair test there, since whatever disturbed one disturbed the other. Whole runs are from EPYC machines that ran nothing else, on shared hosts.
 
 ## The profile was flat
 
@@ -56,7 +57,14 @@ The last pair differs by less than two fresh clusterings of the same rows did (0
 Nodes of two to four cores now pause for longer while searches keep coming. With the tuner's change and one to the growing side, that took the bounded p99 at 6,400 queries/s from 69 ms to 53, in one run.
 
 **The writes' p99** missed when the queries' did not, and in two clusters on one disk at the same moments. Query nodes never sync their originals, so the kernel wrote
-them all at once every half minute. Beside a model of that, 800 MB in 100 files, a log's slowest sync took 173 and 199 ms; with each write sent on at once, 7 and 16. Query nodes now do that.
+them all at once every half minute. Beside a model of that, 800 MB in 100 files, a log's slowest sync took 173 and 199 ms; with each write sent on at once, 7 and 16. Query nodes now do that,
+and in the two steady-state runs that followed the deletes' p99 was 66 and 68 ms, where it had been 435.
+
+## A map that never shrank
+
+The comparison showed that memory had risen, and gateways were at 550 MB each. We suspected the huge pages. It was the history of keys above the frontier: it grows to a bulk load's backlog, which is now
+allowed to be longer, and a Go map never gives room back. It is now copied once it is an eighth full. After a load of 2M rows, gateways went from 364 and 360 MB to 118 and 141. Index nodes
+still held 3 GB between them half a minute after that load, and 0.5 to 0.8 GB some minutes after larger ones.
 
 ## Past saturation
 
