@@ -16,6 +16,10 @@ func scenarios() []scenario {
 	spares := local.Options{Stream: 5, Query: 4, Gateways: 3}
 	stops := append(stopsAt("kill"), stopsAt("pause")...) // only with tinySeals is every step sure to come
 	list := []scenario{
+		{name: "hand-over-heir", shards: manyShards, play: leadersSpread(cross([]harm{kill, pause, cutOff}, heir)...)},
+		{name: "hand-over-leader", shards: manyShards, play: leadersSpread(cross([]harm{kill, pause, cutOff}, oldLeader)...)},
+		{name: "hand-over-others", shards: manyShards, play: leadersSpread(
+			kill.to(bystander(gateway)), kill.to(bystander(coordinator)), hide.to(heir))},
 		{name: "long-faults", options: spares, play: outlast(cross([]harm{pause, cutOff}, leader, coordinator, queryNode, gateway)...)},
 		{name: "long-pauses-at-steps", options: spares, play: outlast(
 			stopAt("pause", "publish/before", coordinator), stopAt("pause", "collect", coordinator), stopAt("pause", "seal/before", every("stream")),
@@ -27,6 +31,8 @@ func scenarios() []scenario {
 		{name: "storm-on-the-sealed-side", play: storm("query", "query", "meta", "index")},
 		{name: "random-unsealed", seal: rareSeals, play: overlapping(10, provoked(stops)...)},
 		{name: "random-large", seal: usualSeals, rows: 200_000, play: overlapping(6, provoked(stops)...)},
+		{name: "gets-by-directory", options: spares, seal: usualSeals, rows: 50_000, play: getsByDirectory},
+		{name: "indexed-filters", options: local.Options{Query: 4}, rows: 20_000, play: indexed(indexedFilters)},
 		{name: "kill-at-each-step", play: inTurn(stopsAt("kill")...)},
 		{name: "pause-at-each-step", play: inTurn(stopsAt("pause")...)},
 		{name: "bad-disks", play: inTurn(badDiskFaults()...)},
@@ -48,6 +54,7 @@ func scenarios() []scenario {
 		{name: "failing-disks", play: inTurn(failingDiskFaults()...)},
 		{name: "full-disks", before: mountSmallDisks, play: fullDisks},
 		{name: "rolling-restart", play: rollingRestart},
+		{name: "gateway-readiness", play: gatewayReadiness},
 		{name: "flood", play: flood},
 		{name: "idle", play: idle},
 		{name: "stranded-gateway", play: strandedGateway},
