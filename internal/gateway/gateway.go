@@ -108,7 +108,7 @@ func (g *Gateway) Ready() bool {
 		if c != nil && len(c.views()) > 0 && c.logs.Ready() {
 			continue
 		}
-		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling)
+		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
 		if !creating && !g.State.Catalog().Dropped(def.ID) {
 			return false
 		}

@@ -108,6 +108,12 @@ func (f *Follower) Ready() bool {
 	return ok
 }
 
+// Stale reports whether there has been a snapshot, and the newest is older than the default bound.
+func (f *Follower) Stale() bool {
+	s, ok := f.machine.Peek(f.now(), Freshness{Level: Eventually})
+	return ok && s.Age > DefaultBound
+}
+
 // Acquire returns a snapshot for a query that has just arrived.
 func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error) {
 	if s, ok := f.machine.Peek(f.now(), want); ok {
