@@ -40,8 +40,14 @@ That is why most writes go to keys never used before.
 | b3fd9f4 | Every scenario, with TLS, same seed | 786 | 43 of 44 passed; `random-1` **failed** to restart a node (2) |
 | 4815ff1 | `random-1`, same seed | 32 | Passed |
 | db6b583 to bf10836 | Trials of the closing check's additions: six scenarios with TLS, the quick ones on two cores | 90 | Passed |
-| 80ac686 | [The closing check](../docs/guarantees.md#the-closing-check): every scenario, with TLS | 818 | 43 of 46 passed; three **failed** with a paused node dead (6) |
+| 80ac686 | The first closing check: every scenario, with TLS | 818 | 43 of 46 passed; three **failed** with a paused node dead (6) |
 | 80ac686 | Those three, same seed | 113 | Passed |
+| 1d2d34e | A trial of six new scenarios, with TLS | 58 | `gateway-readiness` **failed**: a stalled gateway said that it was ready (D) |
+| 35ebda1 | That one, same seed | 8 | Passed |
+| 35ebda1 | [The closing check](../docs/guarantees.md#the-closing-check): every scenario, with TLS | 871 | All 52 passed |
+
+The first closing check made 1,706,522 calls with seed 10787508756220509828, and no reply broke a promise. With it
+10,000 simulator seeds passed, from 1074409573, and the 27 bugs then planted in real processes were all caught.
 
 A storm's faults are brief and many, about 90 to a scenario, so the counts are not alike.
 
@@ -78,10 +84,18 @@ no row is missing after the final restart, and every row that came back had been
 happened, though, since a compaction may borrow its rows from a query node. The coordinator had noticed the bug, as it
 compares a compaction's count with a query node's, but only logged a warning.
 
+**D. A stalled gateway said that it was ready.** Two seconds after it was split from a leader, its bounded reads had
+stopped and its status had not changed. That happened in the first of three rounds only (seed 11157664930768968941). So
+that creating a collection does not make every gateway unready at once, one under ten seconds old was excused, even if
+it had already been readable. The excuse now ends when its snapshot goes stale (35ebda1).
+
 A leader that gateways could not reach, but its peers could, kept leading. It now [hands over](hidden-leader.md).
 
 **Not fixed.** At a load average near 100, two of about 400 faults that did not touch the log
 came with a gap of half a second that looks like an election. Their logs were not kept, since they passed.
+Nor do we know why strong queries took up to 2.1 s to resume after every node was restarted, at 1d2d34e and 35ebda1,
+against 0.46 s at 80ac686. When every query node was killed for 7 s, reads stopped for 11.1 s in one run and 8.0 s in
+another. No promise covers either.
 
 ## Bugs in the tests
 
