@@ -42,6 +42,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [From one machine to fifty](scaling.md)
 - [A thousand nodes](thousand-nodes.md)
 - [Where the slowest searches came from](tails.md)
+- [The full load](full-load.md)
 
 ## The API
 

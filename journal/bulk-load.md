@@ -78,6 +78,8 @@ shards. Each line is one run, which adds to the one before. Rates count acknowle
 The third line also had the store to itself, and a script that spreads writes over all its machines, so not all of its gain is ours. After the fourth line's last
 row, compaction went on for 105 s. Peak memory in the third was 11.9 GB on a stream node (four replicas), 9.2 on the gateway, 5.9 on an index node and 4.8 on a query node.
 
+On 4 stream, 16 index and 34 query nodes and 4 gateways, [300 million rows](full-load.md) then loaded at 337,000 a second.
+
 ### The backlog bounds the rate
 
 A row stays in its log until a view with all its copies has passed it. So the rate is at most the backlog over that time, and 280,000 rows a second with a stay

@@ -1,7 +1,7 @@
 # From one machine to fifty
 
-The target is 300 million rows and 25,000 queries a second. **It has not been run.** This is the climb
-so far: 10M rows on 16 machines, then 40M on 35, grown under way to 48. The raw summaries are in
+The target is 300 million rows and 25,000 queries a second, and [that run](full-load.md) came later. This is the climb
+before it: 10M rows on 16 machines, then 40M on 35, grown under way to 48. The raw summaries are in
 [scaling/](scaling/). The machines were small virtual ones (AMD EPYC, 4 GiB a core) on shared hosts,
 joined by tunnels that use their own cores. Opening a connection took 3.5 to 8 ms at the median and up
 to 24, and some machines lost a fifth of their time to other guests. The first cluster's runs shared
@@ -72,7 +72,7 @@ Two remedies were built, and neither paid at this size:
 
 The first saves far more visits than the commit that removed it says, which was written from a
 misread figure. It should be tried again on hundreds of nodes, where visits dominate, and there the
-tuner's reference must not leave anybody out. It was put back for that reason in 7c57571, and is
+tuner's reference must not leave anybody out. It was, and [has been kept](full-load.md#weak-owners). It was put back for that reason in 7c57571, and is
 [thrift.go](../internal/gateway/thrift.go).
 
 ## Faults under load
@@ -91,14 +91,11 @@ part's rows, and machines share no folder. So they pool what they know over one 
 they go. The price is that one part's death ends the run. A part checks its own keys in every answer
 it gets, and all keys only in the samples. Its takedown and freshness queries aim at its own writes.
 
-## What remains before 300 million
+## What remained before 300 million
 
-- **Load is three times too slow** for 20 minutes. At 87,000 rows/s it takes an hour. Waves would have
-  to overlap, or the first job be split. More index nodes and store machines may give part of it.
-- **Use large query nodes and gateways.** Eight cores each should halve the visits and fill the packets.
-  That has not been measured.
-- The barrier alone takes half of a strong query's 80 ms, and grows with the number of shards.
+- The load was three times too slow. It now [overlaps its waves](bulk-load.md#on-real-machines).
+- Larger query nodes and gateways were a guess, and [a good one](tails.md).
+- The barrier took half of a strong query's 80 ms. Most of that was [the machines' clocks](full-load.md).
 - The meta nodes sent regions × nodes bytes for each view, every node watched every member, and every
   query node read every changed key from the store. All three have since been [mended](thousand-nodes.md).
-- Scoring 300 samples took about 12 µs of a core for each row: at 300M, an hour of processor time.
-  It has since [become cheaper](benchmark.md#recall).
+- Scoring recall took an hour of processor time at 300M. It has since [become cheaper](benchmark.md#recall).

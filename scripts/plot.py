@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/performance/*.png from runs.csv there. It needs matplotlib."""
+"""Draws docs/performance/*.png from runs.csv there, and from the full load's summary. It needs matplotlib."""
 import csv
 from pathlib import Path
 
@@ -53,5 +53,21 @@ def plot_size():
     save(figure, "size.png")
 
 
+def plot_full_load():
+    summary = FOLDER.parent.parent / "journal" / "full-load" / "second-30-minutes.txt"
+    rows = [line.split() for line in summary.read_text().split("\n\n")[0].splitlines()[2:]]
+    minutes = [(i + 1) / 6 for i in range(len(rows))]
+    figure, panels = pyplot.subplots(3, sharex=True, figsize=(11, 6.5))
+    for axes, (title, field, limit) in zip(panels, [("strong", 3, 80), ("bounded", 5, 80), ("delete", 7, 150)]):
+        for i, (label, colour) in enumerate([("p50", "grey"), ("p99", BLUE), ("p99.9", ORANGE)]):
+            axes.plot(minutes, [float(row[field].split("/")[i]) for row in rows], color=colour, label=label, linewidth=1)
+        axes.axhline(limit, color="black", linestyle=":", linewidth=1, label="the limit on p99")
+        axes.set(yscale="log", ylabel=title + ", ms")
+    panels[0].legend(frameon=False, ncols=4, loc="lower center", bbox_to_anchor=(0.5, 1))
+    panels[-1].set(xlabel="minutes at 25,000 queries/s, in intervals of 10 s (a failure counts as 5,000 ms)", xlim=(0, 30))
+    save(figure, "full-load.png")
+
+
+plot_full_load()
 plot_load()
 plot_size()

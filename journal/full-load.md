@@ -1,0 +1,97 @@
+# The full load
+
+300 million rows of 128 dimensions, with 25,000 queries, 60,000 inserts and 15,000 deletes a second.
+The results are in [docs/performance.md](../docs/performance.md#the-full-load), and the raw summaries in
+[full-load/](full-load/). This entry tells each bottleneck in the order that it appeared. Those before
+it are in [scaling.md](scaling.md), [tails.md](tails.md), [bulk-load.md](bulk-load.md) and
+[thousand-nodes.md](thousand-nodes.md).
+
+The collection was loaded once, and every run used it, so later runs had more rows. The machines were
+virtual ones (AMD EPYC, 4 GiB a core) on shared hosts. Their network is a TCP tunnel that uses their own
+cores, with a round trip of about 2 ms. Each figure is from one run.
+
+## 1. The log bounded the load
+
+It ran at 337,000 rows a second, and took 889 s. Few cuts were ever waiting, so sealing kept up, and the
+slowest stream node was 79% busy. A spare gateway, attached for two minutes to make the
+measurements below, cost about 15%, since leaders feed every gateway. Compaction then ran for four
+minutes more. [A trial](full-load/just-loaded.txt) that ended 19 minutes 50 seconds after the first
+insert met every latency limit at the full rate. Its recall was not sampled.
+
+## 2. Routing looked in too few regions
+
+The table had been tuned on 250 regions, and now had 6,800. The tuner made up for it by probing 600
+to 700 cells, so nothing was wrong but the cost. [Our first mend overshot](routing-table.md#thousands-of-regions).
+With the second, and more room for the gateways' heaps, a query took 2.05 ms of processor time where it had taken 2.57.
+
+## 3. Clocks
+
+Strong searches had a median of 36 ms and inserts of 21, though a barrier should cost about what an insert
+does. Session searches took 19, and bounded ones 8. The stream nodes' clocks proved to be 47 ms apart. A barrier's
+T comes from the fastest clock, so the other shards had to be asked to tick up to it: a second round, nearly
+every time. One machine could never have shown this.
+
+| Option | Verdict |
+|---|---|
+| Demand good clocks | No promise needs them, and we did not want speed to |
+| Stamp by the fastest clock among a shard's replicas, which a leader already samples | Misses the nodes that are not in that shard. Not built |
+| A snapshot with a timestamp for each shard | A session token would no longer be one number. Not built |
+| Gateways pass the fastest leader's clock on with their writes | Kept. It adds no message, and an idle collection makes no entry for it |
+
+The medians became 20 ms strong and 8 session.
+
+## 4. The first 30 minutes missed
+
+On 179 cores it kept every promise, with a recall of 0.958, but [strong searches had a p99 of 88 ms and deletes
+of 192](full-load/first-30-minutes.txt). Bounded searches had 20, so the trouble lay with the logs. We found three
+causes while it ran, and tried the mend for the first on the stream nodes as the faults restarted them.
+
+**Seals lost packets.** Feeds stopped for 0.2 to 1.4 s, a couple of times a minute. Our first remedy was a shorter
+retransmission timeout on the stream nodes' route, for a minute. It could not have helped, since what we saw
+retransmitted was TCP inside the tunnel's TCP. Counting recoveries ten times a second showed them at the beat of
+the seals, and only on nodes that led a shard: each seal left as 8 MB at once. It now [leaves at 40 MB/s](../internal/blob/gentle.go).
+A node that led two shards had recovered from loss about 25 times a minute. Leading all four, one then did once in 90 s,
+and another a few times a minute.
+
+**Leaders piled up.** Every fault moved leads and nothing moved them back, until one node had all four. We tried to
+spread them with a drain, which handed all four to another. Four seals then took all its four cores at once, and
+the strong p99 stayed between 60 and 130 ms. The coordinator now [evens leads out](log.md). It does not even out replicas.
+
+**Snapshots were large.** A shard remembers each write's retry ID for 30 s, so its Raft snapshot was about 8 MB, and it made
+one every three seconds. A trace showed replicas busy for 10 to 28 ms at a time with that and with forgetting IDs. Large
+snapshots now come a fifth as often.
+
+With all three mended, quiet intervals went from a strong p99 of 55 to 70 ms to one of 35 to 55.
+
+## 5. A gateway that opens its port too soon
+
+A restarted gateway needs 6 s to read the centres of 7,000 regions, and 870 calls timed out on it meanwhile. So we had it
+refuse them at once, **which was far worse**. It looked the least busy, drew a quarter of all calls, and failed
+39,000 in each of two restarts in the second run. Its port now stays shut until its views are open.
+
+## 6. Deletes wait for the worst gateway
+
+What remained were machines whose network stopped for 0.3 to 1 s, about once a minute in all. Two gateways always stopped
+together, and we replaced both during the second run. A search suffers only at its own gateway. But the
+[takedown guarantee](takedown-leases.md) makes every delete wait for every gateway, so one pause of half a second
+in 35 s uses up all that a p99 of 150 ms allows. That is the price of the guarantee, and it rises with the number of gateways.
+
+## Weak owners
+
+Leaving out nodes that hold only unlikely cells [had not paid](scaling.md) on one-core nodes at 44M rows. At 180M
+rows on 34 nodes, 800 queries at each setting gave these, at an effort of 200 and a breadth of 70:
+
+| A visit is worth | Recall | Cells | Nodes visited |
+|---|---|---|---|
+| Nothing: ask all | 0.953 | 231 | 5.7 |
+| 40 cells | 0.945 | 221 | 3.0 |
+| 100 cells | 0.936 | 213 | 2.5 |
+
+At 40, about a tenth more cells buy the recall back, for nearly half the visits. We kept it. It did
+[break a promise under inner product](review.md), until the query's own cell was put first.
+
+## Restarts are bound by the store
+
+Restarting everything took 218 s at 302M rows, just after compaction, and 367 s at 375M with half an hour of deltas to
+replay. The store gave 1 to 1.9 GB/s, with its machines 50 to 95% busy. Both copies of a region are read from it, where the second could be borrowed
+from the first. Draining 8 query nodes of 34, which does borrow, took 80 s.
