@@ -71,10 +71,18 @@ refuse them at once, **which was far worse**. It looked the least busy, drew a q
 
 ## 6. Deletes wait for the worst gateway
 
-What remained were machines whose network stopped for 0.3 to 1 s, about once a minute in all. Two gateways always stopped
-together, and we replaced both during the second run. A search suffers only at its own gateway. But the
-[takedown guarantee](takedown-leases.md) makes every delete wait for every gateway, so one pause of half a second
-in 35 s uses up all that a p99 of 150 ms allows. That is the price of the guarantee, and it rises with the number of gateways.
+[The second run](full-load/second-30-minutes.txt) met every condition but one: deletes had a p99 of 434 ms. Once or twice a
+minute some machine's network stopped for 0.3 to 1 s, and in the last three minutes for up to 2.7. Many of its connections timed out together,
+while its processors ran on. Two gateways always stopped together, and we replaced both, which helped for a few minutes.
+
+A search suffers only at its own gateway. But the [takedown guarantee](takedown-leases.md) makes every delete wait for every
+gateway, so one pause of half a second in 35 s uses up all that a p99 of 150 ms allows. In the intervals that were within
+the limits, which were two thirds, the p99 was 68 ms. That is the price of the guarantee, and it rises with the number of gateways.
+
+**We do not know that the pauses are the network's fault alone.** The seals' bursts were ours. Gateways still fetch each view
+whole, about 4 MB up to twice a second, and the pauses grew more frequent as views and compaction grew. Also, in both runs killing a query
+node stalled strong searches and writes for a second, which nothing in the design explains, and a stream node that catches up stalled
+them for 0.3 to 0.5 s. We would next send views as differences and pace catching up, and then try fewer, larger gateways.
 
 ## Weak owners
 
