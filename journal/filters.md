@@ -124,16 +124,26 @@ The unfiltered recalls were 0.957 and 0.968, at efforts of 130 and 163. Single f
 
 An unfiltered search took a median of 397 µs before 692059e, and 392 at f1367bc, in seven turns each.
 
-**The whole cluster under churn** is in [docs/performance.md](../docs/performance.md#filtered-search). Recall was 0.957
+**The whole cluster under churn** is in [docs/performance.md](../docs/performance.md#filtered-search). At ceb5d0d recall was 0.957
 to 0.990. CPU a query was at best 1.9 times the unfiltered figure for `price` at 10%, 2.5 at 1%, about 2.8 for related filters at 50%,
 and 3.3 to 4.7 for those at 10% and 1%. No filtered run there met the p99. We began each search near a third of the unfiltered rate
-and stepped down, too slowly, so the rates that do pass are not known. A first attempt with three clusters on
+and stepped down too slowly to find a rate that passed. A first attempt with three clusters on
 the machine fared worse, and lost one cluster's output, probably to a full disk.
 
-Filtered searches missed the p99 with fewer cores busy than unfiltered ones did. One suspect is that every new view left each column a few rows short,
-and searches queued to extend them. e272827 does that before the view is served, and has not been measured on a quiet machine.
+Filtered searches missed the p99 with fewer cores busy than unfiltered ones did. One suspect was that every new view left each column a few rows short,
+and searches queued to extend them. e272827 does that before the view is served.
 
-On the first design, 0.01% under churn had a recall of 0.994 to 0.998. That was not run again.
+Two runs followed that fix. Each found the unfiltered rate, offered every filter a third of it (an eighth or a fifth at 0.01%), and then moved in large steps.
+
+- **1d2d34e** had a recall of 0.961 to 0.990 down to 1%, and 0.995 to 0.997 at 0.01%. A third passed for `price` at every share down to 1%, for every kind at 50%,
+  and for `other` at 10%. It failed for `own` and `opposite` at 10%, and for all three related kinds at 1%, of which two passed at a fifth.
+- **8643b35** was meant to narrow those brackets, and contradicted them. No filter passed at a third. Down to 1%, `price` passed at 16 to 29% of the unfiltered rate, `own`
+  at 12 to 20%, `other` at 12%, and `opposite` at 20% for half the rows. `opposite` at 10% and 1% failed even at 12%, and `price` at 0.01% at 7%.
+
+The search code was the same, and the cause was not found. The second run had another machine and fresh seeds, and left out the scoring of recall, which had
+given each cluster some 10 to 25 s of rest between windows. So a window may have inherited the last one's overload, or shared the machine with the other cluster's. A neighbour on the host is
+possible too: one cluster's unfiltered CPU a query rose by half when its best rate was tried again, though the other's did not move. Both
+runs had far less compaction than ceb5d0d's, so the better figures of the first do not show that e272827 helped.
 
 ## Ranges
 
@@ -144,7 +154,8 @@ half of an answer, and in the end searches exactly.
 
 ## What is left
 
-- **A third of the throughput**, and the rates that do pass. Past saturation a filtered search also seems to cost up to a third
+- **A third of the throughput**, and why the rates that pass differ up to 2.5 times between runs. They need long windows, with one cluster on the machine.
+  Past saturation a filtered search also seems to cost up to a third
   more. Hedges, and reads redone by patient workers, are the suspects.
 - A field without an index, a JSON path or arithmetic is still indexed by its first searches, which under load may be refused for
   seconds. So may those in the first seconds after `CreateIndex` on a loaded collection.
