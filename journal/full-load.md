@@ -84,6 +84,18 @@ whole, about 4 MB up to twice a second, and the pauses grew more frequent as vie
 node stalled strong searches and writes for a second, which nothing in the design explains, and a stream node that catches up stalled
 them for 0.3 to 0.5 s. We would next send views as differences and pace catching up, and then try fewer, larger gateways.
 
+## 7. The gateways' processors
+
+Raising the load, the gateways [gave out](../docs/performance.md#until-it-breaks) at about 41,000 queries a second. That is also what
+stands between us and 128 cores: they need about 38 with their tunnels, and room to lose one. A third of their work is routing, most
+of it waiting for the centres' signs to come from memory. Every gateway also mirrors every write, so a ninth would add less than an eighth.
+
+## 8. Six hundred machines did not start in time
+
+We allowed ten minutes for 554 more machines to start, and had the budget for sixteen. They came at about 25 a minute, and were
+charged for while they waited. Three minutes in that was plain, but we tried to withdraw the request and keep the cluster, which waited for it to finish. We lost about 255 core-hours for
+no figure. Adding fifty first would have shown the rate. Repeating the 30-minute run had already taken the margin.
+
 ## Weak owners
 
 Leaving out nodes that hold only unlikely cells [had not paid](scaling.md) on one-core nodes at 44M rows. At 180M
