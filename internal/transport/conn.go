@@ -54,6 +54,7 @@ type conn struct {
 	wanted  atomic.Bool  // a frame was refused since the last dial
 	heard   atomic.Bool  // bytes were read since the last pulse tick
 	serving atomic.Int32 // calls that are in Serve handlers
+	gap     atomic.Int64 // see Space
 	pulse   pulse        // belongs to watchAll
 
 	mu       sync.Mutex // guards the rest
@@ -154,6 +155,7 @@ func (c *conn) run(socket net.Conn) error {
 func (c *conn) writeAll(w io.Writer) error {
 	var batch []byte
 	var nextWrite time.Time
+	var spacing spacer
 	for {
 		select {
 		case <-c.ctx.Done():
@@ -169,8 +171,8 @@ func (c *conn) writeAll(w io.Writer) error {
 		if len(batch) == 0 {
 			continue
 		}
-		frames := seal(batch)
-		nextWrite = time.Now().Add(linger * time.Duration(min(1+frames/2, maxLingers)))
+		frames, now := seal(batch), time.Now()
+		nextWrite = now.Add(max(linger*time.Duration(min(1+frames/2, maxLingers)), spacing.wrote(now, time.Duration(c.gap.Load()))))
 		if _, err := w.Write(batch); err != nil {
 			return err
 		}

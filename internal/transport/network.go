@@ -58,6 +58,7 @@ type Network struct {
 	mu       sync.RWMutex // guards the maps; never taken under a conn's mutex
 	outbound map[route]*conn
 	inbound  map[route]*conn
+	gaps     map[route]time.Duration // see Space
 }
 
 type route struct {
@@ -82,7 +83,7 @@ func Listen(cfg Config) (_ *Network, err error) {
 		self: cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(),
 		listener: cfg.Listener, tls: cfg.TLS,
 		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
-		outbound: map[route]*conn{}, inbound: map[route]*conn{},
+		outbound: map[route]*conn{}, inbound: map[route]*conn{}, gaps: map[route]time.Duration{},
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.running.Go(n.acceptAll)
@@ -119,6 +120,7 @@ func (n *Network) connTo(r route) *conn {
 // queues, or refuses if the peer is thought to be down. The caller holds mu.
 func (n *Network) startDialling(r route, down error) *conn {
 	c := n.newConn(r)
+	c.gap.Store(int64(n.gaps[r]))
 	if down = cmp.Or(context.Cause(n.ctx), down); down != nil {
 		c.refuse(down)
 	}
