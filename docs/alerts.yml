@@ -57,7 +57,7 @@ groups:
       - alert: RowsMiscounted
         expr: increase(tidewater_coordinator_miscounts_total[10m]) > 0
         labels: {severity: critical, promise: "7"}
-        annotations: {summary: "A query node and the files disagree about a region's rows, which is a bug"}
+        annotations: {summary: "A query node disagrees with another, or with the files, about a region's rows, which is a bug"}
 
       - alert: TakedownsSlow
         expr: histogram_quantile(0.99, rate(tidewater_stream_delete_wait_seconds_bucket[2m])) > 0.5

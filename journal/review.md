@@ -126,7 +126,7 @@ the fastest clock, k rows after weak owners or rings, and wide rows, whose score
 
 - Weak owners cost a burst of near-duplicates some recall, which no effort wins back: 0.99 became 0.93 with the burst
   spread over several nodes, in the trial above. Real regions have 16 times as many cells, so a burst lies in fewer.
-- A moved or restarted copy is borrowed from the other, so compaction's two owners may [share one mistake](thousand-nodes.md).
+- Owners are now compared at every view, but a mistake made while a region has one copy can still be [lent to the next](thousand-nodes.md#moves-borrow).
 - Under IP, a burst that wins by its length, far from the query, still waits for the tuner to sample such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
 - A call of many vectors that takes over 3 s, while views change, outlives its view and can fail as unavailable.

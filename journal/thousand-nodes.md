@@ -38,6 +38,18 @@ The price: compaction compares two owners' rows before it trusts them, and those
 of one another. A mistake in one node's memory can so reach a base file. Disk errors cannot, since
 every row is checked as it is read.
 
+That was later narrowed. Nothing independent and cheap exists at the time of the compaction: which rows are
+dead follows only from every key changed since the base, and reading those is what borrowing avoids. Making a
+borrowed copy replay instead would cost that for all of a lost node's regions. But the evidence exists *earlier*,
+while the two copies are still strangers. So each copy keeps a running digest of its live keys and fields, and reports
+it with its count at every view, and the planner [compares](../internal/planner/regions.go) them. A borrower sums what it was
+sent, so memory that changed under the lender shows too. A region whose owners have ever differed is rewritten at once,
+from its files, and the alert fires. Before, a wrong copy went on answering until its compaction.
+
+What is left is a delta misapplied by a region's only copy, between the loss of the other and the loan, and a mistake that
+every node makes alike, which two owners never caught. A new coordinator does not inherit a dispute, and finds it again only if
+both copies are still there.
+
 ## Couriers
 
 Every node needs every changed key, because nobody knows which region holds one. We thought of

@@ -31,7 +31,7 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 			Name: "tidewater_coordinator_replicas_replaced_total", Help: "Log replicas moved off dead or drained nodes.",
 		}),
 		miscounts: promauto.With(registry).NewCounter(prometheus.CounterOpts{
-			Name: "tidewater_coordinator_miscounts_total", Help: "Compactions whose rows did not add up. Anything but zero is a bug.",
+			Name: "tidewater_coordinator_miscounts_total", Help: "Compactions whose rows did not add up, and regions whose owners differed. Anything but zero is a bug.",
 		}),
 		eraseWithin: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 			Name: "tidewater_coordinator_erase_within_seconds", Help: "How long a deleted row may stay in any file.",

@@ -23,7 +23,7 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 		return result, failure.Invalid.Errorf("the job's view has no region %d", job.Input)
 	}
 	input := *v.Region(job.Input)
-	holding, err := w.holding(ctx, v, input, job.Dim)
+	holding, err := w.holding(ctx, job, input)
 	if err != nil {
 		return result, err
 	}

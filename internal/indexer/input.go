@@ -19,10 +19,11 @@ import (
 // Lender fetches a page of rows from a query node.
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
 
-// holding returns what a region holds in a view: by asking its owners, who have
+// holding returns what a region holds in a job's view: by asking its owners, who have
 // applied the deltas already, if that is much cheaper or a file is damaged.
-func (w *Worker) holding(ctx context.Context, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
-	if w.Lender != nil && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
+func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Region) (*segment.Holding, error) {
+	v, dim := job.View, job.Dim
+	if w.Lender != nil && !job.Disputed && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
 		if h := w.borrow(ctx, r.Owners[:2], v, r, dim); h != nil {
 			return h, nil
 		}

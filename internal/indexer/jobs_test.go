@@ -159,6 +159,10 @@ func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndTwoOwnersAgree(t *testing.T
 	expect(replayed, "sound", "reordered")
 	f.view.Deltas[len(f.view.Deltas)-1].Bytes = 1 << 30
 	expect(borrowed, "sound", "reordered")
+	holding, err := f.holding(t.Context(), protocol.CompactJob{Job: protocol.Job{Dim: len(east)}, View: &f.view, Disputed: true}, f.view.Regions[0])
+	if f.check(err); holding.Len() != replayed {
+		t.Error("the owners of a disputed region were believed")
+	}
 	expect(replayed, "sound")
 	for _, wrong := range []transport.Addr{"lacking", "stale", "flaky"} {
 		expect(replayed, wrong, "sound")

@@ -29,7 +29,8 @@ type Actions struct {
 	Start  []Call
 	Cancel []CallID  // their results are no longer wanted
 	Wake   time.Time // when to Step again, if nothing happens before
-	// Miscounts is how many compactions have just failed to account for their rows.
+	// Miscounts is how many compactions have just failed to account for their rows,
+	// and how many regions' owners have just been found to differ.
 	// Only a bug can cause one, in the index node or in a query node.
 	Miscounts int
 }

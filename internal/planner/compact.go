@@ -126,15 +126,22 @@ func (s *compactions) swamps(r view.Region) bool {
 func (p *Planner) beginCompaction(input view.Region) {
 	v := p.view
 	c := &compaction{born: p.birth(), at: v.Frontier, input: input, live: -1}
-	if known := p.regions.of(input); known.stamp == v.Stamp {
+	known := p.regions.of(input)
+	disputed := known.disputed
+	if known.stamp == v.Stamp && !disputed {
 		c.live = known.live
 	}
 	p.compactions.all = append(p.compactions.all, c)
 	p.send(&errand{
 		nodes: p.idlest(), kind: protocol.KindCompactJob,
 		patience: allow(10*time.Second, 4*p.bytesOf(input.Rows+input.Added)),
-		request:  func() any { return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID} },
+		request: func() any {
+			return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID, Disputed: disputed}
+		},
 		done: func(_, reply any, err error) {
+			if err == nil && known.disputed != disputed {
+				err = errors.New("its owners have disagreed since it began")
+			}
 			if err == nil {
 				if err = c.finish(reply.(protocol.Compacted)); err != nil {
 					p.calls.actions.Miscounts++

@@ -71,6 +71,22 @@ func TestACompactionThatMiscountsIsRefused(t *testing.T) {
 	w.run(time.Minute) // the world would notice the lost rows
 }
 
+func TestARegionWhoseOwnersOnceDifferedIsRewrittenFromItsFiles(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(60)
+	w.run(time.Minute)
+	r := w.view().Regions[0]
+	w.delay(protocol.KindCompactJob, "", 5*time.Second)
+	w.node(r.Owners[0]).slips = map[view.RegionID]uint32{r.ID: 1}
+	w.insert(60, 61)
+	w.untilSealed(2 * time.Second)
+	w.node(r.Owners[1]).slips = w.node(r.Owners[0]).slips // as if it had restarted, and borrowed
+	w.until("a job is told", 2*time.Second, func() bool {
+		return slices.ContainsFunc(w.started(protocol.KindCompactJob), func(c Call) bool { return c.Request.(protocol.CompactJob).Disputed })
+	})
+	w.until("it is replaced", 10*time.Second, func() bool { return w.view().Region(r.ID) == nil })
+}
+
 func TestAnOwnerCountsAsSwampedUntilItHasLoadedCommittedOutputs(t *testing.T) {
 	w := newWorld(t, 1)
 	w.fill(600)

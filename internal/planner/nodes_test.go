@@ -17,10 +17,11 @@ import (
 type node struct {
 	addr        transport.Addr
 	incarnation uint64
-	dead        bool      // calls fail at once
-	paused      bool      // calls hang
-	unlisted    bool      // etcd has noticed
-	loading     time.Time // until when it makes progress, but serves nothing
+	dead        bool                     // calls fail at once
+	paused      bool                     // calls hang
+	unlisted    bool                     // etcd has noticed
+	loading     time.Time                // until when it makes progress, but serves nothing
+	slips       map[view.RegionID]uint32 // by how much its digests are wrong
 }
 
 func (w *world) node(addr transport.Addr) *node {
@@ -77,7 +78,7 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	holdings, err := w.replay(v, mine)
 	var prepared protocol.Prepared
 	for i, h := range holdings {
-		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Probes: w.probes(mine[i])})
+		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: n.slips[mine[i].ID], Probes: w.probes(mine[i])})
 	}
 	return prepared, err
 }

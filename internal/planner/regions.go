@@ -28,11 +28,13 @@ type region struct {
 	number     view.Number
 	stamp      uint64
 	live, dead int
+	digest     uint32
 
 	crowds    map[uint32]int             // rows added to each cell, in seals where it got the most
 	crowd     int                        // the greatest of those
 	heat      map[transport.Addr]float64 // probes a second on each owner
 	damaged   bool                       // an owner cannot load it from the store, but another may lend its rows
+	disputed  bool                       // two owners have had different rows in one view, so only its files can be trusted
 	due       bool                       // for compaction, when that was last considered
 	notBefore time.Time                  // of another attempt to compact it
 }
@@ -59,10 +61,13 @@ func (p *Planner) observe(h *host, v *view.View, prepared protocol.Prepared) {
 		if r == nil {
 			continue
 		}
-		// An owner that loaded the region after a merge holds fewer dead rows.
 		known := p.regions.of(*r)
+		if known.stamp == v.Stamp && (known.live != state.Live || known.digest != state.Digest) {
+			p.dispute(r, h)
+		}
 		if v.Number >= known.number {
-			known.number, known.stamp, known.live, known.dead = v.Number, v.Stamp, state.Live, max(known.dead, state.Dead)
+			known.number, known.stamp, known.live, known.digest = v.Number, v.Stamp, state.Live, state.Digest
+			known.dead = max(known.dead, state.Dead) // An owner that loaded it after a merge holds fewer.
 		}
 		probes[r.File] = state.Probes
 		if before, ok := h.probes[r.File]; ok && elapsed >= heatEvery && state.Probes >= before {
@@ -73,6 +78,16 @@ func (p *Planner) observe(h *host, v *view.View, prepared protocol.Prepared) {
 	}
 	if elapsed >= heatEvery {
 		h.probes, h.counted = probes, p.now
+	}
+}
+
+// dispute has a region rewritten from its files. Owners are compared at every view, and
+// not just by compaction, since by then one may have been replaced by a copy of the other.
+func (p *Planner) dispute(r *view.Region, h *host) {
+	if known := p.regions.of(*r); !known.disputed {
+		known.disputed = true
+		p.calls.actions.Miscounts++
+		p.log.Error("the owners of a region disagree about its rows", "region", r.ID, "owners", r.Owners, "last", h.addr)
 	}
 }
 

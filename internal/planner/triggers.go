@@ -31,6 +31,8 @@ const (
 	// A cell that has gained crowdedCell times the usual size, from near-duplicates
 	// or a new category, has its region redrawn at addedWhenCrowded.
 	crowdedCell, addedWhenCrowded = 4, 0.15
+	// disputedUrgency puts a region that may be giving wrong answers ahead of those merely overdue.
+	disputedUrgency = 10
 )
 
 // dueRegions returns the regions that should be rewritten, most urgent first, and
@@ -62,6 +64,9 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 		return math.Inf(1) // every query scans it whole
 	}
 	known, draw := p.regions.of(r), float64(xxhash.Sum64String(r.File))/math.MaxUint64
+	if known.disputed {
+		return disputedUrgency
+	}
 	added := addedLow + draw*(addedHigh-addedLow)
 	switch quiet := p.now.Sub(p.sealing.written); {
 	case r.Base >= p.sealing.newest && quiet > settleSeals*p.policy.SealAge:

@@ -21,7 +21,6 @@ type AskBacklog struct {
 type Backlog struct {
 	Leader  transport.Addr // as far as this replica knows
 	Newest  hlc.Timestamp  // of any applied entry, a tick too
-	Oldest  hlc.Timestamp  // of the first write above the frontier, or 0
 	Changes int            // rows written and keys deleted
 	Bytes   int
 	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
@@ -60,6 +59,7 @@ type Prepared struct {
 type RegionState struct {
 	ID         view.RegionID
 	Live, Dead int
+	Digest     uint32 // of the live rows, in any order
 	Probes     uint64 // cells of it scanned on this node so far
 }
 

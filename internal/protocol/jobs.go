@@ -60,6 +60,8 @@ type CompactJob struct {
 	Job
 	View  *view.View
 	Input view.RegionID
+	// Disputed says that the owners have differed, so their agreement now proves nothing.
+	Disputed bool
 }
 
 // Compacted is the result of a CompactJob. Each row in the input's files is in

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
@@ -96,6 +98,12 @@ func (c *columns) row(row uint32) (key schema.Key, attrs []byte) {
 		attrs, _ = cutField(rest)
 	}
 	return key, attrs
+}
+
+// hash covers all of a row but its vector, which has a checksum on disk.
+func (c *columns) hash(row uint32) uint32 {
+	key, attrs := c.row(row)
+	return uint32(key.Hash() ^ xxhash.Sum64(attrs))
 }
 
 func cutField(b []byte) (field, rest []byte) {

@@ -70,8 +70,37 @@ func TestAWriteThatFailsLeavesNothingBehind(t *testing.T) {
 	regions[1].originals.file = writable
 	must(t, errors.Join(readOnly.Close(), shelf.Advance(t.Context(), regions, v, 1)))
 	want := []protocol.RegionState{{ID: 1, Live: 599, Dead: 1}, {ID: 2, Live: 600}}
-	if got := shelf.Snapshot(regions, v).States(); !slices.Equal(got, want) {
+	got := shelf.Snapshot(regions, v).States()
+	for i := range got {
+		got[i].Digest = 0
+	}
+	if !slices.Equal(got, want) {
 		t.Errorf("regions are %v, want %v", got, want)
+	}
+}
+
+func TestALoanOfWrongRowsShowsInTheDigests(t *testing.T) {
+	for name, slip := range map[string]func(*part){
+		"":            func(*part) {},
+		"a lost row":  func(p *part) { p.live.remove(8) },
+		"a wrong row": func(p *part) { p.live.remove(8); p.live.add(7) },
+		"a wrong key": func(p *part) { p.columns.ints[0][8] ^= 1 << 40 },
+	} {
+		shelf, regions, v := twoRegions(t)
+		must(t, shelf.Advance(t.Context(), regions, v, 2))
+		lender := shelf.Snapshot(regions, v)
+		slip(lender.byID[1])
+		other := shelf.host.NewShelf(shelf.schema)
+		r, err := other.Borrow(t.Context(), v.Region(1), v.Frontier, vector.L2, func(cursor uint64) (protocol.Page, error) {
+			page, err := lender.Page(1, cursor)
+			lender.Cells(1, &page)
+			return page, err
+		})
+		must(t, err)
+		if same := other.Snapshot([]*Region{r}, v).States()[0].Digest == lender.States()[0].Digest; same != (name == "") {
+			t.Errorf("after %q, the digests are the same: %v", name, same)
+		}
+		other.Close([]*Region{r})
 	}
 }
 

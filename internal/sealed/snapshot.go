@@ -70,7 +70,7 @@ func (s *Snapshot) States() (states []protocol.RegionState) {
 	for _, p := range s.parts {
 		if s.Serves(p.id) {
 			states = append(states, protocol.RegionState{
-				ID: p.id, Live: p.count, Dead: p.dead(), Probes: p.region.probes.Load(),
+				ID: p.id, Live: p.count, Dead: p.dead(), Digest: p.digest, Probes: p.region.probes.Load(),
 			})
 		}
 	}

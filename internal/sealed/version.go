@@ -14,8 +14,9 @@ type version struct {
 	delta   string // the file that made it, which tells it from a rival at the same frontier
 	columns columns
 	live    bitmap
-	count   int  // of live
-	shared  bool // live is still the previous version's
+	count   int    // of live
+	digest  uint32 // the sum of their hashes, kept step by step so that it does not follow a slip in live
+	shared  bool   // live is still the previous version's
 }
 
 // maxTentative covers a rival or two, and news of publication that is a few views late,
@@ -41,6 +42,7 @@ func (v *version) hide(row uint32) {
 	}
 	v.live.remove(row)
 	v.count--
+	v.digest -= v.columns.hash(row)
 }
 
 // show makes live the rows of c from first onward. Any before those that the
@@ -49,6 +51,7 @@ func (v *version) show(first uint32, c columns) {
 	v.columns, v.live, v.shared = c, v.live.copyFor(c.rows), false
 	for row := first; row < c.rows; row++ {
 		v.live.add(row)
+		v.digest += c.hash(row)
 	}
 	v.count += int(c.rows - first)
 }

@@ -9,10 +9,7 @@ import (
 func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Backlog, err error) {
 	_, b.Newest = segment.Bounds()
 	changes, err := segment.Changes(ask.After, b.Newest)
-	for i, c := range changes {
-		if i == 0 {
-			b.Oldest = c.Time
-		}
+	for _, c := range changes {
 		b.Changes += c.Rows.Len() + len(c.Deletes)
 		if b.Bytes += c.Size(); b.Cut == 0 && ask.Budget > 0 && b.Bytes >= ask.Budget {
 			b.Cut = c.Time

@@ -149,7 +149,7 @@ func (r *rig) expect(n *node, want ...int64) {
 
 func TestEveryReplicaReadsAndSeals(t *testing.T) {
 	r := newRig(t)
-	_, err := r.insert(1, 2, 3)
+	first, err := r.insert(1, 2, 3)
 	r.check(err)
 	last, err := r.write(schema.Write{Deletes: []schema.Key{{Int: 2}}})
 	r.check(err)
@@ -157,7 +157,7 @@ func TestEveryReplicaReadsAndSeals(t *testing.T) {
 		r.expect(n, 1, 3)
 		addr := n.Net.Self()
 		backlog, err := protocol.Ask[protocol.Backlog](t.Context(), r.net, addr, protocol.KindBacklog, protocol.AskBacklog{Shard: r.shard, Budget: 1})
-		if err != nil || backlog.Changes != 4 || backlog.Newest < last || backlog.Cut != backlog.Oldest {
+		if err != nil || backlog.Changes != 4 || backlog.Newest < last || backlog.Cut != first {
 			t.Fatalf("backlog %+v, %v", backlog, err)
 		}
 		file := "seal-" + string(addr)

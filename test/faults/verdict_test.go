@@ -42,10 +42,10 @@ func (r *run) check(totals *totals) {
 
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,12}`)
 
-var miscount = regexp.MustCompile(`.* but \d+ came out.*`)
+var miscount = regexp.MustCompile(`.* but \d+ came out.*|.*disagree about its rows.*`)
 
-// checkLogs finds crashes, and compactions that lost count, that a fault's
-// own kill would otherwise have covered up.
+// checkLogs finds crashes, compactions that lost count and owners that differed, which a
+// fault's own kill would otherwise have covered up.
 func (r *run) checkLogs() {
 	for _, n := range r.Nodes {
 		log, err := os.ReadFile(filepath.Join(r.dir, "logs", n.Name+".log"))
