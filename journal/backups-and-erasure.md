@@ -32,6 +32,24 @@ by ID, so that it outlives a drop and goes on after a restore. It is kept for 7 
 second that would be about 50 GB, which is why it is not longer. Each backup copies the part since the
 last, so the chain reaches further back, and survives the cluster.
 
+## The last seconds before a drop
+
+A drop removed the logs with whatever was unsealed, so a row deleted just before it came back in a restore. We
+had left that with a warning, though a drop is exactly what comes before a restore.
+
+- *Seal, and then drop.* A delete can be acknowledged between the two, and a stalled collection could never be dropped.
+- *Close the logs with an entry first.* That needs a majority too, and a drop that died half way would leave a
+  collection that serves rows and refuses to delete them.
+- *Have the dropping gateway record its mirror.* If it dies just after the catalog changes, the deletes are lost.
+- *Each replica [records its own disk](../internal/stream/dropped.go) before removing it* is what I built. An acknowledged
+  delete is on a majority of those disks, and once a majority has stopped nothing more can commit. The drop waits for none of it.
+
+A replica reads its files and not its memory, so one that was down at the drop does the same on its return, and
+finds the name in the catalog that created the collection. It cannot tell what had committed, so it records every delete
+that it holds. One whose outcome was unknown may thus be left out of a restore, which is the safe side. A restore first asks
+each stream node to finish, and warns only if those that are silent could be a majority. Two replicas' tails can differ
+between the same two times, so a file's name now ends in its hash instead of its shard.
+
 ## Erasure
 
 One delete among thousands of rows met no trigger, and stayed for ever. Rewriting only the region that

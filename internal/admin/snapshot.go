@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -161,20 +162,22 @@ func (h *hold) release(ctx context.Context) {
 // Record says how complete a stream of takedowns is.
 type Record struct {
 	Cluster string
-	// The record has every delete after After that was sealed. If Sealed is not zero,
-	// that is every delete so far in the collection with that ID.
-	After  hlc.Timestamp
-	Sealed catalog.ID
+	// The record has every delete after After that was sealed. If it is Whole, it has
+	// every one acknowledged so far.
+	After hlc.Timestamp
+	Whole bool
 }
 
 type takedownsRequest struct {
 	Name  string
+	ID    catalog.ID
 	After hlc.Timestamp
 }
 
-// Takedowns passes to visit the deletes since after in collections of that name.
-func (c Client) Takedowns(ctx context.Context, name string, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Record, err error) {
-	err = c.call(ctx, "takedowns", takedownsRequest{name, after}, &r, func(next chunk) error {
+// Takedowns passes to visit the deletes since after in a collection, and in any that has
+// had its name since.
+func (c Client) Takedowns(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Record, err error) {
+	err = c.call(ctx, "takedowns", takedownsRequest{def.Name, def.ID, after}, &r, func(next chunk) error {
 		entries, err := takedown.Unmarshal(next.Data)
 		if err != nil {
 			return err
@@ -186,13 +189,25 @@ func (c Client) Takedowns(ctx context.Context, name string, after hlc.Timestamp,
 
 func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
 	record := Record{Cluster: s.ClusterID, After: max(r.After, hlc.At(time.Now().Add(-takedown.Retention)))}
-	if def, err := s.sealAll(ctx, r.Name); err == nil { // one that is gone or stuck still has a record
-		record.Sealed = def.ID
-	}
+	record.Whole = s.completeRecord(ctx, r)
 	if err := out.answer(record); err != nil {
 		return err
 	}
 	return takedown.Scan(ctx, s.Store, r.Name, r.After, func(entries []takedown.Entry) error {
 		return out.data(takedown.Marshal(entries), 0)
 	})
+}
+
+// completeRecord reports whether it could have every delete so far recorded.
+func (s *Server) completeRecord(ctx context.Context, r takedownsRequest) bool {
+	if s.State.Refresh(ctx) != nil {
+		return false
+	}
+	def, err := s.sealAll(ctx, r.Name)
+	if err == nil && def.ID == r.ID {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	return s.Gateway.WoundUp(ctx) && (err == nil || errors.Is(err, failure.NotFound))
 }

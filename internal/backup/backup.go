@@ -102,7 +102,7 @@ func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 		return m.put(ctx, store, &m.Parts, "rows-%05d.parquet", file.Bytes())
 	})
 	if m.TakedownsAfter = m.Time; err == nil && len(earlier) > 0 {
-		err = j.copyTakedowns(ctx, store, m, earlier[len(earlier)-1].Time)
+		err = j.copyTakedowns(ctx, store, m, earlier[len(earlier)-1])
 	}
 	if err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 	return m, store.Put(ctx, m.path(manifestFile), text)
 }
 
-func (j Job) copyTakedowns(ctx context.Context, store blob.Store, m *Manifest, after hlc.Timestamp) error {
+func (j Job) copyTakedowns(ctx context.Context, store blob.Store, m, previous *Manifest) error {
 	var entries []takedown.Entry
 	flush := func(atLeast int) error {
 		if len(entries) < atLeast {
@@ -123,7 +123,7 @@ func (j Job) copyTakedowns(ctx context.Context, store blob.Store, m *Manifest, a
 		defer func() { entries = entries[:0] }()
 		return m.put(ctx, store, &m.Takedowns, "takedowns-%05d", takedown.Marshal(entries))
 	}
-	record, err := j.Gateway.Takedowns(ctx, j.Collection, after, func(batch []takedown.Entry) error {
+	record, err := j.Gateway.Takedowns(ctx, previous.Collection, previous.Time, func(batch []takedown.Entry) error {
 		entries = append(entries, batch...)
 		return flush(takedownsPerPart)
 	})

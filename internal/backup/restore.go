@@ -57,7 +57,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backups []*Manifest, un
 			return nil, err
 		}
 	}
-	record, err := j.Gateway.Takedowns(ctx, p.Collection.Name, p.Time, p.replay)
+	record, err := j.Gateway.Takedowns(ctx, p.Collection, p.Time, p.replay)
 	p.Gap, p.TakenDown = p.gap(record), p.Rows-int64(len(p.kept))
 	p.Known = max(p.Time, min(p.Known, until))
 	return p, err
@@ -98,8 +98,8 @@ func (p *Plan) gap(r admin.Record) string {
 	case p.until != hlc.Max:
 		p.Known = p.until
 		return "you asked for later ones to be left out"
-	case r.Sealed != p.Collection.ID:
-		return "later ones are replayed too, except any from the last seconds before the collection was dropped or stalled, which were never sealed"
+	case !r.Whole:
+		return "later ones are replayed too, except any that are still only in logs, because the collection is stalled or several stream nodes are down"
 	}
 	return ""
 }

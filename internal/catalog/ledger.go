@@ -34,6 +34,24 @@ func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
 	if err != nil || version == 0 {
 		return &Catalog{}, err
 	}
+	return decode(version, data)
+}
+
+// AsCreated returns the first definition of a collection, which may since have been
+// dropped, or nil if there never was one with that ID.
+func (l *Ledger) AsCreated(ctx context.Context, id ID) (*Collection, error) {
+	data, err := l.records.Get(ctx, uint64(id)) // catalogs are never pruned
+	if err != nil {
+		return nil, err
+	}
+	c, err := decode(uint64(id), data)
+	if err != nil {
+		return nil, err
+	}
+	return c.Get(id), nil
+}
+
+func decode(version uint64, data []byte) (*Catalog, error) {
 	var r record
 	if err := json.Unmarshal(data, &r); err != nil {
 		return nil, fmt.Errorf("catalog %d: %w", version, err)

@@ -110,6 +110,26 @@ func (g *Gateway) Drop(ctx context.Context, name string) error {
 	return wait.Sleep(ctx, snapshot.DefaultBound)
 }
 
+// WoundUp waits for the stream nodes to record the last deletes of the collections dropped
+// so far. It reports whether those that did not are too few to be a majority of any log.
+func (g *Gateway) WoundUp(ctx context.Context) bool {
+	var asked int
+	var done atomic.Int64
+	var wg sync.WaitGroup
+	for _, m := range g.Meta.Members() {
+		if m.Has(meta.StreamRole) {
+			asked++
+			wg.Go(func() {
+				if _, err := protocol.Ask[struct{}](ctx, g.Net, m.Addr, protocol.KindWoundUp, struct{}{}); err == nil {
+					done.Add(1)
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return max(asked, g.logReplicas)-int(done.Load()) <= g.logReplicas/2 // etcd may have forgotten the dead
+}
+
 // change publishes the next catalog and has the nodes on the request path act on
 // it, so that the client's next call finds it through any gateway. It reports
 // whether they all did.

@@ -64,6 +64,9 @@ const (
 	// KindRefresh is a call to any node, which replies once it has acted on the
 	// newest catalog. Neither has a body.
 	KindRefresh transport.Kind = 51
+	// KindWoundUp is a call from a gateway to a stream node: struct{}, struct{}. It returns
+	// once the deletes in the node's logs of dropped collections are in the record of takedowns.
+	KindWoundUp transport.Kind = 57
 
 	// KindVitals is a call from any node's console to any node: nothing, console.Vitals.
 	KindVitals transport.Kind = 60

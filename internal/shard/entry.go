@@ -70,6 +70,19 @@ func (e *entry) Decode(r *codec.Reader) {
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
 }
 
+// Changes returns the writes in one entry of a shard's log.
+func Changes(data []byte) ([]*growing.Change, error) {
+	var e entry
+	if err := codec.Unmarshal(data, &e); err != nil {
+		return nil, err
+	}
+	changes := make([]*growing.Change, len(e.writes))
+	for i := range e.writes {
+		changes[i] = &e.writes[i].Change
+	}
+	return changes, nil
+}
+
 func checkFormat(r *codec.Reader) {
 	if v := r.Byte(); v != format {
 		r.Fail(fmt.Sprintf("the log's entry has version %d, and this program reads only %d", v, format))

@@ -31,16 +31,20 @@ type Server struct {
 	metrics *metrics
 	origin  time.Time // of elapsed time
 	wake    wait.Signal
+	dropped wait.Signal          // there may be a log to wind up
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
+	// followed is the newest catalog on which Run has acted.
+	followed atomic.Pointer[catalog.Catalog]
 }
 
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
+	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), dropped: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
+	s.followed.Store(&catalog.Catalog{})
 	s.metrics = newMetrics(node.Metrics, s.all)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
@@ -49,6 +53,7 @@ func New(node cluster.Node) *Server {
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
 	protocol.Answer(node.Net, protocol.KindStandings, maxCalls, s.standings)
 	protocol.Answer(node.Net, protocol.KindHandOver, maxCalls, s.handOver)
+	protocol.Answer(node.Net, protocol.KindWoundUp, maxCalls, s.woundUp)
 	node.State.Subscribe(func(context.Context) { s.wake.Raise() })
 	return s
 }
@@ -88,11 +93,13 @@ func (s *Server) handleRequest(req transport.Request) {
 func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for seen := uint64(0); ; {
+	workers.Go(func() { s.windUp(ctx) })
+	for {
 		c := s.State.Catalog()
-		if c.Version != seen {
-			seen = c.Version
+		if c.Version != s.followed.Load().Version {
 			s.follow(ctx, c, &workers)
+			s.followed.Store(c)
+			s.dropped.Raise()
 		}
 		s.update(c)
 		select {
@@ -106,11 +113,11 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // follow runs a replica of each shard that the catalog gives this node, and of
-// each that has a folder here. It discards those of dropped collections.
+// each that has a folder here. It stops those of dropped collections.
 func (s *Server) follow(ctx context.Context, c *catalog.Catalog, workers *sync.WaitGroup) {
 	for _, id := range slices.AppendSeq(s.folders(), maps.Keys(s.all())) {
 		if c.Dropped(id.Collection) {
-			s.discard(id)
+			s.stop(id)
 		} else {
 			s.start(ctx, c, id, workers)
 		}
@@ -135,14 +142,18 @@ func (s *Server) start(ctx context.Context, c *catalog.Catalog, id catalog.Shard
 	s.runners.Store(&runners)
 }
 
-// discard stops a replica and removes its folder.
-func (s *Server) discard(id catalog.ShardID) {
+func (s *Server) stop(id catalog.ShardID) {
 	if r := s.all()[id]; r != nil {
 		r.stop()
 		runners := maps.Clone(s.all())
 		delete(runners, id)
 		s.runners.Store(&runners)
 	}
+}
+
+// discard stops a replica and removes its folder.
+func (s *Server) discard(id catalog.ShardID) {
+	s.stop(id)
 	if err := os.RemoveAll(s.folder(id)); err != nil {
 		s.Log.Warn("cannot remove a shard's log", "error", err)
 	}
@@ -212,4 +223,4 @@ func (s *Server) LeaderOf() []string {
 }
 
 // Replicas returns how many shards have a replica on this node, wanted or not.
-func (s *Server) Replicas() int { return len(s.all()) }
+func (s *Server) Replicas() int { return len(s.all()) + len(s.leftovers()) }

@@ -4,7 +4,7 @@
 // outlive a drop.
 //
 // Invariant: a delete is in the record before any view that has it is published,
-// and stays for Retention.
+// or before its dropped log is removed, and stays for Retention.
 package takedown
 
 import (
@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -33,7 +34,7 @@ const (
 
 	version = 1
 	root    = "takedowns/"
-	// nameFormat is the times of a file's last and first entries, and its shard.
+	// nameFormat is the times of a file's last and first entries, and a hash of it.
 	nameFormat = "%020d-%d-%d"
 	// readsAtOnce hides the store's latency, since there is a small file for each seal.
 	readsAtOnce = 32
@@ -88,12 +89,13 @@ func Unmarshal(data []byte) ([]Entry, error) {
 
 // Record stores one shard's deletes over some interval, which are oldest first. It
 // may be repeated, and intervals may overlap.
-func Record(ctx context.Context, store blob.Store, collection string, shard int, entries []Entry) error {
+func Record(ctx context.Context, store blob.Store, collection string, entries []Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	name := fmt.Sprintf(nameFormat, uint64(entries[len(entries)-1].Time), uint64(entries[0].Time), shard)
-	if err := store.Put(ctx, root+collection+"/"+name, Marshal(entries)); !errors.Is(err, blob.ErrExists) {
+	data := Marshal(entries)
+	name := fmt.Sprintf(nameFormat, uint64(entries[len(entries)-1].Time), uint64(entries[0].Time), xxhash.Sum64(data)>>1)
+	if err := store.Put(ctx, root+collection+"/"+name, data); !errors.Is(err, blob.ErrExists) {
 		return err
 	}
 	return nil
@@ -102,7 +104,7 @@ func Record(ctx context.Context, store blob.Store, collection string, shard int,
 // lastIn returns the time of a file's last entry, or hlc.Max if it is not one of ours.
 func lastIn(file string) hlc.Timestamp {
 	var last uint64
-	if _, err := fmt.Sscanf(path.Base(file), nameFormat, &last, new(uint64), new(int)); err != nil {
+	if _, err := fmt.Sscanf(path.Base(file), nameFormat, &last, new(uint64), new(int64)); err != nil {
 		return hlc.Max
 	}
 	return hlc.Timestamp(last)

@@ -18,7 +18,7 @@ func TestTheRecordIsExactAndBounded(t *testing.T) {
 	}
 	old, recent := []Entry{ago(1, 2*Retention)}, []Entry{ago(2, Retention), ago(3, time.Minute)}
 	for _, entries := range [][]Entry{old, recent, recent} {
-		if err := Record(t.Context(), store, "c", 0, entries); err != nil {
+		if err := Record(t.Context(), store, "c", entries); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestBackupsUnderChurnAndTheTakedownsSince(t *testing.T) {
 	restore(s, "replayed", filled.without(first, math.MaxUint64, changes), "")
 	restore(s, "exact", filled.at(first, changes), "you asked", "--replay-until="+hlc.Timestamp(first).Time().Format(time.RFC3339Nano))
 	s.check(s.client.Drop(t.Context(), "listings"))
-	restore(s, "listings", filled.without(first, math.MaxUint64, changes), "before the collection was dropped")
+	restore(s, "listings", filled.without(first, math.MaxUint64, changes), "")
 
 	// With the cluster lost, only the second backup knows of any takedowns.
 	s.Stop()
@@ -89,6 +90,62 @@ func TestBackupsUnderChurnAndTheTakedownsSince(t *testing.T) {
 	s.refuses("damaged", "restore", "listings", place, "--backup", name, "--as", "other")
 	s.check(os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(`{"Version": 2}`), 0o644))
 	s.refuses("has version 2", "restore", "listings", place, "--as", "other")
+}
+
+func TestARestoreKnowsOfEveryDeleteBeforeADrop(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Options{Stream: 3, Query: 1, Index: 1, Env: []string{"TIDEWATER_SEAL=100000,1h"}})
+	c, place, streams := s.create("listings"), t.TempDir(), s.WithRole("stream")
+	want := s.fill(c, 3000)
+	s.run("backup", "listings", place)
+	restore := func() {
+		t.Helper()
+		if out := s.run("restore", "listings", place); strings.Contains(out, "WARNING") {
+			t.Fatal("it should be certain")
+		}
+	}
+
+	// The deletes run into the drop, and a replica never hears of it.
+	var dropping sync.WaitGroup
+	var key int64
+	for ; key < 2000; key++ {
+		if _, err := c.Delete(t.Context(), key); err != nil && key <= 20 {
+			t.Fatal(err)
+		} else if err != nil {
+			break
+		}
+		if delete(want, key); key == 20 {
+			streams[0].Kill()
+			dropping.Go(func() {
+				if err := s.client.Drop(t.Context(), "listings"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	dropping.Wait()
+	restore()
+	c, err := client.Open[int64](t.Context(), s.client, "listings")
+	s.check(err)
+	_, err = c.Delete(t.Context(), key, 2999) // the first was left in doubt
+	s.check(err)
+	delete(want, key)
+	delete(want, 2999)
+	s.expect("listings", want)
+
+	// The restored collection's deletes are on disks that are all down when it is dropped.
+	streams[1].Kill()
+	streams[2].Kill()
+	s.check(s.client.Drop(t.Context(), "listings"))
+	if out := s.run("restore", "listings", place, "--dry-run"); !strings.Contains(out, "stream nodes are down") {
+		t.Fatal("it should warn")
+	}
+	for _, n := range streams {
+		s.check(s.Launch(n))
+	}
+	s.check(s.AwaitReady(t.Context(), streams...))
+	restore()
+	s.expect("listings", want)
 }
 
 func TestExportAndImport(t *testing.T) {

@@ -34,7 +34,7 @@ func start(t *testing.T, o local.Options) *site {
 	t.Helper()
 	s := &site{t: t}
 	o.Security, o.Meta, o.Gateways = t.TempDir(), 1, 1
-	o.Env = append(o.Env, "TIDEWATER_SEAL=500,200ms")
+	o.Env = append([]string{"TIDEWATER_SEAL=500,200ms"}, o.Env...)
 	s.check(access.Create(o.Security, nil))
 	s.Cluster = localtest.Start(t, o)
 	var err error
