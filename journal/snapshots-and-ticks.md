@@ -81,7 +81,7 @@ for calls on their way. Deletes wait for no other shard.
 **Late retries by stock clients** are judged against the *earlier* of a delete's timestamp and its own send
 time, with a margin of 250 ms, for 30 s. A client whose clock is slow can therefore always put back what it
 has just deleted. What is left: pymilvus renews its send time on each attempt, so its retries are not
-recognised; nor is a retry of an insert sent within 250 ms of the delete; and a client more than 250 ms slow
+recognised unless the call [opts in](api.md#what-stock-clients-forced); nor is a retry of an insert sent within 250 ms of the delete; and a client more than 250 ms slow
 is refused for a while after *another* client's delete of the same key.
 
 **After `force-recover`**, a gateway's mirror may still show writes that the survivor lost, until a view

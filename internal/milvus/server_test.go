@@ -77,7 +77,13 @@ func TestRetryMetadata(t *testing.T) {
 	if err := insert("tidewater-retry-id", id, "tidewater-retry-expiry", "6"); err != nil || g.mutation.Retry != (snapshot.Retry{ID: [16]byte{255}, Expiry: 6 << 18}) {
 		t.Errorf("got %+v, %v", g.mutation.Retry, err)
 	}
-	if insert("tidewater-retry-id", id) == nil || insert("tidewater-retry-id", id+"00", "tidewater-retry-expiry", "6") == nil {
+	if err := insert("client-request-id", "tidewater-retry:"+id+":7"); err != nil || g.mutation.Retry != (snapshot.Retry{ID: [16]byte{255}, Expiry: 7 << 18}) {
+		t.Errorf("got %+v, %v", g.mutation.Retry, err)
+	}
+	if err := insert("client-request-id", id); err != nil || g.mutation.Retry != (snapshot.Retry{}) {
+		t.Errorf("an ID for tracing, which calls may share, gave %+v, %v", g.mutation.Retry, err)
+	}
+	if insert("client-request-id", "tidewater-retry:") == nil || insert("tidewater-retry-id", id) == nil || insert("tidewater-retry-id", id+"00", "tidewater-retry-expiry", "6") == nil {
 		t.Error("a retry ID that cannot be honoured was accepted")
 	}
 }

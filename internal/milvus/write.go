@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -92,18 +93,21 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 
 // retryOf reads what a client says about a write that it may have sent before.
 func retryOf(ctx context.Context) (retry snapshot.Retry, err error) {
-	id := header(ctx, "tidewater-retry-id")
-	if id == "" {
+	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
+	// This is the only metadata that pymilvus lets a call set.
+	if both, ok := strings.CutPrefix(header(ctx, "client-request-id"), "tidewater-retry:"); ok {
+		id, expiry, _ = strings.Cut(both, ":")
+	} else if id == "" {
 		retry.Sent = millis(header(ctx, "client-request-unixmsec"))
 		return retry, nil
 	}
-	retry.Expiry = millis(header(ctx, "tidewater-retry-expiry"))
+	retry.Expiry = millis(expiry)
 	if len(id) == hex.EncodedLen(len(retry.ID)) && retry.Expiry != 0 {
 		if _, err := hex.Decode(retry.ID[:], []byte(id)); err == nil {
 			return retry, nil
 		}
 	}
-	return retry, invalid("tidewater-retry-id must be 32 hex digits, with tidewater-retry-expiry in Unix milliseconds")
+	return retry, invalid("a retry ID must be 32 hex digits, and have an expiry in Unix milliseconds")
 }
 
 // millis reads a time in Unix milliseconds, or returns 0.

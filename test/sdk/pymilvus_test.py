@@ -4,8 +4,11 @@ import logging
 import os
 import time
 import unittest
+import uuid
 import warnings
+from unittest import mock
 
+import grpc
 import numpy as np
 from pymilvus import (AnnSearchRequest, Collection, DataType, MilvusClient, MilvusException, RRFRanker,
                       connections, utility)
@@ -19,6 +22,18 @@ EXACT = {"search_params": {"params": {"exact": True}}, **STRONG}
 
 def ids(rows, key="id"):
     return [row[key] for row in rows]
+
+
+def once():
+    return {"client_request_id": f"tidewater-retry:{uuid.uuid4().hex}:{int(time.time() * 1000) + 60_000}"}
+
+
+class BrokenConnection(grpc.RpcError):
+    def code(self):
+        return grpc.StatusCode.ABORTED  # retried as UNAVAILABLE is, but on the same channel
+
+    def details(self):
+        return "the reply was lost"
 
 
 class Pymilvus(unittest.TestCase):
@@ -139,6 +154,23 @@ class Pymilvus(unittest.TestCase):
             time.sleep(0.05)
         self.assertEqual(self.count(), 78)
         self.assertEqual(ids(other.query(self.name, "id < 50", limit=3, offset=1)), [1, 6, 7])
+
+    def test_a_retry_with_an_id_does_not_undo_a_delete(self):
+        self.fill(1)
+        stub = client._get_connection()._stub
+        insert = stub.Insert
+
+        def lose_the_first_reply(*args, **kwargs):
+            reply = insert(*args, **kwargs)
+            if attempts.call_count > 1:
+                return reply
+            other.delete(self.name, ids=[7])
+            raise BrokenConnection()
+
+        for options, survivors in (once(), 0), ({}, 1):
+            with mock.patch.object(stub, "Insert", side_effect=lose_the_first_reply) as attempts:
+                client.insert(self.name, {"id": 7, "vector": [1.0] * 8}, **options)
+            self.assertEqual((attempts.call_count, self.count("id == 7")), (2, survivors))
 
     def test_more_rows_than_one_page(self):
         self.fill(40000, dim=2)
