@@ -72,11 +72,11 @@ func (s *Server) holdings(ctx context.Context, _ struct{}, out reply) error {
 	var h Holdings
 	for _, c := range s.State.Catalog().Collections {
 		// Until the newest view has all its copies, gateways may fall back on the oldest.
-		newest, err := view.Latest(ctx, s.Store, c.ID)
+		newest, err := s.State.Views(c.ID).Latest(ctx)
 		if err != nil {
 			return err
 		}
-		oldest, err := view.Get(ctx, s.Store, c.ID, newest.Oldest)
+		oldest, err := s.State.Views(c.ID).Get(ctx, newest.Oldest)
 		if err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func (l *Ledger) tombstone(n uint64) string {
 func (l *Ledger) Latest(ctx context.Context) (n uint64, data []byte, err error) {
 	for {
 		known, data := l.known()
-		n, err := l.findEnd(ctx, known)
+		n, err := l.End(ctx, known)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -90,9 +90,9 @@ func (l *Ledger) Latest(ctx context.Context) (n uint64, data []byte, err error) 
 	}
 }
 
-// findEnd returns the last taken number, given that all through low are. It
+// End returns the last taken number, given that all through low are. It
 // gallops, and stops only on finding the very next number free.
-func (l *Ledger) findEnd(ctx context.Context, low uint64) (uint64, error) {
+func (l *Ledger) End(ctx context.Context, low uint64) (uint64, error) {
 	for start, step := low, uint64(1); step > 0; {
 		switch taken, err := l.taken(ctx, low+step); {
 		case err != nil:
@@ -149,6 +149,15 @@ func (l *Ledger) Get(ctx context.Context, n uint64) ([]byte, error) {
 	}
 	l.learn(n, data)
 	return data, nil
+}
+
+// ReadAt fills p from part of record n. The record's checksum covers only the whole,
+// so the caller must have its own.
+func (l *Ledger) ReadAt(ctx context.Context, n uint64, p []byte, offset int64) error {
+	if err := l.store.ReadAt(ctx, l.record(n), p, recordHeader+offset); err != nil {
+		return err
+	}
+	return l.checkUnpruned(ctx, n)
 }
 
 // Publish makes data record n, which must follow a published record or be 1.

@@ -93,7 +93,7 @@ func (d *deck) deal(v *view.View, have view.Number, owner transport.Addr) protoc
 		old = d.views[i]
 	}
 	if d.patches[old.Number] == nil {
-		d.patches[old.Number] = view.Diff(old, v)
+		d.patches[old.Number] = view.NewPatch(old, v)
 	}
 	share := protocol.Share{View: *v, Since: old.Number, Patch: d.patches[old.Number]}
 	share.View.Regions, share.View.Deltas = d.shares[owner], nil

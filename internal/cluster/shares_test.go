@@ -62,7 +62,7 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 			<-k.replaced
 		}
 	}
-	must(server.read(ctx, map[catalog.ID]*view.Ledger{}, nil, true))
+	must(server.read(ctx, nil, true))
 	running.Go(func() { _ = asker.Run(ctx) })
 	// Without the other's name, a region that moved here would miss its new rows.
 	if share := await(asker, 1); !reflect.DeepEqual(share.Regions, []view.Region{{ID: 1, File: first.Regions[0].File}, first.Regions[1]}) {

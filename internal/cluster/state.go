@@ -47,6 +47,8 @@ type State struct {
 	lastRead atomic.Pointer[time.Time] // when all of the store's news was last read
 	asker    *asker                    // or nil
 
+	ledgers sync.Map // of *view.Ledger, by catalog.ID
+
 	mu          sync.Mutex // serialises changes to known, and the subscribers' calls
 	subscribers []func(context.Context)
 }
@@ -71,6 +73,12 @@ func (s *State) Catalog() *catalog.Catalog { return s.known.Load().catalog }
 
 // View returns the newest view seen of a collection, or nil before the first.
 func (s *State) View(id catalog.ID) *view.View { return s.known.Load().views[id] }
+
+// Views returns the node's one ledger of a collection, which rarely has to read a whole view.
+func (s *State) Views(id catalog.ID) *view.Ledger {
+	ledger, _ := s.ledgers.LoadOrStore(id, view.NewLedger(s.store, id))
+	return ledger.(*view.Ledger)
+}
 
 // Subscribe has f called after each change, one call at a time, and once when Run
 // begins. It must be quick, and must not call Refresh, Update or Published.
@@ -144,12 +152,11 @@ func (s *State) Run(ctx context.Context) error {
 	s.mu.Unlock()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
-	ledgers := map[catalog.ID]*view.Ledger{}
 	for everything, failing := true, false; ; {
 		heard, more := s.notices.Notices()
 		var err error
 		if !s.readShares(ctx, heard) {
-			err = s.read(ctx, ledgers, heard, everything)
+			err = s.read(ctx, heard, everything)
 		}
 		if err != nil && !failing && ctx.Err() == nil {
 			s.log.Warn("cannot follow the object store", "error", err)
@@ -169,22 +176,23 @@ func (s *State) Run(ctx context.Context) error {
 }
 
 // read fetches everything, or only what the notices say is new.
-func (s *State) read(ctx context.Context, ledgers map[catalog.ID]*view.Ledger, heard map[string]uint64, everything bool) (err error) {
+func (s *State) read(ctx context.Context, heard map[string]uint64, everything bool) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	if everything || heard[catalogTopic] > s.Catalog().Version {
 		err = s.Refresh(ctx)
 	}
 	current := s.Catalog()
-	maps.DeleteFunc(ledgers, func(id catalog.ID, _ *view.Ledger) bool { return current.Dropped(id) })
+	for id := range s.ledgers.Range {
+		if current.Dropped(id.(catalog.ID)) {
+			s.ledgers.Delete(id)
+		}
+	}
 	for _, c := range current.Collections {
 		if have := s.View(c.ID); !everything && have != nil && heard[viewTopic(c.ID)] <= uint64(have.Number) {
 			continue
 		}
-		if ledgers[c.ID] == nil {
-			ledgers[c.ID] = view.NewLedger(s.store, c.ID)
-		}
-		v, readErr := ledgers[c.ID].Latest(ctx)
+		v, readErr := s.Views(c.ID).Latest(ctx)
 		if readErr == nil {
 			s.learnView(ctx, v)
 		}

@@ -87,6 +87,7 @@ func (d *driver) drive(p *planner.Planner) {
 			if call.Kind == protocol.KindPrepare {
 				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: d.couriers.of(call.To)}
 			}
+			call.Request = protocol.Abridge(call.Request, p.View())
 			calls.start(call)
 		}
 		for _, id := range actions.Cancel {

@@ -49,7 +49,7 @@ func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
 	if _, err := g.collection(ctx, id); err != nil {
 		return nil, err
 	}
-	return view.Latest(ctx, g.Store, id)
+	return g.State.Views(id).Latest(ctx)
 }
 
 // Backlog returns how many rows were written or deleted above the frontier.

@@ -96,12 +96,13 @@ func (s *Server) Run(ctx context.Context) error {
 // Ready is always true: there is nothing to catch up on.
 func (s *Server) Ready() bool { return true }
 
-// handler times a kind of job, and marks the files of one that offers them to its readers.
-func handler[Job, Result any, Pointer interface {
-	*Job
-	Common() *protocol.Job
-}](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
-	return func(ctx context.Context, job Job) (result Result, err error) {
+// handler completes and times a kind of job, and marks the files of one that offers them to its readers.
+func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, protocol.Abridged[Job, Pointer]) (Result, error) {
+	return func(ctx context.Context, abridged protocol.Abridged[Job, Pointer]) (result Result, err error) {
+		job, err := abridged.Complete(ctx, s.node.State.Views(abridged.Collection))
+		if err != nil {
+			return result, err
+		}
 		start, outcome := time.Now(), "done"
 		if common := Pointer(&job).Common(); common.Offer {
 			common.Prefix += s.mark

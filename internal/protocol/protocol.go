@@ -50,11 +50,11 @@ const (
 	// It fails unless the stream node at that address answers the gateway.
 	KindReach transport.Kind = 36
 
-	// KindSealJob is a call from the coordinator to an index node: SealJob, Sealed.
+	// KindSealJob is a call from the coordinator to an index node: an Abridged SealJob, Sealed.
 	KindSealJob transport.Kind = 40
-	// KindCompactJob is a call from the coordinator to an index node: CompactJob, Compacted.
+	// KindCompactJob is a call from the coordinator to an index node: an Abridged CompactJob, Compacted.
 	KindCompactJob transport.Kind = 41
-	// KindMergeJob is a call from the coordinator to an index node: MergeJob, view.Delta.
+	// KindMergeJob is a call from the coordinator to an index node: an Abridged MergeJob, view.Delta.
 	KindMergeJob transport.Kind = 42
 	// KindRange is a call from any node to an index node: AskRange, and bare bytes.
 	KindRange transport.Kind = 47

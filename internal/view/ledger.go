@@ -1,32 +1,36 @@
 package view
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 )
 
-// formatVersion is the layout of a stored view.
-const formatVersion = 1
-
-type record struct {
-	Version int
-	View    *View
-}
+const (
+	// maxSteps is how far behind a reader may be and still catch up view by view.
+	// Each step is a few reads in turn, so beyond this the whole view is quicker.
+	maxSteps = 8
+	// remembered views cover a job that names one just as the next few are published.
+	remembered = 3
+)
 
 // Ledger is one collection's published views. It is safe for concurrent use.
-// One that is kept remembers where the end was, which makes Latest cheaper.
+// One that is kept remembers the last few that it read, and then reads only what has changed.
 type Ledger struct {
 	collection catalog.ID
 	records    *blob.Ledger
+
+	mu     sync.Mutex // guards recent
+	recent []*View    // newest first
 }
 
 // NewLedger returns the views of a collection.
 func NewLedger(store blob.Store, collection catalog.ID) *Ledger {
-	return &Ledger{collection, blob.NewLedger(store, collection.Folder()+"views/")}
+	return &Ledger{collection: collection, records: blob.NewLedger(store, collection.Folder()+"views/")}
 }
 
 // Latest returns a collection's newest view, for a caller that keeps no Ledger.
@@ -41,23 +45,74 @@ func Get(ctx context.Context, store blob.Store, collection catalog.ID, n Number)
 
 // Latest returns the newest view, which is view 0 if none has been published.
 func (l *Ledger) Latest(ctx context.Context) (*View, error) {
+	if known := l.newestUpTo(^Number(0)); known != nil {
+		n, err := l.records.End(ctx, uint64(known.Number))
+		if err != nil {
+			return nil, err
+		}
+		if v := l.walk(ctx, Number(n)); v != nil {
+			return v, nil
+		}
+	}
 	n, data, err := l.records.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return l.decode(Number(n), data)
+	return l.remember(l.decode(Number(n), data))
 }
 
-// Get returns view n, or blob.ErrNotFound if it is unpublished or pruned.
+// Get returns view n, or blob.ErrNotFound if it is unpublished, or pruned and forgotten.
 func (l *Ledger) Get(ctx context.Context, n Number) (*View, error) {
 	if n == 0 {
 		return l.decode(0, nil)
+	}
+	if v := l.walk(ctx, n); v != nil {
+		return v, nil
 	}
 	data, err := l.records.Get(ctx, uint64(n))
 	if err != nil {
 		return nil, err
 	}
-	return l.decode(n, data)
+	return l.remember(l.decode(n, data))
+}
+
+// walk reaches view n from a remembered one. If anything is amiss it returns nil,
+// and reading the whole record will mend or explain it.
+func (l *Ledger) walk(ctx context.Context, n Number) *View {
+	v := l.newestUpTo(n)
+	if v == nil || n-v.Number > maxSteps {
+		return nil
+	}
+	for steps := n - v.Number; steps > 0 && v != nil; steps-- {
+		v, _ = l.remember(l.readStep(ctx, v))
+	}
+	return v
+}
+
+func (l *Ledger) newestUpTo(n Number) *View {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, v := range l.recent {
+		if v.Number <= n {
+			return v
+		}
+	}
+	return nil
+}
+
+// remember passes on the result of a read.
+func (l *Ledger) remember(v *View, err error) (*View, error) {
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i, known := slices.BinarySearchFunc(l.recent, v.Number, func(v *View, n Number) int { return cmp.Compare(n, v.Number) })
+	if !known {
+		l.recent = slices.Insert(l.recent, i, v)
+		l.recent = slices.Delete(l.recent, min(remembered, len(l.recent)), len(l.recent))
+	}
+	return v, nil
 }
 
 // Publish makes next the newest view, if prev, a published view, still is.
@@ -67,33 +122,10 @@ func (l *Ledger) Publish(ctx context.Context, prev, next *View) error {
 	if err := next.Follows(prev); err != nil {
 		return err
 	}
-	data, err := json.Marshal(record{formatVersion, next})
-	if err != nil {
-		return err
-	}
-	return l.records.Publish(ctx, uint64(next.Number), data)
+	return l.records.Publish(ctx, uint64(next.Number), encodeRecord(prev, next))
 }
 
 // Prune lets go of the views before keep.
 func (l *Ledger) Prune(ctx context.Context, keep Number) error {
 	return l.records.Prune(ctx, uint64(keep))
-}
-
-func (l *Ledger) decode(n Number, data []byte) (*View, error) {
-	if n == 0 {
-		return &View{Collection: l.collection}, nil
-	}
-	var r record
-	switch err := json.Unmarshal(data, &r); {
-	case err != nil:
-		return nil, fmt.Errorf("%w: view %d of collection %d: %w", ErrInvalid, n, l.collection, err)
-	case r.Version != formatVersion:
-		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only %d", n, l.collection, r.Version, formatVersion)
-	case r.View == nil || r.View.Number != n || r.View.Collection != l.collection:
-		return nil, fmt.Errorf("%w: the record is not view %d of collection %d", ErrInvalid, n, l.collection)
-	}
-	if err := r.View.Validate(); err != nil {
-		return nil, err
-	}
-	return r.View, nil
 }

@@ -38,7 +38,8 @@ type Name struct {
 	File string
 }
 
-// Patch is how one view's lists of regions and deltas differ from an earlier view's.
+// Patch is how one view's lists of regions and deltas differ from an earlier view's. It
+// is for query nodes, which lack the details of others' regions that a Diff starts from.
 type Patch struct {
 	Names  Edit[Name]
 	Deltas Edit[Delta]
@@ -50,8 +51,8 @@ type Edit[T comparable] struct {
 	Add  []T
 }
 
-// Diff returns the patch from old to v.
-func Diff(old, v *View) *Patch {
+// NewPatch returns the patch from old to v.
+func NewPatch(old, v *View) *Patch {
 	return &Patch{edit(old.names(), v.names()), edit(old.Deltas, v.Deltas)}
 }
 

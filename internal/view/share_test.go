@@ -34,7 +34,7 @@ func TestANodeIsSentLittleOfALargeViewAndLacksNothing(t *testing.T) {
 	grow(8000, 1800)
 	old, have := &View{}, &View{}
 	for round := range 10 {
-		share, patch := *v, Diff(old, v)
+		share, patch := *v, NewPatch(old, v)
 		share.Regions, share.Deltas = Shares(v.Regions)[node(7)], nil
 		have = patch.Apply(have, share)
 		if !slices.Equal(have.names(), v.names()) || !slices.Equal(have.Deltas, v.Deltas) || !reflect.DeepEqual(Shares(have.Regions)[node(7)], share.Regions) {

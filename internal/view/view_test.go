@@ -1,7 +1,6 @@
 package view
 
 import (
-	"encoding/json"
 	"errors"
 	"reflect"
 	"slices"
@@ -78,9 +77,9 @@ func TestCondemnsOrphansButNotRunningJobs(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	_, _, v := history()
-	data, _ := json.Marshal(record{formatVersion, v})
-	f.Add(data)
+	_, first, second := history()
+	f.Add(encodeRecord(first, second))
+	f.Add(asJSON(second))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if v, err := NewLedger(nil, 7).decode(2, data); err == nil && v.Validate() != nil {
 			t.Fatal("decoded an invalid view")

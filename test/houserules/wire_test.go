@@ -19,11 +19,12 @@ var messages = []any{
 	protocol.AskKeys{}, protocol.Keys{}, protocol.Locate{}, protocol.Located{}, protocol.AskNews{}, protocol.News{},
 	protocol.AskBacklog{}, protocol.Backlog{}, protocol.Seal{}, protocol.Prepare{}, protocol.Prepared{},
 	protocol.SealJob{}, protocol.Sealed{}, protocol.CompactJob{}, protocol.Compacted{}, protocol.MergeJob{},
+	protocol.Abridged[protocol.MergeJob, *protocol.MergeJob]{},
 	protocol.Upkeep{}, protocol.UpkeepState{}, protocol.Standing{}, protocol.HandOver{},
 }
 
 // shapes has a digest of the messages' fields at each version of the protocol.
-var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27}
+var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27, 5: 0x5a909690}
 
 // A node ignores a JSON field that it does not know, and misreads a binary one. Either
 // can lose rows, so nodes whose messages differ must refuse each other.
