@@ -17,6 +17,10 @@ const (
 	KindFeed transport.Kind = 12
 	// KindForce is a call from an operator to a stream node: Force, Forced.
 	KindForce transport.Kind = 13
+	// KindAskVouch is a message from a gateway to a stream node: AskVouch.
+	KindAskVouch transport.Kind = 14
+	// KindVouch is a message from a stream node to a gateway: Vouch.
+	KindVouch transport.Kind = 15
 
 	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
 	KindReadSealed transport.Kind = 21

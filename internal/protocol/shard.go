@@ -121,7 +121,8 @@ type Grant struct {
 	// Newest is at or after every write acknowledged before the probe was sent.
 	Newest hlc.Timestamp
 	// Leased promises that no delete after Newest is acknowledged before the
-	// gateway has applied it, or Lease has passed since Probe.
+	// gateway has applied it, or Lease has passed since Probe, or Notice has passed
+	// since the log revoked the lease.
 	Leased bool
 }
 

@@ -56,6 +56,10 @@ func FuzzReply(f *testing.F) {
 	})
 }
 
+func FuzzVouch(f *testing.F) {
+	fuzzMessage(f, &Vouch{AskVouch{Holder: 1, Asked: 2, Since: 3}, Electorate{4, 5, 6}})
+}
+
 func FuzzFeed(f *testing.F) {
 	fuzzMessage(f, &Feed{
 		After: 1, Through: 4, Floor: 1, Urgent: true, Changes: []*growing.Change{{Time: 2}, {Time: 3, Write: sampleWrite}},

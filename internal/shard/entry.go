@@ -9,8 +9,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
-// format begins every entry and snapshot, since both outlive the program.
-const format = 1
+const (
+	// format begins every entry and snapshot, since both outlive the program.
+	format = 1
+	// revokingFormat begins instead an entry that revokes leases. It lists them before
+	// its writes, so that they can be read without those.
+	revokingFormat = 2
+)
 
 // entry is what a leader puts in the log in one round. With nothing but a time,
 // it is a tick.
@@ -18,6 +23,7 @@ type entry struct {
 	time         hlc.Timestamp // after the last entry's, and at or after every write's
 	writes       []write
 	joined, left []protocol.Holder
+	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
 }
 
 // write is a change, with what later attempts are checked against.
@@ -42,7 +48,12 @@ func (e *entry) follows(t hlc.Timestamp) bool {
 
 // Encode implements codec.Encoder.
 func (e *entry) Encode(w *codec.Writer) {
-	w.Byte(format)
+	if len(e.revoked) == 0 {
+		w.Byte(format)
+	} else {
+		w.Byte(revokingFormat)
+		encodeHolders(w, e.revoked)
+	}
 	w.Uint64(uint64(e.time))
 	w.Count(len(e.writes))
 	for i := range e.writes {
@@ -58,8 +69,7 @@ func (e *entry) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (e *entry) Decode(r *codec.Reader) {
-	checkFormat(r)
-	e.time = hlc.Timestamp(r.Uint64())
+	e.decodeHead(r)
 	e.writes = make([]write, r.Count(37))
 	for i := range e.writes {
 		x := &e.writes[i]
@@ -83,10 +93,20 @@ func Changes(data []byte) ([]*growing.Change, error) {
 	return changes, nil
 }
 
-func checkFormat(r *codec.Reader) {
-	if v := r.Byte(); v != format {
-		r.Fail(fmt.Sprintf("the log's entry has version %d, and this program reads only %d", v, format))
+// decodeHead reads the entry's revocations and its time.
+func (e *entry) decodeHead(r *codec.Reader) {
+	if decodeFormat(r, revokingFormat) == revokingFormat {
+		e.revoked = decodeHolders(r)
 	}
+	e.time = hlc.Timestamp(r.Uint64())
+}
+
+func decodeFormat(r *codec.Reader, newest byte) byte {
+	v := r.Byte()
+	if v < format || v > newest {
+		r.Fail(fmt.Sprintf("the log's entry has version %d, and this program reads only up to %d", v, newest))
+	}
+	return v
 }
 
 func encodeHolders(w *codec.Writer, holders []protocol.Holder) {

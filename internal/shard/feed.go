@@ -26,6 +26,7 @@ type feed struct {
 	flying     []piece // sent and not acknowledged
 	flyingSize int
 	progressed time.Duration // when have last rose, or flying stopped being empty
+	started    time.Duration // when it began, or was last rewound
 }
 
 // piece describes one message of a feed.
@@ -44,7 +45,7 @@ func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
 	}
 	f.flying = slices.Delete(f.flying, 0, n)
 	if len(f.flying) > 0 && now.Elapsed > f.progressed+rewindAfter {
-		*f = feed{have: f.have, sent: f.have}
+		*f = feed{have: f.have, sent: f.have, started: now.Elapsed}
 	}
 }
 

@@ -36,6 +36,7 @@ type leader struct {
 	tickTo  hlc.Timestamp
 	ahead   time.Duration // since when the clock has been far ahead; 0 if it is not
 	reached time.Duration // when some gateway last showed that it hears this leader
+	late    hlc.Timestamp // a gateway that lacks the delete at this time is to lose its lease
 
 	// ids and deleted index the memory, and the entries proposed besides.
 	ids     map[[16]byte]hlc.Timestamp   // to the write's time
@@ -56,6 +57,7 @@ type proposal struct {
 	index   uint64
 	waiters []waiter
 	joined  []*gateway
+	revoked []*gateway
 	probes  []probe
 }
 
@@ -86,7 +88,9 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 		l.noteDeletes(d.keys, d.sent)
 	}
 	for _, id := range r.holders {
-		l.gateways = append(l.gateways, &gateway{id: id, standing: registered, heard: now.Elapsed, leased: now.Elapsed + leaseWait})
+		l.gateways = append(l.gateways, &gateway{
+			id: id, standing: registered, revocable: true, heard: now.Elapsed, leased: now.Elapsed + leaseWait,
+		})
 	}
 	return l
 }
@@ -116,7 +120,7 @@ func (l *leader) tick(now Now) {
 
 func (l *leader) needsEntry() bool {
 	return len(l.queue) > 0 || l.tickTo > l.stamped ||
-		slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.standing == stranger || g.standing == gone })
+		slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.standing == stranger || g.standing == gone || l.blames(g) })
 }
 
 func (l *leader) hasWork() bool {
@@ -127,7 +131,7 @@ func (l *leader) hasWork() bool {
 // proposed after a probe arrived proves the lead just as a ReadIndex does, so
 // under load barriers cost the replicas no messages.
 func (l *leader) round(now Now) {
-	if !l.hasWork() || !l.pacer.Take(now.Elapsed, len(l.queue)) {
+	if l.findLate(now); !l.hasWork() || !l.pacer.Take(now.Elapsed, len(l.queue)) {
 		return
 	}
 	probes := l.takeProbes()
@@ -148,11 +152,13 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	e, p := entry{time: l.stamped}, proposal{}
 	l.admit(now, &e, &p)
 	for _, g := range l.gateways {
-		switch g.standing {
-		case stranger:
+		switch {
+		case g.standing == stranger:
 			e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)
-		case gone:
+		case g.standing == gone:
 			e.left = append(e.left, g.id)
+		case l.blames(g):
+			e.revoked, p.revoked = append(e.revoked, g.id), append(p.revoked, g)
 		}
 	}
 	// A mere tick goes no further than was asked. If it followed the wall clock,
@@ -171,6 +177,9 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	}
 	for _, g := range p.joined {
 		g.standing = joining
+	}
+	for _, g := range p.revoked {
+		g.revocable = false
 	}
 	l.gateways = slices.DeleteFunc(l.gateways, func(g *gateway) bool { return g.standing == gone })
 	return len(data), true
@@ -206,12 +215,15 @@ func (l *leader) committed(now Now, index uint64) {
 		}
 	}
 	if len(held) > 0 {
-		l.takedowns = append(l.takedowns, takedown{l.newest, now.Elapsed, held})
+		l.takedowns = append(l.takedowns, takedown{time: l.newest, applied: now.Elapsed, waiters: held})
 	}
 	for _, g := range p.joined {
 		if g.standing == joining {
 			g.standing = registered
 		}
+	}
+	for _, g := range p.revoked {
+		l.giveNotice(now, g)
 	}
 	l.grant(p.probes)
 }

@@ -35,6 +35,8 @@ type gateway struct {
 	standing standing
 	heard    time.Duration
 	leased   time.Duration // when its lease has certainly ended
+	// revocable says that it has been offered a lease since one was last revoked.
+	revocable bool
 	// owed is how far it must have applied the feed for its lease to be renewed.
 	// One that asks but does not listen would otherwise delay every delete.
 	owed hlc.Timestamp
@@ -56,6 +58,7 @@ type probe struct {
 type takedown struct {
 	time    hlc.Timestamp
 	applied time.Duration
+	overdue hlc.Timestamp // the newest entry when it had waited overdueAfter, or 0
 	waiters []waiter
 }
 
@@ -71,6 +74,9 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 		i, l.gateways = len(l.gateways), append(l.gateways, &gateway{id: req.Holder, owed: l.newest})
 	}
 	g := l.gateways[i]
+	if g.addr == "" {
+		g.started = now.Elapsed
+	}
 	g.addr, g.heard = from, now.Elapsed
 	l.noteReach(now, g, req.Have)
 	g.acknowledge(now, req.Have)
@@ -85,11 +91,12 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 
 // offer prepares the answer to a probe. The lease binds this leader from now, not
 // from when the grant leaves: every delete is then either at or below the grant's
-// Newest, or waits for the gateway.
+// Newest, or waits for the gateway. A probe that takes another's place in a round keeps its lease.
 func (l *leader) offer(now Now, g *gateway, asked time.Duration) {
-	g.probe = protocol.Grant{Probe: asked, Newest: l.newest, Leased: g.standing == registered && g.have >= g.owed}
+	listens := g.have >= g.owed || g.probe.Leased
+	g.probe = protocol.Grant{Probe: asked, Newest: l.newest, Leased: g.standing == registered && listens}
 	if g.probe.Leased {
-		g.leased, g.owed = now.Elapsed+leaseWait, l.newest
+		g.leased, g.owed, g.revocable = now.Elapsed+leaseWait, l.newest, true
 	}
 }
 

@@ -52,6 +52,9 @@ type Observer interface {
 	Elected(term uint64)
 	// TakedownHeld says how long a committed delete waited for the gateways.
 	TakedownHeld(time.Duration)
+	// Revoked says that a gateway has lost its lease for holding up a delete. Its
+	// address is empty if this leader has never heard from it.
+	Revoked(gateway transport.Addr)
 	// Trimming says that the log is about to drop its entries up to index.
 	Trimming(index uint64)
 }

@@ -17,6 +17,11 @@ type state struct {
 	memory
 	segment *growing.Segment
 	marks   []mark // one for each entry that the log still holds
+
+	// revocations are all those after recalled, by rising time. No snapshot has them: a
+	// replica that starts from one vouches only for later leases.
+	revocations []revocation
+	recalled    hlc.Timestamp
 }
 
 // mark is where an entry lies, in the log and in time.
@@ -86,6 +91,9 @@ func (s *state) applyEntry(e *entry) {
 	}
 	s.newest = e.time
 	s.segment.Advance(e.time)
+	for _, h := range e.revoked {
+		s.revocations = append(s.revocations, revocation{h, e.time})
+	}
 	for _, h := range e.joined {
 		if !slices.Contains(s.holders, h) {
 			s.holders = append(s.holders, h)
@@ -116,7 +124,7 @@ func (s *state) restore(snapshot []byte) (err error) {
 	if len(snapshot) > 0 {
 		err = codec.Unmarshal(snapshot, &s.memory)
 	}
-	s.segment = growing.New(s.memory.floor)
+	s.segment, s.recalled = growing.New(s.memory.floor), s.newest
 	s.segment.Advance(s.newest)
 	return err
 }
@@ -143,7 +151,7 @@ func (m *memory) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (m *memory) Decode(r *codec.Reader) {
-	checkFormat(r)
+	decodeFormat(r, format)
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
 	m.retries = make([]retry, r.Count(32))
 	for i := range m.retries {

@@ -52,6 +52,7 @@ func (r *Replica) tidy(now Now) {
 	r.tidied = now.Elapsed
 	r.segment.Trim(r.floor) // A replica that was behind may have caught up.
 	r.forget()
+	r.forgetRevocations()
 	r.trimLog(now)
 }
 

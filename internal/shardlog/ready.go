@@ -124,12 +124,19 @@ func (r *Replica) dispatch(m *pb.Message) {
 	}
 }
 
+// entryOf returns e as the owner sees it.
+func entryOf(e *pb.Entry) Entry {
+	if e.GetType() == pb.EntryConfChange {
+		return Entry{Index: e.GetIndex(), Term: e.GetTerm()}
+	}
+	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+}
+
 // apply hands committed entries to the owner.
 func (r *Replica) apply(entries []*pb.Entry) {
 	for _, e := range entries {
-		entry := Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+		entry := entryOf(e)
 		if e.GetType() == pb.EntryConfChange {
-			entry.Data = nil
 			r.log.rosterAt(entry.Index).enact(r.node, r.log.rosterAt(entry.Index-1))
 			r.disk.due = true // After a restart it must not wait for former members.
 		}

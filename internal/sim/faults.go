@@ -30,6 +30,9 @@ var faults = append([]fault{
 	{"fail the object store, besides", failStore},
 }, slices.Repeat(outages, 2)...)
 
+// stutters are the faults that leave a node with all that it knew.
+var stutters = []fault{{"pause", pause}, {"isolate", isolate}, {"cut some links of", cutLinks}, {"delay the links of", delayLinks}}
+
 // victim chooses a node, most often a shard's leader or a gateway.
 func (w *world) victim() *process {
 	leader := w.leader(w.rand.IntN(w.shape.shards))
@@ -89,6 +92,24 @@ func (w *world) storm() {
 		undo := w.inflict(pick(w, chosen...), w.victim())
 		w.after(min(w.faultLength(), end-w.now), undo)
 	}
+}
+
+// stutter stops a gateway or its links again and again, for about as long as it takes to
+// revoke a lease. Half the time a stream node is harmed too, while that is under way.
+func (w *world) stutter() {
+	const longest = 800 * time.Millisecond
+	for end := w.now + stutterTime; w.now < end; w.runFor(w.upTo(longest)) {
+		w.after(w.upTo(longest), w.inflict(pick(w, stutters...), pick(w, w.gateways...).process))
+		if w.runFor(w.upTo(longest / 4)); w.chance(0.5) {
+			victim := pick(w, w.streams...)
+			if leader := w.leader(w.rand.IntN(w.shape.shards)); leader != nil && w.chance(0.5) {
+				victim = leader
+			}
+			harm := pick(w, pick(w, stutters...), pick(w, stutters...), fault{"cut the power of", cutPower})
+			w.after(w.upTo(longest), w.inflict(harm, victim.process))
+		}
+	}
+	w.runFor(longest)
 }
 
 // backUp may copy a stream node's disk, to bring back later as an old one.

@@ -15,7 +15,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-var strong = snapshot.Freshness{Level: snapshot.Strong}
+var (
+	strong  = snapshot.Freshness{Level: snapshot.Strong}
+	bounded = snapshot.Freshness{Level: snapshot.Bounded, Bound: snapshot.DefaultBound}
+)
 
 // gatewayNode runs a snapshot.Machine, and answers queries for every row.
 type gatewayNode struct {
@@ -69,17 +72,39 @@ func (g *gatewayNode) learn() {
 }
 
 func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
-	if kind == protocol.KindFeed {
+	switch kind {
+	case protocol.KindFeed:
 		var feed protocol.Feed
 		g.decode(body, &feed)
 		g.machine.Feed(g.elapsed(), &feed)
-	} else {
+	case protocol.KindVouch:
+		var vouch protocol.Vouch
+		g.decode(body, &vouch)
+		g.counts["vouchers"]++
+		g.machine.Vouch(g.elapsed(), from, &vouch)
+	default:
 		var reply protocol.Reply
 		g.decode(body, &reply)
 		g.model.checkGrant(&reply)
 		g.machine.Reply(g.elapsed(), from, &reply)
 	}
+	g.checkLeases()
 	g.step()
+}
+
+// checkLeases checks that a bounded query would miss no acknowledged delete if it came now,
+// even to a paused gateway. Clients seldom hit the few milliseconds that a mistake leaves open.
+func (g *gatewayNode) checkLeases() {
+	if g.machine == nil {
+		return
+	}
+	at, ok := g.machine.Peek(g.elapsed(), bounded)
+	for shard, mirror := range at.Shards {
+		if _, have := mirror.Bounds(); ok && have < g.model.logs[shard].takenDown {
+			g.fail("promise 6: %s would answer from shard %d at %v, without an acknowledged delete at %v",
+				g.addr, shard, have, g.model.logs[shard].takenDown)
+		}
+	}
 }
 
 func (g *gatewayNode) step() { g.wakeAt(g.machine.Step(g.elapsed())) }

@@ -53,7 +53,7 @@ func (l *load) call() {
 		bound := pick(l.world, 0, 50*time.Millisecond, 500*time.Millisecond, 10*time.Second)
 		l.query("", g, snapshot.Freshness{Level: pick(l.world, snapshot.Bounded, snapshot.Eventually), Bound: bound}, token)
 	default:
-		l.query("bounded", g, snapshot.Freshness{Level: snapshot.Bounded, Bound: snapshot.DefaultBound}, token)
+		l.query("bounded", g, bounded, token)
 	}
 }
 

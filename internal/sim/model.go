@@ -32,6 +32,7 @@ type history struct {
 	changes      []*growing.Change
 	newest       hlc.Timestamp
 	acknowledged hlc.Timestamp
+	takenDown    hlc.Timestamp     // the newest delete acknowledged
 	holders      []protocol.Holder // every gateway that it has ever registered
 }
 
@@ -194,6 +195,12 @@ func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
 			m.w.fail("promise 1: write %d was acknowledged before a majority of shard %d could have synced it", x.number, shard)
 		}
 		m.logs[shard].acknowledged = max(m.logs[shard].acknowledged, x.applied[shard])
+		if len(x.Parts[shard].Deletes) > 0 {
+			m.logs[shard].takenDown = max(m.logs[shard].takenDown, x.applied[shard])
+		}
+	}
+	for _, g := range m.w.gateways {
+		g.checkLeases()
 	}
 	if x.acknowledged == 0 {
 		x.acknowledged = m.w.now

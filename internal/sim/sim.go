@@ -19,6 +19,8 @@ const (
 	// troubleTime is how long faults go on: enough for leases, views, replaced
 	// replicas and trimming to meet one another.
 	troubleTime = 25 * time.Second
+	// stutterTime is how long some runs go on with short faults, once they have healed.
+	stutterTime = 15 * time.Second
 	// healTime is how long the cluster has to mend itself afterwards.
 	healTime = 60 * time.Second
 )
@@ -39,7 +41,8 @@ type violation string
 
 // Run simulates one seed, and returns an error if a promise breaks. Every fourth
 // seed has one fault at a time and checks promise 9's limits too; the rest have
-// many at once. If trace is not nil, the run is narrated there.
+// many at once, and a third of those end with stutters. If trace is not nil, the run
+// is narrated there.
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w := newWorld(seed, trace)
 	defer func() {
@@ -60,6 +63,10 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		w.storm()
 	}
 	w.runUntil("the cluster has healed", healTime, w.whole)
+	if seed%4 == 1 {
+		w.stutter()
+		w.runUntil("the cluster has healed again", healTime, w.whole)
+	}
 	load.stop()
 	w.checkProgress()
 	return Result{w.digest.Sum64(), w.counts, load.slowest}, nil

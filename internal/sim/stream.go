@@ -99,14 +99,20 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 }
 
 func (n *streamNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
-	if kind == protocol.KindRaft {
+	switch kind {
+	case protocol.KindRaft:
 		var m protocol.Raft
 		if n.decode(body, &m); n.replicas[m.Shard.Index] == nil {
 			n.open(m.Shard.Index, n.collection().Shards[m.Shard.Index].Founders)
 		} else if err := n.replicas[m.Shard.Index].Raft(n.clocks(), from, &m); err != nil {
 			n.fail("%s: %v", n.addr, err)
 		}
-	} else {
+	case protocol.KindAskVouch:
+		var m protocol.AskVouch
+		if n.decode(body, &m); n.replicas[m.Shard.Index] != nil {
+			n.replicas[m.Shard.Index].AskVouch(from, &m)
+		}
+	default:
 		var m protocol.Request
 		if n.decode(body, &m); n.replicas[m.Shard.Index] != nil {
 			n.replicas[m.Shard.Index].Request(n.clocks(), from, &m)
@@ -177,6 +183,12 @@ func (n *streamNode) TakedownHeld(d time.Duration) {
 	if d > time.Second {
 		n.counts["deletes that outwaited a lease"]++
 	}
+}
+
+// Revoked implements shard.Observer.
+func (n *streamNode) Revoked(gateway transport.Addr) {
+	n.note("%s revokes the lease of %s", n.addr, gateway)
+	n.counts["revocations"]++
 }
 
 // Trimming implements shard.Observer.

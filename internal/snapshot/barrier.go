@@ -34,6 +34,12 @@ func (m *Machine) Peek(now time.Duration, want Freshness) (Snapshot, bool) {
 	return m.horizon.Load().serve(want, now, now)
 }
 
+// Ready reports whether the gateway has a snapshot within the default bound, and its leases.
+func (m *Machine) Ready(now time.Duration) bool {
+	h := m.horizon.Load()
+	return h != nil && now-h.began <= DefaultBound && now < h.leased
+}
+
 // Acquire calls done once, with a snapshot for a query that arrived by now.
 func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot, error)) {
 	if s, ok := m.Peek(now, want); ok {
@@ -42,6 +48,9 @@ func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot,
 		done(Snapshot{}, errClosed)
 	} else {
 		m.wanted, m.queries = now, append(m.queries, query{want, now, done})
+		if want.Level != Strong {
+			m.doubted = now
+		}
 	}
 }
 
@@ -69,9 +78,9 @@ func (m *Machine) target() hlc.Timestamp {
 // advance completes the barriers that the feeds have reached, publishes the
 // horizon, and answers the queries that it satisfies.
 func (m *Machine) advance(now time.Duration) {
-	h := horizon{time: hlc.Max, leased: never}
+	h := horizon{time: hlc.Max, leased: never, unrevoked: never}
 	for _, l := range m.links {
-		h.time, h.leased = min(h.time, l.have()), min(h.leased, l.leased)
+		h.time, h.leased, h.unrevoked = min(h.time, l.have()), min(h.leased, l.leased), min(h.unrevoked, l.unrevoked)
 	}
 	for len(m.barriers) > 0 && m.barriers[0].time <= h.time {
 		m.began = m.barriers[0].began
@@ -82,7 +91,7 @@ func (m *Machine) advance(now time.Duration) {
 	}
 	old := m.horizon.Load()
 	if old != nil && slices.EqualFunc(old.shards, m.links, func(s *growing.Segment, l *link) bool { return s == l.mirror }) {
-		if old.time == h.time && old.began == h.began && old.leased == h.leased {
+		if old.time == h.time && old.began == h.began && old.leased == h.leased && old.unrevoked == h.unrevoked {
 			return
 		}
 		h.shards = old.shards

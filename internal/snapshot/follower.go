@@ -36,6 +36,12 @@ func NewHub(net *transport.Network) *Hub {
 			h.deliver(reply.Shard, func(m *Machine, now time.Duration) { m.Reply(now, r.From, &reply) })
 		}
 	})
+	net.Handle(protocol.KindVouch, func(r transport.Request) {
+		var vouch protocol.Vouch
+		if codec.Unmarshal(r.Body, &vouch) == nil {
+			h.deliver(vouch.Shard, func(m *Machine, now time.Duration) { m.Vouch(now, r.From, &vouch) })
+		}
+	})
 	return h
 }
 
@@ -66,7 +72,7 @@ type Follower struct {
 	id     catalog.ID
 	origin time.Time
 
-	mu      sync.Mutex // guards the fields below, except for machine.Peek
+	mu      sync.Mutex // guards the fields below, except for machine.Peek and Ready
 	machine *Machine
 	timer   *time.Timer
 	wake    time.Duration // when timer fires
@@ -102,11 +108,8 @@ func (f *Follower) Trim(floor hlc.Timestamp) {
 	}
 }
 
-// Ready reports whether a bounded query would be answered without waiting.
-func (f *Follower) Ready() bool {
-	_, ok := f.machine.Peek(f.now(), Freshness{Level: Bounded, Bound: DefaultBound})
-	return ok
-}
+// Ready reports whether a bounded query could be answered without a barrier.
+func (f *Follower) Ready() bool { return f.machine.Ready(f.now()) }
 
 // Stale reports whether there has been a snapshot, and the newest is older than the default bound.
 func (f *Follower) Stale() bool {

@@ -59,6 +59,11 @@ type link struct {
 	leased   time.Duration  // when the lease ends
 	tickedTo hlc.Timestamp  // the last TickTo sent
 
+	since     hlc.Timestamp // no revocation at or before it touches the lease
+	unrevoked time.Duration // the latest moment at which the lease is known to have stood
+	canvassed time.Duration // when the replicas were last asked to vouch for it
+	vouchers  []voucher     // for moments after unrevoked
+
 	mirror         *growing.Segment
 	unacknowledged int // bytes of the feed
 
@@ -135,6 +140,7 @@ func (l *link) follow(leader transport.Addr, term uint64) {
 
 func (l *link) takeLease() {
 	if l.offer.Leased && l.have() >= l.offer.Newest {
+		l.since, l.unrevoked = max(l.since, l.offer.Newest), max(l.unrevoked, l.offer.Probe)
 		l.leased, l.offer = l.offer.Probe+protocol.Lease, protocol.Grant{}
 	}
 }

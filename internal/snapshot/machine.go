@@ -28,7 +28,7 @@ var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the c
 // goroutines or sockets: its owner passes in the elapsed time, which must be
 // positive, and calls Step after any other method and when Step last asked.
 //
-// Only Peek is safe for concurrent use. Callbacks run inside the methods, and
+// Only Peek and Ready are safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
 	holder  protocol.Holder
@@ -44,6 +44,7 @@ type Machine struct {
 	began    time.Duration // of the newest complete barrier
 	barriers []barrier     // whose T the feeds have yet to reach, oldest first
 	wanted   time.Duration // when the last query that needs a new barrier arrived
+	doubted  time.Duration // when the last of those arrived that a lease might serve instead
 	queries  []query       // waiting, oldest first
 
 	calls    []*Call       // oldest first; the first has not ended
@@ -121,7 +122,7 @@ func (m *Machine) Step(now time.Duration) (wake time.Duration) {
 	if m.closed {
 		return never
 	}
-	deadline := min(m.expireQueries(now), m.expireCalls(now))
+	deadline := min(m.expireQueries(now), m.expireCalls(now), m.seekVouchers(now))
 	if m.due() <= now && m.pacer.Take(now, m.waiting()) {
 		// Shards are probed together, which makes barriers complete sooner and
 		// lets messages to one node share a packet.

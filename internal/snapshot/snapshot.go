@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
 // Snapshot is where one query reads.
@@ -42,7 +43,9 @@ type horizon struct {
 	time   hlc.Timestamp // every feed is gapless through it
 	began  time.Duration // when the newest barrier whose T is at or below time began
 	leased time.Duration // when the first of the shards' leases ends
-	shards []*growing.Segment
+	// unrevoked is a moment at which none of them had been revoked.
+	unrevoked time.Duration
+	shards    []*growing.Segment
 }
 
 // serve returns a snapshot for a query that arrived at or before now, if the
@@ -55,12 +58,13 @@ func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, b
 	if h.began > arrived {
 		return s, true // Strong, which satisfies every level and needs no lease.
 	}
+	leased := now < h.leased && arrived < h.unrevoked+protocol.Notice
 	switch want.Level {
 	case Session:
-		return s, s.Age <= DefaultBound && now < h.leased
+		return s, s.Age <= DefaultBound && leased
 	case Bounded:
 		s.staleAt = h.began + min(want.Bound, never-h.began)
-		return s, s.Age <= want.Bound && (now < h.leased || want.Bound > DefaultBound)
+		return s, s.Age <= want.Bound && (leased || want.Bound > DefaultBound)
 	}
 	return s, want.Level == Eventually
 }

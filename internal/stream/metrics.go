@@ -12,6 +12,7 @@ import (
 
 type metrics struct {
 	elections, trims prometheus.Counter
+	revocations      *prometheus.CounterVec
 	deleteWait, sync prometheus.Histogram
 }
 
@@ -25,6 +26,9 @@ func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*r
 		trims: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_stream_trims_total", Help: "Times that a shard's log has been trimmed.",
 		}),
+		revocations: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidewater_stream_revocations_total", Help: "Times that a gateway has lost its lease for holding up a delete.",
+		}, []string{"gateway"}),
 		deleteWait: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_stream_delete_wait_seconds", Help: "How long committed deletes waited for the gateways.",
 			Buckets: prometheus.ExponentialBuckets(time.Millisecond.Seconds()/2, 2, 13),

@@ -244,6 +244,11 @@ func (r *runner) Elected(term uint64) {
 // TakedownHeld implements shard.Observer.
 func (r *runner) TakedownHeld(d time.Duration) { r.server.metrics.deleteWait.Observe(d.Seconds()) }
 
+// Revoked implements shard.Observer.
+func (r *runner) Revoked(gateway transport.Addr) {
+	r.server.metrics.revocations.WithLabelValues(string(gateway)).Inc()
+}
+
 // Trimming implements shard.Observer. A trim can be delayed or cut short, but not failed.
 func (r *runner) Trimming(uint64) {
 	r.server.metrics.trims.Inc()

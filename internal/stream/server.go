@@ -48,6 +48,7 @@ func New(node cluster.Node) *Server {
 	s.metrics = newMetrics(node.Metrics, s.all)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
+	node.Net.Handle(protocol.KindAskVouch, s.handleAskVouch)
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
@@ -86,6 +87,16 @@ func (s *Server) handleRequest(req transport.Request) {
 	}
 	if r := s.all()[m.Shard]; r != nil {
 		r.offer(len(req.Body), func(replica *shard.Replica, now shard.Now) { replica.Request(now, req.From, &m) })
+	}
+}
+
+func (s *Server) handleAskVouch(req transport.Request) {
+	var m protocol.AskVouch
+	if codec.Unmarshal(req.Body, &m) != nil {
+		return
+	}
+	if r := s.all()[m.Shard]; r != nil {
+		r.offer(len(req.Body), func(replica *shard.Replica, _ shard.Now) { replica.AskVouch(req.From, &m) })
 	}
 }
 

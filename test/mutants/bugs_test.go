@@ -28,6 +28,7 @@ var (
 	oldBarrier  = in("snapshot/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
 	noToken     = in("snapshot/snapshot.go", "h == nil || h.time < want.Token", "h == nil")
 	noLeaseWait = in("shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
+	noProof     = in("snapshot/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
 	trustDisk   = in("shardlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
 	overlap     = edit{"gateway/search.go", "results[i], err = shard.Read(s.mask.frontier,", "floor, _ := shard.Bounds(); results[i], err = shard.Read(floor,"}
 )
@@ -69,7 +70,7 @@ var bugs = []bug{
 
 	{6, "acknowledge a delete at once", "delete-lag", noLeaseWait},
 	{6, "answer after the lease has ended", "stranded-gateway",
-		in("snapshot/snapshot.go", "(now < h.leased || want.Bound > DefaultBound)", "true")},
+		in("snapshot/snapshot.go", "(leased || want.Bound > DefaultBound)", "true")},
 	{6, "show rows deleted after the snapshot", "delete-lag", in("gateway/merge.go", "return fate.Takedown != 0 ||", "return")},
 	{6, "a region misses the deletes during its compaction", "delete-lag",
 		in("sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
@@ -82,6 +83,17 @@ var bugs = []bug{
 		in("shard/leader.go", "e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)", "p.joined = append(p.joined, g)")},
 	{6, "use a lease before its feed", simulator, in("snapshot/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
 	{6, "count a lease from its arrival", simulator, in("snapshot/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now")},
+	{6, "use a lease with no proof that it stands", simulator, noProof},
+	{6, "use a lease with no proof that it stands", "stranded-gateway", noProof},
+	{6, "give no notice", simulator, in("shard/revoke.go", "now.Elapsed+noticeWait", "now.Elapsed")},
+	{6, "give notice before the revocation commits", simulator, in("shard/leader.go", "g.revocable = false", "g.revocable = false; l.giveNotice(now, g)")},
+	{6, "vouch despite an applied revocation", simulator, in("shard/revoke.go", "x.time > ask.Since", "false")},
+	{6, "vouch despite an uncommitted revocation", simulator, in("shard/revoke.go", "e.time > ask.Since", "false")},
+	{6, "believe one voucher", simulator, in("snapshot/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")},
+	{6, "count a voucher from its arrival", simulator, in("snapshot/vouch.go", "voucher{from, v.Asked,", "voucher{from, now,")},
+	{6, "ask about revocations after the feed", simulator, in("snapshot/vouch.go", "Since: l.since", "Since: l.have()")},
+	{9, "ask nobody to vouch", simulator, in("snapshot/barrier.go", "m.doubted = now", "m.doubted = 0")},
+	{9, "revoke when no gateway is ahead", simulator, in("shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
 		in("gateway/read.go", "Snapshot: shared.snapshot,", "Snapshot: hlc.At(time.Now()),")},
