@@ -32,6 +32,10 @@ const (
 	margin = 0.85
 	// outgrown is the growth in cells at which a sample says too little.
 	outgrown = 2
+	// A search leaves out more of its cells when they lie on more nodes: going from 30 to 500
+	// cost 0.015 of recall, too little for an alarm. A sample is out of date once there are
+	// outspread times the nodes, and fewNodes more.
+	outspread, fewNodes = 1.4, 8
 	// caution is the most by which doubt multiplies the effort that the mean calls
 	// for. It covers two standard errors of the fewest samples that are used.
 	caution = 1.6
@@ -42,7 +46,8 @@ const (
 
 // Sample is what one query missed at efforts of 1, 2, 4 and so on.
 type Sample struct {
-	Cells int // in the collection at the time
+	Cells int     // in the collection at the time
+	Nodes float64 // over which they were spread
 	// Missed holds the share of the true neighbours not found at each effort.
 	// Beyond its end, none were missed.
 	Missed []float64
@@ -71,7 +76,9 @@ func (t *Tuner) Add(s Sample) *Curve {
 	if i := slices.IndexFunc(t.samples, func(old Sample) bool { return old.Rehearsed }); i >= 0 && !s.Rehearsed {
 		t.samples = slices.Delete(t.samples, i, i+1)
 	}
-	keep := min(len(t.samples), window)
+	// Those out of date stand in, as rehearsals do, and are too few to be settled.
+	current := len(t.samples) - slices.IndexFunc(t.samples, func(old Sample) bool { return s.Nodes <= outspread*old.Nodes+fewNodes })
+	keep := min(len(t.samples), window, max(current, Rehearsals))
 	if t.hardened() {
 		keep = recent
 	}

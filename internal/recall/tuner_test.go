@@ -101,3 +101,24 @@ func TestRealQueriesDisplaceRehearsals(t *testing.T) {
 		t.Errorf("recall is %.4f", got)
 	}
 }
+
+func TestStartsAfreshOnManyMoreNodes(t *testing.T) {
+	const cells = 40000
+	var tuner Tuner
+	feed := func(n int, nodes, missed float64) (curve *Curve) {
+		for range n {
+			curve = tuner.Add(Sample{Cells: cells, Nodes: nodes, Missed: []float64{0.5, missed, missed / 2}})
+		}
+		return curve
+	}
+	before := feed(window, 28, 0.04).Effort(Default, cells)
+	if !feed(1, 34, 0.04).Settled(cells) {
+		t.Error("a few more nodes unsettled the curve")
+	}
+	if curve := feed(1, 500, 0.049); curve.Settled(cells) || curve.Effort(Default, cells) > caution*before {
+		t.Errorf("on many more, settled is %v, and effort went from %v to %v", curve.Settled(cells), before, curve.Effort(Default, cells))
+	}
+	if curve := feed(Rehearsals, 500, 0.049); curve.mean[1] < 0.049 {
+		t.Errorf("old samples still count: the mean miss is %v", curve.mean[1])
+	}
+}
