@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -14,6 +14,7 @@ type part struct {
 	owners []*peer
 	cells  []uint32 // to search; none means all
 	worth  float32  // of those cells; see cellWorth
+	rank   int32    // of the nearest of them, among all that are probed
 }
 
 // share is the parts that one node is asked about, in one call.
@@ -22,92 +23,122 @@ type share struct {
 	parts []part
 }
 
-// cover gives each part to one of its owners, using as few nodes as it can,
-// since a message costs more than a search. It never uses a node in avoid, and
-// uses a suspect only for parts that nobody else has. It reports false if some
-// part is left with no owner.
-func cover(parts []part, avoid []*peer) ([]share, bool) {
-	var shares []share
-	left, open := slices.Clone(parts), make(claims, 0, 128).count(parts, avoid)
-	for len(left) > 0 {
-		best := open.best()
-		if best == nil {
-			return nil, false
-		}
-		// Move its parts to the front, keeping their order.
-		taken := 0
-		for i, p := range left {
-			if slices.Contains(p.owners, best) {
-				left[i], left[taken] = left[taken], p
-				taken++
-				open.strike(p)
-			}
-		}
-		shares, left = append(shares, share{best, left[:taken:taken]}), left[taken:]
+// cover gives each part to one of its owners, using as few nodes as it can, since a
+// message costs more than a search. If thrifty, it stops when no other node has
+// enough to be worth a visit. It never uses a node in avoid, and uses a suspect only
+// for the sake of parts that nobody else has. It reports false if what has no owner
+// left would be worth a visit.
+func cover(parts []part, avoid []*peer, thrifty bool) ([]share, bool) {
+	a := auctions.Get().(*auction)
+	defer auctions.Put(a)
+	if a.open(parts, avoid, thrifty) >= visitCost {
+		return nil, false
+	}
+	shares, taken := make([]share, 0, min(len(a.claims), 24)), make([]part, 0, len(parts))
+	for best := a.best(); best != nil; best = a.best() {
+		taken = a.award(best, parts, taken[len(taken):])
+		shares = append(shares, share{best.peer, slices.Clip(taken)})
 	}
 	return shares, true
 }
 
-// callsPerPart is the exchange rate between a node's queue and its coverage: a
-// node must hold one more of the parts for each so many calls that it is behind.
-const callsPerPart = 8
+// auction is the working memory of cover, which may have a hundred nodes to choose from.
+type auction struct {
+	claims   []claim
+	byPeer   map[*peer]int32 // positions in claims
+	holdings []holding
+	lots     []lot // one for each part
+}
 
-// suspectHandicap is more parts than any read has.
-const suspectHandicap = 1e6
+var auctions = sync.Pool{New: func() any { return &auction{byPeer: map[*peer]int32{}} }}
 
-// claim is a node's case for being asked: the parts still uncovered that it holds, less a
-// handicap for its load.
+// claim is a node's case for being asked.
 type claim struct {
-	peer     *peer
-	parts    int32
-	handicap float32
+	peer    *peer
+	worth   float64 // of the parts still uncovered that it holds
+	appeal  float64 // the inverse of its price
+	least   float64 // the worth that justifies a visit
+	holding int32   // its first, or -1
+	suspect bool
 }
 
-// claims are made once for a search, which may have a hundred nodes to choose from.
-type claims []claim
-
-func (cs claims) of(owner *peer) *claim {
-	for i := range cs {
-		if cs[i].peer == owner {
-			return &cs[i]
-		}
-	}
-	return nil
+// holding says that a node has a part.
+type holding struct {
+	claim, part int32
+	next        int32   // the node's next, or -1
+	worth       float32 // that it adds to the claim
 }
 
-func (cs claims) count(parts []part, avoid []*peer) claims {
+// lot is a part's range of holdings, which is empty once it is covered.
+type lot struct{ first, end int32 }
+
+// open makes the claims, and returns the worth of the parts that nobody can be asked for.
+func (a *auction) open(parts []part, avoid []*peer, thrifty bool) (ownerless float32) {
+	clear(a.byPeer)
+	a.claims, a.holdings, a.lots = a.claims[:0], a.holdings[:0], slices.Grow(a.lots[:0], len(parts))[:len(parts)]
 	now := elapsed()
-	for _, p := range parts {
-		for _, owner := range p.owners {
-			if c := cs.of(owner); c != nil {
-				c.parts++
-			} else if !slices.Contains(avoid, owner) {
-				handicap := (float32(owner.inFlight.Load()) + rand.Float32()) / callsPerPart
-				if now < owner.suspectUntil.Load() {
-					handicap += suspectHandicap
-				}
-				cs = append(cs, claim{owner, 1, handicap})
+	for i := len(parts) - 1; i >= 0; i-- { // so that each node's list is in the parts' order
+		first, worth, trusted := len(a.holdings), parts[i].weight(thrifty), false
+		for _, owner := range parts[i].owners {
+			if !slices.Contains(avoid, owner) {
+				at := a.claimOf(owner, now)
+				c := &a.claims[at]
+				a.holdings = append(a.holdings, holding{claim: at, part: int32(i), next: c.holding})
+				c.holding, trusted = int32(len(a.holdings)-1), trusted || !c.suspect
+			}
+		}
+		if a.lots[i] = (lot{int32(first), int32(len(a.holdings))}); first == len(a.holdings) {
+			ownerless += worth
+		}
+		for h := first; h < len(a.holdings); h++ {
+			if c := &a.claims[a.holdings[h].claim]; !c.suspect || !trusted {
+				a.holdings[h].worth, c.worth = worth, c.worth+float64(worth)
 			}
 		}
 	}
-	return cs
+	return ownerless
 }
 
-// best returns the node that holds the most of the uncovered parts, for its load.
-func (cs claims) best() (best *peer) {
-	var highest float32
-	for _, c := range cs {
-		if score := float32(c.parts) - c.handicap; c.parts > 0 && (best == nil || score > highest) {
-			best, highest = c.peer, score
+// suspectPrice puts a suspect after every other node, so that it is given little.
+const suspectPrice = 1e9
+
+func (a *auction) claimOf(owner *peer, now int64) int32 {
+	at, ok := a.byPeer[owner]
+	if !ok {
+		c := claim{peer: owner, appeal: 1 / owner.price(), least: visitCost, holding: -1, suspect: owner.suspected(now)}
+		if c.suspect {
+			c.appeal /= suspectPrice
+		}
+		if c.suspect && owner.small.Load() { // it may be swamped, and cannot catch up unless it is spared
+			c.least = certain - 1
+		}
+		at, a.claims = int32(len(a.claims)), append(a.claims, c)
+		a.byPeer[owner] = at
+	}
+	return at
+}
+
+// best returns the claim that offers the most for its price, of those worth a visit.
+func (a *auction) best() (best *claim) {
+	highest := 0.0
+	for i := range a.claims {
+		if c := &a.claims[i]; c.worth >= c.least && c.worth*c.appeal > highest {
+			best, highest = c, c.worth*c.appeal
 		}
 	}
 	return best
 }
 
-func (cs claims) strike(p part) {
-	for _, owner := range p.owners {
-		if c := cs.of(owner); c != nil {
-			c.parts--
+// award appends to taken the uncovered parts that a node holds, and strikes them from every claim.
+func (a *auction) award(c *claim, parts, taken []part) []part {
+	for h := c.holding; h >= 0; h = a.holdings[h].next {
+		i := a.holdings[h].part
+		if l := a.lots[i]; l.first < l.end {
+			for _, rival := range a.holdings[l.first:l.end] {
+				a.claims[rival.claim].worth -= float64(rival.worth)
+			}
+			taken, a.lots[i] = append(taken, parts[i]), lot{}
 		}
 	}
+	return taken
 }

@@ -76,6 +76,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	defer helpers.Wait()
 	helpers.Go(func() { g.takeSamples(ctx) })
 	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
+	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()

@@ -27,7 +27,14 @@ type peer struct {
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
+
+	small    atomic.Bool   // it has one core; the rest are kept only if so
+	work     atomic.Int64  // asked of it since it was last weighed; see callWork
+	workRate atomic.Int64  // asked of it each second, by all the gateways
+	gap      time.Duration // between packets to it; for Gateway.weigh alone
 }
+
+func (p *peer) suspected(now int64) bool { return now < p.suspectUntil.Load() }
 
 func (p *peer) suspect() {
 	now := elapsed()
@@ -55,10 +62,17 @@ func (ps *peers) ended(p *peer, err error) {
 func (ps *peers) resolve(addrs []transport.Addr) []*peer {
 	resolved := make([]*peer, len(addrs))
 	for i, addr := range addrs {
-		p, _ := ps.byAddr.LoadOrStore(addr, &peer{addr: addr})
-		resolved[i] = p.(*peer)
+		resolved[i] = ps.of(addr)
 	}
 	return resolved
+}
+
+func (ps *peers) of(addr transport.Addr) *peer {
+	p, ok := ps.byAddr.Load(addr)
+	if !ok {
+		p, _ = ps.byAddr.LoadOrStore(addr, &peer{addr: addr})
+	}
+	return p.(*peer)
 }
 
 // hedgeBudget lets one call in callsPerHedge be sent twice merely for being

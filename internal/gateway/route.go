@@ -113,8 +113,11 @@ func (v *heldView) parts(probes []router.Probe) []part {
 		parts[i].cells, cells = cells[:0:g.cells], cells[g.cells:]
 	}
 	for i, probe := range probes {
-		parts[which[i]].cells = append(parts[which[i]].cells, probe.Cell)
-		parts[which[i]].worth += cellWorth(i, len(probes))
+		p := &parts[which[i]]
+		if len(p.cells) == 0 {
+			p.rank = int32(i)
+		}
+		p.cells, p.worth = append(p.cells, probe.Cell), p.worth+cellWorth(i, len(probes))
 	}
 	return append(parts, v.strays...)
 }

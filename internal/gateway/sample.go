@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -30,6 +31,8 @@ const (
 	// leastEffort finds a row by its own vector even if its cell is no longer
 	// quite the nearest, however easy the sampled queries were.
 	leastEffort = 8
+	// likelyCells, the nearest, hold most of any answer, and lie on twenty nodes or fewer.
+	likelyCells = 96
 )
 
 // gauge measures the recall of the searches with similar limits.
@@ -118,7 +121,7 @@ func (c *collection) sample(ctx context.Context, g *gauge, request read.Request,
 			missed[i] = min(1, missed[i]*float64(truth.rows)/float64(truth.rows-1))
 		}
 	}
-	curve := g.tuner.Add(recall.Sample{Cells: cells, Missed: missed, Rehearsed: rehearsed})
+	curve := g.tuner.Add(recall.Sample{Cells: cells, Nodes: s.view.spread(), Missed: missed, Rehearsed: rehearsed})
 	g.curve.Store(curve)
 	effort := curve.Effort(recall.Default, cells)
 	c.g.metrics.effort.Set(effort)
@@ -171,19 +174,35 @@ type reference struct {
 func (s search) reference(ctx context.Context, effort float64) (reference, error) {
 	limit := s.request.Limit
 	s.setEffort(effort)
-	s.thorough = true
+	s.thorough, s.sampling = true, true
 	s.request.Limit, s.request.WantVector = min(limit+4+limit/8, read.MaxLimit), true
 	found, err := s.run(ctx)
 	r := reference{distances: map[schema.Key]float32{}, rows: min(limit, len(found.Hits))}
 	var sorted []float32
 	for _, hit := range found.Hits {
-		r.distances[hit.Key] = s.request.Metric.Distance(s.request.Vector, hit.Vector)
-		sorted = append(sorted, r.distances[hit.Key])
+		if len(hit.Vector) > 0 {
+			hit.Distance = s.request.Metric.Distance(s.request.Vector, hit.Vector)
+		}
+		r.distances[hit.Key], sorted = hit.Distance, append(sorted, hit.Distance)
 	}
 	if slices.Sort(sorted); r.rows > 0 {
 		r.farthest = sorted[r.rows-1]
 	}
 	return r, err
+}
+
+// spareVectors has a reference take the word of the nodes that have no likely cell. Among
+// hundreds of nodes their vectors would be a megabyte, arriving all at once.
+func (s *search) spareVectors(sealed *scatter, request read.Request) {
+	request.WantVector = false
+	with, without := sealed.encode, s.scatter(request, s.pace()).encode
+	sealed.encode = func(w *codec.Writer, parts []part) {
+		if slices.ContainsFunc(parts, func(p part) bool { return p.rank < likelyCells }) {
+			with(w, parts)
+		} else {
+			without(w, parts)
+		}
+	}
 }
 
 // missed returns the share of the answer that hits lack. Any row as near as the

@@ -47,7 +47,7 @@ type scatter struct {
 	keyed   prometheus.Counter // counts the calls of a read by key; nil for any other
 	pace    pace
 	encode  func(*codec.Writer, []part)
-	thrifty bool // leaves out the weak shares
+	thrifty bool // leaves out the nodes that are not worth a visit, stand-ins too
 }
 
 // leg is the progress of one share.
@@ -109,12 +109,9 @@ func (s *scatter) ask(ctx context.Context, parts []part) ([]read.Result, error) 
 
 // collect is ask for replies of any kind, from nodes not in avoid.
 func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][]byte, error) {
-	shares, ok := cover(parts, avoid)
+	shares, ok := cover(parts, avoid, s.thrifty)
 	if !ok {
 		return nil, errNoOwner
-	}
-	if s.thrifty && len(avoid) == 0 { // stand-ins answer for all that they are given
-		shares = slices.DeleteFunc(shares, share.weak)
 	}
 	if len(shares) == 0 {
 		return nil, nil
@@ -148,7 +145,7 @@ func (f *flight) send(shares []share) {
 		w.Buf = w.Buf[:0]
 		f.encode(&w, share.parts)
 		peer := share.peer
-		peer.inFlight.Add(1)
+		peer.asked(share.parts)
 		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
 			peers.ended(peer, err)
 			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
@@ -235,7 +232,7 @@ func (f *flight) chase(ctx context.Context) error {
 		}
 		silence := time.Duration(now - max(f.start, l.peer.lastReply.Load()))
 		silent := hearing && silence >= f.pace.hedge || silence >= 3*f.pace.hedge
-		if !l.hedged && (silent || f.g.hedges.spend()) {
+		if !l.hedged && (silent || f.hasRelief(l, now) && f.g.hedges.spend()) {
 			f.hedge(ctx, i)
 		}
 		if silent || time.Duration(now-f.start) >= 2*f.pace.hedge { // or it has a long queue
@@ -248,12 +245,19 @@ func (f *flight) chase(ctx context.Context) error {
 	return nil
 }
 
+// hasRelief reports whether a leg's stand-ins are likely to be quicker than it is. When
+// both owners of a popular region are behind, hedges would only give each the other's work.
+func (f *flight) hasRelief(l *leg, now int64) bool {
+	shares, ok := cover(l.parts, append(slices.Clip(f.avoid), l.peer), f.thrifty)
+	return ok && !slices.ContainsFunc(shares, func(s share) bool { return s.peer.suspected(now) })
+}
+
 // hedge asks the other owners of a leg's parts, and reports whether there are any.
 func (f *flight) hedge(ctx context.Context, i int) bool {
 	l := &f.legs[i]
 	l.hedged = true
 	s, parts, inbox, avoid := f.scatter, l.parts, f.inbox, append(slices.Clip(f.avoid), l.peer)
-	if _, ok := cover(parts, avoid); !ok {
+	if _, ok := cover(parts, avoid, s.thrifty); !ok {
 		return false
 	}
 	f.g.metrics.hedges.Inc()

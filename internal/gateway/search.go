@@ -22,6 +22,8 @@ type search struct {
 	effort float64
 	// thorough says that no owner of those cells may be left out.
 	thorough bool
+	// sampling says that only the owners of the nearest cells need send vectors.
+	sampling bool
 	// exhausted says that the last ask, under a filter, saw every row that passes.
 	exhausted bool
 	bulky     bool          // its replies may be of any length
@@ -108,7 +110,10 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
 	parts, cells := s.route()
 	sealed := s.scatter(request, s.pace())
-	sealed.thrifty = !s.thorough
+	sealed.thrifty = !s.thorough && !inBurst(len(cells), s.effort)
+	if s.sampling {
+		s.spareVectors(sealed, request)
+	}
 	results, err := sealed.ask(ctx, parts)
 	return results, cells, err
 }
