@@ -8,8 +8,8 @@ package atlas
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // Atlas is the cells of some regions. It is immutable.
@@ -30,9 +31,12 @@ type Atlas struct {
 	// is routed to them, and a search must visit each of them whole.
 	Strays []view.RegionID
 
-	pieces  []*router.Piece
 	middles [][]float32
+	places  map[view.RegionID]place // every growing row is looked up here, at each view
 }
+
+// place is a region's position in the table, and its number of cells.
+type place struct{ position, cells uint32 }
 
 // Tag names the cell that a probe of the table found.
 func (a *Atlas) Tag(p router.Probe) schema.Tag {
@@ -41,16 +45,16 @@ func (a *Atlas) Tag(p router.Probe) schema.Tag {
 
 // Find is the inverse of Tag. It reports false if the cell is not in the table.
 func (a *Atlas) Find(tag schema.Tag) (router.Probe, bool) {
-	i, ok := slices.BinarySearch(a.Regions, view.RegionID(tag.Region))
-	return router.Probe{Region: i, Cell: tag.Cell}, ok && int(tag.Cell) < a.pieces[i].Cells()
+	p := a.places[view.RegionID(tag.Region)]
+	return router.Probe{Region: int(p.position), Cell: tag.Cell}, tag.Cell < p.cells
 }
 
 // Middle returns the mean of a region's centres, which lie end to end. The table
 // looks for a vector's cells only in the regions whose middles are nearest to it.
 func Middle(centres []float32, dim int) []float32 {
-	mean, cells := make([]float32, dim), float32(len(centres)/dim)
-	for i, x := range centres {
-		mean[i%dim] += x / cells
+	mean := make([]float32, dim)
+	if cells := len(centres) / dim; cells > 0 {
+		vector.Mean(mean, cells, func(i int) []float32 { return centres[i*dim:][:dim] })
 	}
 	return mean
 }
@@ -72,11 +76,17 @@ const (
 	// readers is how many base files are read at once. In a bulk load each view
 	// brings dozens, and nothing can be routed until they are in.
 	readers = 32
+	// readGap makes 40 MB/s of the usual centres, as blob's gentle writes are.
+	readGap = 2 * time.Millisecond
 )
 
 // Cache makes atlases, reading a region's centres only once. It is safe for
 // concurrent use, and one serves any number of collections.
 type Cache struct {
+	// Spread is how long Open may take over starting its reads, so that megabytes do
+	// not arrive at once. Set it before the first call.
+	Spread time.Duration
+
 	store blob.Store
 
 	mu     sync.Mutex // guards opens and pieces
@@ -96,8 +106,7 @@ func NewCache(store blob.Store) *Cache { return &Cache{store: store, pieces: map
 // Open returns the atlas of regions, which are a view's or some of them. It reads
 // the store only for regions that are new to the cache, and is otherwise cheap.
 func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric vector.Metric) (*Atlas, error) {
-	a := &Atlas{}
-	var files []string
+	a, files := &Atlas{Regions: make([]view.RegionID, 0, len(regions))}, make([]string, 0, len(regions))
 	for _, r := range regions {
 		if r.Suits(metric) {
 			a.Regions, files = append(a.Regions, r.ID), append(files, r.File)
@@ -105,40 +114,47 @@ func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric
 			a.Strays = append(a.Strays, r.ID)
 		}
 	}
-	entries := c.lookUp(files)
+	entries, missing := c.lookUp(files)
 	var group errgroup.Group
 	group.SetLimit(readers)
-	for i, file := range files {
-		if entries[i] == nil {
-			group.Go(func() (err error) {
-				entries[i], err = c.read(ctx, file, dim)
-				return err
-			})
+	start := time.Now()
+	for n, i := range missing {
+		turn := start.Add(time.Duration(n) * min(readGap, c.Spread/time.Duration(len(missing))))
+		if pause := time.Until(turn); pause > 0 {
+			_ = wait.Sleep(ctx, pause) // the read will fail too
 		}
+		group.Go(func() (err error) {
+			entries[i], err = c.read(ctx, files[i], dim)
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	for _, e := range entries {
-		a.pieces, a.middles = append(a.pieces, e.piece), append(a.middles, e.middle)
+	pieces := make([]*router.Piece, len(entries))
+	a.middles, a.places = make([][]float32, len(entries)), make(map[view.RegionID]place, len(entries))
+	for i, e := range entries {
+		pieces[i], a.middles[i], a.places[a.Regions[i]] = e.piece, e.middle, place{uint32(i), uint32(e.piece.Cells())}
 	}
-	a.Table = router.NewTable(metric, a.pieces)
+	a.Table = router.NewTable(metric, pieces)
 	return a, nil
 }
 
-// lookUp returns each file's entry, or nil where it has none.
-func (c *Cache) lookUp(files []string) []*entry {
+// lookUp returns each file's entry, and the positions of those that have none.
+func (c *Cache) lookUp(files []string) (entries []*entry, missing []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.opens++
-	entries := make([]*entry, len(files))
+	entries = make([]*entry, len(files))
 	for i, file := range files {
 		if e := c.pieces[file]; e != nil {
 			entries[i], e.used = e, c.opens
+		} else {
+			missing = append(missing, i)
 		}
 	}
 	maps.DeleteFunc(c.pieces, func(_ string, e *entry) bool { return c.opens-e.used > keepFor })
-	return entries
+	return entries, missing
 }
 
 func (c *Cache) read(ctx context.Context, file string, dim int) (*entry, error) {

@@ -10,12 +10,17 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// atlasPatience bounds one attempt to read centres. Those read so far are kept.
-const atlasPatience = 10 * time.Second
+const (
+	// atlasPatience bounds one attempt to read centres. Those read so far are kept.
+	atlasPatience = 10 * time.Second
+	// atlasSpread is little beside the seconds for which the last view stays servable.
+	atlasSpread = 100 * time.Millisecond
+)
 
 // collection is what a gateway keeps for one collection.
 type collection struct {
@@ -81,15 +86,40 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *atlas.Atlas) *heldView {
 	h := &heldView{View: v, metric: def.Metric, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
-	for _, region := range v.Regions {
-		whole := part{id: region.ID, owners: c.g.peers.resolve(region.Owners)}
-		if h.regions = append(h.regions, whole); slices.Contains(cells.Strays, region.ID) {
-			h.strays = append(h.strays, whole)
-		} else {
-			h.routed = append(h.routed, whole)
+	var last []part
+	if held := c.views(); len(held) > 0 {
+		last = held[0].regions
+	}
+	h.regions = c.g.peers.parts(v.Regions, last)
+	if h.routed = h.regions; len(cells.Strays) > 0 {
+		h.routed = nil
+		for _, whole := range h.regions {
+			if _, stray := slices.BinarySearch(cells.Strays, whole.id); stray {
+				h.strays = append(h.strays, whole)
+			} else {
+				h.routed = append(h.routed, whole)
+			}
 		}
 	}
 	return h
+}
+
+// parts returns a part for the whole of each region. Most have the owners that they
+// had in last, an earlier result, and those are not looked up again.
+func (ps *peers) parts(regions []view.Region, last []part) []part {
+	parts, is := make([]part, len(regions)), func(p *peer, addr transport.Addr) bool { return p.addr == addr }
+	for i := range regions {
+		r := &regions[i]
+		for len(last) > 0 && last[0].id < r.ID {
+			last = last[1:]
+		}
+		if len(last) > 0 && slices.EqualFunc(last[0].owners, r.Owners, is) {
+			parts[i] = part{id: r.ID, owners: last[0].owners}
+		} else {
+			parts[i] = part{id: r.ID, owners: ps.resolve(r.Owners)}
+		}
+	}
+	return parts
 }
 
 // release lets go of the views that no read is using or could fall back on, and

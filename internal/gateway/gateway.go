@@ -64,6 +64,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), keeper: directory.NewKeeper(node),
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
+	g.atlases.Spread = atlasSpread
 	g.open.Store(&map[catalog.ID]*collection{})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	node.State.Subscribe(g.follow)
