@@ -93,9 +93,12 @@ A leader that gateways could not reach, but its peers could, kept leading. It no
 
 **Not fixed.** At a load average near 100, two of about 400 faults that did not touch the log
 came with a gap of half a second that looks like an election. Their logs were not kept, since they passed.
-Nor do we know why strong queries took up to 2.1 s to resume after every node was restarted, at 1d2d34e and 35ebda1,
-against 0.46 s at 80ac686. When every query node was killed for 7 s, reads stopped for 11.1 s in one run and 8.0 s in
-another. No promise covers either.
+When every query node was killed for 7 s, reads stopped for 11.1 s in one run and 8.0 s in another. No promise covers that.
+
+**A slow restart.** Strong queries took up to 2.1 s to resume after every node was restarted, at 1d2d34e and 35ebda1,
+against 0.46 s at 80ac686. Timing each role showed the query nodes turning ready just as a coordinator was elected. They
+had begun to get their views from the meta nodes, and on finding none listed yet they slept until the next poll or Prepare.
+They now ask as soon as they hear of one. Over eight restarts each, on a busy machine, 1.18 to 1.37 s became 0.19 to 0.37.
 
 ## Bugs in the tests
 

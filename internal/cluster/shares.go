@@ -16,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // If each query node read every view, and polled for it, the object store's load would
@@ -29,6 +30,8 @@ const (
 	// joinPatience is how long a new query node waits to hear of a meta node, and then
 	// for its first share, which is large. Hundreds may be starting together.
 	joinPatience = 6 * time.Second
+	// joinPause is how often it looks meanwhile, in its own memory.
+	joinPause = 20 * time.Millisecond
 	// maxShareCalls is room for every query node of a large cluster at once.
 	maxShareCalls = 4096
 	// keptViews is how far behind a query node may be and still get only a difference.
@@ -123,10 +126,21 @@ func (s *State) AskShares(net *transport.Network, members func() []meta.Member) 
 	s.asker = &asker{net, members, xxhash.Sum64String(string(net.Self())), time.Now()}
 }
 
+// servers returns the meta nodes. A new node waits for the first, since hearing of one
+// does not wake State.Run.
+func (a *asker) servers(ctx context.Context) []meta.Member {
+	for {
+		servers := slices.DeleteFunc(slices.Clone(a.members()), func(m meta.Member) bool { return !m.Serves(meta.MetaRole) })
+		if len(servers) > 0 || time.Since(a.born) > joinPatience || wait.Sleep(ctx, joinPause) != nil {
+			return servers
+		}
+	}
+}
+
 // ask tries each meta node in turn.
 func (a *asker) ask(ctx context.Context, ask protocol.AskNews) (news protocol.News, err error) {
-	servers := slices.DeleteFunc(slices.Clone(a.members()), func(m meta.Member) bool { return !m.Serves(meta.MetaRole) })
-	if len(servers) == 0 && time.Since(a.born) > joinPatience {
+	servers := a.servers(ctx)
+	if len(servers) == 0 {
 		return news, failure.Unavailable.Errorf("no meta node is known")
 	}
 	patience := sharePatience

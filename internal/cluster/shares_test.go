@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -34,7 +35,11 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 	must(err)
 	defer askerNet.Close()
 	server.ServeShares(serverNet, nil)
+	looks := 0
 	asker.AskShares(askerNet, func() []meta.Member {
+		if looks++; looks == 1 { // etcd is not up yet
+			return nil
+		}
 		return []meta.Member{{Addr: serverNet.Self(), Roles: []string{meta.MetaRole}, Alive: true}}
 	})
 
@@ -63,6 +68,9 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 		}
 	}
 	must(server.read(ctx, nil, true))
+	if asker.asker.born = time.Now().Add(time.Hour); !asker.readShares(ctx, nil) || asker.View(id) == nil {
+		t.Error("a new node did not ask as soon as it knew whom")
+	}
 	running.Go(func() { _ = asker.Run(ctx) })
 	// Without the other's name, a region that moved here would miss its new rows.
 	if share := await(asker, 1); !reflect.DeepEqual(share.Regions, []view.Region{{ID: 1, File: first.Regions[0].File}, first.Regions[1]}) {
