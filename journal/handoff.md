@@ -79,5 +79,5 @@ rows' bytes. Under churn that replaces 1.2% of the rows a second it held 2.3 to 
 
 There is one frontier for all shards, so a shard without a majority stops the handoff. So does a
 region that no owner can load. A file that is damaged in the store is [mended](review.md) if one
-owner still holds its rows; otherwise there is no repair but a backup. Views are JSON, at roughly
-350 bytes a region. Every node reads each one, but for query nodes, to which a meta node hands their share.
+owner still holds its rows; otherwise there is no repair but a backup. Views were JSON, at roughly
+350 bytes a region, and now travel [as differences](view-differences.md). A meta node hands query nodes their share.

@@ -135,5 +135,5 @@ run broke a promise or lost a row.
   slot is held while one opens.
 - Loads are levelled by rows. In the stand-in the busiest twentieth of the nodes took 1.7 to 1.9 times
   the median's calls, though some of those have four cores.
-- Every other role still reads each view whole, about 3.5 MB of JSON, and a compaction job carries one.
+- Every other role read each view whole, about 3.5 MB of JSON, until they got [differences](view-differences.md).
 - If no index node answers, every query node turns to the store.
