@@ -132,6 +132,19 @@ func TestMembersComeAndGo(t *testing.T) {
 	}
 }
 
+func TestANodeComesBackWithAnotherRole(t *testing.T) {
+	c := startCluster(t, 1)
+	for _, role := range []string{QueryRole, IndexRole, QueryRole} {
+		node := c.join("a", role)
+		late := c.join("late")
+		if seen := late.Members()[0]; !seen.Serves(role) {
+			t.Errorf("a newcomer takes the %s node for %+v", role, seen)
+		}
+		late.Close()
+		node.Close()
+	}
+}
+
 func TestNoticesOnlyRise(t *testing.T) {
 	c := startCluster(t, 1)
 	a, b := c.join("a"), c.join("b")

@@ -33,6 +33,14 @@ func (m Member) key(among string) string {
 	return among + m.Name
 }
 
+// formerKey returns the key that the member had if it has joined or left the crowd.
+func (m Member) formerKey(among string) string {
+	if !m.InCrowd() {
+		among = strings.Replace(among, allKeys, crowdKeys, 1)
+	}
+	return among + m.Name
+}
+
 // plainKey undoes what being InCrowd does to a key.
 func plainKey(key []byte) string { return strings.Replace(string(key), crowdKeys, allKeys, 1) }
 

@@ -172,6 +172,8 @@ func (s *session) register(ctx context.Context) error {
 		return err
 	}
 	_, err = s.kv.Txn(ctx).Then(
+		// What it left under other roles would have the others take it for dead.
+		clientv3.OpDelete(s.self.formerKey(knownKeys)), clientv3.OpDelete(s.self.formerKey(liveKeys)),
 		clientv3.OpPut(s.self.key(knownKeys), card(s.self)),
 		clientv3.OpPut(s.self.key(liveKeys), card(s.self), clientv3.WithLease(clientv3.LeaseID(grant.ID))),
 	).Commit()
