@@ -22,7 +22,10 @@ const (
 	// connectLimit is under the kernel's one second between SYNs: after a
 	// partition heals, a fresh attempt gets through before an old one would.
 	connectLimit = 500 * time.Millisecond
-	// greetLimit bounds the whole handshake.
+	// coldLimit is for the Bulk lane's first attempt. Some networks take seconds to find
+	// a path that is not in use, and a call that fails there is made good at great cost.
+	coldLimit = 8 * time.Second
+	// greetLimit bounds the handshake that follows.
 	greetLimit = 2 * time.Second
 	// maxGreeting holds an address and a cluster's name, or the reason for a refusal.
 	maxGreeting = 1024
@@ -67,16 +70,16 @@ type abruptConn struct{ *tls.Conn }
 func (c abruptConn) Close() error { return c.NetConn().Close() }
 
 // connect dials a route and introduces this node.
-func (n *Network) connect(r route) (net.Conn, error) {
+func (n *Network) connect(r route, limit time.Duration) (net.Conn, error) {
 	if drop, _ := failpoint.Link("to", string(r.peer)); drop && r.peer != n.self {
 		return nil, failpoint.ErrInjected
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
-	defer cancel()
-	socket, err := (&net.Dialer{Timeout: connectLimit}).DialContext(ctx, "tcp", string(r.peer))
+	socket, err := (&net.Dialer{Timeout: limit}).DialContext(n.ctx, "tcp", string(r.peer))
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
+	defer cancel()
 	socket = n.secure(socket, tls.Client)
 	err = within(ctx, socket, func() error {
 		if err := writeOne(socket, hello{route{n.self, r.lane}, n.cluster, n.boot, n.dials.Add(1)}.frame()); err != nil {

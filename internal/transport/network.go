@@ -153,7 +153,7 @@ func (n *Network) runOutbound(c *conn) {
 func (n *Network) reach(c *conn) (net.Conn, error) {
 	wanted := time.Now()
 	for attempt := 0; ; attempt++ {
-		socket, err := n.connect(c.route)
+		socket, err := n.connect(c.route, c.dialLimit())
 		if err == nil {
 			return socket, nil
 		}
@@ -170,6 +170,16 @@ func (n *Network) reach(c *conn) (net.Conn, error) {
 			return nil, err
 		}
 	}
+}
+
+// dialLimit is long only while bulk calls are waiting for a peer that is not thought down.
+func (c *conn) dialLimit() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lane == Bulk && c.refusal == nil {
+		return coldLimit
+	}
+	return connectLimit
 }
 
 func (n *Network) acceptAll() {
