@@ -82,7 +82,7 @@ func (p *Planner) placeables(regions []view.Region) []placement.Region {
 			placed[i].Owners = wanted
 		}
 		// A bulk load rewrites every region soon, and a move may first read all its deltas.
-		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due && !p.view.WorthBorrowing(&r, p.collection.Schema.Dim)
+		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due && !p.borrows(&r)
 	}
 	return placed
 }

@@ -118,7 +118,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 	if i := slices.IndexFunc(r.Owners, func(o transport.Addr) bool { return !slices.Contains(wanted, o) }); i >= 0 && len(r.Owners) >= len(wanted) {
 		m.from = r.Owners[i]
 	}
-	borrowed := p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+	borrowed := p.borrows(r)
 	if borrowed {
 		m.lender = p.lender(r, wanted, t)
 	}
@@ -138,6 +138,12 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		return m, false
 	}
 	return move{region: r.ID, from: m.from}, arrived
+}
+
+// borrows reports whether a move takes a region from an owner. Many nodes can pass rows
+// among themselves far faster than any store could hand them out.
+func (p *Planner) borrows(r *view.Region) bool {
+	return len(p.hosts.all) > manyHosts || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
 }
 
 // lender returns the owner to borrow a region from, or "" if none is free. One that is
@@ -167,8 +173,11 @@ func (p *Planner) beginBatch(b *batch) {
 	regions := make([]view.Region, len(b.moves))
 	for i, move := range b.moves {
 		r := *p.view.Region(move.region)
-		first := max(0, slices.Index(r.Owners, move.lender)) // the node asks them in order
-		r.Owners, r.Sketch = slices.Concat(r.Owners[first:], r.Owners[:first]), nil
+		owners := r.Owners
+		r.Owners, r.Sketch = nil, nil
+		if first := slices.Index(owners, move.lender); first >= 0 { // the node asks them in order
+			r.Owners = slices.Concat(owners[first:], owners[:first])
+		}
 		regions[i] = r
 	}
 	h := p.hosts.byAddr[b.to]

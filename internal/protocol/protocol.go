@@ -45,6 +45,7 @@ const (
 	// The node loads them without holding up any Prepare, and keeps them for a
 	// minute, so that a Prepare that names the same files has only to catch up. If
 	// the draft has a number, the regions are moving, and that published view lists them.
+	// They are then borrowed from their owners, in order, or read from the store if they have none.
 	KindPreload transport.Kind = 33
 	// KindStandings is a call from the coordinator or a gateway to a stream node: struct{}, []Standing.
 	KindStandings transport.Kind = 34

@@ -121,20 +121,22 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 }
 
 // obtain borrows a region or reads it from the store, whichever is cheaper. One that is
-// merely moving can wait for a lender: were a thousand nodes to turn to the store, each
-// to replay every delta, it would serve nobody.
+// merely moving is borrowed if the coordinator has named lenders, and can wait for them:
+// were a thousand nodes to turn to the store, it would serve nobody.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
 	f.mu.Lock()
 	published, moving := f.published, f.preloads[spec.File].moving != 0
 	f.mu.Unlock()
 	namesake := published.Region(spec.ID)
 	switch listed := namesake != nil && namesake.File == spec.File; {
-	case listed && published.WorthBorrowing(spec, f.dim):
-		if r, err := f.borrow(ctx, *spec, published, metric); err == nil || moving {
-			return r, err
-		}
-	case !listed && moving:
+	case moving && !listed:
 		return nil, failure.NotFound.Errorf("region %d has been compacted", spec.ID)
+	case moving && len(spec.Owners) > 0:
+		return f.borrow(ctx, *spec, published, metric)
+	case listed && published.WorthBorrowing(spec, f.dim):
+		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
+			return r, nil
+		}
 	}
 	return f.shelf.Load(ctx, spec, metric)
 }
