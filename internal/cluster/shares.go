@@ -32,6 +32,10 @@ const (
 	joinPatience = 6 * time.Second
 	// joinPause is how often it looks meanwhile, in its own memory.
 	joinPause = 20 * time.Millisecond
+	// patiencePerRegion is how long a query node goes without news before it turns to the
+	// store: half a minute for a collection that needs a thousand nodes. A slow store makes
+	// every meta node fail, and is the worst moment for them all to read it.
+	patiencePerRegion = 4 * time.Millisecond
 	// maxShareCalls is room for every query node of a large cluster at once.
 	maxShareCalls = 4096
 	// keptViews is how far behind a query node may be and still get only a difference.
@@ -118,12 +122,13 @@ type asker struct {
 	members func() []meta.Member
 	turn    uint64 // stays with one node until it fails
 	born    time.Time
+	served  time.Time // when one last answered
 }
 
 // AskShares has s follow the meta nodes, and the store only when they all fail. Its
 // views may then describe only this node's regions. It must be called before Run.
 func (s *State) AskShares(net *transport.Network, members func() []meta.Member) {
-	s.asker = &asker{net, members, xxhash.Sum64String(string(net.Self())), time.Now()}
+	s.asker = &asker{net: net, members: members, turn: xxhash.Sum64String(string(net.Self())), born: time.Now()}
 }
 
 // servers returns the meta nodes. A new node waits for the first, since hearing of one
@@ -167,7 +172,7 @@ func (s *State) WholeView(ctx context.Context, id catalog.ID) *view.View {
 	return v
 }
 
-// readShares does read's work through a meta node, and reports whether it could.
+// readShares does read's work through a meta node, and reports whether the store can be spared.
 func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
 	if s.asker == nil {
 		return false
@@ -195,5 +200,15 @@ func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
 			s.learnView(ctx, share.Patch.Apply(old, share.View))
 		}
 	}
-	return err == nil
+	if err == nil {
+		s.asker.served = time.Now()
+	}
+	return err == nil || time.Since(s.asker.served) < k.patience()
+}
+
+func (k *known) patience() (patience time.Duration) {
+	for _, v := range k.views {
+		patience += time.Duration(len(v.Regions)) * patiencePerRegion
+	}
+	return patience
 }
