@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -62,6 +63,10 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 	}
 	s.metrics.eraseWithin.Set(policy.EraseWithin.Seconds())
+	var warming sync.WaitGroup
+	defer warming.Wait()
+	// A successor must not find hundreds of links cold, and take their nodes for dead.
+	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) })
 	s.node.Meta.Campaign(ctx, func(ctx context.Context) { s.coordinate(ctx, policy) })
 	return nil
 }
