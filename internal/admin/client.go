@@ -2,12 +2,14 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/access"
@@ -31,20 +33,22 @@ func (c Client) at(statusURL string) Client {
 	return c
 }
 
+// Of returns a client of another node.
+func (c Client) Of(node meta.Member) Client { return c.at(node.StatusURL) }
+
+// Members returns the cluster's nodes, dead ones too.
+func (c Client) Members(ctx context.Context) (members []meta.Member, err error) {
+	err = c.Ask(ctx, http.MethodGet, "/members", &members)
+	return members, err
+}
+
 // Find returns the first of the cluster's members that matches, and a client of it.
 func (c Client) Find(ctx context.Context, what string, match func(meta.Member) bool) (meta.Member, Client, error) {
-	var members []meta.Member
-	err := c.Ask(ctx, http.MethodGet, "/members", &members)
-	var names []string
-	for _, m := range members {
-		if names = append(names, m.Name); match(m) {
-			return m, c.at(m.StatusURL), nil
-		}
+	members, err := c.Members(ctx)
+	if i := slices.IndexFunc(members, match); i >= 0 {
+		return members[i], c.Of(members[i]), nil
 	}
-	if err == nil {
-		err = failure.NotFound.Errorf("there is no %s among %v", what, names)
-	}
-	return meta.Member{}, c, err
+	return meta.Member{}, c, cmp.Or(err, failure.NotFound.Errorf("there is no %s among %d nodes", what, len(members)))
 }
 
 // Ask makes a request that has no body, of any path on the status port, and

@@ -12,24 +12,30 @@ import (
 )
 
 type drainRequest struct {
-	Node    meta.Member
+	Nodes   []meta.Member
 	Drained bool
 }
 
-// SetDrained begins to empty a node, or lets it be used again. It refuses a drain
+// SetDrained begins to empty some nodes, or lets them be used again. It refuses a drain
 // that would leave anything with fewer copies.
-func (c Client) SetDrained(ctx context.Context, node meta.Member, drained bool) error {
-	return c.call(ctx, "drain", drainRequest{node, drained}, nil, nil)
+func (c Client) SetDrained(ctx context.Context, drained bool, nodes ...meta.Member) error {
+	return c.call(ctx, "drain", drainRequest{nodes, drained}, nil, nil)
 }
 
 func (s *Server) drain(ctx context.Context, r drainRequest, _ reply) error {
+	members := s.Members(ctx)
 	return s.State.Update(ctx, func(c *catalog.Catalog) error {
-		c.Drained = slices.DeleteFunc(c.Drained, func(node transport.Addr) bool { return node == r.Node.Addr })
-		if !r.Drained {
-			return nil
+		for _, node := range r.Nodes {
+			c.Drained = slices.DeleteFunc(c.Drained, func(addr transport.Addr) bool { return addr == node.Addr })
+			if !r.Drained {
+				continue
+			}
+			c.Drained = append(c.Drained, node.Addr)
+			if err := checkRoom(c, node, members); err != nil {
+				return err
+			}
 		}
-		c.Drained = append(c.Drained, r.Node.Addr)
-		return checkRoom(c, r.Node, s.Members(ctx))
+		return nil
 	})
 }
 

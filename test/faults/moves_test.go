@@ -46,7 +46,7 @@ func (r *run) setDrained(n *local.Node, drained bool) {
 	operator := admin.NewClient(n.StatusURL, r.admin)
 	r.await("the order about "+n.Name+" to be taken", func() bool {
 		member, _, err := operator.Find(r.Context(), n.Name, func(m meta.Member) bool { return m.Name == n.Name })
-		return err == nil && operator.SetDrained(r.Context(), member, drained) == nil
+		return err == nil && operator.SetDrained(r.Context(), drained, member) == nil
 	})
 }
 

@@ -25,6 +25,7 @@ func TestDrainedNodesCanBeStoppedAtNoCost(t *testing.T) {
 		status, err := n.Status(t.Context())
 		return err == nil && len(status.LeaderOf) > 0
 	})]
+	s.refuses("start another first", "drain", "query-2", "query-3") // so neither is drained
 	s.run("drain", query.Name)
 	s.refuses("start another first", "drain", "query-2")
 	s.refuses("start another first", "drain", "index-1")
