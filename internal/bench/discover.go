@@ -19,13 +19,12 @@ const (
 	// The first packet to a machine can take seconds, when a thousand are asked together.
 	discoveryTimeout, discoveryAttempts = 8 * time.Second, 3
 	// askingStep spreads requests to many nodes, which would otherwise make the load late.
-	askingStep = time.Millisecond
+	askingStep = 3 * time.Millisecond
 )
 
 // Discover returns the live nodes of the cluster in which one node serves its
 // status at address. It takes each to have its machine's cores to itself,
-// unless the node was given fewer. One that does not answer is taken to have
-// as many as the largest of its role.
+// unless the node was given fewer. Only the gateways need answer.
 func Discover(ctx context.Context, caller access.Caller, address string) (Target, error) {
 	target, scheme := Target{Caller: caller}, "http://"
 	if caller.TLS != nil {
@@ -37,22 +36,17 @@ func Discover(ctx context.Context, caller access.Caller, address string) (Target
 		return Target{}, err
 	}
 	members = slices.DeleteFunc(members, func(m meta.Member) bool { return !m.Alive })
-	statuses, largest := make([]protocol.Status, len(members)), map[string]int{}
-	askEach(len(members), func(i int) { _ = target.persist(ctx, members[i].StatusURL, &statuses[i]) })
-	for i, m := range members {
-		role := processOf(m).Role
-		largest[role] = max(largest[role], statuses[i].Cores)
+	gateways := slices.DeleteFunc(slices.Clone(members), func(m meta.Member) bool { return !m.Has(meta.GatewayRole) })
+	statuses := make([]protocol.Status, len(gateways))
+	askEach(len(gateways), func(i int) { _ = target.persist(ctx, gateways[i].StatusURL, &statuses[i]) })
+	for _, status := range statuses {
+		if status.API != "" {
+			target.Addresses = append(target.Addresses, status.API)
+		}
 	}
-	for i, m := range members {
-		p := processOf(m)
-		if statuses[i].Cores == 0 {
-			statuses[i].Cores = largest[p.Role]
-		}
-		target.Cores, target.Processes = target.Cores+statuses[i].Cores, append(target.Processes, p)
-		if api := statuses[i].API; api != "" {
-			target.Addresses = append(target.Addresses, api)
-		}
-		if m.Has("meta") {
+	for _, m := range members {
+		target.Cores, target.Processes = target.Cores+m.Cores, append(target.Processes, processOf(m))
+		if m.Has(meta.MetaRole) {
 			target.directories = append(target.directories, beside(m, "members"))
 		}
 	}
@@ -78,12 +72,9 @@ func (t Target) newcomers(ctx context.Context, turn int) (joined []Process, core
 	for _, p := range t.Processes {
 		known[p] = true
 	}
-	members = slices.DeleteFunc(members, func(m meta.Member) bool { return !m.Alive || known[processOf(m)] })
-	statuses := make([]protocol.Status, len(members))
-	askEach(len(members), func(i int) { _ = t.getJSON(ctx, members[i].StatusURL, &statuses[i]) })
-	for i, s := range statuses {
-		if s.Cores > 0 {
-			joined, cores = append(joined, processOf(members[i])), cores+s.Cores
+	for _, m := range members {
+		if m.Alive && !known[processOf(m)] {
+			joined, cores = append(joined, processOf(m)), cores+m.Cores
 		}
 	}
 	return joined, cores

@@ -22,6 +22,8 @@ type Report struct {
 	Passed     bool        `json:"passed"`
 	Conditions []Condition `json:"conditions"`
 
+	// Machines run the server. The object store's and the generators' are not among them.
+	Machines   int `json:"machines"`
 	CoresGiven int `json:"cores_given"`
 	// RatePerCore is the number that matters: queries a second per core given.
 	RatePerCore     float64 `json:"queries_per_second_per_core"`
@@ -92,6 +94,7 @@ func (r *run) summarise(series []Interval, all totals, audit *Audit) *Report {
 		Catalogue: r.config.Catalogue, Metric: r.config.Catalogue.Metric.String(), K: r.load.K,
 		Filter: r.load.Filter, OfferedRate: r.load.Rate,
 		Failover: r.config.Failover, Stopped: r.stopped, Audit: audit,
+		Machines:           r.watcher.target.machines(),
 		CoresGiven:         r.config.Target.cores() + series[len(series)-1].CoresJoined,
 		WriteAmplification: r.written / r.insertedBytes(),
 		Window:             r.period(series, 0, length, Stretch{Seconds: length, Latencies: latenciesOf(all.Calls)}),

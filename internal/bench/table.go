@@ -50,6 +50,9 @@ func (r *Report) Headline() string {
 		cost = fmt.Sprintf(" on %d cores = %.1f queries/s a core (%.1f a busy core), %.0f B of memory and %.0f B of disk a row",
 			r.CoresGiven, r.RatePerCore, r.RatePerBusyCore, r.Window.MemoryPerRow, r.Window.DiskPerRow)
 	}
+	if r.Machines > 1 {
+		cost += fmt.Sprintf("; %d machines, %.1f visited a query", r.Machines, r.Window.VisitsPerQuery)
+	}
 	return fmt.Sprintf("%s: %.0f queries/s%s; %.0f rows × %d, %s, %s, seed %d", outcome, r.Window.Rate, cost,
 		r.Window.LiveRows, r.Catalogue.Dim, r.Metric, recall, r.Catalogue.Seed)
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"io/fs"
+	"net/url"
 	"path/filepath"
 	"strings"
 
@@ -60,6 +61,17 @@ func (t Target) cores() int {
 		}
 	}
 	return cmp.Or(t.Cores, len(allowed))
+}
+
+// machines counts the hosts of the processes' metrics.
+func (t Target) machines() int {
+	hosts := map[string]bool{}
+	for _, p := range t.Processes {
+		if u, err := url.Parse(p.MetricsURL); err == nil {
+			hosts[u.Hostname()] = true
+		}
+	}
+	return len(hosts)
 }
 
 func (t Target) nodesWith(role string) (n int) {

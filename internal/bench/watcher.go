@@ -4,17 +4,37 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/meta"
+)
+
+const (
+	// readsPerCensus is about how many query nodes are read at once. Each takes a new
+	// connection, and a thousand would make this part's load late.
+	readsPerCensus = 250
+	// oldestReading is inside the half minute after which some networks forget a path.
+	oldestReading = 18 * time.Second
 )
 
 // A watcher follows a server's processes as they stop, restart and join.
 type watcher struct {
 	target      Target
-	last        []reading // the latest that succeeded, by process
+	known       []watched // by process
 	coresJoined int
 	turn        int
 }
 
-// A census is what the processes have used since the one before.
+// watched is what is known of one process.
+type watched struct {
+	last   reading // the latest that succeeded
+	usage  Usage   // up to then
+	rated  bool    // that was between two readings
+	silent bool    // it has failed since
+}
+
+// A census is what the processes have used since the one before. Hundreds of query
+// nodes take turns, so their figures cover up to 20 s, and are as old.
 type census struct {
 	roles       map[string]Usage
 	unread      int
@@ -33,24 +53,38 @@ func (w *watcher) read(ctx context.Context) census {
 		defer cancel()
 		joined, cores = w.target.newcomers(ctx, w.turn)
 	})
-	processes := w.target.Processes
-	readings := make([]reading, len(processes))
-	askEach(len(processes), func(i int) { readings[i] = w.target.read(ctx, processes[i]) })
+	w.known = append(w.known, make([]watched, len(w.target.Processes)-len(w.known))...)
+	due := w.due(time.Now())
+	askEach(len(due), func(i int) { w.known[due[i]].take(w.target.read(ctx, w.target.Processes[due[i]])) })
 	asker.Wait()
 
 	w.coresJoined += cores
 	c := census{roles: make(map[string]Usage), coresJoined: w.coresJoined}
-	for i, now := range readings {
-		if i == len(w.last) {
-			w.last = append(w.last, reading{})
-		}
-		if now.at.IsZero() {
+	for i, p := range w.target.Processes {
+		if w.known[i].silent {
 			c.unread++
-			continue
+		} else {
+			c.roles[p.Role] = c.roles[p.Role].plus(w.known[i].usage)
 		}
-		c.roles[processes[i].Role] = c.roles[processes[i].Role].plus(now.since(w.last[i]))
-		w.last[i] = now
 	}
-	w.target.Processes = slices.Concat(processes, joined)
+	w.target.Processes = slices.Concat(w.target.Processes, joined)
 	return c
+}
+
+// due returns the processes to read in this turn.
+func (w *watcher) due(now time.Time) (due []int) {
+	turns := 1 + len(w.known)/(readsPerCensus+1)
+	for i, k := range w.known {
+		waits := w.target.Processes[i].Role == meta.QueryRole && k.rated && !k.silent && now.Sub(k.last.at) < oldestReading
+		if !waits || (i+w.turn)%turns == 0 {
+			due = append(due, i)
+		}
+	}
+	return due
+}
+
+func (k *watched) take(now reading) {
+	if k.silent = now.at.IsZero(); !k.silent {
+		k.last, k.usage, k.rated = now, now.since(k.last), !k.last.at.IsZero()
+	}
 }

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -19,11 +19,9 @@ func TestAWatcherFollowsNodesThatStopRestartAndJoin(t *testing.T) {
 		case r.URL.Path == "/members":
 			var members []meta.Member
 			for i := range nodes.Load() {
-				members = append(members, meta.Member{Roles: []string{"query"}, Alive: true, StatusURL: fmt.Sprintf("http://%s/%d/status", r.Host, i)})
+				members = append(members, meta.Member{Roles: []string{"query"}, Cores: 2, Alive: true, StatusURL: fmt.Sprintf("http://%s/%d/status", r.Host, i)})
 			}
 			fmt.Fprint(w, jsonText(members))
-		case strings.HasSuffix(r.URL.Path, "/status"):
-			fmt.Fprint(w, `{"cores": 2}`)
 		case cpu.Load() >= 0:
 			fmt.Fprintln(w, cpuMetric, cpu.Load())
 		}
@@ -53,5 +51,22 @@ func TestAWatcherFollowsNodesThatStopRestartAndJoin(t *testing.T) {
 		if u := total(c.roles); int(u.Processes) != step.read || c.unread != step.unread || c.coresJoined != step.more || u.Cores > 0 != step.busy {
 			t.Errorf("%s: %+v", step.story, c)
 		}
+	}
+}
+
+func TestAWatcherReadsACrowdInTurns(t *testing.T) {
+	w, now := watcher{}, time.Now()
+	for i := range 1000 {
+		w.target.Processes = append(w.target.Processes, Process{Role: []string{"gateway", "query"}[min(i, 1)]})
+		w.known = append(w.known, watched{last: reading{at: now}, rated: i != 1})
+	}
+	reads := map[int]int{}
+	for w.turn = range 4 {
+		for _, i := range w.due(now) {
+			reads[i]++
+		}
+	}
+	if len(reads) != 1000 || reads[0] != 4 || reads[1] != 4 || reads[2] != 1 || len(w.due(now.Add(time.Minute))) != 1000 {
+		t.Errorf("%d were read: the gateway %d times, a new node %d and another %d", len(reads), reads[0], reads[1], reads[2])
 	}
 }
