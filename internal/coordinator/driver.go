@@ -30,9 +30,8 @@ type driver struct {
 	metrics    *metrics
 	log        *slog.Logger
 
-	changed  wait.Signal // the collection's definition or newest view may have changed
-	upkeeps  chan upkeep
-	couriers couriers // the driver's goroutine's own
+	changed wait.Signal // the collection's definition or newest view may have changed
+	upkeeps chan upkeep
 }
 
 type upkeep struct {
@@ -80,12 +79,15 @@ func (d *driver) drive(p *planner.Planner) {
 	defer calls.close()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	misplaced := d.metrics.misplaced.WithLabelValues(d.collection.Name)
+	defer d.metrics.misplaced.DeleteLabelValues(d.collection.Name)
 	for members := d.inform(p); !p.Deposed(); {
 		actions := p.Step(time.Now())
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
+		misplaced.Set(float64(p.Misplaced()))
 		for _, call := range actions.Start {
 			if call.Kind == protocol.KindPrepare {
-				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: d.couriers.of(call.To)}
+				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: p.Couriers(call.To)}
 			}
 			call.Request = protocol.Abridge(call.Request, p.View())
 			calls.start(call)
@@ -113,9 +115,7 @@ func (d *driver) drive(p *planner.Planner) {
 // inform tells p how the cluster stands, and returns notice of new members.
 func (d *driver) inform(p *planner.Planner) <-chan struct{} {
 	changed := d.node.Meta.Changed()
-	members := d.node.Meta.Members()
-	p.SetMembers(members)
-	d.couriers = chooseCouriers(members, d.policy)
+	p.SetMembers(d.node.Meta.Members())
 	p.SetDrained(d.node.State.Catalog().Drained)
 	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
 		p.SetCollection(c)

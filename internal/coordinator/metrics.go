@@ -19,6 +19,7 @@ type metrics struct {
 	replaced    prometheus.Counter
 	miscounts   prometheus.Counter
 	eraseWithin prometheus.Gauge
+	misplaced   *prometheus.GaugeVec
 }
 
 func newMetrics(registry prometheus.Registerer, published func() map[string]*view.View) *metrics {
@@ -33,6 +34,9 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 		miscounts: promauto.With(registry).NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_coordinator_miscounts_total", Help: "Compactions whose rows did not add up, and regions whose owners differed. Anything but zero is a bug.",
 		}),
+		misplaced: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
+			Name: "tidewater_coordinator_misplaced_regions", Help: "Regions that have yet to move to the owners wanted for them.",
+		}, []string{"collection"}),
 		eraseWithin: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 			Name: "tidewater_coordinator_erase_within_seconds", Help: "How long a deleted row may stay in any file.",
 		}),

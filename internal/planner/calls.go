@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -114,6 +115,9 @@ func (p *Planner) attempt(e *errand) {
 		overtaken := slices.Index(e.attempts, id)
 		e.attempts = slices.Delete(e.attempts, overtaken, overtaken+1)
 		if err == nil {
+			if n := p.indexers.known[node]; n != nil && (e.kind == protocol.KindSealJob || e.kind == protocol.KindCompactJob) {
+				n.seasoned = true
+			}
 			for _, slow := range e.attempts[:overtaken] {
 				p.shun(p.calls.open[slow].to)
 			}
@@ -150,13 +154,4 @@ func (p *Planner) hedge() {
 			p.attempt(e)
 		}
 	}
-}
-
-// idlest returns the index nodes, those with the fewest of our jobs first.
-func (p *Planner) idlest() []transport.Addr {
-	jobs := map[transport.Addr]int{}
-	for _, call := range p.calls.open {
-		jobs[call.to]++
-	}
-	return slices.SortedStableFunc(slices.Values(p.spareDrained(p.indexers, 1)), func(a, b transport.Addr) int { return cmp.Compare(jobs[a], jobs[b]) })
 }

@@ -17,16 +17,13 @@ import (
 )
 
 const (
-	// jobsPerIndexer bounds the compaction jobs running. A node with under four cores
-	// refuses the excess.
+	// jobsPerIndexer bounds the compaction jobs running on a node of four cores or more.
 	jobsPerIndexer = 6
 	// jobsPerUrgency is how quickly compaction stops giving way as regions fall overdue.
 	jobsPerUrgency = 4
 	// searchedAbove is the probes a second on each query node, about 5% of a core,
 	// from which compaction gives way to searches. A probe of wide rows counts for several.
 	searchedAbove = 20_000
-	// Beyond manyHosts it is the store and the couriers that compaction would crowd.
-	manyHosts = 100
 	// waitingPerJob bounds the finished ones that wait for a seal, whose outputs
 	// take memory on query nodes beside their inputs.
 	waitingPerJob = 3
@@ -35,6 +32,9 @@ const (
 	secondLoadWait = 3 * time.Second
 	// swampedAt is how many compactions' outputs a node may be loading before it is spared more.
 	swampedAt = 2
+	// scanEvery spaces out looks for due regions in a large cluster, where each takes 3 ms
+	// and a thousand answers a second would each bring one.
+	scanEvery = 250 * time.Millisecond
 )
 
 // compactions is the state of the rewriting of regions.
@@ -77,7 +77,7 @@ func (p *Planner) forgetCompactions(of *cut) {
 
 // compact moves compactions along, and starts the most urgent if there is room.
 func (p *Planner) compact() {
-	s, slots := &p.compactions, jobsPerIndexer*len(p.indexers)
+	s := &p.compactions
 	running := 0
 	for _, c := range s.all {
 		if !c.finished {
@@ -86,9 +86,12 @@ func (p *Planner) compact() {
 			c.ready, p.sealing.nextPoll = true, p.now
 		}
 	}
-	room := min(slots-running, (1+waitingPerJob)*slots-len(s.all))
+	room := min(p.compactionSlots()-running, (1+waitingPerJob)*jobsPerIndexer*len(p.crew())-len(s.all))
 	if room <= 0 || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
+	}
+	if p.steady() {
+		s.notBefore = p.now.Add(scanEvery)
 	}
 	due, urgency := p.dueRegions()
 	// A node that is being searched rations its loading of wide rows. If outputs came faster
@@ -96,9 +99,12 @@ func (p *Planner) compact() {
 	if vector.Breadth(p.collection.Schema.Dim) > 1 && p.searched() {
 		due = slices.DeleteFunc(due, s.swamps)
 	}
-	room = min(room, len(due), p.pace(urgency)-running)
-	for _, r := range due[:max(room, 0)] {
-		p.beginCompaction(r)
+	room = min(room, p.pace(urgency)-running)
+	for i := 0; i < len(due) && room > 0; i++ {
+		if !p.awaitsLender(due[i]) {
+			p.beginCompaction(due[i])
+			room--
+		}
 	}
 }
 
@@ -110,7 +116,7 @@ func (p *Planner) pace(urgency float64) int {
 	if p.searched() {
 		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
 	}
-	return int(math.Ceil(perIndexer * float64(len(p.indexers))))
+	return int(math.Ceil(perIndexer * float64(len(p.crew()))))
 }
 
 func (p *Planner) searched() bool {

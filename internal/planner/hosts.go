@@ -64,6 +64,7 @@ type host struct {
 	failed uint64    // the stamp of the last view that it failed to prepare
 	since  time.Time // when it began to fail
 	down   bool
+	reborn bool // it has restarted, and has had no view whole since
 
 	unlisted bool // etcd takes it for dead
 	suspect  bool // and it has not been asked since
@@ -79,7 +80,7 @@ func (p *Planner) listHosts(members []meta.Member) {
 		}
 		h := p.hosts.byAddr[m.Addr]
 		if h == nil || h.incarnation != m.Incarnation {
-			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores}
+			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores, reborn: h != nil}
 		}
 		p.hosts.all, listed[m.Addr], h.unlisted = append(p.hosts.all, h), h, false
 	}
@@ -128,14 +129,6 @@ func (p *Planner) watchHosts() {
 			p.moving.review()
 		}
 	}
-}
-
-// down reports whether the copies on a node count as lost.
-func (p *Planner) down(addr transport.Addr) bool {
-	if h := p.hosts.byAddr[addr]; h != nil {
-		return h.down
-	}
-	return p.hosts.settled
 }
 
 // healthy returns the nodes that may be given a region.

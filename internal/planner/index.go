@@ -53,7 +53,7 @@ func (p *Planner) index() {
 		}
 		next = *p.publishing.next
 	}
-	if len(cuts) == 0 || len(p.indexers) == 0 || !cuts[0].written() || p.outrunsCompaction() {
+	if len(cuts) == 0 || len(p.indexers.alive) == 0 || !cuts[0].written() || p.outrunsCompaction() {
 		return
 	}
 	if unwritten := slices.IndexFunc(cuts, func(c *cut) bool { return !c.written() }); unwritten >= 0 {
@@ -62,7 +62,7 @@ func (p *Planner) index() {
 	if len(cuts) >= floodCuts && cuts[floodCuts-1].full {
 		p.sealing.flooded = p.now
 	}
-	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.indexers))]
+	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.crew()))]
 	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
 		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.sealBytes() {
@@ -113,7 +113,7 @@ func (p *Planner) gained(c *compaction) int { return p.view.Region(c.input.ID).A
 func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 	job.After, job.Through, job.Seals = c.after, c.through, c.seals
 	e := &errand{
-		nodes: p.idlest(), kind: protocol.KindSealJob, patience: allow(2*time.Second, 2*bytes),
+		nodes: p.readiest(), kind: protocol.KindSealJob, patience: allow(2*time.Second, 2*bytes),
 		request: func() any {
 			job.Job = p.job(c.born)
 			return job

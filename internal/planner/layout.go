@@ -34,7 +34,7 @@ func (m *moving) review() { m.stale, m.notBefore = true, time.Time{} }
 // moves carry on meanwhile.
 func (p *Planner) settle() {
 	m := &p.moving
-	if !m.stale || m.settling || !p.hosts.settled || len(p.view.Regions) == 0 || !p.due(m.notBefore) {
+	if !m.stale || m.settling || !p.hosts.settled || p.losses.mass || len(p.view.Regions) == 0 || !p.due(m.notBefore) {
 		return
 	}
 	var standing []transport.Addr // a node in doubt keeps its place
@@ -46,6 +46,7 @@ func (p *Planner) settle() {
 	regions := p.view.Regions
 	work := &Settle{nodes: p.sized(p.spareDrained(standing, copies)), regions: p.placeables(regions)}
 	m.settling, m.stale, m.notBefore = true, p.loading(), p.now.Add(reviewEvery)
+	m.hurry = p.large() && !p.searched()
 	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		if m.settling = false; err != nil {
 			m.review()
@@ -53,12 +54,19 @@ func (p *Planner) settle() {
 		}
 		m.wanted = make(map[view.RegionID][]transport.Addr, len(regions))
 		for i, r := range regions {
-			if p.view.Region(r.ID) != nil && work.owners[i] != nil {
+			if now := p.view.Region(r.ID); now != nil && work.owners[i] != nil && !sameOwners(now.Owners, work.owners[i]) {
 				m.wanted[r.ID] = work.owners[i]
 			}
 		}
 	})
 }
+
+func sameOwners(a, b []transport.Addr) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(o transport.Addr) bool { return !slices.Contains(b, o) })
+}
+
+// Misplaced returns how many regions have yet to reach the owners that are wanted for them.
+func (p *Planner) Misplaced() int { return len(p.moving.wanted) }
 
 // layout returns where regions will be once the wanted moves are made.
 func (p *Planner) layout(regions []view.Region) *placement.Layout {
@@ -97,10 +105,7 @@ func (p *Planner) findOwners(next *view.View) {
 	var homeless []*view.Region
 	for i := range next.Regions {
 		r := &next.Regions[i]
-		if slices.ContainsFunc(r.Owners, p.down) {
-			r.Owners = slices.DeleteFunc(slices.Clone(r.Owners), p.down)
-		}
-		if len(r.Owners) == 0 {
+		if r.Owners = p.survivors(r); len(r.Owners) == 0 {
 			homeless = append(homeless, r)
 			delete(p.moving.wanted, r.ID)
 		}

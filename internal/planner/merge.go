@@ -29,7 +29,7 @@ type merging struct {
 // merge keeps down the number of files that it takes to load a region.
 func (p *Planner) merge() {
 	m := &p.merging
-	if m.running || len(p.indexers) == 0 || p.loading() || !p.due(m.notBefore) {
+	if m.running || len(p.indexers.alive) == 0 || p.loading() || !p.due(m.notBefore) {
 		return
 	}
 	deltas, bytes := p.mergeable()

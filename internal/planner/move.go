@@ -13,6 +13,10 @@ import (
 // pass over the deltas.
 const moveRegions = 16
 
+// stagger keeps a node's loans apart. Those that reach it together share its cores' loaders,
+// and on one core would wait for their links in turn.
+const stagger = 100 * time.Millisecond
+
 // moving is the state of changes to the regions' owners. A new owner loads its
 // copy before any view names it, so a move never holds up a seal, and never
 // costs a region a loaded copy.
@@ -20,6 +24,7 @@ type moving struct {
 	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
 	batches []*batch
 
+	hurry     bool // see loans
 	settling  bool
 	stale     bool // the layout has changed since it was reviewed
 	notBefore time.Time
@@ -71,18 +76,36 @@ func (t *traffic) count(m move, loaded bool) {
 	}
 }
 
-// loans is how many regions a node lends or borrows at once. Each takes
-// about a third of a core at either end.
-func (h *host) loans() int { return 1 + h.cores/2 }
+// loans is how many regions a node lends or borrows at once. Each takes about a third of
+// a core at either end. In a large cluster each also waits for a link to open, so
+// more overlap while no search needs the cores.
+func (p *Planner) loans(h *host) int {
+	if p.moving.hurry {
+		return 3 + h.cores/2
+	}
+	return 1 + h.cores/2
+}
+
+// keep forgets the regions that v no longer has.
+func (m *moving) keep(v *view.View) {
+	maps.DeleteFunc(m.wanted, func(id view.RegionID, _ []transport.Addr) bool { return v.Region(id) == nil })
+}
+
+// futile reports whether a batch's node is down, or its regions have been compacted. The
+// node would then never answer, and would keep its lender waiting.
+func (p *Planner) futile(b *batch) bool {
+	return p.down(b.to) || !b.loaded && !slices.ContainsFunc(b.moves, func(m move) bool { return p.view.Region(m.region) != nil })
+}
 
 // move starts every move toward the wanted owners for which there is room.
 func (p *Planner) move() {
 	m := &p.moving
 	m.batches = slices.DeleteFunc(m.batches, func(b *batch) bool {
-		if p.down(b.to) {
+		futile := p.futile(b)
+		if futile {
 			p.cancel(b.call)
 		}
-		return p.down(b.to)
+		return futile
 	})
 	if p.settle(); len(m.wanted) == 0 {
 		return
@@ -103,6 +126,9 @@ func (p *Planner) move() {
 			if move, ok := p.nextMove(r, t); ok {
 				t.count(move, move.to == "")
 				started[move.to] = append(started[move.to], move)
+				if m.hurry && move.to != "" {
+					p.hosts.byAddr[move.to].rested = p.now.Add(stagger)
+				}
 			}
 		}
 	}
@@ -129,7 +155,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < h.loans() {
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
 			return m, true
 		}
 	}
@@ -143,7 +169,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 // borrows reports whether a move takes a region from an owner. Many nodes can pass rows
 // among themselves far faster than any store could hand them out.
 func (p *Planner) borrows(r *view.Region) bool {
-	return len(p.hosts.all) > manyHosts || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+	return p.large() || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
 }
 
 // lender returns the owner to borrow a region from, or "" if none is free. One that is
@@ -152,13 +178,13 @@ func (p *Planner) lender(r *view.Region, wanted []transport.Addr, t *traffic) (b
 	keeper := false
 	for _, owner := range r.Owners {
 		h, keeps := p.hosts.byAddr[owner], slices.Contains(wanted, owner)
-		if h == nil || h.err != nil || !h.loaded[r.ID] || keeper && !keeps {
+		if !h.lends(r.ID) || keeper && !keeps {
 			continue
 		}
 		if keeps && !keeper {
 			keeper, best = true, ""
 		}
-		if t.loans[owner] < h.loans() && (best == "" || t.loans[owner] < t.loans[best]) {
+		if t.loans[owner] < p.loans(h) && (best == "" || t.loans[owner] < t.loans[best]) {
 			best = owner
 		}
 	}
@@ -193,7 +219,7 @@ func (p *Planner) beginBatch(b *batch) {
 // movesReady reports whether the next view should have different owners.
 func (p *Planner) movesReady() bool {
 	return slices.ContainsFunc(p.moving.batches, func(b *batch) bool { return b.loaded }) ||
-		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return slices.ContainsFunc(r.Owners, p.down) })
+		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return len(p.survivors(&r)) < len(r.Owners) })
 }
 
 func (p *Planner) applyMoves(next *view.View) {

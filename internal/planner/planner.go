@@ -43,7 +43,6 @@ type Planner struct {
 	log        *slog.Logger
 
 	started, now time.Time
-	indexers     []transport.Addr
 	drained      []transport.Addr
 	deposed      bool
 
@@ -52,7 +51,9 @@ type Planner struct {
 	compactions compactions
 	merging     merging
 	regions     regions
+	indexers    indexers
 	hosts       hosts
+	losses      losses
 	moving      moving
 	publishing  publishing
 	collecting  collecting
@@ -66,6 +67,7 @@ func New(now time.Time, c Config) *Planner {
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
 		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
+		indexers:   indexers{known: map[transport.Addr]*indexNode{}},
 		publishing: publishing{changed: c.View.Number},
 	}
 }
@@ -75,12 +77,7 @@ func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
 
 // SetMembers tells the planner which nodes there are, in a stable order.
 func (p *Planner) SetMembers(members []meta.Member) {
-	p.indexers = nil
-	for _, m := range members {
-		if m.Serves(meta.IndexRole) {
-			p.indexers = append(p.indexers, m.Addr)
-		}
-	}
+	p.indexers.list(members)
 	p.listHosts(members)
 }
 
@@ -110,6 +107,7 @@ func (p *Planner) Step(now time.Time) Actions {
 	p.now, p.calls.actions.Wake = now, now.Add(time.Hour)
 	if !p.deposed {
 		p.watchHosts()
+		p.watchLosses()
 		p.compact()
 		p.cut()
 		p.merge()

@@ -38,7 +38,7 @@ func (p *Planner) prepare() {
 			case !h.has(v):
 				h.retry = p.now.Add(askAgain)
 			case p.publishing.recent(v) || v.Stamp == p.view.Stamp:
-				h.serves = v
+				h.serves, h.reborn = v, false
 			}
 		})
 	}
@@ -50,10 +50,7 @@ func (p *Planner) prepare() {
 func (p *Planner) excuse(h *host, v *view.View, prepared protocol.Prepared) {
 	unserved := func(id view.RegionID) bool {
 		r := v.Region(id)
-		return r != nil && !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool {
-			other := p.hosts.byAddr[o]
-			return other != nil && other.err == nil && other.loaded[id]
-		})
+		return r != nil && !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return p.hosts.byAddr[o].lends(id) })
 	}
 	if prepared.Steps != h.steps && slices.ContainsFunc(h.missing, unserved) {
 		h.headway = p.now

@@ -167,7 +167,7 @@ func (p *Planner) published() {
 	}
 	for _, h := range p.hosts.all {
 		if h.has(v) {
-			h.serves = v
+			h.serves, h.reborn = v, false
 		}
 	}
 	for cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed; cuts = cuts[1:] {
@@ -177,6 +177,7 @@ func (p *Planner) published() {
 	}
 	p.retire()
 	p.regions.keep(v)
+	p.moving.keep(v)
 }
 
 // retire ends the proposal, and forgets the merge and moves in it.

@@ -33,7 +33,7 @@ func (p *Planner) loading() bool {
 // rushing reports whether handoff should be as fast as it can, at some cost in memory:
 // in a bulk load, or the crowd of compactions that follows one.
 func (p *Planner) rushing() bool {
-	return p.loading() || len(p.compactions.all) > crowdPerIndexer*len(p.indexers)
+	return p.loading() || len(p.compactions.all) > crowdPerIndexer*len(p.crew())
 }
 
 // overfull reports whether some region is getting too large for a job to hold. A bulk

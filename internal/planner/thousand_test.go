@@ -68,7 +68,7 @@ func (c *crowd) tick() {
 func (c *crowd) lend(call Call, n int) {
 	for _, r := range call.Request.(*view.View).Regions {
 		lender := r.Owners[0]
-		if c.lending[lender] += n; c.lending[lender] > c.hosts.byAddr[lender].loans() {
+		if c.lending[lender] += n; c.lending[lender] > c.loans(c.hosts.byAddr[lender]) {
 			c.t.Fatalf("%s is lending %d regions at once", lender, c.lending[lender])
 		}
 	}

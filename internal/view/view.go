@@ -88,6 +88,19 @@ func (v *View) Region(id RegionID) *Region {
 	return &v.Regions[i]
 }
 
+// Owners returns the nodes that own any region, in order of first mention.
+func (v *View) Owners() (owners []transport.Addr) {
+	seen := map[transport.Addr]bool{}
+	for i := range v.Regions {
+		for _, owner := range v.Regions[i].Owners {
+			if !seen[owner] {
+				seen[owner], owners = true, append(owners, owner)
+			}
+		}
+	}
+	return owners
+}
+
 // borrowAbove is how many times its own size a region's deltas must weigh before its
 // rows are borrowed. Replaying reads every key that the whole collection has changed,
 // so it costs each region in proportion to the number of regions. At this ratio those
