@@ -15,6 +15,7 @@ import (
 
 func statusCommand() *cobra.Command {
 	var node string
+	var brief bool
 	cmd := &cobra.Command{
 		Use:   "status --node STATUS_URL",
 		Short: "Show the nodes, shards and collections; fail if a shard is stalled",
@@ -24,10 +25,14 @@ func statusCommand() *cobra.Command {
 			if err := askNode(cmd.Context(), http.MethodGet, node, "/console/overview", &o); err != nil {
 				return err
 			}
+			if brief {
+				return printBrief(cmd.OutOrStdout(), o)
+			}
 			return printOverview(cmd.OutOrStdout(), o)
 		},
 	}
 	cmd.Flags().StringVar(&node, "node", defaultNode, nodeHelp)
+	cmd.Flags().BoolVar(&brief, "brief", false, "print one line for each collection; fail unless its regions have settled")
 	return cmd
 }
 

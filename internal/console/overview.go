@@ -17,6 +17,8 @@ import (
 const (
 	// patience is how long a node gets to answer before it is shown as silent.
 	patience = 700 * time.Millisecond
+	// crowdPatience takes its place in a large cluster, whose idle links go cold.
+	crowdPatience = 3 * time.Second
 	// askAllUpTo is the size of cluster beyond which query and index nodes are
 	// not asked, so that an open page costs little however many there are.
 	askAllUpTo = 100
@@ -45,6 +47,7 @@ type Collection struct {
 	Metric  string      `json:"metric"`
 	Shards  []Shard     `json:"shards"`
 	View    view.Number `json:"view"`
+	Oldest  view.Number `json:"oldest"`
 	Deltas  int         `json:"deltas"`
 	Regions []Region    `json:"regions"`
 }
@@ -80,7 +83,11 @@ func (c *Console) overview(ctx context.Context) Overview {
 // survey asks the nodes how they are. It believes an answer over what etcd says.
 func (c *Console) survey(ctx context.Context) []Node {
 	members := c.node.Members(ctx)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	limit := patience
+	if len(members) > askAllUpTo {
+		limit = crowdPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	nodes := make([]Node, len(members))
 	var asking sync.WaitGroup
@@ -118,7 +125,7 @@ func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Colle
 		}
 		return names
 	}
-	d := Collection{Name: def.Name, Dim: def.Schema.Dim, Metric: def.Metric.String(), View: v.Number, Deltas: len(v.Deltas), Regions: []Region{}}
+	d := Collection{Name: def.Name, Dim: def.Schema.Dim, Metric: def.Metric.String(), View: v.Number, Oldest: v.Oldest, Deltas: len(v.Deltas), Regions: []Region{}}
 	for _, r := range v.Regions {
 		d.Regions = append(d.Regions, Region{r.ID, r.Rows, r.Added, names(r.Owners)})
 	}

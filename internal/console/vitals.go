@@ -28,7 +28,7 @@ type Bucket struct {
 var shown = []string{
 	"process_cpu_seconds_total", "process_resident_memory_bytes",
 	"tidewater_api_seconds", "tidewater_api_failures_total", "tidewater_snapshot_age_seconds", "tidewater_search_recall",
-	"tidewater_stream_delete_wait_seconds", "tidewater_stream_tick_age_seconds",
+	"tidewater_stream_delete_wait_seconds", "tidewater_stream_tick_age_seconds", "tidewater_coordinator_misplaced_regions",
 }
 
 func vitals(status protocol.Status, metrics prometheus.Gatherer) (Vitals, error) {
