@@ -131,6 +131,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	} else if n.only(meta.QueryRole) {
 		state.AskShares(network, p.meta.Members)
 	}
+	network.SetRelays(state.Relays)
 	p.network, p.state = network, state
 	store = recent.NewStore(store, network, p.meta.Members, n.metrics)
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}

@@ -56,7 +56,7 @@ func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)
 func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
 	f := &Follower{
 		hub: h, id: c.ID, origin: time.Now().Add(-time.Nanosecond),
-		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Send), wake: never,
+		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Steer), wake: never,
 	}
 	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
 	h.followers.Store(c.ID, f)

@@ -124,7 +124,7 @@ func (r *runner) now() shard.Now {
 
 func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	replica := shard.New(shard.Config{
-		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.Net.Send, MaxBacklog: r.backlog, Observer: r,
+		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, MaxBacklog: r.backlog, Observer: r,
 	}, r.now())
 
 	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.

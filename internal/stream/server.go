@@ -61,6 +61,15 @@ func New(node cluster.Node) *Server {
 
 func (s *Server) all() map[catalog.ShardID]*runner { return *s.runners.Load() }
 
+// send steers what is for a gateway. Raft needs no detour, having a follower to spare.
+func (s *Server) send(to transport.Addr, lane transport.Lane, kind transport.Kind, body []byte) {
+	if kind == protocol.KindRaft {
+		s.Net.Send(to, lane, kind, body)
+	} else {
+		s.Net.Steer(to, lane, kind, body)
+	}
+}
+
 func (s *Server) handleRaft(req transport.Request) {
 	var m protocol.Raft
 	if codec.Unmarshal(req.Body, &m) != nil {

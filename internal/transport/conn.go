@@ -34,10 +34,12 @@ var lanes = [...]struct {
 	name     string
 	queue    int // bytes waiting, past which frames are refused; one of any size fits
 	patience int // pulse ticks of silence, after which the peer is given up
+	burst    int // bytes that may leave at once, before the throttle acts; Fast has none
 }{
-	Fast: {"fast", 32 << 20, 6},
-	Log:  {"log", 64 << 20, 6},
-	Bulk: {"bulk", 256 << 20, 16}, // a break throws away long jobs
+	Fast: {"fast", 32 << 20, 6, 0},
+	Log:  {"log", 64 << 20, 6, 1 << 20},
+	Bulk: {"bulk", 256 << 20, 16, throttleStep}, // a break throws away long jobs
+	Late: {"late", 128 << 20, 6, throttleStep},
 }
 
 // conn is one connection, at either end. It is never reused once it has broken.
@@ -90,7 +92,7 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 	first := len(c.queue) == 0
 	c.queue = f.appendTo(c.queue)
 	c.queued.spoke = true
-	c.queued.asked = c.queued.asked || f.verb == verbRequest
+	c.queued.asked = c.queued.asked || f.verb == verbRequest || f.verb == verbLetter
 	c.mu.Unlock()
 	if first {
 		c.wake.Raise()
@@ -100,7 +102,7 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 
 func (c *conn) admit(f frame, call bool) error {
 	switch {
-	case len(f.body) > MaxBody:
+	case len(f.body)+len(f.tail) > MaxBody:
 		return failure.Invalid.Errorf("a message of %d bytes is over the limit of %d", len(f.body), MaxBody)
 	case c.refusal != nil:
 		c.wanted.Store(true)
@@ -146,7 +148,11 @@ func (c *conn) run(socket net.Conn) error {
 	if c.peer != c.network.self {
 		stream = &faultyStream{socket: socket, conn: c, running: &running}
 	}
-	running.Go(func() { c.close(c.writeAll(stream)) })
+	var out io.Writer = stream
+	if !loopback(socket) {
+		out = c.network.throttled(stream, c.lane)
+	}
+	running.Go(func() { c.close(c.writeAll(out)) })
 	c.close(c.readAll(stream))
 	running.Wait()
 	return context.Cause(c.ctx)
@@ -195,7 +201,11 @@ func (c *conn) readAll(r io.Reader) error {
 		}
 		switch f.verb {
 		case verbRequest:
-			c.handle(f)
+			c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
+		case verbLetter, verbScout, verbReceipt:
+			if err := c.steered(f); err != nil {
+				return err
+			}
 		case verbReply, verbFail:
 			c.finish(f)
 		case verbPing:
@@ -208,12 +218,11 @@ func (c *conn) readAll(r io.Reader) error {
 	return nil
 }
 
-func (c *conn) handle(f frame) {
-	r := Request{From: c.peer, Body: f.body, conn: c, call: f.call}
-	if handler := c.network.handlers[f.kind].Load(); handler != nil {
+func (n *Network) handle(kind Kind, r Request) {
+	if handler := n.handlers[kind].Load(); handler != nil {
 		(*handler)(r)
 	} else {
-		r.Fail(failure.Unavailable.Errorf("%s does not serve kind %d, or is still starting", c.network.self, f.kind))
+		r.Fail(failure.Unavailable.Errorf("%s does not serve kind %d, or is still starting", n.self, kind))
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	verbPing
 	verbPong
 	verbHello
+	verbLetter  // a steered message, whose number is call
+	verbScout   // asks for a receipt by the path that it came by; call is when it left
+	verbReceipt // call is the scout's, or 0
 )
 
 // frame is what travels. On the wire, little-endian:
@@ -31,6 +34,7 @@ type frame struct {
 	verb verb
 	kind Kind
 	body []byte
+	tail []byte // sent as the end of the body
 }
 
 const headerSize = 18
@@ -42,10 +46,10 @@ var (
 
 // appendTo leaves the checksum to seal, which runs outside the queue's lock.
 func (f frame) appendTo(b []byte) []byte {
-	b = wire.AppendUint32(slices.Grow(b, headerSize+len(f.body)), 0)
-	b = wire.AppendUint32(b, uint32(len(f.body)))
+	b = wire.AppendUint32(slices.Grow(b, headerSize+len(f.body)+len(f.tail)), 0)
+	b = wire.AppendUint32(b, uint32(len(f.body)+len(f.tail)))
 	b = wire.AppendUint64(b, f.call)
-	return append(append(b, byte(f.verb), byte(f.kind)), f.body...)
+	return append(append(append(b, byte(f.verb), byte(f.kind)), f.body...), f.tail...)
 }
 
 // seal fills in the checksums of a batch of frames, and counts them.

@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-type laneMetrics struct{ frames, bytes, writes, refused, breaks prometheus.Counter }
+type laneMetrics struct{ frames, bytes, writes, refused, breaks, detours, detoured prometheus.Counter }
 
 func newMetrics(reg prometheus.Registerer) (metrics [len(lanes)]laneMetrics) {
 	for lane := range metrics {
@@ -16,11 +16,13 @@ func newMetrics(reg prometheus.Registerer) (metrics [len(lanes)]laneMetrics) {
 			})
 		}
 		metrics[lane] = laneMetrics{
-			frames:  counter("sent_frames", "Messages, calls and replies sent."),
-			bytes:   counter("sent_bytes", "Bytes sent."),
-			writes:  counter("writes", "Batches written to sockets."),
-			refused: counter("refused_frames", "Frames not sent, because a queue was full or the peer was down."),
-			breaks:  counter("breaks", "Connections to peers that broke."),
+			frames:   counter("sent_frames", "Messages, calls and replies sent."),
+			bytes:    counter("sent_bytes", "Bytes sent."),
+			writes:   counter("writes", "Batches written to sockets."),
+			refused:  counter("refused_frames", "Frames not sent, because a queue was full or the peer was down."),
+			breaks:   counter("breaks", "Connections to peers that broke."),
+			detours:  counter("detours", "Times that messages turned to a relay, because their path had stalled."),
+			detoured: counter("detoured_frames", "Frames sent through a relay, scouts included."),
 		}
 	}
 	return metrics

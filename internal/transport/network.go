@@ -50,6 +50,10 @@ type Network struct {
 	log      *slog.Logger
 	metrics  [len(lanes)]laneMetrics
 	handlers [256]atomic.Pointer[func(Request)]
+	urgency  urgency
+	started  time.Time
+	relays   atomic.Pointer[func() []Addr]
+	partners sync.Map // of Addr to *partner, for good
 
 	ctx     context.Context // ends at Close, under mu
 	cancel  context.CancelCauseFunc
@@ -80,11 +84,12 @@ func Listen(cfg Config) (_ *Network, err error) {
 		cfg.Addr = Addr(cfg.Listener.Addr().String())
 	}
 	n := &Network{
-		self: cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(),
+		self: cfg.Addr, cluster: cfg.Cluster, boot: rand.Uint64(), started: time.Now(),
 		listener: cfg.Listener, tls: cfg.TLS,
 		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
 		outbound: map[route]*conn{}, inbound: map[route]*conn{}, gaps: map[route]time.Duration{},
 	}
+	n.SetRelays(func() []Addr { return nil })
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.running.Go(n.acceptAll)
 	n.running.Go(n.watchAll)
@@ -248,6 +253,7 @@ func (n *Network) watchAll() {
 			return
 		case <-ticks.C:
 		}
+		n.urgency.tick()
 		n.mu.RLock()
 		conns = slices.AppendSeq(slices.AppendSeq(conns[:0], maps.Values(n.outbound)), maps.Values(n.inbound))
 		n.mu.RUnlock()

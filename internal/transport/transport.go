@@ -2,7 +2,8 @@
 // long-lived connections.
 //
 // A node dials one connection for each peer and lane that it uses. Its messages
-// and calls go out on it, and the replies come back on it.
+// and calls go out on it, and the replies come back on it. Between machines,
+// bursts are spread out, and steered messages go round a path that has stalled.
 //
 // Invariant: sending never blocks. A message that cannot be queued is dropped
 // and a call that cannot be queued fails, so no peer can stall another.
@@ -27,7 +28,8 @@ type Lane uint8
 const (
 	Fast Lane = iota // small and urgent: searches, heartbeats, barriers
 	Log              // writes, log entries and feeds
-	Bulk             // large or slow: snapshots, scans, views, jobs
+	Bulk             // large or slow: scans, loans, views, jobs
+	Late             // log entries and snapshots for a replica that is behind
 )
 
 func (l Lane) String() string { return lanes[l].name }
@@ -69,6 +71,9 @@ func (r Request) Fail(err error) {
 func (r Request) answer(f frame) {
 	if f.call = r.call; r.call == 0 {
 		return
+	}
+	if r.conn.lane == Fast {
+		r.conn.network.urgency.raise()
 	}
 	if _, err := r.conn.enqueue(f, nil); err != nil {
 		r.conn.close(err) // the caller must not wait for a reply that was dropped
