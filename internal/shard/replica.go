@@ -186,9 +186,13 @@ func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
 
 func (r *Replica) handle(now Now, out *shardlog.Ready) {
 	for _, m := range out.Messages {
-		r.post(m.To, protocol.KindRaft, &protocol.Raft{
+		lane := transport.Log
+		if m.Late {
+			lane = transport.Late
+		}
+		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Data: m.Data,
-		})
+		}))
 	}
 	status := r.Log.Status()
 	leading := status.Leading && status.Phase == shardlog.Serving

@@ -50,6 +50,7 @@ type node struct {
 	slowDisk time.Duration // added to each write
 	writing  *Write        // handed out, and not yet begun
 	starts   int
+	late     int // messages for it that were marked Late
 
 	index, state uint64            // the last entry applied, and a digest of all so far
 	owed         uint64            // what had committed when it started
@@ -171,7 +172,9 @@ func (c *cluster) drain(n *node) {
 
 func (c *cluster) send(from *node, m Message) {
 	to := c.nodes[m.To[0]-'a']
-	c.sent++
+	if c.sent++; m.Late {
+		to.late++
+	}
 	c.trace = digest(c.trace^uint64(c.now), m.Data)
 	if c.cut[[2]*node{from, to}] || c.rand.Float64() < c.chaos {
 		return

@@ -17,6 +17,9 @@ const (
 	snapshotTimeout = 2 * time.Second
 	// paceTicks is how far a learner may lag and still be given a vote.
 	paceTicks = int(time.Second / TickEvery)
+	// lateTicks is how long a follower may lack committed entries before the rest are
+	// marked Late. Going back costs a refused append, so a slow sync should not be enough.
+	lateTicks = 4
 	// poll is the nonce of a leader's hello. Any answer will do.
 	poll = 1
 )
@@ -32,6 +35,7 @@ type follower struct {
 
 	match        uint64 // as of the last tick
 	stalled      bool   // it is behind, and acknowledged nothing for a whole tick
+	behind       int    // ticks since it last held all that had committed a tick before
 	toldCommit   uint64
 	snapshotWait time.Duration
 }
@@ -93,6 +97,7 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 			r.greet(f.addr, poll, 0)
 		}
 	}
+	o.ticked = r.log.hard.commit
 	o.forsaken = !r.known.majority(func(m Member) bool { return o.follower(m.Addr).quiet <= electionTimeout })
 }
 
@@ -101,6 +106,9 @@ func (r *Replica) watch(f *follower, elapsed time.Duration) {
 	p := r.progress(f.id)
 	lags := p.Match < r.log.last().index || p.State == tracker.StateProbe
 	f.stalled, f.match = lags && p.Match == f.match, p.Match
+	if f.behind++; p.Match >= r.office.ticked {
+		f.behind = 0
+	}
 	if p.State != tracker.StateSnapshot {
 		f.snapshotWait = 0
 		return

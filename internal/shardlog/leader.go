@@ -43,6 +43,7 @@ type office struct {
 	ticks    int
 	retiring int    // reviews that found it unwanted; see retire
 	pace     uint64 // the commit index a moment ago; see keepsPace
+	ticked   uint64 // and at the last tick
 }
 
 // leading reports whether this replica leads, and has applied every earlier term.

@@ -166,5 +166,10 @@ func (r *Replica) send(to transport.Addr, e envelope) {
 	}
 	w := codec.Writer{Buf: make([]byte, 0, size)}
 	e.Encode(&w)
-	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf})
+	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf, Late: r.late(to, e.raft)})
+}
+
+func (r *Replica) late(to transport.Addr, m *pb.Message) bool {
+	kind := m.GetType()
+	return kind == pb.MsgSnap || kind == pb.MsgApp && r.office != nil && r.office.follower(to).behind >= lateTicks
 }

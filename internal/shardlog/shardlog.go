@@ -88,6 +88,9 @@ type Read struct {
 type Message struct {
 	To   transport.Addr
 	Data []byte
+	// Late marks entries or a snapshot for a replica that is behind. They may be
+	// megabytes, and no other message should wait for them.
+	Late bool
 }
 
 // Ready is the work that a Replica has for its owner, in the order of the

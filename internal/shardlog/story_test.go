@@ -249,3 +249,21 @@ func TestAnUnwantedLeaderHandsOverToTheFirstWantedMember(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAFollowerThatIsBehindIsSentLateMessages(t *testing.T) {
+	forSeeds(t, 10, func(t *testing.T, seed uint64) {
+		c := running(t, seed, 3, 0)
+		_, level, behind := c.roles()
+		c.kill(behind)
+		c.commit(20)
+		c.run(time.Second)
+		behind.late = 0
+		c.start(behind)
+		c.awaitWhole(c.nodes...)
+		c.run(2 * TickEvery)
+		caughtUp := behind.late
+		if c.commit(20); caughtUp == 0 || behind.late != caughtUp || level.late != 0 {
+			t.Fatalf("%d late messages to catch up, %d since, and %d to the other", caughtUp, behind.late-caughtUp, level.late)
+		}
+	})
+}
