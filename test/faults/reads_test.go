@@ -66,6 +66,7 @@ func gatewayReadiness(r *run) {
 		r.succeed(reply.GetStatus(), err)
 	}}
 	stranded := harm{"split %s from a shard leader, and ask if it is ready", false, func(r *run, n *local.Node) {
+		noDetours(r, n)
 		r.split(n, leader.victims(r)...)
 		if time.Sleep(2 * time.Second); r.ready(n) {
 			r.Errorf("BROKEN readiness: %s says that it is ready, 2 s after it lost a leader", n.Name)

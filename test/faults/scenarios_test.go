@@ -48,7 +48,7 @@ func scenarios() []scenario {
 	}
 	return append(list, []scenario{
 		{name: "many-bad-disks", seal: rareSeals, play: manyBadDisks},
-		{name: "hidden-from-gateways", play: inTurn(cross([]harm{hide}, leader, queryNode)...)},
+		{name: "hidden-from-gateways", play: inTurn(append(cross([]harm{hide}, leader, queryNode), hideWholly.to(leader))...)},
 		{name: "store-faults", play: inTurn(storeFaults()...)},
 		{name: "query-nodes-come-and-go", options: local.Options{Query: 5}, play: queryNodesComeAndGo},
 		{name: "failing-disks", play: inTurn(failingDiskFaults()...)},
@@ -58,6 +58,7 @@ func scenarios() []scenario {
 		{name: "flood", play: flood},
 		{name: "idle", play: idle},
 		{name: "stranded-gateway", play: strandedGateway},
+		{name: "stalled-paths", play: stalledPaths},
 		{name: "stranded-leader", shards: 1, play: strandedLeader},
 		{name: "lost-majority", quick: true, play: lostMajority},
 		{name: "delete-lag", quick: true, play: deleteLag},

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/local"
@@ -19,6 +20,15 @@ func (r *run) split(n *local.Node, others ...*local.Node) {
 		}
 	}
 }
+
+// noDetours keeps a node from going round a path that is cut.
+var noDetours = points("fail", "detour")
+
+// hideWholly is hide, where a leader cannot carry on through its followers and must yield.
+var hideWholly = harm{"split %s from every gateway, with no detour", true, func(r *run, n *local.Node) {
+	noDetours(r, n)
+	hide.do(r, n)
+}}
 
 // strandedGateway parts a gateway from the logs but not from the query nodes.
 // Its snapshot ages and its lease runs out while it could still answer.
@@ -49,5 +59,19 @@ func strandedLeader(r *run) {
 		}}
 	for range 3 {
 		r.suffer(calm, deposed)
+	}
+}
+
+// stalledPaths cuts the path between a leader and one gateway, each way and both. The
+// leader has no cause to yield, so that gateway carries on only if it finds a detour.
+func stalledPaths(r *run) {
+	for _, ways := range [][]string{{"to", "from"}, {"to"}, {"from"}} {
+		cut := harm{"cut the link of %s " + strings.Join(ways, " and ") + " one gateway", true, func(r *run, n *local.Node) {
+			g := gateway.victims(r)[0]
+			for _, way := range ways {
+				points("fail", "link/"+way+"/"+g.Addr)(r, n)
+			}
+		}}
+		r.suffer(hold, cut.to(leader))
 	}
 }
