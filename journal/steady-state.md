@@ -63,8 +63,7 @@ and in the two steady-state runs that followed the deletes' p99 was 66 and 68 ms
 ## A map that never shrank
 
 The comparison showed that memory had risen, and gateways were at 550 MB each. We suspected the huge pages. It was the history of keys above the frontier: it grows to a bulk load's backlog, which is now
-allowed to be longer, and a Go map never gives room back. Commit 38bfdcd copies it once it is an eighth full, and after a load of 2M rows gateways went from 364 and 360 MB to 118 and 141.
-It came too late for the closing checks and was taken out again. Restarting a gateway after a load frees the memory too. Index nodes
+allowed to be longer, and a Go map never gives room back. It is now copied once it is an eighth full. After a load of 2M rows, gateways went from 364 and 360 MB to 118 and 141. Index nodes
 still held 3 GB between them half a minute after that load, and 0.5 to 0.8 GB some minutes after larger ones.
 
 ## Past saturation

@@ -179,3 +179,18 @@ func TestTheNextViewsRowsAreFiledBeforeAnySearch(t *testing.T) {
 		t.Errorf("%d of the %d rows above the frontier were filed", routed, rows)
 	}
 }
+
+func TestHistoryGivesBackTheRoomOfALongBacklog(t *testing.T) {
+	const last = 1000
+	s := New(0)
+	for now := range hlc.Timestamp(last) {
+		s.Append(&Change{Time: now + 1, Write: schema.Write{Deletes: []schema.Key{{Int: int64(now + 1)}}}})
+	}
+	s.Fate(schema.Key{}, 0, last)
+	if s.Trim(last - 10); s.keys.most != 10 {
+		t.Errorf("there is room for %d keys, and 10 are left", s.keys.most)
+	}
+	if !s.Fate(schema.Key{Int: last}, last-10, last).Changed {
+		t.Error("a change above the floor was forgotten")
+	}
+}

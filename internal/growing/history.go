@@ -1,6 +1,7 @@
 package growing
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -12,6 +13,7 @@ import (
 type history struct {
 	mu      sync.RWMutex // guards the fields below, and every version's prev
 	latest  map[schema.Key]*version
+	most    int       // keys that latest has held
 	changes []*Change // those indexed, by rising time
 	through hlc.Timestamp
 }
@@ -59,6 +61,7 @@ func (h *history) add(c *Change) {
 		record(key, row)
 	}
 	h.changes, h.through = append(h.changes, c), c.Time
+	h.most = max(h.most, len(h.latest))
 }
 
 // trimStep bounds the changes forgotten under one hold of the lock.
@@ -68,6 +71,7 @@ const trimStep = 32
 func (h *history) trim(floor hlc.Timestamp) bool {
 	for range trimStep {
 		if len(h.changes) == 0 || h.changes[0].Time > floor {
+			h.shrink()
 			return false
 		}
 		for _, keys := range [][]schema.Key{h.changes[0].Deletes, h.changes[0].Rows.Keys} {
@@ -78,6 +82,16 @@ func (h *history) trim(floor hlc.Timestamp) bool {
 		h.changes[0], h.changes = nil, h.changes[1:]
 	}
 	return true
+}
+
+// shrinkShare is well beyond what the backlog varies by from one seal to the next.
+const shrinkShare = 8
+
+// shrink gives back the room that a bulk load took, which a map never does.
+func (h *history) shrink() {
+	if len(h.latest)*shrinkShare < h.most {
+		h.latest, h.most = maps.Collect(maps.All(h.latest)), len(h.latest)
+	}
 }
 
 func (h *history) forget(key schema.Key, floor hlc.Timestamp) {
