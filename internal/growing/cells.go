@@ -27,16 +27,39 @@ type Cells struct {
 
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
+	filled  cellSet                  // the cells of rows
 	last    [1 << chainBits]int32    // each chain's newest entry in rows
 	rows    []filed                  // entry 0 ends every chain
 	ranks   map[string][]filter.Rank // of the first rows, by operand
 }
 
-// chainBits gives most cells a chain of their own, at any rate that one shard can take.
-const chainBits = 16
+const (
+	// chainBits keeps chains to a cell or two, at any rate that one shard can take.
+	chainBits = 16
+	// setBits leaves all but a few bits in a hundred of a cellSet clear.
+	setBits = 21
+)
 
-func chain(cell schema.Tag) uint32 {
-	return (cell.Region*0x9e3779b1)>>(32-chainBits) ^ cell.Cell&(1<<chainBits-1)
+// slot hashes a cell to so many bits. A region's cells stay side by side, since
+// they are probed together.
+func slot(cell schema.Tag, bits int) uint32 {
+	return ((cell.Region*0x9e3779b1)>>(32-bits) + cell.Cell) & (1<<bits - 1)
+}
+
+// cellSet holds some cells, and a few others by chance. In a large collection nearly
+// every cell has no growing row, and the set says so from a cache line for each region,
+// where the chains would take one or two for each cell.
+type cellSet [1 << setBits / 64]uint64
+
+func (s *cellSet) add(cell schema.Tag) {
+	at := slot(cell, setBits)
+	s[at/64] |= 1 << (at % 64)
+}
+
+// count returns 1 or 0, so that a caller need not branch on a word that has yet to arrive.
+func (s *cellSet) count(cell schema.Tag) int {
+	at := slot(cell, setBits)
+	return int(s[at/64] >> (at % 64) & 1)
 }
 
 // filed is one row, and a link to the row before it in its chain. A search waits
@@ -99,12 +122,16 @@ func (x *Cells) walk(r *ranking, cells []schema.Tag) {
 		x.catchUp(r.snapshot)
 		x.mu.RLock()
 	}
-	rows, places := x.rows, make([]place, 0, chainsAbreast)
+	rows, places, n := x.rows, make([]place, chainsAbreast), 0
 	for _, cell := range cells {
-		places = append(places, place{cell, x.last[chain(cell)]})
+		places[n].cell = cell
+		n += x.filled.count(cell)
+	}
+	places = places[:n]
+	for i, p := range places {
+		places[i].at = x.last[slot(p.cell, chainBits)]
 	}
 	x.mu.RUnlock()
-	places = slices.DeleteFunc(places, func(p place) bool { return p.at == 0 })
 	for _, p := range places {
 		kernel.Prefetch(rows[p.at:][:1])
 	}
@@ -116,7 +143,7 @@ func (x *Cells) walk(r *ranking, cells []schema.Tag) {
 				kernel.Prefetch(rows[f.prev:][:1])
 				going = append(going, place{p.cell, f.prev})
 			}
-			if f.cell == p.cell {
+			if f.cell == p.cell && p.at != 0 {
 				r.add(f)
 			}
 		}
@@ -164,7 +191,8 @@ func (x *Cells) catchUp(through hlc.Timestamp) {
 	for _, c := range x.segment.since(x.through) {
 		for i, cell := range x.segment.retagged.tags(c, x.tagger) {
 			f := filed{vector: c.Rows.Row(i).Vector, cell: cell, change: c, row: int32(i)}
-			last := &x.last[chain(f.cell)]
+			x.filled.add(cell)
+			last := &x.last[slot(cell, chainBits)]
 			f.prev, *last = *last, int32(len(x.rows))
 			x.rows = append(x.rows, f)
 		}
