@@ -64,46 +64,95 @@ func (s isa) codeL2() {
 	})
 }
 
-func (s isa) scorePanels() {
-	s.function("scorePanels", "func(out []float32, panels []byte, query []int8, start int32, base, squareWeight, dotWeight float32)")
+// codesL2 is codeL2 for a list of kernel.Coded, which is three pointers.
+func (s isa) codesL2() {
+	s.function("codesL2", "func(out, v []float32, list, ahead *byte)")
+	out, rows, row, v, n := base("out"), length("out"), counter(), base("v"), length("v")
+	list, ahead := Load(Param("list"), GP64()), Load(Param("ahead"), GP64())
+	field := func(of reg.Register, i int) reg.Register {
+		r := GP64()
+		MOVQ(Mem{Base: of, Disp: 8 * i}, r)
+		return r
+	}
+	loop("row", row, rows, 1, func() {
+		centre, code, step := field(list, 0), field(list, 1), s.broadcast(Mem{Base: field(list, 2)})
+		next, i, sums := field(ahead, 1), counter(), []vec{s.zero(), s.zero()}
+		PREFETCHT1(Mem{Base: field(ahead, 2)})
+		loop("some", i, n, 32, func() {
+			PREFETCHT1(at(next, i, 1))
+			for u := range 32 / s.lanes {
+				c, x := s.vec(), s.load(at(v, i, 4).Offset(u*s.bytes()))
+				VPMOVSXBD(at(code, i, 1).Offset(u*s.lanes), c)
+				VCVTDQ2PS(c, c)
+				VSUBPS(at(centre, i, 4).Offset(u*s.bytes()), x, x)
+				VFNMADD231PS(c, step, x)
+				VFMADD231PS(x, x, sums[u%2])
+			}
+		})
+		VADDPS(sums[1], sums[0], sums[0])
+		VMOVSS(s.reduce(VADDPS, sums[0]), at(out, row, 4))
+		ADDQ(U8(24), list)
+		ADDQ(U8(24), ahead)
+	})
+	finish()
+}
+
+// scorePanels emits the routine for codes of so many bits, 8 or 4.
+func (s isa) scorePanels(name string, bits int) {
+	s.function(name, "func(out []float32, panels []byte, query []int8, start int32, base, squareWeight, dotWeight float32)")
 	out, rows, row := base("out"), length("out"), counter()
 	panel, query, width := base("panels"), base("query"), length("query")
 	start := s.scalar("start")
 	offset, squareWeight, dotWeight := s.scalar("base"), s.scalar("squareWeight"), s.scalar("dotWeight")
-	var ones vec
+	var ones, nibbles vec
 	if s == avx2 {
 		ones = s.splat(0x00010001)
+	}
+	if bits == 4 {
+		nibbles = s.splat(0x0f0f0f0f)
+	}
+	// column loads a register of the uth four coordinates of the sixteen at panel.
+	column := func(u, half int) vec {
+		x := s.load(Mem{Base: panel, Disp: 64*(u*bits/8) + 32*half})
+		if bits == 4 && u%2 == 0 {
+			VANDPS(nibbles, x, x)
+		}
+		return x
 	}
 	loop("panel", row, rows, 16, func() {
 		header, i := GP64(), counter()
 		MOVQ(panel, header)
 		ADDQ(U32(128), panel)
-		// AVX-512 keeps four chains to hide VPDPBUSD's latency; AVX2 has one
-		// for each half of the panel.
-		sums := make([]vec, s.lanes/4)
-		for u := range sums {
-			sums[u] = s.zero()
-		}
+		// Four chains hide the latency. Under AVX2 the last two are for the panel's second half.
+		sums := []vec{s.zero(), s.zero(), s.zero(), s.zero()}
 		loop("columns", i, width, 16, func() {
 			for u := range 4 {
 				q := s.broadcast(at(query, i, 1).Offset(4 * u))
 				if s == avx512 {
-					VPDPBUSD(q, s.load(Mem{Base: panel, Disp: 64 * u}), sums[u])
+					VPDPBUSD(q, column(u, 0), sums[u])
 					continue
 				}
-				for half, sum := range sums {
-					x := s.load(Mem{Base: panel, Disp: 64*u + 32*half})
+				for half := range 2 {
+					x, sum := column(u, half), sums[2*half+u%2]
 					VPMADDUBSW(q, x, x)
 					VPMADDWD(ones, x, x)
 					VPADDD(x, sum, sum)
 				}
 			}
-			ADDQ(U32(256), panel)
+			if bits == 4 { // sketches are too many for the nearest caches
+				PREFETCHT0(Mem{Base: panel, Disp: 2048})
+				PREFETCHT0(Mem{Base: panel, Disp: 2048 + 64})
+			}
+			ADDQ(U32(32*bits), panel)
 		})
-		if s == avx512 {
+		for _, even := range []int{0, 2} {
+			if bits == 4 {
+				VPSLLD(U8(4), sums[even], sums[even])
+			}
+			VPADDD(sums[even+1], sums[even], sums[even])
+		}
+		if sums = []vec{sums[0], sums[2]}; s == avx512 {
 			VPADDD(sums[1], sums[0], sums[0])
-			VPADDD(sums[3], sums[2], sums[2])
-			VPADDD(sums[2], sums[0], sums[0])
 			sums = sums[:1]
 		}
 		for half, x := range sums {

@@ -73,11 +73,20 @@ func (s isa) minimum() {
 	const infinity = 0x7f800000
 	s.function("minimum", "func(v []float32) float32")
 	v, n, i := base("v"), length("v"), counter()
-	least := s.splat(infinity)
-	loop("whole", i, n, s.lanes, func() {
-		VMINPS(least, s.load(at(v, i, 4)), least) // in this order a NaN is passed over
+	least := []vec{s.splat(infinity), s.splat(infinity), s.splat(infinity), s.splat(infinity)}
+	take := func(register int) { // in this order a NaN is passed over
+		VMINPS(least[register], s.load(at(v, i, 4).Offset(register*s.bytes())), least[register])
+	}
+	loop("four", i, n, 4*s.lanes, func() {
+		for register := range least {
+			take(register)
+		}
 	})
-	finish(s.reduce(VMINPS, least))
+	loop("whole", i, n, s.lanes, func() { take(0) })
+	for _, other := range least[1:] {
+		VMINPS(other, least[0], least[0])
+	}
+	finish(s.reduce(VMINPS, least[0]))
 }
 
 // countBelow counts in each lane, and adds the lanes up at the end.
@@ -207,14 +216,14 @@ func mix() {
 	finish()
 }
 
-func prefetch() {
-	TEXT("prefetch", NOSPLIT, "func(p *byte, n int)")
+func prefetch(name string, hint func(Op)) {
+	TEXT(name, NOSPLIT, "func(p *byte, n int)")
 	Pragma("noescape")
 	p, end := Load(Param("p"), GP64()), Load(Param("n"), GP64())
 	ADDQ(p, end)
 	ANDQ(I8(-64), p)
 	Label("line")
-	PREFETCHT0(Mem{Base: p})
+	hint(Mem{Base: p})
 	ADDQ(U8(64), p)
 	CMPQ(p, end)
 	JB(LabelRef("line"))

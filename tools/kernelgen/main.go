@@ -23,7 +23,9 @@ func main() {
 		set.quantize()
 		set.codeDot()
 		set.codeL2()
-		set.scorePanels()
+		set.codesL2()
+		set.scorePanels("scorePanels", 8)
+		set.scorePanels("scoreSketches", 4)
 		set.scanBlocks()
 	}
 	mix()
@@ -32,7 +34,8 @@ func main() {
 	setPlanes()
 	expand()
 	within()
-	prefetch()
+	prefetch("prefetch", PREFETCHT0)
+	prefetch("prefetchEarly", PREFETCHT1)
 	Generate()
 }
 

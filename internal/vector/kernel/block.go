@@ -118,3 +118,8 @@ func ScanBlocks(out []float32, blocks, ahead []*byte, tables []byte, querySum fl
 func Prefetch[T any](s []T) {
 	prefetch((*byte)(unsafe.Pointer(&s[0])), len(s)*int(unsafe.Sizeof(s[0])))
 }
+
+// PrefetchEarly brings s no nearer than the second level, which can wait for more at once.
+func PrefetchEarly[T any](s []T) {
+	prefetchEarly((*byte)(unsafe.Pointer(&s[0])), len(s)*int(unsafe.Sizeof(s[0])))
+}

@@ -1,6 +1,9 @@
 package kernel
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
 // Code describes a vector that Encode rounded to step*code.
 type Code struct {
@@ -66,4 +69,28 @@ func CodeL2(v, centre []float32, code []int8, step float32) (sum float32) {
 		sum += x * x
 	}
 	return sum
+}
+
+// Coded points to the last three arguments of CodeL2.
+type Coded struct {
+	Centre *float32
+	Code   *int8
+	Step   *float32
+}
+
+// CodesL2 fills out with the CodeL2 from v to each of list, whose centres and codes
+// must be as long as v. While it reads list[i] it prefetches ahead[i].
+func CodesL2(out, v []float32, list, ahead []Coded) {
+	list, ahead = list[:len(out)], ahead[:len(out)]
+	first, firstAhead := (*byte)(unsafe.Pointer(unsafe.SliceData(list))), (*byte)(unsafe.Pointer(unsafe.SliceData(ahead)))
+	switch isa {
+	case avx512:
+		codesL2AVX512(out, v, first, firstAhead)
+	case avx2:
+		codesL2AVX2(out, v, first, firstAhead)
+	default:
+		for i, c := range list {
+			out[i] = CodeL2(v, unsafe.Slice(c.Centre, len(v)), unsafe.Slice(c.Code, len(v)), *c.Step)
+		}
+	}
 }

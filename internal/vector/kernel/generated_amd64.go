@@ -36,7 +36,13 @@ func codeDotAVX2(v []float32, code []int8) float32
 func codeL2AVX2(v []float32, centre []float32, code []int8, step float32) float32
 
 //go:noescape
+func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
+
+//go:noescape
 func scorePanelsAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+
+//go:noescape
+func scoreSketchesAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
 func scanBlocksAVX2(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
@@ -75,7 +81,13 @@ func codeDotAVX512(v []float32, code []int8) float32
 func codeL2AVX512(v []float32, centre []float32, code []int8, step float32) float32
 
 //go:noescape
+func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)
+
+//go:noescape
 func scorePanelsAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+
+//go:noescape
+func scoreSketchesAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
 func scanBlocksAVX512(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
@@ -100,3 +112,6 @@ func withinAVX2(set []uint32, marks []uint16, low uint32, width uint32)
 
 //go:noescape
 func prefetch(p *byte, n int)
+
+//go:noescape
+func prefetchEarly(p *byte, n int)

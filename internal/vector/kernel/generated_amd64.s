@@ -312,17 +312,46 @@ TEXT ·minimumAVX2(SB), NOSPLIT, $0-28
 	MOVL         $0x7f800000, BX
 	VMOVD        BX, X0
 	VBROADCASTSS X0, Y0
-	LEAQ         -8(CX), CX
-	JMP          whole_test
+	MOVL         $0x7f800000, BX
+	VMOVD        BX, X1
+	VBROADCASTSS X1, Y1
+	MOVL         $0x7f800000, BX
+	VMOVD        BX, X2
+	VBROADCASTSS X2, Y2
+	MOVL         $0x7f800000, BX
+	VMOVD        BX, X3
+	VBROADCASTSS X3, Y3
+	LEAQ         -32(CX), BX
+	JMP          four_test
+
+four:
+	VMOVUPS (AX)(DX*4), Y4
+	VMINPS  Y0, Y4, Y0
+	VMOVUPS 32(AX)(DX*4), Y4
+	VMINPS  Y1, Y4, Y1
+	VMOVUPS 64(AX)(DX*4), Y4
+	VMINPS  Y2, Y4, Y2
+	VMOVUPS 96(AX)(DX*4), Y4
+	VMINPS  Y3, Y4, Y3
+	ADDQ    $0x00000020, DX
+
+four_test:
+	CMPQ DX, BX
+	JLE  four
+	LEAQ -8(CX), CX
+	JMP  whole_test
 
 whole:
-	VMOVUPS (AX)(DX*4), Y1
-	VMINPS  Y0, Y1, Y0
+	VMOVUPS (AX)(DX*4), Y4
+	VMINPS  Y0, Y4, Y0
 	ADDQ    $0x00000008, DX
 
 whole_test:
 	CMPQ         DX, CX
 	JLE          whole
+	VMINPS       Y1, Y0, Y0
+	VMINPS       Y2, Y0, Y0
+	VMINPS       Y3, Y0, Y0
 	VEXTRACTF128 $0x01, Y0, X1
 	VMINPS       X1, X0, X0
 	VPERMILPS    $0x4e, X0, X1
@@ -862,6 +891,82 @@ pair_test:
 	MOVSS        X1, ret+80(FP)
 	RET
 
+// func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·codesL2AVX2(SB), NOSPLIT, $0-64
+	MOVQ out_base+0(FP), AX
+	MOVQ out_len+8(FP), CX
+	XORQ DX, DX
+	MOVQ v_base+24(FP), BX
+	MOVQ v_len+32(FP), SI
+	MOVQ list+48(FP), DI
+	MOVQ ahead+56(FP), R8
+	LEAQ -1(CX), CX
+	JMP  row_test
+
+row:
+	MOVQ         (DI), R9
+	MOVQ         8(DI), R10
+	MOVQ         16(DI), R11
+	VBROADCASTSS (R11), Y0
+	MOVQ         8(R8), R11
+	XORQ         R12, R12
+	VXORPS       Y1, Y1, Y1
+	VXORPS       Y2, Y2, Y2
+	MOVQ         16(R8), R13
+	PREFETCHT1   (R13)
+	LEAQ         -32(SI), R13
+	JMP          some_test
+
+some:
+	PREFETCHT1   (R11)(R12*1)
+	VMOVUPS      (BX)(R12*4), Y4
+	VPMOVSXBD    (R10)(R12*1), Y3
+	VCVTDQ2PS    Y3, Y3
+	VSUBPS       (R9)(R12*4), Y4, Y4
+	VFNMADD231PS Y3, Y0, Y4
+	VFMADD231PS  Y4, Y4, Y1
+	VMOVUPS      32(BX)(R12*4), Y4
+	VPMOVSXBD    8(R10)(R12*1), Y3
+	VCVTDQ2PS    Y3, Y3
+	VSUBPS       32(R9)(R12*4), Y4, Y4
+	VFNMADD231PS Y3, Y0, Y4
+	VFMADD231PS  Y4, Y4, Y2
+	VMOVUPS      64(BX)(R12*4), Y4
+	VPMOVSXBD    16(R10)(R12*1), Y3
+	VCVTDQ2PS    Y3, Y3
+	VSUBPS       64(R9)(R12*4), Y4, Y4
+	VFNMADD231PS Y3, Y0, Y4
+	VFMADD231PS  Y4, Y4, Y1
+	VMOVUPS      96(BX)(R12*4), Y4
+	VPMOVSXBD    24(R10)(R12*1), Y3
+	VCVTDQ2PS    Y3, Y3
+	VSUBPS       96(R9)(R12*4), Y4, Y4
+	VFNMADD231PS Y3, Y0, Y4
+	VFMADD231PS  Y4, Y4, Y2
+	ADDQ         $0x00000020, R12
+
+some_test:
+	CMPQ         R12, R13
+	JLE          some
+	VADDPS       Y2, Y1, Y1
+	VEXTRACTF128 $0x01, Y1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0x4e, X1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0xb1, X1, X0
+	VADDPS       X0, X1, X1
+	VMOVSS       X1, (AX)(DX*4)
+	ADDQ         $0x18, DI
+	ADDQ         $0x18, R8
+	ADDQ         $0x00000001, DX
+
+row_test:
+	CMPQ DX, CX
+	JLE  row
+	VZEROUPPER
+	RET
+
 // func scorePanelsAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX2, FMA3
 TEXT ·scorePanelsAVX2(SB), NOSPLIT, $0-88
@@ -887,64 +992,174 @@ panel:
 	ADDQ   $0x00000080, BX
 	VXORPS Y5, Y5, Y5
 	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+	VXORPS Y8, Y8, Y8
 	LEAQ   -16(DI), R10
 	JMP    columns_test
 
 columns:
-	VBROADCASTSS (SI)(R9*1), Y7
-	VMOVUPS      (BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y5, Y5
-	VMOVUPS      32(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y6, Y6
-	VBROADCASTSS 4(SI)(R9*1), Y7
-	VMOVUPS      64(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y5, Y5
-	VMOVUPS      96(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y6, Y6
-	VBROADCASTSS 8(SI)(R9*1), Y7
-	VMOVUPS      128(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y5, Y5
-	VMOVUPS      160(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y6, Y6
-	VBROADCASTSS 12(SI)(R9*1), Y7
-	VMOVUPS      192(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y5, Y5
-	VMOVUPS      224(BX), Y8
-	VPMADDUBSW   Y7, Y8, Y8
-	VPMADDWD     Y4, Y8, Y8
-	VPADDD       Y8, Y6, Y6
+	VBROADCASTSS (SI)(R9*1), Y9
+	VMOVUPS      (BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y5, Y5
+	VMOVUPS      32(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y7, Y7
+	VBROADCASTSS 4(SI)(R9*1), Y9
+	VMOVUPS      64(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y6, Y6
+	VMOVUPS      96(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y8, Y8
+	VBROADCASTSS 8(SI)(R9*1), Y9
+	VMOVUPS      128(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y5, Y5
+	VMOVUPS      160(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y7, Y7
+	VBROADCASTSS 12(SI)(R9*1), Y9
+	VMOVUPS      192(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y6, Y6
+	VMOVUPS      224(BX), Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPMADDWD     Y4, Y10, Y10
+	VPADDD       Y10, Y8, Y8
 	ADDQ         $0x00000100, BX
 	ADDQ         $0x00000010, R9
 
 columns_test:
 	CMPQ        R9, R10
 	JLE         columns
+	VPADDD      Y6, Y5, Y5
+	VPADDD      Y8, Y7, Y7
 	VPADDD      Y0, Y5, Y5
 	VCVTDQ2PS   Y5, Y5
 	VMULPS      (R8), Y5, Y5
 	VFMADD213PS Y1, Y3, Y5
 	VFMADD231PS 64(R8), Y2, Y5
 	VMOVUPS     Y5, (AX)(DX*4)
+	VPADDD      Y0, Y7, Y7
+	VCVTDQ2PS   Y7, Y7
+	VMULPS      32(R8), Y7, Y7
+	VFMADD213PS Y1, Y3, Y7
+	VFMADD231PS 96(R8), Y2, Y7
+	VMOVUPS     Y7, 32(AX)(DX*4)
+	ADDQ        $0x00000010, DX
+
+panel_test:
+	CMPQ DX, CX
+	JLE  panel
+	VZEROUPPER
+	RET
+
+// func scoreSketchesAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scoreSketchesAVX2(SB), NOSPLIT, $0-88
+	MOVQ         out_base+0(FP), AX
+	MOVQ         out_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         panels_base+24(FP), BX
+	MOVQ         query_base+48(FP), SI
+	MOVQ         query_len+56(FP), DI
+	VBROADCASTSS start+72(FP), Y0
+	VBROADCASTSS base+76(FP), Y1
+	VBROADCASTSS squareWeight+80(FP), Y2
+	VBROADCASTSS dotWeight+84(FP), Y3
+	MOVL         $0x00010001, R8
+	VMOVD        R8, X4
+	VBROADCASTSS X4, Y4
+	MOVL         $0x0f0f0f0f, R8
+	VMOVD        R8, X5
+	VBROADCASTSS X5, Y5
+	LEAQ         -16(CX), CX
+	JMP          panel_test
+
+panel:
+	XORQ   R9, R9
+	MOVQ   BX, R8
+	ADDQ   $0x00000080, BX
+	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+	VXORPS Y8, Y8, Y8
+	VXORPS Y9, Y9, Y9
+	LEAQ   -16(DI), R10
+	JMP    columns_test
+
+columns:
+	VBROADCASTSS (SI)(R9*1), Y10
+	VMOVUPS      (BX), Y11
+	VANDPS       Y5, Y11, Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y6, Y6
+	VMOVUPS      32(BX), Y11
+	VANDPS       Y5, Y11, Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y8, Y8
+	VBROADCASTSS 4(SI)(R9*1), Y10
+	VMOVUPS      (BX), Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y7, Y7
+	VMOVUPS      32(BX), Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y9, Y9
+	VBROADCASTSS 8(SI)(R9*1), Y10
+	VMOVUPS      64(BX), Y11
+	VANDPS       Y5, Y11, Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y6, Y6
+	VMOVUPS      96(BX), Y11
+	VANDPS       Y5, Y11, Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y8, Y8
+	VBROADCASTSS 12(SI)(R9*1), Y10
+	VMOVUPS      64(BX), Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y7, Y7
+	VMOVUPS      96(BX), Y11
+	VPMADDUBSW   Y10, Y11, Y11
+	VPMADDWD     Y4, Y11, Y11
+	VPADDD       Y11, Y9, Y9
+	PREFETCHT0   2048(BX)
+	PREFETCHT0   2112(BX)
+	ADDQ         $0x00000080, BX
+	ADDQ         $0x00000010, R9
+
+columns_test:
+	CMPQ        R9, R10
+	JLE         columns
+	VPSLLD      $0x04, Y6, Y6
+	VPADDD      Y7, Y6, Y6
+	VPSLLD      $0x04, Y8, Y8
+	VPADDD      Y9, Y8, Y8
 	VPADDD      Y0, Y6, Y6
 	VCVTDQ2PS   Y6, Y6
-	VMULPS      32(R8), Y6, Y6
+	VMULPS      (R8), Y6, Y6
 	VFMADD213PS Y1, Y3, Y6
-	VFMADD231PS 96(R8), Y2, Y6
-	VMOVUPS     Y6, 32(AX)(DX*4)
+	VFMADD231PS 64(R8), Y2, Y6
+	VMOVUPS     Y6, (AX)(DX*4)
+	VPADDD      Y0, Y8, Y8
+	VCVTDQ2PS   Y8, Y8
+	VMULPS      32(R8), Y8, Y8
+	VFMADD213PS Y1, Y3, Y8
+	VFMADD231PS 96(R8), Y2, Y8
+	VMOVUPS     Y8, 32(AX)(DX*4)
 	ADDQ        $0x00000010, DX
 
 panel_test:
@@ -1365,17 +1580,46 @@ TEXT ·minimumAVX512(SB), NOSPLIT, $0-28
 	MOVL         $0x7f800000, BX
 	VMOVD        BX, X0
 	VBROADCASTSS X0, Z0
-	LEAQ         -16(CX), CX
-	JMP          whole_test
+	MOVL         $0x7f800000, BX
+	VMOVD        BX, X1
+	VBROADCASTSS X1, Z1
+	MOVL         $0x7f800000, BX
+	VMOVD        BX, X2
+	VBROADCASTSS X2, Z2
+	MOVL         $0x7f800000, BX
+	VMOVD        BX, X3
+	VBROADCASTSS X3, Z3
+	LEAQ         -64(CX), BX
+	JMP          four_test
+
+four:
+	VMOVUPS (AX)(DX*4), Z4
+	VMINPS  Z0, Z4, Z0
+	VMOVUPS 64(AX)(DX*4), Z4
+	VMINPS  Z1, Z4, Z1
+	VMOVUPS 128(AX)(DX*4), Z4
+	VMINPS  Z2, Z4, Z2
+	VMOVUPS 192(AX)(DX*4), Z4
+	VMINPS  Z3, Z4, Z3
+	ADDQ    $0x00000040, DX
+
+four_test:
+	CMPQ DX, BX
+	JLE  four
+	LEAQ -16(CX), CX
+	JMP  whole_test
 
 whole:
-	VMOVUPS (AX)(DX*4), Z1
-	VMINPS  Z0, Z1, Z0
+	VMOVUPS (AX)(DX*4), Z4
+	VMINPS  Z0, Z4, Z0
 	ADDQ    $0x00000010, DX
 
 whole_test:
 	CMPQ          DX, CX
 	JLE           whole
+	VMINPS        Z1, Z0, Z0
+	VMINPS        Z2, Z0, Z0
+	VMINPS        Z3, Z0, Z0
 	VEXTRACTF64X4 $0x01, Z0, Y1
 	VMINPS        Y1, Y0, Y0
 	VEXTRACTF128  $0x01, Y0, X1
@@ -1675,6 +1919,72 @@ pair_test:
 	MOVSS         X1, ret+80(FP)
 	RET
 
+// func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)
+// Requires: AVX, AVX512DQ, AVX512F, MMX+
+TEXT ·codesL2AVX512(SB), NOSPLIT, $0-64
+	MOVQ out_base+0(FP), AX
+	MOVQ out_len+8(FP), CX
+	XORQ DX, DX
+	MOVQ v_base+24(FP), BX
+	MOVQ v_len+32(FP), SI
+	MOVQ list+48(FP), DI
+	MOVQ ahead+56(FP), R8
+	LEAQ -1(CX), CX
+	JMP  row_test
+
+row:
+	MOVQ         (DI), R9
+	MOVQ         8(DI), R10
+	MOVQ         16(DI), R11
+	VBROADCASTSS (R11), Z0
+	MOVQ         8(R8), R11
+	XORQ         R12, R12
+	VXORPS       Z1, Z1, Z1
+	VXORPS       Z2, Z2, Z2
+	MOVQ         16(R8), R13
+	PREFETCHT1   (R13)
+	LEAQ         -32(SI), R13
+	JMP          some_test
+
+some:
+	PREFETCHT1   (R11)(R12*1)
+	VMOVUPS      (BX)(R12*4), Z4
+	VPMOVSXBD    (R10)(R12*1), Z3
+	VCVTDQ2PS    Z3, Z3
+	VSUBPS       (R9)(R12*4), Z4, Z4
+	VFNMADD231PS Z3, Z0, Z4
+	VFMADD231PS  Z4, Z4, Z1
+	VMOVUPS      64(BX)(R12*4), Z4
+	VPMOVSXBD    16(R10)(R12*1), Z3
+	VCVTDQ2PS    Z3, Z3
+	VSUBPS       64(R9)(R12*4), Z4, Z4
+	VFNMADD231PS Z3, Z0, Z4
+	VFMADD231PS  Z4, Z4, Z2
+	ADDQ         $0x00000020, R12
+
+some_test:
+	CMPQ          R12, R13
+	JLE           some
+	VADDPS        Z2, Z1, Z1
+	VEXTRACTF64X4 $0x01, Z1, Y0
+	VADDPS        Y0, Y1, Y1
+	VEXTRACTF128  $0x01, Y1, X0
+	VADDPS        X0, X1, X1
+	VPERMILPS     $0x4e, X1, X0
+	VADDPS        X0, X1, X1
+	VPERMILPS     $0xb1, X1, X0
+	VADDPS        X0, X1, X1
+	VMOVSS        X1, (AX)(DX*4)
+	ADDQ          $0x18, DI
+	ADDQ          $0x18, R8
+	ADDQ          $0x00000001, DX
+
+row_test:
+	CMPQ DX, CX
+	JLE  row
+	VZEROUPPER
+	RET
+
 // func scorePanelsAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
 TEXT ·scorePanelsAVX512(SB), NOSPLIT, $0-88
@@ -1730,6 +2040,78 @@ columns_test:
 	VFMADD213PS Z1, Z3, Z4
 	VFMADD231PS 64(R8), Z2, Z4
 	VMOVUPS     Z4, (AX)(DX*4)
+	ADDQ        $0x00000010, DX
+
+panel_test:
+	CMPQ DX, CX
+	JLE  panel
+	VZEROUPPER
+	RET
+
+// func scoreSketchesAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI, MMX+
+TEXT ·scoreSketchesAVX512(SB), NOSPLIT, $0-88
+	MOVQ         out_base+0(FP), AX
+	MOVQ         out_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         panels_base+24(FP), BX
+	MOVQ         query_base+48(FP), SI
+	MOVQ         query_len+56(FP), DI
+	VBROADCASTSS start+72(FP), Z0
+	VBROADCASTSS base+76(FP), Z1
+	VBROADCASTSS squareWeight+80(FP), Z2
+	VBROADCASTSS dotWeight+84(FP), Z3
+	MOVL         $0x0f0f0f0f, R8
+	VMOVD        R8, X4
+	VBROADCASTSS X4, Z4
+	LEAQ         -16(CX), CX
+	JMP          panel_test
+
+panel:
+	XORQ   R9, R9
+	MOVQ   BX, R8
+	ADDQ   $0x00000080, BX
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+	VXORPS Z8, Z8, Z8
+	LEAQ   -16(DI), R10
+	JMP    columns_test
+
+columns:
+	VBROADCASTSS (SI)(R9*1), Z9
+	VMOVUPS      (BX), Z10
+	VANDPS       Z4, Z10, Z10
+	VPDPBUSD     Z9, Z10, Z5
+	VBROADCASTSS 4(SI)(R9*1), Z9
+	VMOVUPS      (BX), Z10
+	VPDPBUSD     Z9, Z10, Z6
+	VBROADCASTSS 8(SI)(R9*1), Z9
+	VMOVUPS      64(BX), Z10
+	VANDPS       Z4, Z10, Z10
+	VPDPBUSD     Z9, Z10, Z7
+	VBROADCASTSS 12(SI)(R9*1), Z9
+	VMOVUPS      64(BX), Z10
+	VPDPBUSD     Z9, Z10, Z8
+	PREFETCHT0   2048(BX)
+	PREFETCHT0   2112(BX)
+	ADDQ         $0x00000080, BX
+	ADDQ         $0x00000010, R9
+
+columns_test:
+	CMPQ        R9, R10
+	JLE         columns
+	VPSLLD      $0x04, Z5, Z5
+	VPADDD      Z6, Z5, Z5
+	VPSLLD      $0x04, Z7, Z7
+	VPADDD      Z8, Z7, Z7
+	VPADDD      Z7, Z5, Z5
+	VPADDD      Z0, Z5, Z5
+	VCVTDQ2PS   Z5, Z5
+	VMULPS      (R8), Z5, Z5
+	VFMADD213PS Z1, Z3, Z5
+	VFMADD231PS 64(R8), Z2, Z5
+	VMOVUPS     Z5, (AX)(DX*4)
 	ADDQ        $0x00000010, DX
 
 panel_test:
@@ -2203,6 +2585,21 @@ TEXT ·prefetch(SB), NOSPLIT, $0-16
 
 line:
 	PREFETCHT0 (AX)
+	ADDQ       $0x40, AX
+	CMPQ       AX, CX
+	JB         line
+	RET
+
+// func prefetchEarly(p *byte, n int)
+// Requires: MMX+
+TEXT ·prefetchEarly(SB), NOSPLIT, $0-16
+	MOVQ p+0(FP), AX
+	MOVQ n+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $-64, AX
+
+line:
+	PREFETCHT1 (AX)
 	ADDQ       $0x40, AX
 	CMPQ       AX, CX
 	JB         line

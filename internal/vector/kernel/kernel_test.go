@@ -175,6 +175,44 @@ func TestScorePanels(t *testing.T) {
 	})
 }
 
+func TestScoreSketches(t *testing.T) {
+	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		query, sum := extremes(r, n, QueryPeak, n == 4096)
+		got, sketches := make([]float32, 2*Lanes), make([]byte, 2*SketchBytes(n))
+		for row := range got {
+			// A sketch keeps these codes exactly.
+			code, _ := extremes(r, n, 7, row == 0)
+			for i := range code {
+				if code[i] *= 16; i%8 >= 4 {
+					code[i] += code[i-4]/16 + 8
+				}
+			}
+			step, square, dot := r.Float32(), r.Float32(), 0
+			SetSketch(sketches[row/Lanes*SketchBytes(n):], row%Lanes, code, step, square)
+			for i := range code {
+				dot += int(code[i]) * int(query[i])
+			}
+			want = append(want, 5+700*square-2*step*float32(dot))
+		}
+		ScoreSketches(got, sketches, query, sum, 5, 700, -2)
+		return got, want
+	})
+}
+
+func TestCodesL2(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		v, list := normals(r, n), make([]Coded, 5)
+		for i := range list {
+			centre, step := normals(r, n), r.Float32()/50
+			code, _ := extremes(r, n, BytePeak, false)
+			list[i], want = Coded{&centre[0], &code[0], &step}, append(want, CodeL2(v, centre, code, step))
+		}
+		got = make([]float32, len(list))
+		CodesL2(got, v, list, list)
+		return got, want
+	})
+}
+
 func TestScanBlocks(t *testing.T) {
 	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		query, sum := extremes(r, n, TablePeak, n == 4096)

@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -72,19 +73,24 @@ func Below(dst []uint32, v []float32, limit float32) (n int) {
 // limit beats any selection that branches on single values.
 func Cutoff(v []float32, n, slack int) float32 {
 	inf := float32(math.Inf(1))
-	if CountBelow(v, inf) <= n+slack {
+	// A stretch at the front can usually show that there are enough.
+	if front := v[:min(len(v), WholeLanes(2*(n+slack)))]; CountBelow(front, inf) <= n+slack && CountBelow(v, inf) <= n+slack {
 		return inf
 	}
 	// The search is over bit patterns, so that scale does not matter: it
-	// gallops up from the least value, and then bisects.
+	// gallops up from the least value, and then closes in.
 	low, high := ordinal(Min(v)), ordinal(inf)
+	under, over := 0, 0 // the counts at low and, once it is known, at high
 	for stride := uint32(1 << 23); high-low > 1; {
 		mid := low + min(stride, (high-low)/2)
+		if over > 0 && len(v) >= longPass {
+			mid = low + 1 + uint32(float64(high-low-2)*share(under, n+slack/2, over))
+		}
 		switch count := CountBelow(v, fromOrdinal(mid)); {
 		case count < n:
-			low, stride = mid, min(2*stride, 1<<30)
+			low, under, stride = mid, count, min(2*stride, 1<<30)
 		case count > n+slack:
-			high = mid
+			high, over = mid, count
 		default:
 			return fromOrdinal(mid)
 		}
@@ -92,21 +98,26 @@ func Cutoff(v []float32, n, slack int) float32 {
 	return fromOrdinal(high)
 }
 
+// longPass is the length at which a pass costs more than a good guess does.
+const longPass = 2048
+
+// share guesses how far from one limit to another a count is reached. Counts of distances
+// rise about as a fourth power. It avoids the ends, so that a bad guess still gains ground.
+func share(under, count, over int) float64 {
+	root := func(n int) float64 { return math.Sqrt(math.Sqrt(float64(n))) }
+	return min(max((root(count)-root(under))/(root(over)-root(under)), 1.0/8), 7.0/8)
+}
+
 // Order returns, in the memory of dst, the positions of the first n values of
 // whole lanes from least to greatest. Any further values must be +Inf.
 func Order(dst []uint32, v []float32, n int) []uint32 {
-	// Up to about here, counting the values below each one beats a sort,
-	// whose every comparison is a branch that cannot be predicted.
-	const few = 1024
+	// Up to about here, counting the values below each one beats anything else.
+	const few = 160
 	const vacant = math.MaxUint32
-	dst = slices.Grow(dst[:0], n)[:n]
 	if n > few || isa == plain {
-		for i := range dst {
-			dst[i] = uint32(i)
-		}
-		slices.SortStableFunc(dst, func(a, b uint32) int { return cmp.Compare(v[a], v[b]) })
-		return dst
+		return orderByDigits(dst, v[:n])
 	}
+	dst = slices.Grow(dst[:0], n)[:n]
 	for i := range dst {
 		dst[i] = vacant
 	}
@@ -120,10 +131,52 @@ func Order(dst []uint32, v []float32, n int) []uint32 {
 	return dst
 }
 
+// orderByDigits is a radix sort on the highest 16 bits in which the values can differ,
+// and so seldom has a comparison to make, each of which is a branch that cannot be predicted.
+func orderByDigits(dst []uint32, v []float32) []uint32 {
+	n := len(v)
+	dst = slices.Grow(dst[:0], 3*n)
+	order, partly, keys := dst[:n], dst[n:2*n], dst[2*n:3*n]
+	least, most := uint32(math.MaxUint32), uint32(0)
+	for i, x := range v {
+		keys[i] = ordinal(x + 0) // which makes -0 the same as 0
+		least, most = min(least, keys[i]), max(most, keys[i])
+	}
+	shift := uint(max(0, bits.Len32(most-least)-16))
+	var lows, highs [256]uint32
+	for i, key := range keys {
+		keys[i] = (key - least) >> shift
+		lows[uint8(keys[i])]++
+		highs[uint8(keys[i]>>8)]++
+	}
+	var low, high uint32
+	for digit := range lows {
+		lows[digit], low = low, low+lows[digit]
+		highs[digit], high = high, high+highs[digit]
+	}
+	for i, key := range keys {
+		partly[lows[uint8(key)]] = uint32(i)
+		lows[uint8(key)]++
+	}
+	for _, i := range partly {
+		order[highs[uint8(keys[i]>>8)]] = i
+		highs[uint8(keys[i]>>8)]++
+	}
+	for start, end := 0, 1; start < n; start, end = end, end+1 {
+		for end < n && keys[order[end]] == keys[order[start]] {
+			end++
+		}
+		if end-start > 1 {
+			slices.SortStableFunc(order[start:end], func(a, b uint32) int { return cmp.Compare(v[a], v[b]) })
+		}
+	}
+	return order
+}
+
 // ordinal maps floats to integers of the same order.
 func ordinal(x float32) uint32 {
-	bits := math.Float32bits(x)
-	return bits ^ (uint32(int32(bits)>>31) | 1<<31)
+	b := math.Float32bits(x)
+	return b ^ (uint32(int32(b)>>31) | 1<<31)
 }
 
 func fromOrdinal(n uint32) float32 {
