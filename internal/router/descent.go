@@ -30,8 +30,6 @@ const (
 	blurSigmas = 6
 	// Up to maxTied cells within tieRatio of the least squared distance are always probed.
 	tieRatio, maxTied = 1.4, 128
-	// fetchAhead is how many blocks the prefetches run ahead of the scan.
-	fetchAhead = 12
 )
 
 // descent is the working memory of one vector's way down a Table.
@@ -47,7 +45,7 @@ type descent struct {
 
 	regions    []float32 // each region's score, or infinity once it is opened
 	blocks     []*byte   // of the opened regions
-	firsts     []Probe   // the first cell in each of blocks
+	firsts     []place   // the first cell in each of blocks
 	bounds     []float32 // on the score of each cell in blocks, or infinity once it is reranked
 	found      []Probe   // the cells reranked
 	scores     []float32 // theirs, in whole lanes
@@ -55,9 +53,14 @@ type descent struct {
 	walked     []Probe   // room for the cells that a Walk takes
 	scarcities []float32 // of the cells in blocks, in a weighted Walk
 
+	likely []float32 // the least of bounds, in spread
+	nearby []float32 // the scores of the regions in queue
+	queue  []uint32  // see nearestRegions
+
 	from          offset
 	signs         vector.SignScanner
 	scratch       []float32
+	coded         []kernel.Coded
 	chosen, order []uint32
 }
 
@@ -109,8 +112,12 @@ func (d *descent) gather(n int) (limit float32) {
 		d.turnToProducts()
 		breadth += homeBreadth
 	}
-	d.open(d.table.regionsHolding(breadth))
-	d.rerank(kernel.Cutoff(d.bounds, n, n/8))
+	if regions := d.table.regionsHolding(breadth); d.byProduct || breadth < spreadBreadth {
+		d.open(regions)
+		d.rerank(kernel.Cutoff(d.bounds, n, n/8))
+	} else {
+		d.rerank(d.spread(n, regions))
+	}
 	if limit = d.limit(n); d.rerank(limit) {
 		limit = d.limit(n)
 	}
@@ -127,6 +134,7 @@ func (d *descent) appendProbes(buf []Probe, n int) []Probe {
 	}
 	d.scores = kernel.PadLanes(d.scores[:len(chosen)])
 	d.order = kernel.Order(d.order, d.scores, len(chosen))
+	buf = slices.Grow(buf, len(d.order)+1) // and the home
 	for _, i := range d.order {
 		buf = append(buf, d.probe(int(i)))
 	}
@@ -177,6 +185,17 @@ func (d *descent) scoreRegions() {
 	d.blocks, d.firsts, d.bounds, d.found, d.scores = d.blocks[:0], d.firsts[:0], d.bounds[:0], d.found[:0], d.scores[:0]
 	d.regions = resize(d.regions, len(t.squares))
 	d.from.encode(d.query, t.origin, kernel.QueryPeak)
+	if !t.sketched.distances(d.regions, &d.from) {
+		d.scoreRegionsFinely()
+	}
+	if d.byProduct {
+		kernel.AddScaled(d.regions, d.regions, t.squares, -1)
+	}
+}
+
+// scoreRegionsFinely is for a table without sketches, or a query that they would not serve.
+func (d *descent) scoreRegionsFinely() {
+	t := d.table
 	t.regions.distances(d.regions, &d.from)
 	// Rounding moves a point by about 1% of its distance from the origin. If
 	// the data lies in far-flung clumps, that can blur a whole clump's regions.
@@ -187,71 +206,11 @@ func (d *descent) scoreRegions() {
 			}
 		}
 	}
-	if d.byProduct {
-		kernel.AddScaled(d.regions, d.regions, t.squares, -1)
-	}
 }
 
 // open scans the n best regions not yet opened.
 func (d *descent) open(n int) {
 	d.scan(d.below(d.regions, kernel.Cutoff(d.regions, n, n/16)))
-}
-
-func (d *descent) scan(chosen []uint32) {
-	t, width, block := d.table, len(d.query), len(d.blocks)
-	if len(chosen) == 0 {
-		return
-	}
-	for _, r := range chosen {
-		p := t.pieces[r]
-		kernel.Prefetch(p.origin)
-		for first := 0; first < p.cells; first += kernel.Lanes {
-			d.blocks = append(d.blocks, &p.blocks[first/kernel.Lanes*kernel.BlockBytes(width)])
-			d.firsts = append(d.firsts, Probe{Region: int(r), Cell: uint32(first)})
-		}
-		d.regions[r] = infinity
-	}
-	d.bounds = slices.Grow(d.bounds, kernel.Lanes*(len(d.blocks)-block))[:kernel.Lanes*len(d.blocks)]
-	ahead := d.blocks
-	for range fetchAhead {
-		ahead = append(ahead, ahead[len(ahead)-1])
-	}
-	d.blocks = ahead[:len(d.blocks)]
-	for _, r := range chosen {
-		p := t.pieces[r]
-		out := d.bounds[kernel.Lanes*block:][:len(p.squares)]
-		d.signs.AimL2(d.query, p.origin, routeSigmas)
-		d.signs.Scan(out, d.blocks[block:][:len(out)/kernel.Lanes], ahead[block+fetchAhead:])
-		if d.byProduct {
-			kernel.AddScaled(out, out, p.squares, -1)
-		}
-		kernel.PadLanes(out[:p.cells])
-		block += len(out) / kernel.Lanes
-	}
-}
-
-// rerank scores the cells whose bound is below limit, and reports whether there were any.
-func (d *descent) rerank(limit float32) bool {
-	start := len(d.found)
-	for _, position := range d.below(d.bounds, limit) {
-		cell := d.firsts[position/kernel.Lanes]
-		cell.Cell += position % kernel.Lanes
-		p := d.table.pieces[cell.Region]
-		kernel.Prefetch(p.code(int(cell.Cell)))
-		kernel.Prefetch(p.steps[cell.Cell:][:1])
-		d.found, d.bounds[position] = append(d.found, cell), infinity
-	}
-	d.scores = d.scores[:start]
-	for _, cell := range d.found[start:] {
-		p := d.table.pieces[cell.Region]
-		score := kernel.CodeL2(d.query, p.origin, p.code(int(cell.Cell)), p.steps[cell.Cell])
-		if d.byProduct {
-			score -= p.squares[cell.Cell]
-		}
-		d.scores = append(d.scores, score)
-	}
-	d.scores = kernel.PadLanes(d.scores)
-	return len(d.found) > start
 }
 
 // below returns the positions in v that are below limit, valid until the next call.

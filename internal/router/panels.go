@@ -99,5 +99,8 @@ func sequence(n int) []int32 {
 	return s
 }
 
+// extend lengthens s to n elements, of which the new ones have any contents.
+func extend[T any](s []T, n int) []T { return slices.Grow(s, n-len(s))[:n] }
+
 // resize returns a slice of n elements with any contents, in s if they fit.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

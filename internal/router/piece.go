@@ -2,6 +2,7 @@ package router
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
@@ -27,10 +28,14 @@ type Piece struct {
 func NewPiece(dim int, centres []float32) *Piece {
 	n, width := len(centres)/dim, vector.CodeWidth(dim)
 	lanes, blockBytes := kernel.WholeLanes(n), kernel.BlockBytes(width)
-	p := &Piece{
-		cells: n, origin: make([]float32, width), blocks: make([]byte, lanes/kernel.Lanes*blockBytes),
-		codes: make([]int8, n*width), steps: make([]float32, n), squares: make([]float32, lanes),
-	}
+	// A query reads a little of each part, and one allocation puts them on the fewest pages.
+	memory := make([]float32, width+2*lanes+(lanes/kernel.Lanes*blockBytes+n*width)/4)
+	p := &Piece{cells: n}
+	p.steps = carve[float32](&memory, lanes)
+	p.origin = carve[float32](&memory, width)
+	p.blocks = carve[byte](&memory, lanes/kernel.Lanes*blockBytes)
+	p.codes = carve[int8](&memory, n*width)
+	p.squares = carve[float32](&memory, lanes)
 	if n == 0 {
 		return p
 	}
@@ -50,10 +55,24 @@ func NewPiece(dim int, centres []float32) *Piece {
 	return p
 }
 
+// carve takes n elements, which must be a whole number of floats, from the front of memory.
+func carve[T float32 | byte | int8](memory *[]float32, n int) []T {
+	if n == 0 {
+		return nil
+	}
+	front := (*memory)[:n*int(unsafe.Sizeof(T(0)))/4]
+	*memory = (*memory)[len(front):]
+	return unsafe.Slice((*T)(unsafe.Pointer(&front[0])), n)
+}
+
 // Cells returns the number of cells in the region.
 func (p *Piece) Cells() int { return p.cells }
 
 func (p *Piece) code(cell int) []int8 { return p.codes[cell*len(p.origin):][:len(p.origin)] }
+
+func (p *Piece) coded(cell int) kernel.Coded {
+	return kernel.Coded{Centre: &p.origin[0], Code: &p.codes[cell*len(p.origin)], Step: &p.steps[cell]}
+}
 
 // centre sets dst to a cell's centre, rotated, as nearly as its code tells.
 func (p *Piece) centre(dst []float32, cell int) {

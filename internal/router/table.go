@@ -31,8 +31,9 @@ type Table struct {
 	breadth  int // centres that a query scans for each unit of effort
 	rotation *vector.Rotation
 
-	origin  []float32
-	regions panels // the origin of each piece
+	origin   []float32
+	regions  panels   // the origin of each piece
+	sketched sketches // the same, if they are many
 	// These serve IP.
 	length  float32   // of a typical centre
 	squares []float32 // of the length of each piece's origin, in whole lanes
@@ -62,10 +63,16 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 	slices.Sort(typical)
 	t.length = float32(math.Sqrt(float64(typical[len(typical)/2])))
 	t.regions.reset(width, len(pieces))
+	if len(t.regions.data) > sketchedBytes {
+		t.sketched.reset(width, len(pieces))
+	}
 	var scratch offset
 	for r, p := range pieces {
-		if p.cells > 0 {
-			t.regions.set(r, p.origin, t.origin, &scratch)
+		if p.cells == 0 {
+			continue
+		}
+		if t.regions.set(r, p.origin, t.origin, &scratch); t.sketched.data != nil {
+			t.sketched.set(r, &scratch)
 		}
 	}
 	return t
