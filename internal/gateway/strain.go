@@ -18,6 +18,7 @@ import (
 const (
 	// packetGap is the time between packets, from all gateways together, that leaves a
 	// small node two thirds of its core. No call waits longer than longestGap for that.
+	// Both are half as long again for one with twice easyWork, which has little to spare.
 	packetGap, longestGap = 800 * time.Microsecond, 10 * time.Millisecond
 	// callWork is what a call costs a small node, counted in cells searched, and
 	// easyWork is how many of those a second double its price: about a third of a core.
@@ -74,9 +75,12 @@ func (g *Gateway) weigh(members []meta.Member, period time.Duration) {
 		}
 		p, small, gap := g.peers.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
 		if p.small.Store(small); small {
-			gap = min(time.Duration(gateways)*packetGap, longestGap)
 			rate, old := int64(float64(gateways)*float64(p.work.Swap(0))/period.Seconds()), p.workRate.Load()
-			p.workRate.Store(old + (rate-old)/weighings)
+			rate = old + (rate-old)/weighings
+			p.workRate.Store(rate)
+			if gap = min(time.Duration(gateways)*packetGap, longestGap); rate > 2*easyWork {
+				gap += gap / 2
+			}
 		}
 		if gap != p.gap {
 			p.gap = gap
