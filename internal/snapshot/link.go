@@ -42,6 +42,7 @@ type link struct {
 	id      catalog.ShardID
 	name    string
 	members []transport.Addr
+	former  []transport.Addr // before the last change; they vote until their successors can
 
 	leader  transport.Addr   // who sent grant, unless it has since denied leading
 	hint    transport.Addr   // who else is said to lead

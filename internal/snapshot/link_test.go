@@ -36,3 +36,29 @@ func TestAGatewayThatIsOnlyBehindIsNotStranded(t *testing.T) {
 		t.Error("it did not complain of a leader that it does not hear")
 	}
 }
+
+// The catalog drops a replica at once, but it votes until its successor has caught up.
+func TestAReplicaThatIsBeingReplacedIsAskedToVouch(t *testing.T) {
+	var asked []transport.Addr
+	c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader", "stays", "leaves"}}}}
+	m := NewMachine(c, 0, 1, func(to transport.Addr, _ transport.Lane, kind transport.Kind, _ []byte) {
+		if kind == protocol.KindAskVouch {
+			asked = append(asked, to)
+		}
+	})
+	m.Reply(2, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 1, Leased: true}})
+	for range 2 { // as any later catalog does
+		m.SetMembers([]catalog.Shard{{Members: []transport.Addr{"leader", "stays", "learns"}}})
+	}
+	answered, now := false, time.Second
+	m.Acquire(now, Freshness{Level: Bounded, Bound: DefaultBound}, func(_ Snapshot, err error) { answered = err == nil })
+	m.Step(now)
+	for _, from := range asked {
+		if from == "stays" || from == "leaves" {
+			m.Vouch(now, from, &protocol.Vouch{AskVouch: protocol.AskVouch{Holder: 1, Asked: now}, Electorate: protocol.Electorate{Voters: 3}})
+		}
+	}
+	if !answered {
+		t.Errorf("with the leader dead, a bounded query waits; the gateway asked %v", asked)
+	}
+}

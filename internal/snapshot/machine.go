@@ -69,7 +69,9 @@ func NewMachine(c *catalog.Collection, floor hlc.Timestamp, holder protocol.Hold
 // SetMembers says where the catalog now puts the shards.
 func (m *Machine) SetMembers(shards []catalog.Shard) {
 	for i, l := range m.links {
-		l.members = shards[i].Members
+		if !slices.Equal(l.members, shards[i].Members) {
+			l.former, l.members = l.members, shards[i].Members
+		}
 	}
 }
 

@@ -50,6 +50,17 @@ func (l *link) count(v voucher) {
 	l.vouchers = slices.DeleteFunc(l.vouchers, func(w voucher) bool { return w.asked <= l.unrevoked })
 }
 
+// witnesses lists the replicas that might vote.
+func (l *link) witnesses() []transport.Addr {
+	all := l.candidates()
+	for _, addr := range l.former {
+		if !slices.Contains(all, addr) {
+			all = append(all, addr)
+		}
+	}
+	return all
+}
+
 // seekVouchers asks the replicas of each shard whose proof is too old for a waiting
 // query, and returns when to ask again.
 func (m *Machine) seekVouchers(now time.Duration) time.Duration {
@@ -61,7 +72,7 @@ func (m *Machine) seekVouchers(now time.Duration) time.Duration {
 		if now >= l.canvassed+searchEvery {
 			l.canvassed = now
 			body := m.scratch.Marshal(&protocol.AskVouch{Shard: l.id, Holder: m.holder, Asked: now, Since: l.since})
-			for _, to := range l.candidates() {
+			for _, to := range l.witnesses() {
 				m.send(to, transport.Fast, protocol.KindAskVouch, body)
 			}
 		}
