@@ -83,6 +83,7 @@ var bugs = []bug{
 		in("shard/leader.go", "e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)", "p.joined = append(p.joined, g)")},
 	{6, "use a lease before its feed", simulator, in("snapshot/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
 	{6, "count a lease from its arrival", simulator, in("snapshot/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now")},
+	{6, "use a lease that is vouched for, and over", simulator, in("snapshot/snapshot.go", "leased := now < h.leased &&", "leased :=")},
 	{6, "use a lease with no proof that it stands", simulator, noProof},
 	{6, "use a lease with no proof that it stands", "stranded-gateway", noProof},
 	{6, "give no notice", simulator, in("shard/revoke.go", "now.Elapsed+noticeWait", "now.Elapsed")},
