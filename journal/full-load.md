@@ -83,6 +83,7 @@ the limits, which were two thirds, the p99 was 68 ms. That is the price of the g
 whole, about 4 MB up to twice a second, and the pauses grew more frequent as views and compaction grew. Also, in both runs killing a query
 node stalled strong searches and writes for a second, which nothing in the design explains, and a stream node that catches up stalled
 them for 0.3 to 0.5 s. We would next send views as differences and pace catching up, and then try fewer, larger gateways.
+[A closer look](tails.md#one-path-at-a-time) later showed that most of the pauses, those two among them, were of one path and not of a machine.
 
 ## 7. The gateways' processors
 

@@ -28,4 +28,5 @@ that was offered several times what it could serve stalled for 700 ms again and 
 first. Four shards changed leader 30 times in 40 s. Counting rounds, which a starved gateway gets through slowly, brought that
 to once. Nearly every query failed in those runs, as in a third with no handing over at all.
 
-One gateway with a bad link to a leader still stalls. It says that it is not ready, and clients can use another.
+One gateway with a bad link to a leader still stalled. It says that it is not ready, and clients can use another.
+Both cases now try a [detour](tails.md#one-path-at-a-time) first.
