@@ -25,8 +25,8 @@ func printBrief(out io.Writer, o console.Overview) (err error) {
 			state, err = "NOT settled", errUnsettled
 		}
 		fmt.Fprintf(out, "%s %s: %s; %d regions, %d to move, %d with one copy, %d copies on drained or dead nodes; "+
-			"rows a query core %d to %d; view %d, lag %d\n", c.Name, state, headcount(o.Nodes),
-			len(c.Regions), s.misplaced, s.lone, s.stranded, s.least, s.most, c.View, s.lag)
+			"rows a query core %d (%s) to %d; view %d, lag %d\n", c.Name, state, headcount(o.Nodes),
+			len(c.Regions), s.misplaced, s.lone, s.stranded, s.least, s.emptiest, s.most, c.View, s.lag)
 	}
 	return err
 }
@@ -58,7 +58,8 @@ func headcount(nodes []console.Node) string {
 type spread struct {
 	misplaced           int // or -1, if no coordinator has said
 	lone, stranded, lag int
-	least, most         int  // rows for each core, dead ones included
+	least, most         int // rows for each core, dead ones included
+	emptiest            string
 	vacant              bool // a node has nothing, though there is enough to go round
 }
 
@@ -95,6 +96,7 @@ func spreadOf(nodes []console.Node, c console.Collection) spread {
 	}
 	if len(loads) > 0 {
 		s.least, s.most = slices.Min(loads), slices.Max(loads)
+		s.emptiest = hosts[slices.Index(loads, s.least)].Name
 		s.vacant = s.least == 0 && len(c.Regions) > len(hosts)
 	}
 	return s
