@@ -190,21 +190,24 @@ func (g *growth) grow(nodes int, within time.Duration) {
 	g.settle(fmt.Sprint(len(g.hosts.all), " nodes"), within, copies*len(g.view.Regions)*nodes/cores*3/2)
 }
 
-// stop silences some members, and has etcd notice.
+// stop silences some members for about d, not all at the same moment, and has etcd notice.
 func (g *growth) stop(members []meta.Member, d time.Duration) {
-	setAlive := func(alive bool) {
+	began, delays := g.now, make([]time.Duration, len(members))
+	for i := range delays {
+		delays[i] = g.between(0, 2*time.Second).Truncate(crowdTick)
+	}
+	for g.now.Sub(began) <= d+2*time.Second {
 		for i := range members {
-			members[i].Alive = alive
+			switch g.now.Sub(began) - delays[i] {
+			case 0:
+				g.stopped[members[i].Addr] = g.now.Add(d)
+			case 5 * time.Second, d:
+				members[i].Alive = !members[i].Alive
+				g.SetMembers(g.members)
+			}
 		}
-		g.SetMembers(g.members)
+		g.tick()
 	}
-	for _, m := range members {
-		g.stopped[m.Addr] = g.now.Add(d)
-	}
-	g.run(5 * time.Second)
-	setAlive(false)
-	g.run(d - 5*time.Second)
-	setAlive(true)
 }
 
 func (g *growth) wantPace(floor, pause time.Duration) {

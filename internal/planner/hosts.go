@@ -47,6 +47,7 @@ type host struct {
 	incarnation uint64
 	cores       int
 	call        CallID    // the Prepare that it is working on, or 0
+	asked       time.Time // when that was sent
 	retry       time.Time // when it may be sent the next
 	rested      time.Time // when it may be given a move, after one that failed
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	benefitOfDoubt = 20 * time.Second
 	// When one owner in massLoss seems lost, the fault is likelier to be at this end.
 	massLoss = 20
+	// lateAfter is twice the longest that a node keeps a Prepare.
+	lateAfter = time.Second
 )
 
 // losses are the owners of the published view that seem to be down.
@@ -25,7 +28,9 @@ type losses struct {
 	view   *view.View
 	owners []transport.Addr // all of view's
 	since  map[transport.Addr]time.Time
-	mass   bool // too many to believe, so far
+
+	mass      bool // too many to believe, so far
+	massUntil time.Time
 }
 
 // large reports whether there are hundreds of query nodes, or were when the view was made.
@@ -36,23 +41,33 @@ func (p *Planner) watchLosses() {
 	if s.view != p.view {
 		s.view, s.owners = p.view, p.view.Owners()
 	}
-	before, doubted := s.since, 0
-	s.since = nil
+	before := s.since
+	if s.since, s.mass = nil, false; !p.large() {
+		return
+	}
+	s.since = map[transport.Addr]time.Time{}
+	doubted, failing := 0, 0
 	for _, owner := range s.owners {
-		if !p.large() || !p.seemsDown(owner) {
-			continue
-		}
-		if s.since == nil {
-			s.since = map[transport.Addr]time.Time{}
-		}
-		if s.since[owner] = before[owner]; s.since[owner].IsZero() {
-			s.since[owner] = p.now
+		if p.seemsDown(owner) {
+			s.since[owner] = cmp.Or(before[owner], p.now)
+		} else if p.hosts.byAddr[owner].falters(p.now) {
+			failing++
 		}
 		if p.doubted(owner) {
 			doubted++
 		}
 	}
-	s.mass = doubted*massLoss > len(s.owners)
+	// Nodes neither go nor return all at once. Those that are only failing count, so that the
+	// first are not lost before the rest, and the last have some time to follow the others back.
+	if (doubted+failing)*massLoss > max(len(s.owners), manyHosts) {
+		s.massUntil = p.now.Add(2 * downAfter)
+	}
+	s.mass = doubted > 0 && !p.due(s.massUntil)
+}
+
+// falters reports whether a node shows any sign of trouble.
+func (h *host) falters(now time.Time) bool {
+	return h == nil || h.err != nil || h.unlisted || h.call != 0 && now.Sub(h.asked) > lateAfter
 }
 
 func (p *Planner) seemsDown(addr transport.Addr) bool {

@@ -19,7 +19,7 @@ func (p *Planner) prepare() {
 		if v.Number == 0 || h.call != 0 || h.has(v) && !h.suspect && !p.wantsHeat(h) || !p.due(h.retry) {
 			continue
 		}
-		h.suspect = false
+		h.suspect, h.asked = false, p.now
 		share := p.hosts.shareOf(v, h.addr)
 		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {
