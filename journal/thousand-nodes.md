@@ -129,6 +129,59 @@ run broke a promise or lost a row.
 - Among hundreds of nodes, moves wait for a seal's view and do not make their own.
 - The console already asks only the other roles beyond 100 nodes, and an idle link carries no pulses.
 
+## Rehearsing the growth
+
+The plan became batches of 130 one-core nodes, mostly with no traffic. After two, the 28 old query nodes are drained
+and return as index nodes. On that network a link unused for 30 s takes seconds to open, and each machine
+stops for 0.3 to 2.7 s about twice an hour. We read every time limit with that in mind.
+
+**Found by reading.**
+
+- A query node that came back under its name as an index node **was dead to whoever read etcd afresh**. Its old keys
+  sort last. A test showed it, and registering now deletes them.
+- A dial gave up after 0.5 s, which made a lender's 10 s of patience worthless. A restarted node would then have
+  replayed every delta. The bulk lane's first dial now waits 8 s. No test covers this: loopback has no cold links.
+- Three seconds of a slow store made all the meta nodes refuse, and so sent every query node to that same store.
+  They now wait 4 ms for each region in the view.
+- A new coordinator would have found most links cold, and taken their nodes for dead. All meta nodes now keep them warm.
+- A freshly compacted region moved through the store, and an idle cluster compacts thousands. Beyond 100 nodes every move borrows.
+- A compaction begun while an owner was down replayed every delta. It now waits for two lenders.
+- An index node reads a gigabyte of centres before its first job, so 28 new ones would have starved the seals. Jobs stay
+  with the eight known longest, a seal goes to one that has done a job, and the couriers come from the rest.
+- The planner began six compactions for each index node, and one of three cores accepts four. Each of the others went round every node, again and again.
+
+**On the fake clock.** `TestGrowthOnAPoorNetwork -regions 8000` plays the whole plan. Every cold link takes 0 to 3 s, a loan
+at least 0.9 s more, and the first layout is random. Times run from the start of a batch's last node. These are a model's figures.
+
+| Step | Copies moved | One loan at a time on one core | Three, while nobody searches |
+|---|---|---|---|
+| 30 to 160 nodes | 13,986 | 492 s | 226 s |
+| To 290 | 6,016 | 140 s | 39 s |
+| Draining 30 | 4,128 | 133 s | 45 s |
+| To 390 | 5,368 | 124 s | 37 s |
+| To 520 | 3,992 | 86 s | 30 s |
+| To 910 | 2,313 | 53 s | 23 s |
+
+**The first batch misses our aim of a minute.** It has only 30 lenders, and it moves half as much again as its share. Moves do not
+stall without writes. With writes and the usual pauses, views came at most 3.6 s apart and the floor was at most 6.4 s old. One node
+paused for 15 s left the floor 8 s old, and cost 35 moves.
+
+**Doubt.** A region that loses its last owner is replayed from every delta, and no view is published meanwhile. So a large
+cluster gives a last owner 20 s more, and does the same for everybody when a twentieth seem lost together. The price is
+those 20 s when they really are dead. Our first rule counted only nodes that were already down, and passed its test,
+in which a hundred went and returned at one instant. A run made for the table above moved 1,423 copies at that step. Spread over 2 s, the
+first and last few each looked like a small loss. Counting failing nodes and letting the doubt linger still failed 4 seeds of 20. Counting late ones too passed 30 of 30.
+
+**Real processes** (86e32d4, one run, on a busy machine). Two million rows of 16 dimensions in 360 regions, on 8 query nodes. Batches of 55, 55 and 90 each
+settled within 6 s, the drain took 7 s, and the old nodes returned as index nodes. Then came 500 queries a second, with the checker
+beside them and a random node stopped every 0.7 s. We killed a query node, paused one for 10 s, restarted another, paused each meta node for
+2.7 s and the coordinator for 6. No call failed, every promise held, and each level's p99 was 22 ms. The slowest copy was never seen more than
+3 views behind. The longest query took 1.5 s. With 200 nodes a meta node used a tenth of a core, and the coordinator 0.16.
+
+**The tools.** The benchmark opened a connection to every node every five seconds, from a machine that also sends load. It now reads
+about 250 query nodes in each turn, and asks only the gateways at the start. Its last line gives machines and visits. `drain` takes many nodes in one step,
+and `status --brief` says in a line whether the regions have settled. The checker talks only to gateways, but its collection has every node prepare its views too.
+
 ## What is left
 
 - None of this has met a real network. Links between query nodes do start cold, and a lender's
@@ -137,3 +190,5 @@ run broke a promise or lost a row.
   the median's calls, though some of those have four cores.
 - Every other role read each view whole, about 3.5 MB of JSON, until they got [differences](view-differences.md).
 - If no index node answers, every query node turns to the store.
+- A courier that stops holds up the view, for 3 s at most, since some region has both its owners on it.
+- A node that answers but cannot load is offered the same regions for ever. `status --brief` names it as the emptiest, and it can be drained.
