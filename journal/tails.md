@@ -54,7 +54,7 @@ killed, though query nodes are on no write path. We read the code for a cause, a
 |---|---|
 | A send or a dial blocks on the dead node | Sending only queues, and each connection dials on its own goroutine |
 | Stream nodes react to the membership, or to a view that moves regions | They take only the floor from a view |
-| Sealing stops, and the logs fill | The backlog stayed under a second or so of writes. The limit is half a minute's |
+| Sealing stops, and the logs fill | The backlog was at most 5 s of writes. The limit is about two minutes' |
 | It needs only load | At 1,500 queries/s on one machine we killed a query node and paused another. The worst strong p99.9 was 43 ms |
 
 The answer was in the checker's [tables of stalls](full-load/second-30-minutes-check.txt), once its three gateways were
@@ -77,7 +77,7 @@ and two cases cannot show that. But the rest of the network works meanwhile, and
 
 | Option | Verdict |
 |---|---|
-| A second connection to the leader | Everything between two machines goes through one tunnel |
+| A second connection to the leader | As far as we know it would share the first one's tunnel |
 | Move the lead | The gateway's stall is over by then, and every gateway has paid for it |
 | Followers feed gateways, and pass on their writes | New cases in the leases and retries, where a mistake breaks a promise |
 | Send everything by two paths | Three times the messages, always |
