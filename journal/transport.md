@@ -48,8 +48,8 @@ most, for as long as anybody is sending.
 ## Holes closed on paper
 
 - A broken call and a refused one are both `Unavailable`, but a write must know which it was. The first
-  also matches `ErrInterrupted`. For the same reason a reply that cannot be queued breaks the connection:
-  answering `Overloaded` would claim that the write was refused.
+  had an error of its own, until we saw that nothing read it: writes travel as messages, and count their own doubts. A reply
+  that cannot be queued still breaks the connection, since answering `Overloaded` would claim that the call was refused.
 - When a paused node wakes, its kernel's backlog holds connections that the dialler has given up on.
   Dials are numbered, so an old one cannot displace the live one, and a new one waits for the last
   one's handlers, which keeps a lane in order.

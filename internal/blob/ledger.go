@@ -10,6 +10,8 @@ import (
 	"path"
 	"strconv"
 	"sync"
+
+	"github.com/parcelbright/tidewater/internal/codec"
 )
 
 var (
@@ -245,18 +247,16 @@ const (
 	recordHeader  = 9
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 func frame(n uint64, data []byte) []byte {
 	b := append(make([]byte, 0, recordHeader+len(data)+crc32.Size), recordVersion)
 	b = append(binary.LittleEndian.AppendUint64(b, n), data...)
-	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return binary.LittleEndian.AppendUint32(b, codec.Checksum(b))
 }
 
 func unframe(n uint64, b []byte) ([]byte, error) {
 	end := len(b) - crc32.Size
 	switch {
-	case end < recordHeader || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]):
+	case end < recordHeader || codec.Checksum(b[:end]) != binary.LittleEndian.Uint32(b[end:]):
 		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	case b[0] != recordVersion:
 		return nil, fmt.Errorf("record has version %d, and this program reads only %d", b[0], recordVersion)

@@ -38,7 +38,7 @@ func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(coars
 
 // encodeCoarse stores the coarse code of x.residual, given its signs and squared length.
 func (x *Index) encodeCoarse(r *record, block []byte, lane int, squares float32) {
-	x.expanded = resize(x.expanded, x.width)
+	x.expanded = vector.Resize(x.expanded, x.width)
 	kernel.SetPlanes(x.planes(r), x.residual, 1/(coarseStep*sqrt(squares/float32(x.width))))
 	kernel.Expand(x.expanded, x.planes(r), block, lane)
 	r.step = squares / max(kernel.CodeDot(x.residual, x.expanded), math.SmallestNonzeroFloat32)
@@ -53,7 +53,7 @@ func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
 	if s.metric == vector.Cosine && (r.step == noDirection || s.length == 0) {
 		return rightAngle, 0
 	}
-	s.expanded = resize(s.expanded, s.width)
+	s.expanded = vector.Resize(s.expanded, s.width)
 	kernel.Expand(s.expanded, s.planes(w.record), unsafe.Slice(s.block(runAt(p.runs, n), n), s.blockBytes), n%kernel.Lanes)
 	query, deviation := s.queryIn(p.source), sqrt(r.miss/float32(s.width))
 	if s.metric == vector.IP {

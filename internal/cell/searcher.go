@@ -81,7 +81,7 @@ type probe struct {
 func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.layout, s.metric, s.work = newLayout(len(query)), metric, Work{}
 	s.query, s.rounding = append(s.query[:0], query...), roundingError(len(query))
-	s.placed, s.scratch = resize(s.placed, s.width), resize(s.scratch, s.width)
+	s.placed, s.scratch = vector.Resize(s.placed, s.width), vector.Resize(s.scratch, s.width)
 	metric.Place(s.placed, query)
 	s.length = sqrt(kernel.Dot(s.placed, s.placed))
 	clear(s.sources)
@@ -167,6 +167,3 @@ func (s *Searcher) thorough() bool {
 
 // Work returns the work done since Reset.
 func (s *Searcher) Work() Work { return s.work }
-
-// resize returns a slice of n elements with any contents, in s if they fit.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -32,14 +32,13 @@ type standing struct {
 	Addr       string `json:"addr"`
 	Generation uint64 `json:"generation"` // 0 while seeking
 	Leads      bool   `json:"leads"`
-	Voters     int    `json:"voters"` // in its cluster; 0 until it is one of them
 }
 
 func (s *Server) serveStanding(w http.ResponseWriter, _ *http.Request) {
 	generation, voter := s.state()
 	own := standing{Addr: s.Addr, Generation: generation}
 	if voter != nil {
-		own.Leads, own.Voters = voter.leads(), voter.voters()
+		own.Leads = voter.leads()
 	}
 	json.NewEncoder(w).Encode(own)
 }

@@ -13,6 +13,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/ports/portstest"
 )
@@ -36,6 +40,19 @@ func TestMain(m *testing.M) {
 	os.Stdin.Read(make([]byte, 1))
 }
 
+// voters returns how many a member believes its cluster to have, or 0 until it is one of them.
+func voters(ctx context.Context, addr string) int {
+	conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	if err != nil {
+		return 0
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	defer cancel()
+	list, _ := pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{})
+	return len(slices.DeleteFunc(list.GetMembers(), (*pb.Member).GetIsLearner))
+}
+
 // Whatever happens to etcd's leader, no other node may look dead for it.
 func TestLeaderIsPausedThenKilled(t *testing.T) {
 	t.Parallel()
@@ -55,10 +72,10 @@ func TestLeaderIsPausedThenKilled(t *testing.T) {
 	leader := func() (addr string) {
 		c.await("three voters and a leader", func() bool {
 			all := observer.survey(t.Context())
-			if i := slices.IndexFunc(all, func(s standing) bool { return s.Leads }); i >= 0 && all[i].Voters == 3 {
+			if i := slices.IndexFunc(all, func(s standing) bool { return s.Leads }); i >= 0 && voters(t.Context(), all[i].Addr) == 3 {
 				addr = all[i].Addr
 			}
-			return addr != "" && len(all) == 3 && !slices.ContainsFunc(all, func(s standing) bool { return s.Voters < 3 })
+			return addr != "" && len(all) == 3 && !slices.ContainsFunc(all, func(s standing) bool { return voters(t.Context(), s.Addr) < 3 })
 		})
 		return addr
 	}

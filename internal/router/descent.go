@@ -69,7 +69,7 @@ var descents = sync.Pool{New: func() any { return new(descent) }}
 func (t *Table) beginDescent(vec []float32) *descent {
 	d := descents.Get().(*descent)
 	d.table, d.byProduct = t, false
-	d.query, d.scratch = resize(d.query, len(t.origin)), resize(d.scratch, len(t.origin))
+	d.query, d.scratch = vector.Resize(d.query, len(t.origin)), vector.Resize(d.scratch, len(t.origin))
 	t.metric.Place(d.query, vec)
 	t.rotation.Apply(d.query, d.scratch)
 	return d
@@ -86,7 +86,7 @@ func (d *descent) home() Probe {
 	d.open(min(d.table.regionsHolding(homeBreadth), maxHomeRegions))
 	d.rerank(kernel.Cutoff(d.bounds, homeReranks, homeReranks/4))
 	d.rerank(kernel.Min(d.scores))
-	d.chosen = resize(d.chosen, len(d.scores))
+	d.chosen = vector.Resize(d.chosen, len(d.scores))
 	return d.probe(argMin(d.scores, d.chosen))
 }
 
@@ -156,7 +156,7 @@ func (d *descent) limit(n int) float32 {
 // the centres' codes cannot tell. That is usually a few cells, probed anyway. But a
 // burst of near-duplicates has many, whatever effort the other queries call for.
 func (d *descent) blur() float32 {
-	d.chosen = resize(d.chosen, len(d.scores))
+	d.chosen = vector.Resize(d.chosen, len(d.scores))
 	best := argMin(d.scores, d.chosen)
 	cell, square := d.found[best], d.scores[best]
 	step := d.table.pieces[cell.Region].steps[cell.Cell]
@@ -183,7 +183,7 @@ func (d *descent) turnToProducts() {
 func (d *descent) scoreRegions() {
 	t := d.table
 	d.blocks, d.firsts, d.bounds, d.found, d.scores = d.blocks[:0], d.firsts[:0], d.bounds[:0], d.found[:0], d.scores[:0]
-	d.regions = resize(d.regions, len(t.squares))
+	d.regions = vector.Resize(d.regions, len(t.squares))
 	d.from.encode(d.query, t.origin, kernel.QueryPeak)
 	if !t.sketched.distances(d.regions, &d.from) {
 		d.scoreRegionsFinely()
@@ -215,7 +215,7 @@ func (d *descent) open(n int) {
 
 // below returns the positions in v that are below limit, valid until the next call.
 func (d *descent) below(v []float32, limit float32) []uint32 {
-	d.chosen = resize(d.chosen, len(v))
+	d.chosen = vector.Resize(d.chosen, len(v))
 	return d.chosen[:kernel.Below(d.chosen, v, limit)]
 }
 

@@ -49,12 +49,12 @@ func (m *kmeans) seed(k int, random *rand.Rand) {
 func (m *kmeans) beginRound() {
 	k := m.centres.len()
 	m.panels.reset(m.points.width, k)
-	m.members = resize(m.members, k)
+	m.members = vector.Resize(m.members, k)
 	for c := range k {
 		m.panels.set(c, m.centres.row(c), m.origin, &m.scratch)
 		m.members[c] = m.members[c][:0]
 	}
-	m.distances, m.positions = resize(m.distances, kernel.WholeLanes(k)), resize(m.positions, kernel.WholeLanes(k))
+	m.distances, m.positions = vector.Resize(m.distances, kernel.WholeLanes(k)), vector.Resize(m.positions, kernel.WholeLanes(k))
 }
 
 // nearest returns the centre nearest to rows[i], and leaves the distances to

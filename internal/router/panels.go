@@ -21,7 +21,7 @@ type panels struct {
 // reset makes room for n points, all infinitely far away.
 func (p *panels) reset(width, n int) {
 	p.size = kernel.PanelBytes(width)
-	p.data = resize(p.data, kernel.WholeLanes(n)/kernel.Lanes*p.size)
+	p.data = vector.Resize(p.data, kernel.WholeLanes(n)/kernel.Lanes*p.size)
 	for i := range kernel.WholeLanes(n) {
 		kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, nil, 0, infinity)
 	}
@@ -46,7 +46,7 @@ type offset struct {
 }
 
 func (o *offset) encode(point, origin []float32, peak float32) {
-	o.code, o.exact = resize(o.code, len(point)), resize(o.exact, len(point))
+	o.code, o.exact = vector.Resize(o.code, len(point)), vector.Resize(o.exact, len(point))
 	kernel.AddScaled(o.exact, point, origin, -1)
 	o.Code = kernel.Encode(o.code, o.exact, peak)
 }
@@ -101,6 +101,3 @@ func sequence(n int) []int32 {
 
 // extend lengthens s to n elements, of which the new ones have any contents.
 func extend[T any](s []T, n int) []T { return slices.Grow(s, n-len(s))[:n] }
-
-// resize returns a slice of n elements with any contents, in s if they fit.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -1,6 +1,9 @@
 package router
 
-import "github.com/parcelbright/tidewater/internal/vector/kernel"
+import (
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
 
 // A large table is in no cache, so the prefetches run this many blocks, regions' middles
 // and codes ahead of the work. Half or twice as many do about as well.
@@ -68,7 +71,7 @@ func (d *descent) rerank(limit float32) bool {
 		return false
 	}
 	d.found, d.scores = extend(d.found, start+len(positions)), extend(d.scores[:start], start+len(positions))
-	d.coded = resize(d.coded, len(positions)+codesAhead)
+	d.coded = vector.Resize(d.coded, len(positions)+codesAhead)
 	pieces, found, scores, coded := d.table.pieces, d.found[start:], d.scores[start:], d.coded
 	for i, position := range positions {
 		first := d.firsts[position/kernel.Lanes]

@@ -1,6 +1,9 @@
 package router
 
-import "github.com/parcelbright/tidewater/internal/vector/kernel"
+import (
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
 
 const (
 	// sketchedBytes is the size of a table's panels above which they no longer stay
@@ -21,7 +24,7 @@ type sketches struct {
 // reset makes room for n points, all infinitely far away.
 func (s *sketches) reset(width, n int) {
 	s.size = kernel.SketchBytes(width)
-	s.data = resize(s.data, kernel.WholeLanes(n)/kernel.Lanes*s.size)
+	s.data = vector.Resize(s.data, kernel.WholeLanes(n)/kernel.Lanes*s.size)
 	for i := range kernel.WholeLanes(n) {
 		kernel.SetSketch(s.data[i/kernel.Lanes*s.size:], i%kernel.Lanes, nil, 0, infinity)
 	}

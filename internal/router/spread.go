@@ -1,6 +1,9 @@
 package router
 
-import "github.com/parcelbright/tidewater/internal/vector/kernel"
+import (
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
 
 // These were measured on a table of 1.2 million cells; see journal/routing-table.md.
 const (
@@ -42,7 +45,7 @@ func (d *descent) spread(n, usual int) (limit float32) {
 // nearestRegions lists in order about n of the regions not yet opened.
 func (d *descent) nearestRegions(n int) []uint32 {
 	chosen := d.below(d.regions, kernel.Cutoff(d.regions, n, n/8))
-	d.nearby = resize(d.nearby, len(chosen))
+	d.nearby = vector.Resize(d.nearby, len(chosen))
 	for i, r := range chosen {
 		d.nearby[i] = d.regions[r]
 	}

@@ -1,6 +1,9 @@
 package router
 
-import "github.com/parcelbright/tidewater/internal/vector/kernel"
+import (
+	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
+)
 
 // vicinityCells is more than a query probes, since a cell's rows lie about as far
 // from its centre as a query's neighbours do. See journal/steady-state.md.
@@ -32,8 +35,8 @@ func (v *Vicinity) Reset(t *Table, point []float32) {
 		v.cells = append(v.cells, d.found[i])
 	}
 	width, lanes := len(v.point), kernel.WholeLanes(len(v.cells))
-	v.rotated, v.scratch = resize(v.rotated, width), resize(v.scratch, width)
-	v.distance, v.chosen = resize(v.distance, lanes), resize(v.chosen, lanes)
+	v.rotated, v.scratch = vector.Resize(v.rotated, width), vector.Resize(v.scratch, width)
+	v.distance, v.chosen = vector.Resize(v.distance, lanes), vector.Resize(v.chosen, lanes)
 	v.centres.reset(width, len(v.cells))
 	for i, cell := range v.cells {
 		t.pieces[cell.Region].centre(v.scratch, int(cell.Cell))

@@ -21,10 +21,7 @@ func (k Key) Hash() uint64 {
 	if k.Str != "" {
 		return xxhash.Sum64String(k.Str)
 	}
-	h := uint64(k.Int) // SplitMix64's finaliser
-	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
-	h = (h ^ h>>27) * 0x94d049bb133111eb
-	return h ^ h>>31
+	return codec.Mix(uint64(k.Int))
 }
 
 // Shard returns which of n shards orders the writes to k. It uses the hash's

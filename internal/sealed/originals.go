@@ -2,7 +2,6 @@ package sealed
 
 import (
 	"fmt"
-	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/codec"
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // originals is a local file of a region's float32 vectors, each followed by its
 // checksum. It is a cache of the object store: never synced, and never reopened.
@@ -40,7 +37,7 @@ func (o *originals) stride() int { return o.dim + 1 }
 func (o *originals) offset(row uint32) int64 { return 4 * int64(o.stride()) * int64(row) }
 
 func (o *originals) checksum(row uint32, vec []float32) uint32 {
-	return crc32.Update(o.salt^row, castagnoli, codec.FloatBytes(vec))
+	return codec.ExtendChecksum(o.salt^row, codec.FloatBytes(vec))
 }
 
 // write stores vectors as the rows from first onward, using and returning buf.

@@ -12,7 +12,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -52,10 +51,6 @@ func (k kind) version() byte {
 	return 1
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
-
 func directorySize(parts int) int { return parts*entrySize + alignment }
 
 func aligned(size int64) int64 { return (size + alignment - 1) &^ (alignment - 1) }
@@ -72,7 +67,7 @@ func newBuilder(k kind, parts, sizeHint int) *builder {
 	b.Buf = append(make([]byte, 0, head+sizeHint+32*parts), magic...)
 	b.Buf = append(b.Buf, byte(k), k.version(), 0, 0)
 	b.Uint32(uint32(parts))
-	b.Uint32(checksum(b.Buf))
+	b.Uint32(codec.Checksum(b.Buf))
 	b.Buf = b.Buf[:head]
 	return b
 }
@@ -83,7 +78,7 @@ func (b *builder) add(label uint32, encode func(*codec.Writer)) {
 	encode(&b.Writer)
 	entry := b.Buf[prefixSize+b.added*entrySize:]
 	binary.LittleEndian.PutUint32(entry, label)
-	binary.LittleEndian.PutUint32(entry[4:], checksum(b.Buf[start:]))
+	binary.LittleEndian.PutUint32(entry[4:], codec.Checksum(b.Buf[start:]))
 	binary.LittleEndian.PutUint64(entry[8:], uint64(len(b.Buf)-start))
 	for len(b.Buf)%alignment != 0 {
 		b.Byte(0)
@@ -96,7 +91,7 @@ func (b *builder) put(ctx context.Context, store blob.Store, name string) error 
 		panic(fmt.Sprintf("segment: %s has %d parts but room for %d", name, b.added, b.parts))
 	}
 	end := prefixSize + b.parts*entrySize
-	binary.LittleEndian.PutUint32(b.Buf[end:], checksum(b.Buf[prefixSize:end]))
+	binary.LittleEndian.PutUint32(b.Buf[end:], codec.Checksum(b.Buf[prefixSize:end]))
 	if err := store.Put(ctx, name, b.Buf); err != nil {
 		return fmt.Errorf("writing %s: %w", name, err)
 	}
@@ -125,7 +120,7 @@ func open(ctx context.Context, store blob.Store, name string, k kind) (*file, er
 	}
 	parts := binary.LittleEndian.Uint32(prefix[8:])
 	switch {
-	case string(prefix[:4]) != magic || binary.LittleEndian.Uint32(prefix[12:]) != checksum(prefix[:12]):
+	case string(prefix[:4]) != magic || binary.LittleEndian.Uint32(prefix[12:]) != codec.Checksum(prefix[:12]):
 		return nil, f.damaged("its prefix fails its checksum")
 	case prefix[5] != k.version():
 		return nil, fmt.Errorf("%s has format version %d, and this program reads only version %d", name, prefix[5], k.version())
@@ -147,7 +142,7 @@ func (f *file) readDirectory(ctx context.Context, parts int) error {
 		f.parts[i] = part{label: r.Uint32(), sum: r.Uint32(), offset: offset, size: int64(min(r.Uint64(), maxPart))}
 		offset += aligned(f.parts[i].size)
 	}
-	if r.Uint32() != checksum(data[:parts*entrySize]) {
+	if r.Uint32() != codec.Checksum(data[:parts*entrySize]) {
 		return f.damaged("its directory fails its checksum")
 	}
 	return nil
@@ -196,7 +191,7 @@ func (f *file) readSpans(ctx context.Context, spans [][]part, visit func(part, *
 		for i := 0; i < len(span) && err == nil; i++ {
 			p := span[i]
 			data := fetched[p.offset-span[0].offset:][:p.size]
-			if checksum(data) != p.sum {
+			if codec.Checksum(data) != p.sum {
 				return f.damaged("the part at offset %d fails its checksum", p.offset)
 			}
 			err = visit(p, codec.NewReader(data))

@@ -3,7 +3,6 @@ package shardlog
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -22,8 +21,6 @@ const (
 	frameHeader  = 21
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // place is where a frame starts.
 type place struct {
 	segment uint64
@@ -32,7 +29,7 @@ type place struct {
 
 func (p place) checksum(header []byte) uint32 {
 	seed := uint32(p.segment*0x9e3779b1) ^ uint32(p.offset)
-	return crc32.Update(seed, castagnoli, header[:frameHeader-4])
+	return codec.ExtendChecksum(seed, header[:frameHeader-4])
 }
 
 // appendFrame appends the frame of b, to be stored at p, to an empty buffer.
@@ -43,7 +40,7 @@ func appendFrame(buf []byte, p place, b *batch) []byte {
 	copy(header, frameMagic)
 	header[4] = frameVersion
 	binary.LittleEndian.PutUint64(header[5:], uint64(len(body)))
-	binary.LittleEndian.PutUint32(header[13:], crc32.Checksum(body, castagnoli))
+	binary.LittleEndian.PutUint32(header[13:], codec.Checksum(body))
 	binary.LittleEndian.PutUint32(header[17:], p.checksum(header))
 	return w.Buf
 }
@@ -66,7 +63,7 @@ func frameAt(file []byte, p place) (body []byte, version byte, ok bool) {
 		return nil, 0, false
 	}
 	body = header[frameHeader:][:length]
-	return body, header[4], binary.LittleEndian.Uint32(header[13:]) == crc32.Checksum(body, castagnoli)
+	return body, header[4], binary.LittleEndian.Uint32(header[13:]) == codec.Checksum(body)
 }
 
 // frameAfter reports whether another frame was begun after p. A frame is begun

@@ -130,7 +130,7 @@ func (c *conn) refuse(cause error) {
 	c.up, c.refusal, c.queue, c.calls = false, refusal, nil, map[uint64]func([]byte, error){}
 	c.mu.Unlock()
 	if sent {
-		refusal = failure.Unavailable.Errorf("%w: lost %s: %v", ErrInterrupted, c.peer, cause)
+		refusal = failure.Unavailable.Errorf("call interrupted: lost %s: %v", c.peer, cause)
 	}
 	for _, done := range calls {
 		done(nil, refusal)

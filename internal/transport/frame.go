@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/parcelbright/tidewater/internal/codec"
 )
 
 type verb uint8
@@ -39,10 +40,7 @@ type frame struct {
 
 const headerSize = 18
 
-var (
-	wire       = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var wire = binary.LittleEndian
 
 // appendTo leaves the checksum to seal, which runs outside the queue's lock.
 func (f frame) appendTo(b []byte) []byte {
@@ -56,7 +54,7 @@ func (f frame) appendTo(b []byte) []byte {
 func seal(batch []byte) (frames int) {
 	for ; len(batch) > 0; frames++ {
 		end := headerSize + int(wire.Uint32(batch[4:]))
-		wire.PutUint32(batch, crc32.Checksum(batch[4:end], castagnoli))
+		wire.PutUint32(batch, codec.Checksum(batch[4:end]))
 		batch = batch[end:]
 	}
 	return frames
@@ -69,7 +67,7 @@ func readFrame(r *bufio.Reader, limit uint32) (frame, error) {
 		return frame{}, err
 	}
 	f := frame{call: wire.Uint64(header[8:]), verb: verb(header[16]), kind: Kind(header[17])}
-	want, sum, size := wire.Uint32(header), crc32.Checksum(header[4:], castagnoli), wire.Uint32(header[4:])
+	want, sum, size := wire.Uint32(header), codec.Checksum(header[4:]), wire.Uint32(header[4:])
 	if size > limit {
 		return frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
 	}
@@ -78,7 +76,7 @@ func readFrame(r *bufio.Reader, limit uint32) (frame, error) {
 	if _, err := io.ReadFull(r, f.body); err != nil {
 		return frame{}, err
 	}
-	if crc32.Update(sum, castagnoli, f.body) != want {
+	if codec.ExtendChecksum(sum, f.body) != want {
 		return frame{}, errors.New("a frame failed its checksum")
 	}
 	return f, nil

@@ -11,7 +11,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -39,11 +38,6 @@ type Kind uint8
 
 // MaxBody is the size of the largest message, call or reply.
 const MaxBody = 512 << 20
-
-// ErrInterrupted means that a call's connection broke while the peer may have
-// had it, and may have acted on it. It comes with failure.Unavailable. Any other
-// error was either the handler's own, or means that no handler saw the call.
-var ErrInterrupted = errors.New("call interrupted")
 
 // Request is one incoming message or call. The handler owns Body.
 type Request struct {
@@ -124,7 +118,8 @@ func (n *Network) Send(to Addr, lane Lane, kind Kind, body []byte) {
 // Go starts a call. The body is copied. Unless the call is cancelled first, done
 // runs exactly once, on any goroutine and perhaps before Go returns, and must not
 // block. It owns the reply. A broken connection gives failure.Unavailable, at
-// once if the peer is known to be down.
+// once if the peer is known to be down. The peer may have acted on a call that was
+// interrupted.
 func (n *Network) Go(to Addr, lane Lane, kind Kind, body []byte, done func(reply []byte, err error)) Pending {
 	c := n.connTo(route{to, lane})
 	call, err := c.enqueue(frame{verb: verbRequest, kind: kind, body: body}, done)

@@ -58,7 +58,7 @@ func setPoint(t *testing.T, name, action string) {
 
 func wantError(t *testing.T, err error, code failure.Code, interrupted bool) {
 	t.Helper()
-	if err == nil || failure.CodeOf(err) != code || errors.Is(err, ErrInterrupted) != interrupted {
+	if err == nil || failure.CodeOf(err) != code || strings.Contains(err.Error(), "interrupted") != interrupted {
 		t.Fatalf("got error %v; want %v, interrupted: %v", err, code, interrupted)
 	}
 }

@@ -1,6 +1,9 @@
 package vector
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Distances sets out[i] to m.Distance(query, row i), where rows holds len(out)
 // vectors end to end.
@@ -42,3 +45,6 @@ func (m Metric) Place(dst, v []float32) {
 	}
 	clear(dst[len(v):])
 }
+
+// Resize returns scratch space of length n, in s's memory if that is enough. Its contents are arbitrary.
+func Resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

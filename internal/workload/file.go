@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
@@ -125,7 +126,7 @@ func (d *dataSet) AppendQuery(dst []float32, n, _ uint64) []float32 {
 	r := newRandom(d.seed, forQuery, n)
 	count := len(d.queries) / d.dim
 	// The seed decides which queries are the popular ones.
-	topic := (Zipf(r.uniform(), count) + int(mix(d.seed)%uint64(count))) % count
+	topic := (Zipf(r.uniform(), count) + int(codec.Mix(d.seed)%uint64(count))) % count
 	return appendBlurred(dst, d.queries[topic*d.dim:][:d.dim], &r)
 }
 

@@ -1,6 +1,10 @@
 package workload
 
-import "math"
+import (
+	"math"
+
+	"github.com/parcelbright/tidewater/internal/codec"
+)
 
 // Each use of randomness has a purpose, so that row 7 and query 7 share nothing.
 const (
@@ -17,18 +21,12 @@ const (
 type random uint64
 
 func newRandom(seed, purpose, n uint64) random {
-	return random(mix(mix(mix(seed)+purpose) + n))
-}
-
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
+	return random(codec.Mix(codec.Mix(codec.Mix(seed)+purpose) + n))
 }
 
 func (r *random) next() uint64 {
 	*r += 0x9e3779b97f4a7c15
-	return mix(uint64(*r))
+	return codec.Mix(uint64(*r))
 }
 
 // uniform returns a number in [0, 1).

@@ -112,7 +112,7 @@ var bugs = []bug{
 	{10, "found a shard again on an empty disk", "old-disk-majority",
 		in("shardlog/open.go", "recorded, err = r.cfg.Store.Get(ctx, name)", "first, err = true, nil")},
 	{10, "ignore a frame's checksum", simulator,
-		in("shardlog/frame.go", "== crc32.Checksum(body, castagnoli)", "== crc32.Checksum(body, castagnoli) || true")},
+		in("shardlog/frame.go", "== codec.Checksum(body)", "== codec.Checksum(body) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("milvus/bounds.go", "if !o.radius.set {", "if true {")},
