@@ -45,6 +45,29 @@ func (p *peer) suspect() {
 type peers struct {
 	byAddr    sync.Map
 	lastReply atomic.Int64 // from any of them
+	leeway    atomic.Int64 // added to the time before a hedge; see timed
+}
+
+// mostLeeway leaves a hedge half of a quick read's patience.
+const mostLeeway = 180 * time.Millisecond
+
+// timed notes how long a quick call took. A gateway that is short of processors reads
+// every reply late, and with hundreds of links each looks like a node that has stopped:
+// hedges then trebled its work, and it never caught up. So the time before a hedge follows
+// four times what the quickest third of the calls take. One slow node cannot move that.
+func (ps *peers) timed(took time.Duration) {
+	leeway := time.Duration(ps.leeway.Load()) // a note that loses a race does not matter
+	switch delay := quick.hedge + leeway; {
+	case took > delay/4:
+		ps.leeway.Store(int64(min(leeway+delay/64, mostLeeway)))
+	case leeway > 0:
+		ps.leeway.Store(int64(max(leeway-delay/32, 0)))
+	}
+}
+
+// hedgeDelay returns how long a call may now take, in whole multiples of the usual.
+func (ps *peers) hedgeDelay(usual time.Duration) time.Duration {
+	return usual + time.Duration(ps.leeway.Load()).Truncate(usual)
 }
 
 // ended notes how a call to p ended.

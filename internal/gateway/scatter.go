@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -140,14 +139,16 @@ func (f *flight) send(shares []share) {
 	}
 	f.legs = make([]leg, len(shares))
 	w := codec.Writer{Buf: make([]byte, 0, 1024)}
-	inbox, peers := f.inbox, &f.g.peers
+	inbox, peers, start, timed := f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge
 	for i, share := range shares {
 		w.Buf = w.Buf[:0]
 		f.encode(&w, share.parts)
 		peer := share.peer
 		peer.asked(share.parts)
 		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
-			peers.ended(peer, err)
+			if peers.ended(peer, err); timed && err == nil {
+				peers.timed(time.Duration(elapsed() - start))
+			}
 			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
 		})
 		f.legs[i] = leg{share: share, call: call, waiting: 1}
@@ -184,7 +185,7 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 			return replies, nil
 		}
 		if late {
-			if err := f.chase(ctx); err != nil {
+			if err := f.chase(ctx, left); err != nil {
 				return nil, err
 			}
 		}
@@ -216,59 +217,6 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 // askersFault reports whether any other node would have refused too.
 func askersFault(err error) bool {
 	return errors.Is(err, failure.Invalid) || errors.Is(err, failure.TooLarge)
-}
-
-// chase hedges the legs that are late. A node that has answered nobody since
-// this flight began may be paused or cut off, and is hedged whatever the budget.
-// But if the others are silent too, it is more likely this gateway that is behind,
-// and hedging every leg would set it back further.
-func (f *flight) chase(ctx context.Context) error {
-	now := elapsed()
-	hearing := time.Duration(now-f.g.peers.lastReply.Load()) < f.pace.hedge/4
-	for i := range f.legs {
-		l := &f.legs[i]
-		if l.done {
-			continue
-		}
-		silence := time.Duration(now - max(f.start, l.peer.lastReply.Load()))
-		silent := hearing && silence >= f.pace.hedge || silence >= 3*f.pace.hedge
-		if !l.hedged && (silent || f.hasRelief(l, now) && f.g.hedges.spend()) {
-			f.hedge(ctx, i)
-		}
-		if silent || time.Duration(now-f.start) >= 2*f.pace.hedge { // or it has a long queue
-			l.peer.suspect()
-		}
-		if l.waiting == 1 && silence > f.pace.patience {
-			return failure.Unavailable.Errorf("%s has not answered for %v", l.peer.addr, silence.Round(time.Millisecond))
-		}
-	}
-	return nil
-}
-
-// hasRelief reports whether a leg's stand-ins are likely to be quicker than it is. When
-// both owners of a popular region are behind, hedges would only give each the other's work.
-func (f *flight) hasRelief(l *leg, now int64) bool {
-	shares, ok := cover(l.parts, append(slices.Clip(f.avoid), l.peer), f.thrifty)
-	return ok && !slices.ContainsFunc(shares, func(s share) bool { return s.peer.suspected(now) })
-}
-
-// hedge asks the other owners of a leg's parts, and reports whether there are any.
-func (f *flight) hedge(ctx context.Context, i int) bool {
-	l := &f.legs[i]
-	l.hedged = true
-	s, parts, inbox, avoid := f.scatter, l.parts, f.inbox, append(slices.Clip(f.avoid), l.peer)
-	if _, ok := cover(parts, avoid, s.thrifty); !ok {
-		return false
-	}
-	f.g.metrics.hedges.Inc()
-	ctx, stop := context.WithCancel(ctx)
-	f.stops = append(f.stops, stop)
-	l.waiting++
-	go func() {
-		replies, err := s.collect(ctx, parts, avoid)
-		inbox.put(outcome{leg: i, replies: replies, err: err})
-	}()
-	return true
 }
 
 // abandon ends whatever attempts are still out.

@@ -103,3 +103,42 @@ func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
 		t.Error("not woken by the last leg")
 	}
 }
+
+func TestHedgesWaitLongerOnlyWhenMostCallsAreSlow(t *testing.T) {
+	var ps peers
+	delayAfter := func(pattern ...time.Duration) time.Duration {
+		for i := range 1000 {
+			ps.timed(pattern[i%len(pattern)] * time.Millisecond)
+		}
+		return ps.hedgeDelay(quick.hedge)
+	}
+	if got := delayAfter(3, 100); got != quick.hedge {
+		t.Errorf("with one slow node of two, the delay is %v", got)
+	}
+	if got := delayAfter(25, 35, 50); got < 80*time.Millisecond || got > quick.patience/2 {
+		t.Errorf("with every reply late, the delay is %v", got)
+	}
+	if got := delayAfter(3); got != quick.hedge {
+		t.Errorf("afterwards the delay is %v", got)
+	}
+}
+
+func TestAGatewayThatHearsNobodyBlamesNobody(t *testing.T) {
+	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	g.peers.lastReply.Store(-int64(time.Hour))
+	parts := make([]part, 2*fewNodes)
+	for i := range parts {
+		network := listen(t)
+		network.Handle(protocol.KindReadSealed, silent)
+		parts[i].owners = g.peers.resolve([]transport.Addr{network.Self()})
+	}
+	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, 20 * time.Millisecond, 0}, encode: func(*codec.Writer, []part) {}}
+	if _, err := s.ask(t.Context(), parts); !errors.Is(err, failure.Unavailable) {
+		t.Errorf("got %v", err)
+	}
+	for _, p := range parts {
+		if p.owners[0].suspectUntil.Load() != 0 {
+			t.Errorf("%s is suspected", p.owners[0].addr)
+		}
+	}
+}

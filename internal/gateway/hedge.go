@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+)
+
+// fewNodes may stop at the same time. More than that are not to blame.
+const fewNodes = 4
+
+// chase hedges the legs that are late, of those left. A node that has answered nobody
+// since this flight began may be paused or cut off, and is hedged whatever the budget.
+// But if the others are silent too, it is more likely this gateway that is behind,
+// and hedging every leg would set it back further.
+func (f *flight) chase(ctx context.Context, left int) error {
+	now, delay := elapsed(), f.g.peers.hedgeDelay(f.pace.hedge)
+	age, hearing := time.Duration(now-f.start), time.Duration(now-f.g.peers.lastReply.Load()) < f.pace.hedge/4
+	deaf := !hearing && left > max(fewNodes, len(f.legs)/2)
+	for i := range f.legs {
+		l := &f.legs[i]
+		if l.done {
+			continue
+		}
+		silence := time.Duration(now - max(f.start, l.peer.lastReply.Load()))
+		if age >= delay && !deaf {
+			silent := hearing && silence >= delay || silence >= delay+2*f.pace.hedge
+			if !l.hedged && (silent || f.g.hedges.spend() && f.hasRelief(l, now)) {
+				f.hedge(ctx, i)
+			}
+			if silent || age >= 2*delay { // or it has a long queue
+				l.peer.suspect()
+			}
+		}
+		if l.waiting == 1 && silence > f.pace.patience {
+			return failure.Unavailable.Errorf("%s has not answered for %v", l.peer.addr, silence.Round(time.Millisecond))
+		}
+	}
+	return nil
+}
+
+// hasRelief reports whether a leg's stand-ins are likely to be quicker than it is. When
+// both owners of a popular region are behind, hedges would only give each the other's work.
+func (f *flight) hasRelief(l *leg, now int64) bool {
+	shares, ok := cover(l.parts, append(slices.Clip(f.avoid), l.peer), f.thrifty)
+	return ok && !slices.ContainsFunc(shares, func(s share) bool { return s.peer.suspected(now) })
+}
+
+// hedge asks the other owners of a leg's parts, and reports whether there are any.
+func (f *flight) hedge(ctx context.Context, i int) bool {
+	l := &f.legs[i]
+	l.hedged = true
+	s, parts, inbox, avoid := f.scatter, l.parts, f.inbox, append(slices.Clip(f.avoid), l.peer)
+	if _, ok := cover(parts, avoid, s.thrifty); !ok {
+		return false
+	}
+	f.g.metrics.hedges.Inc()
+	ctx, stop := context.WithCancel(ctx)
+	f.stops = append(f.stops, stop)
+	l.waiting++
+	go func() {
+		replies, err := s.collect(ctx, parts, avoid)
+		inbox.put(outcome{leg: i, replies: replies, err: err})
+	}()
+	return true
+}
