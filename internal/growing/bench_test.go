@@ -54,3 +54,32 @@ func BenchmarkNearest(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkHistory keeps the keys of a gateway's mirrors at the full load, for each row.
+func BenchmarkHistory(b *testing.B) {
+	const shards, held, rowsPerChange = 16, 30_000, 3
+	var segments [shards]*Segment
+	for i := range segments {
+		segments[i] = New(0)
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	step := func(i int) {
+		s, now := segments[i%shards], hlc.Timestamp(i/shards+1)
+		c := &Change{Time: now}
+		for range rowsPerChange {
+			c.Rows.Append(schema.Row{Key: schema.Key{Int: rng.Int64()}})
+		}
+		s.Append(c)
+		s.Fate(schema.Key{Int: rng.Int64()}, 0, now)
+		if now > held && now%(held/3) == 0 {
+			s.Trim(now - held)
+		}
+	}
+	i := 0
+	for ; i < 2*shards*held; i++ {
+		step(i)
+	}
+	for ; b.Loop(); i++ {
+		step(i)
+	}
+}

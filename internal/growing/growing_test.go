@@ -89,8 +89,8 @@ func TestEveryIntervalMatchesAMap(t *testing.T) {
 			}
 		}
 	}
-	if s.Trim(hlc.Max); len(s.keys.latest) > 0 || s.Size() != 0 {
-		t.Errorf("%d keys and %d bytes outlived their changes", len(s.keys.latest), s.Size())
+	if s.Trim(hlc.Max); s.keys.latest.len() > 0 || s.Size() != 0 {
+		t.Errorf("%d keys and %d bytes outlived their changes", s.keys.latest.len(), s.Size())
 	}
 }
 

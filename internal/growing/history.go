@@ -1,7 +1,6 @@
 package growing
 
 import (
-	"maps"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -12,7 +11,7 @@ import (
 // date, so only a gateway's mirror pays for it, and a replica does not.
 type history struct {
 	mu      sync.RWMutex // guards the fields below, and every version's prev
-	latest  map[schema.Key]*version
+	latest  latest
 	most    int       // keys that latest has held
 	changes []*Change // those indexed, by rising time
 	through hlc.Timestamp
@@ -46,13 +45,10 @@ func (s *Segment) history() *history {
 }
 
 func (h *history) add(c *Change) {
-	if h.latest == nil {
-		h.latest = map[schema.Key]*version{}
-	}
 	versions := make([]version, 0, len(c.Deletes)+c.Rows.Len())
 	record := func(key schema.Key, row int) {
-		versions = append(versions, version{c, row, h.latest[key]})
-		h.latest[key] = &versions[len(versions)-1]
+		versions = append(versions, version{c, row, h.latest.get(key)})
+		h.latest.set(key, &versions[len(versions)-1])
 	}
 	for _, key := range c.Deletes {
 		record(key, deleted)
@@ -61,7 +57,7 @@ func (h *history) add(c *Change) {
 		record(key, row)
 	}
 	h.changes, h.through = append(h.changes, c), c.Time
-	h.most = max(h.most, len(h.latest))
+	h.most = max(h.most, h.latest.len())
 }
 
 // trimStep bounds the changes forgotten under one hold of the lock.
@@ -89,15 +85,15 @@ const shrinkShare = 8
 
 // shrink gives back the room that a bulk load took, which a map never does.
 func (h *history) shrink() {
-	if len(h.latest)*shrinkShare < h.most {
-		h.latest, h.most = maps.Collect(maps.All(h.latest)), len(h.latest)
+	if h.latest.len()*shrinkShare < h.most {
+		h.latest, h.most = h.latest.compacted(), h.latest.len()
 	}
 }
 
 func (h *history) forget(key schema.Key, floor hlc.Timestamp) {
-	v := h.latest[key]
+	v := h.latest.get(key)
 	if v == nil || v.change.Time <= floor {
-		delete(h.latest, key)
+		h.latest.delete(key)
 		return
 	}
 	for v.prev != nil && v.prev.change.Time > floor {
@@ -109,7 +105,7 @@ func (h *history) forget(key schema.Key, floor hlc.Timestamp) {
 // at returns the version of key in force at t, or nil if the segment has none,
 // and the time of key's first delete after t, or 0.
 func (h *history) at(key schema.Key, t hlc.Timestamp) (v *version, takedown hlc.Timestamp) {
-	for v = h.latest[key]; v != nil && v.change.Time > t; v = v.prev {
+	for v = h.latest.get(key); v != nil && v.change.Time > t; v = v.prev {
 		if v.row == deleted {
 			takedown = v.change.Time
 		}
