@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -91,21 +92,22 @@ func (v *heldView) fileAhead(last *heldView) {
 
 // parts groups probes by region, and adds the regions that no probe can name.
 func (v *heldView) parts(probes []router.Probe) []part {
-	type group struct{ region, cells int }
-	groups, which := make([]group, 0, 64), make([]int, 0, 512)
-	var hints [256]int32 // where a region's group may be
+	type group struct{ region, cells int32 }
+	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
+	var hints [1024]uint16 // where a region's group may be, plus one
 	for _, probe := range probes {
-		hint := &hints[uint8(probe.Region)]
+		region := int32(probe.Region)
+		hint := &hints[uint(region)%uint(len(hints))]
 		i := int(*hint) - 1
-		if i >= 0 && groups[i].region != probe.Region {
-			i = slices.IndexFunc(groups, func(g group) bool { return g.region == probe.Region })
+		if i >= 0 && groups[i].region != region {
+			i = slices.IndexFunc(groups, func(g group) bool { return g.region == region })
 		}
 		if i < 0 {
-			i, groups = len(groups), append(groups, group{region: probe.Region})
+			i, groups = len(groups), append(groups, group{region: region})
 		}
-		*hint = int32(i + 1)
+		*hint = uint16(i%math.MaxUint16 + 1)
 		groups[i].cells++
-		which = append(which, i)
+		which = append(which, int32(i))
 	}
 	parts, cells := make([]part, len(groups), len(groups)+len(v.strays)), make([]uint32, len(probes))
 	for i, g := range groups {
