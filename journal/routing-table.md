@@ -138,3 +138,72 @@ At 302 million rows in 6,791 compacted regions, with weak owners left out, 1,000
 | 130 | 0.925, 252 µs | 0.951, 489 | 0.967, 540 | 400, 510 µs | 1.23 ms |
 
 The last two columns are interpolated. The power is now a sixth, which gives 60 here.
+
+## A table that fits in no cache
+
+Under [the full load](full-load.md#7-the-gateways-processors) routing was a third of a gateway, and we had no
+benchmark of that size. [routebench](../test/routebench/main.go) clusters a tenth of 300 million rows into 1.2 million cells in
+7,000 regions, and takes six copies of the table in turn. Its recall is how often the cell that a query's neighbour
+would be tagged with is probed, over 60,000 neighbours. The machine was a very busy Xeon, so old and new ran side by side,
+and each time is the sum of the best of six passes over every 50 calls. The heap was put in huge pages, as a node's is,
+by a patch that the benchmark does not have. Without them old and new both took 9 to 18% longer.
+
+| | Before | After | Recall before | After |
+|---|---|---|---|---|
+| `Route`, effort 300 | 192 µs | 117 | 0.9642 | 0.9646 |
+| `Route`, effort 450 | 278 | 156 | 0.9797 | 0.9796 |
+| The same with AVX2 alone | 303 | 177 | 0.9797 | 0.9796 |
+| `Nearest` | 27 | 21 | | |
+| Ten million rows: `Route`, effort 100 | 28.5 | 24.1 | 0.9524 | 0.9523 |
+| Ten million rows: `Nearest` | 6.8 | 6.1 | | |
+
+At a million rows `searchbench` showed no change in the whole search, in time or recall. Four things made the difference.
+
+**Prefetches keep pace with the work.** They had been issued all at once, for 150 regions or 1,200 codes, and the core stalled on the
+prefetches themselves. They now run a fixed way ahead, the rerank is one kernel, and a piece is one allocation where it was five.
+
+**Regions are scored from four bits**, once their panels pass 256 KB. Reading a megabyte of panels was two thirds of a tag.
+A middle is so rough a guide to a region's cells that recall did not move. The first kernel unpacked both nibbles and was
+hardly faster; in the second the [whole byte](../internal/vector/kernel/sketch.go) stands for one coordinate. Tight clumps fall back on the panels.
+
+**Selection is cheaper**: a radix sort for long routes, and a cutoff that interpolates.
+
+**Regions are [opened in rings](../internal/router/spread.go)**, until fewer than one centre in 650 is among the likeliest. At effort 350:
+
+| Open | Centres scanned | Recall |
+|---|---|---|
+| A fixed number | 19,200, 26,100, 35,500 | 0.9687, 0.9709, 0.9720 |
+| More for a query that is given more cells | 17,900 | 0.9691 |
+| Those within a ratio of the nth cell | 30,700 | 0.9726 |
+| Rings, while they yield | 18,700 | 0.9710 |
+
+The ratio may be as good, but it depends on the data. The benchmark's regions come from one k-means, and are better than a cluster's, which come from splits. So we
+also regrouped the same cells by repeated halving, which gives about the recall that the cluster had. There the rings open more, and buy recall instead of time:
+
+| Regions | Effort | Before | After |
+|---|---|---|---|
+| 7,420 | 300 | 0.944, 206 µs | 0.953, 167 |
+| 7,420 | 450 | 0.965, 278 µs | 0.972, 226 |
+| 2,470, overfull as in a load | 300 | 0.921, 127 µs | 0.940, 168 |
+| 2,470 | 450 | 0.951, 168 µs | 0.962, 165 |
+
+A thousandth of recall is worth about six cells there. Inner products and searches of under 10,000 centres still open a fixed number.
+
+These did not pay:
+
+| Option | Result |
+|---|---|
+| Favour wide or narrow regions, or central or outlying ones | No gain in recall |
+| Rerank by a bound of half a standard error, or none | 22% or 39% fewer reranks, for 0.0006 or 0.0025 of recall, which costs as much in cells |
+| Seek a row's cell among half as many centres | 2.5 µs less a tag, for 0.0007 of recall |
+| Let the rings go twice as far | 0.0007 of recall on the halved regions, within the noise in time |
+
+What is left is mostly bytes: about 620 KB a query from memory, at the 9 GB/s that one core got here. Projecting the regions on their
+principal axes, and 4-bit codes for the rerank, might each save a tenth. Neither was built.
+
+### The mirror's share
+
+A search looked up each of its cells in each shard's [chains](../internal/growing/cells.go). With 45,000 rows in 65,536 chains, half
+were in use, though only 4% of cells had a row, so it mostly fetched other cells' rows. A bitmap of 256 KB a shard now comes first, with
+a region's cells side by side: 21 µs a shard became 7, and 5.5 became 4.8 at ten million rows. A [map of their own](../internal/growing/latest.go)
+for integer keys took the history from 6.1 µs a change to 3.5. Those are from `go test -bench . ./internal/growing`.
