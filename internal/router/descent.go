@@ -97,7 +97,8 @@ func (d *descent) homes() []Probe {
 	d.tied = append(d.tied[:0], d.home())
 	if d.table.metric == vector.IP {
 		d.rerank(d.blur())
-		for _, i := range d.below(d.scores, d.blur()) {
+		tied := d.below(d.scores, d.blur())
+		for _, i := range tied[:min(len(tied), homeBreadth)] { // From far away, all the cells tie.
 			d.tied = append(d.tied, d.found[i])
 		}
 	}

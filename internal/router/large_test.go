@@ -64,3 +64,14 @@ func TestALargeTableFindsTheNearestCells(t *testing.T) {
 		}
 	}
 }
+
+// From far enough away every cell ties, and each home is looked for among all the probes.
+func TestAFarQueryHasFewHomes(t *testing.T) {
+	const dim = 128
+	table, _ := manyRegions(vector.IP, dim, 16, 0)
+	d := table.beginDescent(gaussian(dim, 0, 1e13))
+	defer d.end()
+	if homes := len(d.homes()); homes > 1+homeBreadth {
+		t.Errorf("it has %d homes among %d cells", homes, table.Cells())
+	}
+}
