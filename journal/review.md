@@ -122,6 +122,40 @@ the fastest clock, k rows after weak owners or rings, and wide rows, whose score
 - 100 seeds of the planner's model in a rush, and 600 fresh seeds of the simulator.
 - 9,000 filters over the extremes of integers and floats, nulls and mixed JSON, sifted and compared with plain matching.
 
+## A third reading: revocable leases, detours and view differences
+
+**Bugs.**
+
+- *A leader's death while a replica was being moved stalled bounded queries until the election.* The catalog drops the
+  old replica at once, but it votes until its successor has caught up, and gateways asked only the catalog's members to
+  vouch. They now ask the previous members too. Found by reading, and shown by a test of the gateway's machine.
+- *Under IP, one query could hold a gateway's core for a very long time.* A vector of norm 10^14 is allowed, and from there
+  every cell ties with the nearest. Each tie was then looked for among all the probes, which is quadratic in the cells.
+  The ties are now bounded. It is older than this work, and was found by routing extreme vectors through a large table.
+
+**Tests that were changed.** Two stories pinned a delete's wait for a whole lease, and were rewritten for revocation.
+*The replacements were not as strict.* A lease's length still matters whenever nothing is revoked, and nothing pinned it.
+Each mistake below was planted in the code before and after:
+
+| Mistake | Old stories | Their replacements | 200 seeds | With three more stories |
+|---|---|---|---|---|
+| A new leader waits 1 s | caught | passed | passed | caught |
+| A new leader waits 4 s | caught | passed | not run | caught |
+| No delete waits over 1.3 s | caught | passed | passed | caught |
+| The leader counts a lease as 1.3 s | caught | passed | caught by 2 | caught |
+| A gateway uses a lease that is over | caught | passed | caught by 13 | caught |
+
+Both sets catch a delete that does not wait, a new leader that does not, a lease counted as 2.5 s, and a silent
+gateway that is never struck out. The three are `takedown-unrevoked`, `takedown-unrevoked-new-leader` and `takedown-lease-ends`.
+
+`gateway-readiness` now forbids detours, which restores the fault that it tested; its limits are the same. Detours do not
+disarm the scenarios that strand a node: five bugs planted for `stranded-gateway`, `stranded-leader` and `delete-lag` were
+all still caught. No other test's limit, timing, load or seed was loosened.
+
+**What held,** by reading. Revocation across leaders, uncommitted entries, changes of roster, snapshots, old disks, late
+and repeated vouchers, and paused processes. The order and locking of steered messages, the Late lane, view differences and
+abridged jobs, the owners' digests, the cover and its hedges, and the planner's doubt of losses.
+
 ## Still open
 
 - Weak owners cost a burst of near-duplicates some recall, which no effort wins back: 0.99 became 0.93 with the burst
@@ -130,3 +164,6 @@ the fastest clock, k rows after weak owners or rings, and wide rows, whose score
 - Under IP, a burst that wins by its length, far from the query, still waits for the tuner to sample such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.
 - A call of many vectors that takes over 3 s, while views change, outlives its view and can fail as unavailable.
+- If a leader dies between telling one follower of a new roster and telling the other, the two vouch for different
+  electorates, and bounded queries wait for the election.
+- A query from so far away that all cells tie searches every one of them, at the price of an exact search.
