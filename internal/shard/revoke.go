@@ -72,21 +72,25 @@ func (l *leader) giveNotice(now Now, g *gateway) {
 // AskVouch answers a gateway, if this replica is sure that it holds no revocation of its lease.
 func (r *Replica) AskVouch(from transport.Addr, ask *protocol.AskVouch) {
 	t, ok := r.Log.Testify()
-	if !ok || ask.Since < r.recalled {
-		return
-	}
-	applied := func(x revocation) bool { return x.holder == ask.Holder && x.time > ask.Since }
-	pending := func(held shardlog.Entry) bool {
-		var e entry
-		e.decodeHead(codec.NewReader(held.Data)) // The log's own entries read as empty.
-		return slices.Contains(e.revoked, ask.Holder) && e.time > ask.Since
-	}
-	if slices.ContainsFunc(r.revocations, applied) || slices.ContainsFunc(t.Pending, pending) {
+	if !ok || r.mayRevoke(ask, t.Pending) {
 		return
 	}
 	r.post(from, protocol.KindVouch, &protocol.Vouch{
 		AskVouch: *ask, Electorate: protocol.Electorate{Term: t.Term, Index: t.Index, Voters: uint64(t.Voters)},
 	})
+}
+
+// mayRevoke reports whether the entries applied, or those pending, may revoke a lease.
+func (s *state) mayRevoke(ask *protocol.AskVouch, pending []shardlog.Entry) bool {
+	for _, held := range pending {
+		var e entry
+		e.decodeHead(codec.NewReader(held.Data)) // The log's own entries read as empty.
+		if slices.Contains(e.revoked, ask.Holder) && e.time > ask.Since {
+			return true
+		}
+	}
+	return ask.Since < s.recalled ||
+		slices.ContainsFunc(s.revocations, func(x revocation) bool { return x.holder == ask.Holder && x.time > ask.Since })
 }
 
 func (s *state) forgetRevocations() {

@@ -88,6 +88,7 @@ func (s *storm) say(what string, nodes ...*node) {
 
 // load keeps writing, reading, trimming and backing up, at deposed leaders too.
 func (s *storm) load() {
+	s.checkTestimony()
 	for _, n := range s.nodes {
 		switch dice := s.rand.IntN(100); {
 		case dice < 40:
