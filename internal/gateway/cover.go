@@ -37,6 +37,9 @@ func cover(parts []part, avoid []*peer, thrifty bool) ([]share, bool) {
 	shares, taken := make([]share, 0, min(len(a.claims), 24)), make([]part, 0, len(parts))
 	for best := a.best(); best != nil; best = a.best() {
 		taken = a.award(best, parts, taken[len(taken):])
+		if thrifty && best.swamped {
+			lighten(taken)
+		}
 		shares = append(shares, share{best.peer, slices.Clip(taken)})
 	}
 	return shares, true
@@ -60,6 +63,7 @@ type claim struct {
 	least   float64 // the worth that justifies a visit
 	holding int32   // its first, or -1
 	suspect bool
+	swamped bool // perhaps: it is a small suspect, which cannot catch up unless it is spared
 }
 
 // holding says that a node has a part.
@@ -109,7 +113,7 @@ func (a *auction) claimOf(owner *peer, now int64) int32 {
 		if c.suspect {
 			c.appeal /= suspectPrice
 		}
-		if c.suspect && owner.small.Load() { // it may be swamped, and cannot catch up unless it is spared
+		if c.swamped = c.suspect && owner.small.Load(); c.swamped {
 			c.least = certain - 1
 		}
 		at, a.claims = int32(len(a.claims)), append(a.claims, c)

@@ -98,6 +98,18 @@ func TestASuspectIsAskedOnlyForWhatNobodyElseHas(t *testing.T) {
 	}
 }
 
+func TestASwampedNodeIsAskedForItsNearerCells(t *testing.T) {
+	for _, c := range []struct {
+		small, thrifty bool
+		cells, want    int
+	}{{true, true, 40, 20}, {true, true, leastEffort + 1, leastEffort}, {true, true, 0, 0}, {true, false, 40, 40}, {false, true, 40, 40}} {
+		parts := []part{{owners: []*peer{suspectedPeer(c.small)}, cells: make([]uint32, c.cells), worth: certain}}
+		if shares, _ := cover(parts, nil, c.thrifty); len(shares[0].parts[0].cells) != c.want || len(parts[0].cells) != c.cells {
+			t.Errorf("%+v: it was asked for %d", c, len(shares[0].parts[0].cells))
+		}
+	}
+}
+
 func TestOnlyAWeakPartMayGoWithoutAnOwner(t *testing.T) {
 	gone := []*peer{{}}
 	if askedFor(t, []part{{owners: gone, worth: 1}}, gone...)[0] != nil {

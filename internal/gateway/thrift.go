@@ -35,6 +35,15 @@ func (p *part) weight(thrifty bool) float32 {
 	return min(p.worth, certain)
 }
 
+// lighten gives up the farther half of the cells in each part that has many.
+func lighten(parts []part) {
+	for i := range parts {
+		if cells := parts[i].cells; len(cells) > leastEffort {
+			parts[i].cells = cells[:max(leastEffort, len(cells)/2)]
+		}
+	}
+}
+
 // inBurst reports whether a route has more cells than its effort explains. They then tie,
 // as in a burst of near-duplicates, and the last is as likely as the first.
 func inBurst(cells int, effort float64) bool { return float64(cells) > 2*effort+leastEffort }
