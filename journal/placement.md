@@ -64,3 +64,4 @@ Query nodes count the cells probed in each region. A region gains copies when on
 more than half of a node's fair share of all probes, and gives them up at a quarter. Below 2,000
 probes a second it never does. This is tested as a story, but has not been measured under load.
 Loads are levelled by rows alone, so a machine can hold several warm neighbours and run hot.
+The gateways [make up for that](thousand-nodes.md#popular-queries-on-one-core-nodes).

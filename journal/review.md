@@ -160,6 +160,7 @@ abridged jobs, the owners' digests, the cover and its hedges, and the planner's 
 
 - Weak owners cost a burst of near-duplicates some recall, which no effort wins back: 0.99 became 0.93 with the burst
   spread over several nodes, in the trial above. Real regions have 16 times as many cells, so a burst lies in fewer.
+  A search now leaves nobody out when ties have doubled its cells. The trial has not been repeated.
 - Owners are now compared at every view, but a mistake made while a region has one copy can still be [lent to the next](thousand-nodes.md#moves-borrow).
 - Under IP, a burst that wins by its length, far from the query, still waits for the tuner to sample such queries.
 - A damaged file is noticed only when somebody reads it. If that is after both owners have restarted, it needs a backup.

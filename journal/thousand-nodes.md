@@ -121,6 +121,64 @@ held an election every few seconds. We take it for starvation, but did not recor
 processor time. In the second, at a load of 45, no call failed and the strong p99 was 34 ms. Neither
 run broke a promise or lost a row.
 
+## Popular queries on one-core nodes
+
+One topic draws a twentieth of the queries, 1,250 a second, and a packet costs a one-core node 220 to 370 µs. To see what
+follows we made a larger stand-in: 1.48M rows of the drifting catalogue as cells, in 8,030 regions, placed by `placement`
+on 28 nodes of three cores and 520 or 920 of one, with the standard queries routed by the real table. It visits 4.7 to 5.3 of 28 nodes, where
+the real cluster visited 4.4. **Its recall is a formula** in the ranks of the cells searched, fitted to [real figures](routing-table.md#thousands-of-regions).
+Before any change, with two seeds:
+
+| Nodes | Recall at an effort of 450 | Visits at 600 | Calls a second: the median node | The hottest of one core | With copies for heat |
+|---|---|---|---|---|---|
+| 28 | 0.970, 0.969 | | | | |
+| 548 | 0.955, 0.952 | 14.6, 16.1 | 525, 594 | 2,519, 2,298 | 2,469, 2,198 |
+| 948 | 0.949, 0.946 | 17.7, 19.2 | 373, 410 | 2,594, 2,069 | 2,423, 1,750 |
+
+We had trusted [copies for heat](placement.md#hot-regions). They hardly lower the calls, since a node is hot for holding a dozen warm
+neighbours. They also come half a minute late, and are lent by the very nodes that are busiest. And the cover did not
+spread the load, because it went by calls in flight, of which one gateway in twelve has one or two.
+
+We then ran twelve gateways' real cover, hedging, gate and transport on a fake clock, at 25,000 queries a second, against modelled
+nodes: 270 µs a packet, 60 a call and 1.5 a cell, times 0.75 to 1.5 for the machine, with its pauses and its deltas. Gateways' processors were
+free. The harness replaces the transport's sockets, and is not in the repo. Each figure is a p99 in ms, over two or three seconds of one run.
+
+| | 548 nodes | Its hottest paused | Another seed | Paused | 948 nodes | Paused |
+|---|---|---|---|---|---|---|
+| Before (20a4ba4) | Refusing a quarter | Refusing 4 in 10 | 65 | 683 | 514 | 915 |
+| A price for work, and spaced packets | 23 | 157 | 25 | 27 | 23 | 58 |
+| No hedge on to a suspect, which is spared its weaker visits (bcfb445) | 23 | 78 | 24 | 27 | | |
+| Wider spacing for the busiest (b990248) | 23 | 52 | | | | |
+| A suspect is spared its farther cells too | 23 | 36 | 24 | 26 | 23 | 25 |
+
+Before, the hottest node fell behind, its hedges swamped its partners, and the waiting searches filled every gate. What we
+kept is all in the gateways ([strain.go](../internal/gateway/strain.go)), needs no time to move rows, and applies only to nodes of one core:
+
+- **Price.** The cover takes the node that offers the most worth for its price, which rises with the square of the work lately
+  asked of it. Going by worth and not by regions also saves 5% of the visits.
+- **Spacing.** The hottest still gets up to 1,800 calls a second, but in 1,200 packets, since each gateway writes to it
+  at most every 10 or 15 ms. A cool link is not delayed. Spacing all by 15 ms doubled the median, and was dropped.
+- **Stragglers.** A search does not wait for a late node whose cells are weak once divided among its stand-ins. A small suspect
+  that has no stand-in is asked only for likely cells. The nearest eight are always searched, which keeps freshness. Recall fell
+  by about 0.002 at worst, with the ten busiest nodes lending a third of their cores. The p99 was then 64, and 290 without the last step.
+
+With packets at 400 µs the first two figures were 33 and 53. With one packet in forty delayed by up to 50 ms, 948 nodes gave 40 and 42.
+A visit worth 100 cells in place of 40 saved one visit for half as many cells again, which a gateway cannot afford.
+
+**Recall would have missed.** Growth costs 0.015 to 0.023 at the same effort. That is too little for the tuner's alarm, and its samples last
+400 s. They now go out of date when the rows spread over many more nodes. With real processes, 500,000 rows and 6 nodes joined by 200, the
+effort went from 130 to 400 in the first five seconds of traffic, and brute force found 0.964 with one node killed and 41 paused in turn. A sample's reference
+would also have drawn a megabyte of vectors from 150 nodes at once. It now takes them from the owners of the nearest cells.
+
+**A storm that the model could not show.** One real gateway with those 206 nodes, at 2,000 queries a second on a starved machine, answered 31.
+It made 1.5 million hedges. A reply that lies unread looks like a node that has stopped, and those were hedged outside the budget. The delay before a
+hedge now [follows](../internal/gateway/peers.go) the quickest third of the calls. The same run then met its latency limits, though on a quieter machine. Overloaded on
+two cores, twice each, the gateway made 25,000 hedges where it had made 160,000 to 175,000, and its effort stayed at 400 where the lost recall had driven it to 815 and 1,338.
+The machine's load swung from 66 to 194, so those runs say nothing of throughput.
+
+**What needed nothing.** On one core a delta of 150,000 keys blocks searches for 8 ms, and the rest is paced. In a gateway's profile at 15 visits, reading and
+writing links took 27%, and the scheduler 26% (with 24 threads). Those are system calls and wake-ups, one set for each visit, and we left them.
+
 ## Smaller things
 
 - When etcd falters, hundreds of leases can lapse together, and regions would lose both owners. A
@@ -186,8 +244,8 @@ and `status --brief` says in a line whether the regions have settled. The checke
 
 - None of this has met a real network. Links between query nodes do start cold, and a lender's
   slot is held while one opens.
-- Loads are levelled by rows. In the stand-in the busiest twentieth of the nodes took 1.7 to 1.9 times
-  the median's calls, though some of those have four cores.
+- Loads are levelled by rows, so in the model the hottest node is 77 to 94% busy while the median is under a quarter.
+- A gateway sends some 35,000 packets a second to 900 nodes, and what its tunnel makes of that is unknown.
 - Every other role read each view whole, about 3.5 MB of JSON, until they got [differences](view-differences.md).
 - If no index node answers, every query node turns to the store.
 - A courier that stops holds up the view, for 3 s at most, since some region has both its owners on it.
