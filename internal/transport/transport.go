@@ -12,6 +12,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/failure"
 )
@@ -88,6 +89,22 @@ func (n *Network) Handle(kind Kind, handler func(Request)) { n.handlers[kind].St
 // at once; further calls fail with failure.Overloaded. The context ends when the
 // caller's connection does.
 func (n *Network) Serve(kind Kind, limit int, handler func(ctx context.Context, body []byte) ([]byte, error)) {
+	n.serve(kind, limit, handler, func([]byte) {})
+}
+
+// ServeLong is Serve for a handler that makes many long replies. It appends each to
+// room, which is empty, and is the memory of an earlier one if there is any to spare.
+func (n *Network) ServeLong(kind Kind, limit int, handler func(ctx context.Context, body, room []byte) ([]byte, error)) {
+	spare := sync.Pool{New: func() any { return new([]byte) }}
+	n.serve(kind, limit,
+		func(ctx context.Context, body []byte) ([]byte, error) {
+			return handler(ctx, body, (*spare.Get().(*[]byte))[:0])
+		},
+		func(reply []byte) { spare.Put(&reply) })
+}
+
+// serve passes each reply to sent, once it has been copied.
+func (n *Network) serve(kind Kind, limit int, handler func(context.Context, []byte) ([]byte, error), sent func([]byte)) {
 	slots := make(chan struct{}, limit)
 	n.Handle(kind, func(r Request) {
 		select {
@@ -105,6 +122,7 @@ func (n *Network) Serve(kind Kind, limit int, handler func(ctx context.Context, 
 				r.Fail(err)
 			} else {
 				r.Reply(reply)
+				sent(reply)
 			}
 		})
 	})

@@ -132,6 +132,25 @@ func TestServeIsBoundedAndEndsWithTheCaller(t *testing.T) {
 	<-ended
 }
 
+func TestLongRepliesDoNotMix(t *testing.T) {
+	a, b := pair(t)
+	const callers = 4
+	long := func(room, body []byte) []byte { return append(room, bytes.Repeat(body, 50_000)...) }
+	b.ServeLong(other, callers, func(_ context.Context, body, room []byte) ([]byte, error) { return long(room, body), nil })
+	var calling sync.WaitGroup
+	for caller := range byte(callers) {
+		calling.Go(func() {
+			for call := range byte(20) {
+				body := []byte{caller, call}
+				if reply, err := a.Call(t.Context(), b.Self(), Bulk, other, body); err != nil || !bytes.Equal(reply, long(nil, body)) {
+					t.Errorf("call %v got %d bytes that are not its own: %v", body, len(reply), err)
+				}
+			}
+		})
+	}
+	calling.Wait()
+}
+
 func TestSlowCallOutlastsThePulse(t *testing.T) {
 	a, b := pair(t)
 	b.Serve(other, 1, func(context.Context, []byte) ([]byte, error) {
