@@ -57,11 +57,20 @@ func OpenBase(ctx context.Context, store blob.Store, name string) (*Base, error)
 // Blocks passes the rows to visit, which owns them, a block at a time and in
 // order of cell. It stops at the first error.
 func (b *Base) Blocks(ctx context.Context, visit func(*Block) error) error {
-	return b.file.read(ctx, b.file.parts[1:], func(_ part, r *codec.Reader) error {
+	return b.file.read(ctx, b.file.parts[1:], b.decoder(visit))
+}
+
+// Stream is Blocks for a visit that keeps nothing of them. It reuses their memory.
+func (b *Base) Stream(ctx context.Context, visit func(*Block) error) error {
+	return b.file.stream(ctx, b.file.parts[1:], b.decoder(visit))
+}
+
+func (b *Base) decoder(visit func(*Block) error) func(part, *codec.Reader) error {
+	return func(_ part, r *codec.Reader) error {
 		block := decodeBlock(r)
 		if err := b.file.finish(r); err != nil {
 			return err
 		}
 		return visit(block)
-	})
+	}
 }

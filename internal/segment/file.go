@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -149,7 +150,10 @@ func (f *file) readDirectory(ctx context.Context, parts int) error {
 }
 
 func (f *file) readAt(ctx context.Context, offset, size int64) ([]byte, error) {
-	data := make([]byte, size)
+	return f.fill(ctx, make([]byte, size), offset)
+}
+
+func (f *file) fill(ctx context.Context, data []byte, offset int64) ([]byte, error) {
 	if err := f.store.ReadAt(ctx, f.name, data, offset); err != nil {
 		return nil, fmt.Errorf("reading %s: %w", f.name, err)
 	}
@@ -185,19 +189,51 @@ func (f *file) read(ctx context.Context, parts []part, visit func(part, *codec.R
 
 func (f *file) readSpans(ctx context.Context, spans [][]part, visit func(part, *codec.Reader) error) error {
 	fetch := func(ctx context.Context, span []part) ([]byte, error) {
-		return f.readAt(ctx, span[0].offset, span[len(span)-1].end()-span[0].offset)
+		return f.readAt(ctx, span[0].offset, sizeOf(span))
 	}
 	return Ahead(ctx, spans, spansAtOnce, fetch, func(span []part, fetched []byte, err error) error {
-		for i := 0; i < len(span) && err == nil; i++ {
-			p := span[i]
-			data := fetched[p.offset-span[0].offset:][:p.size]
-			if codec.Checksum(data) != p.sum {
-				return f.damaged("the part at offset %d fails its checksum", p.offset)
-			}
-			err = visit(p, codec.NewReader(data))
+		if err != nil {
+			return err
 		}
-		return err
+		return f.visitSpan(span, fetched, visit)
 	})
+}
+
+// spareSpans holds memory that stream has finished with.
+var spareSpans = sync.Pool{New: func() any { return new([maxSpan]byte) }}
+
+// stream is read for a visit that keeps no reference into a part.
+func (f *file) stream(ctx context.Context, parts []part, visit func(part, *codec.Reader) error) error {
+	fetch := func(ctx context.Context, span []part) ([]byte, error) {
+		if size := sizeOf(span); size > maxSpan/2 && size <= maxSpan {
+			return f.fill(ctx, spareSpans.Get().(*[maxSpan]byte)[:size], span[0].offset)
+		}
+		return f.readAt(ctx, span[0].offset, sizeOf(span))
+	}
+	return Ahead(ctx, spans(parts), spansAtOnce, fetch, func(span []part, fetched []byte, err error) error {
+		if err != nil {
+			return err
+		}
+		if cap(fetched) == maxSpan {
+			defer spareSpans.Put((*[maxSpan]byte)(fetched[:maxSpan]))
+		}
+		return f.visitSpan(span, fetched, visit)
+	})
+}
+
+func sizeOf(span []part) int64 { return span[len(span)-1].end() - span[0].offset }
+
+func (f *file) visitSpan(span []part, fetched []byte, visit func(part, *codec.Reader) error) error {
+	for _, p := range span {
+		data := fetched[p.offset-span[0].offset:][:p.size]
+		if codec.Checksum(data) != p.sum {
+			return f.damaged("the part at offset %d fails its checksum", p.offset)
+		}
+		if err := visit(p, codec.NewReader(data)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // finish reports whether a part decoded cleanly.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -94,6 +95,35 @@ func TestBaseComesBackByCell(t *testing.T) {
 	if seen != rows || !slices.Equal(base.Centres, region.Centres) {
 		t.Errorf("%d rows, centres %v", seen, base.Centres)
 	}
+}
+
+func TestStreamsThatShareMemoryEachGiveTheirOwnRows(t *testing.T) {
+	const dim, rows = 256, 22_000 // more spans than are read at once, and a short one
+	store := blob.NewMemory()
+	var streams sync.WaitGroup
+	for edition := range 3 {
+		region, name := &Region{Centres: make([]float32, dim)}, fmt.Sprint(edition)
+		for n := range rows {
+			region.Add(schema.Row{Key: key(n), Vector: slices.Repeat([]float32{float32(3*n + edition)}, dim)}, 0)
+		}
+		must(t, WriteBase(t.Context(), store, name, region))
+		base, err := OpenBase(t.Context(), store, name)
+		must(t, err)
+		streams.Go(func() {
+			seen := 0
+			err := base.Stream(t.Context(), func(b *Block) error {
+				if !slices.Equal(b.Vectors, region.Vectors[seen*dim:][:b.Len()*dim]) {
+					return errors.New("garbled")
+				}
+				seen += b.Len()
+				return nil
+			})
+			if err != nil || seen != rows {
+				t.Errorf("after %d rows of base %s: %v", seen, name, err)
+			}
+		})
+	}
+	streams.Wait()
 }
 
 // history stores two regions and three deltas. Region 2 was compacted at time 20,
