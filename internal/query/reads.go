@@ -26,6 +26,9 @@ const (
 	slowPatience      = 20 * time.Second
 	// keptReplyBytes is the most that a worker holds on to after a large reply.
 	keptReplyBytes = 1 << 20
+	// yieldEvery is how long a worker may keep its core while reads wait. Go would leave it
+	// there for 10 or 20 ms, with its replies unsent, and gateways would take the node for stopped.
+	yieldEvery = time.Millisecond
 )
 
 // reads answers ReadSealed. Every read goes to a quick worker, one for each core, in
@@ -99,10 +102,17 @@ type worker struct {
 }
 
 func (w *worker) run(ctx context.Context) {
+	yielded := time.Now()
 	for {
 		select {
 		case t := <-w.queue:
 			w.serve(ctx, t)
+			if len(w.queue) == 0 {
+				yielded = time.Now()
+			} else if time.Since(yielded) > yieldEvery {
+				runtime.Gosched()
+				yielded = time.Now()
+			}
 		case <-ctx.Done():
 			return
 		}
