@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -14,8 +15,11 @@ import (
 // maxPages bounds the pages being read at once. A borrower asks for one at a time.
 const maxPages = 32
 
+// pageBuffers spares the collector, which on a query node runs for every 20 MB or so.
+var pageBuffers = sync.Pool{New: func() any { return new(sealed.PageBuffer) }}
+
 // page lends some of a region's rows to a compaction, or to its next owner.
-func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
+func (s *Server) page(_ context.Context, body, room []byte) ([]byte, error) {
 	var ask protocol.AskPage
 	if err := codec.Unmarshal(body, &ask); err != nil {
 		return nil, failure.Invalid.Errorf("asking for a page: %w", err)
@@ -27,7 +31,9 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	}
 	defer v.unpin()
 	f.views.extend(v, time.Now())
-	page, err := v.Page(ask.Region, ask.Cursor)
+	buf := pageBuffers.Get().(*sealed.PageBuffer)
+	defer pageBuffers.Put(buf)
+	page, err := v.Page(ask.Region, ask.Cursor, buf)
 	if err != nil {
 		f.noteFailure(err)
 		return nil, err
@@ -35,7 +41,9 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	if ask.Cells {
 		v.Cells(ask.Region, &page)
 	}
-	return codec.Marshal(&page), nil
+	reply := codec.Writer{Buf: room}
+	page.Encode(&reply)
+	return reply.Buf, nil
 }
 
 // pin returns a view for reading. The follower is nil if the collection is unknown.

@@ -45,7 +45,7 @@ func TestBorrowedRegionsAndParcelsAgreeWithTheModel(t *testing.T) {
 		})
 		lender.node.Net.Serve(protocol.KindPage, maxPages, func(ctx context.Context, body []byte) ([]byte, error) {
 			lent.Add(1)
-			return lender.server.page(ctx, body)
+			return lender.server.page(ctx, body, nil)
 		})
 		advance := func(change ...func(*world) *world) *world {
 			w := lender.draft()

@@ -48,7 +48,7 @@ func New(node cluster.Node) *Server {
 	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal()}
 	s.reads = newReads(s.follower, s.metrics)
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
-	node.Net.Serve(protocol.KindPage, maxPages, s.page)
+	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)
 	node.Net.Serve(protocol.KindKeys, maxKeyCalls, s.keys)
 	protocol.Answer(node.Net, protocol.KindPrepare, maxWaiters, s.prepare)
 	protocol.Answer(node.Net, protocol.KindPreload, maxWaiters, s.preload)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 )
 
@@ -43,6 +44,9 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err
 		a.pause()
 	}
 	for i, key := range b.Keys {
+		if i%keysAhead == 0 {
+			r.shelf.keys.expect(min(keysAhead, b.Len()-i), func(j int) schema.Key { return b.Keys[i+j] })
+		}
 		row := first + uint32(i)
 		r.columns.append(key, b.Attrs[i])
 		codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])

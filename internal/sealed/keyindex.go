@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // slot numbers a region on its shelf, from 1. It is free again once the region is closed.
@@ -55,6 +56,21 @@ func (x *keyIndex) lock(key schema.Key) (t *keyTable, tag uint64) {
 }
 
 func tagOf(hash uint64) uint64 { return hash >> 8 << placeBits }
+
+// keysAhead is how many keys' cache misses are made to overlap.
+const keysAhead = 32
+
+// expect starts to fetch the entries of up to keysAhead keys, which are about to be added
+// or removed.
+func (x *keyIndex) expect(n int, key func(i int) schema.Key) {
+	for i := range n {
+		t, tag := x.lock(key(i))
+		if run := t.entries[t.home(tag):]; len(run) > 0 {
+			kernel.Prefetch(run[:min(len(run), 9)]) // two cache lines
+		}
+		t.mu.Unlock()
+	}
+}
 
 func (x *keyIndex) add(key schema.Key, p place) {
 	t, tag := x.lock(key)

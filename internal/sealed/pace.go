@@ -2,6 +2,7 @@ package sealed
 
 import (
 	"runtime"
+	"sync"
 	"time"
 )
 
@@ -34,10 +35,38 @@ func (h *Host) noteSearch() {
 
 func (h *Host) searched() bool { return seconds()-h.lastSearch.Load() < quietAfter }
 
+// turnEvery is the least time between two slices of upkeep, whoever takes them, which
+// leaves searches two thirds of the node. A compaction brings a loan, a load and a closing
+// on top of the deltas, and if each paced only itself they would take every core.
+const turnEvery = 3 * slicePerCore
+
+// turns spaces out a node's upkeep.
+type turns struct {
+	mu   sync.Mutex // guards next
+	next time.Time
+}
+
+// book takes the next free turn, and returns how long it is until then.
+func (t *turns) book(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wait := max(0, t.next.Sub(now))
+	t.next = now.Add(wait + turnEvery)
+	return wait
+}
+
+// awaitTurn comes before a slice of upkeep.
+func (h *Host) awaitTurn() {
+	if h.searched() {
+		time.Sleep(h.turns.book(time.Now()))
+	}
+}
+
 // pacer cuts one goroutine's long work into slices.
 type pacer struct {
 	host     *Host
 	rationed bool // see ration
+	upkeep   bool // so it takes turns
 	steps    int
 	pauses   int // the most in a row
 	slice    time.Duration
@@ -52,7 +81,7 @@ func (h *Host) newPacer() pacer {
 // newUpkeepPacer is for the steady work of seals and compactions, which no read waits for.
 func (h *Host) newUpkeepPacer() pacer {
 	p := h.newPacer()
-	p.pauses = upkeepPauses(runtime.GOMAXPROCS(0))
+	p.upkeep, p.pauses = true, upkeepPauses(runtime.GOMAXPROCS(0))
 	return p
 }
 
@@ -72,13 +101,17 @@ func (p *pacer) pause() {
 	if now.Before(p.until) {
 		return
 	}
+	searches := p.host.searches.Load()
 	for wanted := p.host.searched(); wanted; {
 		before := p.host.searches.Load()
 		time.Sleep(workPause)
 		wanted = p.host.searches.Load() != before && time.Since(now)+workPause <= time.Duration(p.pauses)*workPause
 	}
 	slept := time.Since(now)
-	p.until = now.Add(slept + max(p.slice, min(slept/2, 5*p.slice)))
+	if p.upkeep && p.host.searches.Load() != searches {
+		p.host.awaitTurn()
+	}
+	p.until = time.Now().Add(max(p.slice, min(slept/2, 5*p.slice)))
 }
 
 // rationedBytes is a second's worth for each of a node's loaders. At 100 MB/s a node of one

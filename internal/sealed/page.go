@@ -7,13 +7,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// pageBytes is about a slice of work, so the round trips between pages are all the
-// pacing that they need.
+// pageBytes is about a slice of work.
 const pageBytes = 1 << 20
 
+// PageBuffer is the memory for a page's vectors.
+type PageBuffer [pageBytes / 4]float32
+
 // Page returns a region's live rows from a cursor onward, as many as make a page.
-// They are valid only while the snapshot is.
-func (s *Snapshot) Page(id view.RegionID, cursor uint64) (page protocol.Page, err error) {
+// They are valid only while the snapshot is, and until room is used again.
+func (s *Snapshot) Page(id view.RegionID, cursor uint64, room *PageBuffer) (page protocol.Page, err error) {
 	if !s.Serves(id) {
 		return page, notLoaded(id)
 	}
@@ -25,11 +27,15 @@ func (s *Snapshot) Page(id view.RegionID, cursor uint64) (page protocol.Page, er
 		return page, failure.NotServed.Errorf("region %d has been loaded again since the last page", id)
 	}
 	end := min(p.columns.rows, first+uint32(pageBytes/4/originals.stride()))
-	buf := make([]float32, int(end-first)*originals.stride())
+	buf := room[:int(end-first)*originals.stride()]
+	if cursor != 0 { // A small region is not worth a turn.
+		s.shelf.host.awaitTurn()
+	}
 	if err := originals.read(first, buf); err != nil {
 		return page, p.region.damage(err)
 	}
-	page.Rows.Vectors = buf[:0] // each vector moves down, over what has been verified
+	// Each vector moves down, over what has been verified.
+	page.Rows = schema.Rows{Keys: make([]schema.Key, 0, end-first), Vectors: buf[:0], Attrs: make([][]byte, 0, end-first)}
 	row := first
 	for attrBytes := 0; row < end && attrBytes < pageBytes; row++ {
 		if !p.live.has(row) {

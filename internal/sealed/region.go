@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -44,7 +45,7 @@ type Region struct {
 // region is then at its Base, and the caller must close it.
 func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
 	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add func(*segment.Block) error) error {
-		return base.Blocks(ctx, add)
+		return base.Stream(ctx, add)
 	})
 }
 
@@ -137,6 +138,9 @@ func (r *Region) Bytes() int64 { return r.codes.Load().Bytes() + r.columns.bytes
 func (r *Region) Close() {
 	pacer := r.shelf.host.newUpkeepPacer()
 	for row := range r.columns.rows {
+		if row%keysAhead == 0 {
+			r.shelf.keys.expect(int(min(keysAhead, r.columns.rows-row)), func(i int) schema.Key { return r.columns.key(row + uint32(i)) })
+		}
 		r.shelf.keys.remove(r.columns.key(row), placeOf(r.slot, row))
 		pacer.step()
 	}

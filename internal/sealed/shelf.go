@@ -29,6 +29,7 @@ type Host struct {
 	loaders    chan struct{} // holds a token for each block being encoded
 	lastSearch atomic.Int64  // in seconds since started
 	searches   atomic.Uint64 // ever begun
+	turns      turns
 }
 
 // NewHost returns a Host that keeps original vectors in dir. It never reads a file
