@@ -55,6 +55,40 @@ The first full run broke nothing, so we looked at what it spared. Its faults wer
 with a node, never landed on a recovery, and hit writes that were sealed within 150 ms. The storms that we added then
 found A and B. C was a later change, and failed the old scenarios too.
 
+## After revocation and detours
+
+Somebody who had written none of the code checked c25bf73, on 13 cores at a load average of 60 to 78. Each ran once, and passed.
+
+| What ran | Seed | Faults | Calls |
+|---|---|--:|--:|
+| 22 scenarios | 9099879612936447286 | 481 | 947,169 |
+| The other 31 | 9239475286937045646 | 416 | 1,149,904 |
+| Five new ones | 913111991830912899 | 30 | 114,829 |
+| Eight, with the throttle forced on | 13109411379522610819 | 58 | 190,276 |
+| Eight, with TLS and one processor a node, at 1ea10bf | 4528528064496970577 | 151 | 254,518 |
+| The simulator | 3,000, from 810577970 | 104,610 | 1.9 million writes and 2.0 million answers |
+
+A detour or a revocation is over in a fraction of a second, so a second fault seldom met one by chance. The new
+scenarios aim at that. Losing the relay in use, in any of seven ways, stalled nothing for over 0.24 s. Four of the five were
+each shown a planted bug, and caught it; `flickering-paths` has none. With the throttle forced on, 3 million rows were also
+loaded and searched beside `tidewater check` while eight nodes were killed in turn, three of them losing their disks. No answer was wrong.
+
+**On a starved machine.** Two scenarios had failed at a load average of 250 (seed 9896205124716061408), and passed when
+run again. Their histories hold no wrong answer. From the first seconds the median insert took 100 to 270 ms instead of 10, and
+query nodes took up to 20 s over a view. So the backlog grew, and with it the cost of a count, until bounded counts took over a
+second in `long-pauses-at-steps`. All of it was gone within ten seconds of most other clusters' ending. In `regions-reshape` so few
+views were published that only 4 regions merged, of the 10 that it wants. Promise 9 assumes processors to spare, but to see whether
+a change was to blame we ran both scenarios, with that seed, beside busy loops on six cores:
+
+| Busy loops | 61fcf09, before the changes | c25bf73 |
+|--:|---|---|
+| 28 | Both passed; 41 merges | 36 merges; `long-pauses-at-steps` **failed**: two bounded reads took 1.1 and 1.2 s |
+| 70 | 11 merges; `long-pauses-at-steps` **failed**: 53 violations | 16 merges; it **failed**: 497 violations |
+
+Only promise 9 broke, and the old code slows in the same way. One run each cannot say whether the new code bears starvation
+worse. In its last run one gateway, whose inserts took up to 1.5 s, refused reads for about 6 s as their view was no longer
+served; it seems to have fallen behind in taking up views. That is not fixed.
+
 ## Bugs in the system
 
 **A. A hedge read a request that the search was changing.** Once the sealed side had answered, a search reused its

@@ -29,6 +29,7 @@ var (
 	noToken     = in("snapshot/snapshot.go", "h == nil || h.time < want.Token", "h == nil")
 	noLeaseWait = in("shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
 	noProof     = in("snapshot/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
+	oneVoucher  = in("snapshot/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
 	trustDisk   = in("shardlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
 	overlap     = edit{"gateway/search.go", "results[i], err = shard.Read(s.mask.frontier,", "floor, _ := shard.Bounds(); results[i], err = shard.Read(floor,"}
 )
@@ -90,7 +91,11 @@ var bugs = []bug{
 	{6, "give notice before the revocation commits", simulator, in("shard/leader.go", "g.revocable = false", "g.revocable = false; l.giveNotice(now, g)")},
 	{6, "vouch despite an applied revocation", simulator, in("shard/revoke.go", "x.time > ask.Since", "false")},
 	{6, "vouch despite an uncommitted revocation", simulator, in("shard/revoke.go", "e.time > ask.Since", "false")},
-	{6, "believe one voucher", simulator, in("snapshot/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")},
+	{6, "believe one voucher", simulator, oneVoucher},
+	{6, "believe one voucher", "ignorant-witnesses", oneVoucher},
+	{6, "use a lease with no proof that it stands", "interrupted-revocations", noProof},
+	{6, "acknowledge a delete at once", "stuttering-gateways", noLeaseWait},
+	{otherRule, "keep to a relay that has stopped", "lost-relays", in("transport/strand.go", "} else if via != s.via {", "} else if s.via == \"\" {")},
 	{6, "count a voucher from its arrival", simulator, in("snapshot/vouch.go", "voucher{from, v.Asked,", "voucher{from, now,")},
 	{6, "ask about revocations after the feed", simulator, in("snapshot/vouch.go", "Since: l.since", "Since: l.have()")},
 	{9, "ask nobody to vouch", simulator, in("snapshot/barrier.go", "m.doubted = now", "m.doubted = 0")},
