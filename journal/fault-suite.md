@@ -66,6 +66,7 @@ Somebody who had written none of the code checked c25bf73, on 13 cores at a load
 | Five new ones | 913111991830912899 | 30 | 114,829 |
 | Eight, with the throttle forced on | 13109411379522610819 | 58 | 190,276 |
 | Eight, with TLS and one processor a node, at 1ea10bf | 4528528064496970577 | 151 | 254,518 |
+| Eight more, at e87b82f | 4790967963748143083 | 79 | 362,841 |
 | The simulator | 3,000, from 810577970 | 104,610 | 1.9 million writes and 2.0 million answers |
 
 A detour or a revocation is over in a fraction of a second, so a second fault seldom met one by chance. The new
@@ -74,7 +75,7 @@ each shown a planted bug, and caught it; `flickering-paths` has none. With the t
 loaded and searched beside `tidewater check` while eight nodes were killed in turn, three of them losing their disks. No answer was wrong.
 
 **On a starved machine.** Two scenarios had failed at a load average of 250 (seed 9896205124716061408), and passed when
-run again. Their histories hold no wrong answer. From the first seconds the median insert took 100 to 270 ms instead of 10, and
+run again. Their histories hold no wrong answer. From the first seconds the median insert took 80 to 270 ms instead of 10, and
 query nodes took up to 20 s over a view. So the backlog grew, and with it the cost of a count, until bounded counts took over a
 second in `long-pauses-at-steps`. All of it was gone within ten seconds of most other clusters' ending. In `regions-reshape` so few
 views were published that only 4 regions merged, of the 10 that it wants. Promise 9 assumes processors to spare, but to see whether
