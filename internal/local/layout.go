@@ -131,11 +131,15 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 
 // cores returns how many cores each of a role's nodes may use. Thirteen runtimes
 // that each think they own the machine spend a tenth of it waking idle threads.
-// No role needs more than three quarters of it, even in a bulk load.
+// No role needs more than three quarters of it, even in a bulk load. Query nodes
+// average under half, but popular regions and compactions fall on them unevenly.
 func cores(role string, nodes int) int {
 	share := 0.75
-	if role == "meta" {
+	switch role {
+	case "meta":
 		share = 0
+	case "query":
+		share = 1
 	}
 	return max(2, int(math.Round(share*float64(runtime.GOMAXPROCS(0))/float64(nodes))))
 }
