@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -61,6 +62,8 @@ type endpoint struct {
 	name   string
 	need   access.Level
 	reply  protoreflect.MessageType
+	// saturated is the reply to a call that the valve refuses, as most calls may be.
+	saturated proto.Message
 
 	first   sync.Once // so that RPCs that nobody calls have no series
 	latency prometheus.Observer
@@ -68,7 +71,7 @@ type endpoint struct {
 
 func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	start := time.Now()
-	reply, err := e.answer(stream.Context())
+	reply, err := e.answer(stream.Context(), start)
 	if err != nil {
 		reply = e.failed(err)
 	}
@@ -85,10 +88,14 @@ type wire interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
-func (e *endpoint) answer(ctx context.Context) (proto.Message, error) {
+func (e *endpoint) answer(ctx context.Context, now time.Time) (proto.Message, error) {
 	if err := e.authorize(ctx); err != nil {
 		return nil, err
 	}
+	if err := e.server.valve.enter(e.flow, now); err != nil {
+		return nil, err
+	}
+	defer e.server.valve.leave(e.flow)
 	if err := e.lane.enter(callBytes); err != nil {
 		return nil, err
 	}
@@ -141,6 +148,24 @@ func readSize(stream wire) (int64, error) {
 // failed returns a reply that holds nothing but err.
 func (e *endpoint) failed(err error) proto.Message {
 	e.server.countFailure(e.name, err)
+	if err == errSaturated {
+		return e.saturated
+	}
+	return e.replyOf(err)
+}
+
+// encoded returns a message that is sent as m would be, for the price of a copy.
+func encoded(m proto.Message) proto.Message {
+	body, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	blank := &emptypb.Empty{}
+	blank.ProtoReflect().SetUnknown(body)
+	return blank
+}
+
+func (e *endpoint) replyOf(err error) proto.Message {
 	status := statusOf(err, e.changes)
 	field := e.reply.Descriptor().Fields().ByName("status")
 	if field == nil {

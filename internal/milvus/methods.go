@@ -21,6 +21,7 @@ const serviceName = "milvus.proto.milvus.MilvusService"
 // handler is one RPC. It returns a reply, Status and all, or else an error.
 type handler struct {
 	lane    *lane
+	flow    flow
 	changes bool // a failure may leave its outcome unknown
 	run     func(ctx context.Context, request []byte) (proto.Message, error)
 }
@@ -28,10 +29,10 @@ type handler struct {
 // handlers lists every RPC that is supported.
 func (s *server) handlers() map[string]handler {
 	return map[string]handler{
-		"Search": asks(&s.reads, s.search),
-		"Query":  asks(&s.reads, s.query),
-		"Insert": changes(&s.inserts, s.insert),
-		"Upsert": changes(&s.inserts, s.upsert),
+		"Search": asks(&s.reads, s.search).as(reading),
+		"Query":  asks(&s.reads, s.query).as(reading),
+		"Insert": changes(&s.inserts, s.insert).as(inserting),
+		"Upsert": changes(&s.inserts, s.upsert).as(inserting),
 		"Delete": changes(&s.deletes, s.delete),
 
 		"CreateCollection":        changes(&s.others, s.createCollection),
@@ -109,6 +110,11 @@ func changes[T any, Request message[T], Reply proto.Message](lane *lane, f func(
 	return h
 }
 
+func (h handler) as(f flow) handler {
+	h.flow = f
+	return h
+}
+
 // service describes every RPC whose reply can carry a Status, supported or not,
 // because the Node SDK takes gRPC's UNIMPLEMENTED for an empty success.
 //
@@ -126,6 +132,7 @@ func (s *server) service() *grpc.ServiceDesc {
 			continue
 		}
 		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
+		e.saturated = encoded(e.replyOf(errSaturated))
 		if e.run == nil {
 			e.handler = handler{lane: &s.others, run: func(context.Context, []byte) (proto.Message, error) {
 				return nil, unsupported("%s", name)

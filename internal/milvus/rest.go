@@ -141,7 +141,7 @@ func (s *server) restHandler() http.Handler {
 	for path, route := range s.routes() {
 		h := handlers[route.rpc]
 		mux.Handle("POST "+restPrefix+path, &restEndpoint{
-			route: route, server: s, lane: h.lane, changes: h.changes, need: need(route.rpc, h), bulky: strings.HasPrefix(path, "entities/"),
+			route: route, server: s, lane: h.lane, flow: h.flow, changes: h.changes, need: need(route.rpc, h), bulky: strings.HasPrefix(path, "entities/"),
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -157,6 +157,7 @@ type restEndpoint struct {
 	route
 	server  *server
 	lane    *lane
+	flow    flow
 	need    access.Level
 	changes bool
 	bulky   bool // it carries rows, vectors or filters
@@ -194,6 +195,10 @@ func (e *restEndpoint) answer(r *http.Request) (restReply, error) {
 	if err != nil || timeout == 0 {
 		return restReply{}, invalid("Request-Timeout must be a number of seconds")
 	}
+	if err := e.server.valve.enter(e.flow, time.Now()); err != nil {
+		return restReply{}, err
+	}
+	defer e.server.valve.leave(e.flow)
 	body, held, err := e.admit(r.Body)
 	defer e.lane.leave(held)
 	if err != nil {

@@ -58,6 +58,7 @@ type server struct {
 	reads, inserts, deletes, others lane
 	// results is charged with what a read's hits will take, not its request.
 	results lane
+	valve   *valve
 
 	collections memo[*catalog.Collection, *collection]
 	params      memo[string, []param]
@@ -77,6 +78,7 @@ func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometh
 		deletes: lane{name: "deletes", maxBytes: 2 * maxRequest},
 		others:  lane{name: "administrative calls", maxBytes: 2 * maxRequest},
 		results: lane{name: "results", maxBytes: 2 * read.MaxBytes},
+		valve:   newValve(),
 		latency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tidewater_api_seconds", Help: "Time to answer a client's call.",
 			Buckets: prometheus.ExponentialBuckets(0.000625, 2, 14), // one edge is the 80 ms target

@@ -62,6 +62,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if err != nil {
 		return nil, err
 	}
+	s.valve.charge(rows.Len(), time.Now())
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),
 		IDs: idsOf(c.key.Type, rows.Keys, itself), SuccIndex: make([]uint32, rows.Len()),
