@@ -19,9 +19,6 @@ const (
 	standing = 50 * time.Millisecond
 	// gatePatience is how long a search may wait for its turn.
 	gatePatience = time.Second
-	// Once one has waited in vain, the rest wait only shortPatience, until none has been
-	// refused for gatePatience. A search let in after a second is late, and adds to the load.
-	shortPatience = 20 * time.Millisecond
 	// maxWaiting bounds the queue, and with it the goroutines that hold requests.
 	maxWaiting = 4096
 )
@@ -36,8 +33,7 @@ var errCrowded = failure.Overloaded.Errorf("this gateway has more searches waiti
 type gate struct {
 	mu      sync.Mutex // guards the fields below
 	inside  int
-	waiting []waiter      // oldest first; empty unless the gate is full
-	curt    time.Duration // until when shortPatience applies
+	waiting []waiter // oldest first; empty unless the gate is full
 }
 
 type waiter struct {
@@ -92,7 +88,7 @@ func (g *gate) pass(now time.Duration) {
 	switch g.shed(now); {
 	case len(g.waiting) == 0:
 		g.inside--
-	case now-g.waiting[0].since < standing && now >= g.curt:
+	case now-g.waiting[0].since < standing:
 		g.waiting[0].turn <- true
 		g.waiting = g.waiting[1:]
 	default:
@@ -103,15 +99,8 @@ func (g *gate) pass(now time.Duration) {
 }
 
 func (g *gate) shed(now time.Duration) {
-	for len(g.waiting) > maxWaiting || len(g.waiting) > 0 && now-g.waiting[0].since > g.patience(now) {
+	for len(g.waiting) > maxWaiting || len(g.waiting) > 0 && now-g.waiting[0].since > gatePatience {
 		g.waiting[0].turn <- false
-		g.waiting, g.curt = g.waiting[1:], now+gatePatience
+		g.waiting = g.waiting[1:]
 	}
-}
-
-func (g *gate) patience(now time.Duration) time.Duration {
-	if now < g.curt {
-		return shortPatience
-	}
-	return gatePatience
 }

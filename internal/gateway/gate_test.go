@@ -35,23 +35,3 @@ func TestGateServesABurstInOrderAndOverloadNewestFirst(t *testing.T) {
 		t.Error("the last turn was lost")
 	}
 }
-
-func TestGateRefusesPromptlyOnlyWhileOverloadLasts(t *testing.T) {
-	g := gate{inside: searchesAtOnce}
-	first, second := g.join(0), g.join(gatePatience/2)
-	now := gatePatience + shortPatience
-	third, fourth := g.join(now), g.join(now)
-	if g.pass(now); word(first) != "refused" || word(second) != "refused" || word(fourth) != "entered" {
-		t.Error("after one search waited in vain, only the newest should enter")
-	}
-	now += 2 * shortPatience
-	if g.pass(now); word(third) != "refused" {
-		t.Error("a search was kept waiting under overload")
-	}
-	now += gatePatience
-	g.join(now) // takes the turn that nobody was waiting for
-	later := g.join(now)
-	if g.pass(now + gatePatience/2); word(later) != "entered" {
-		t.Error("a burst after the overload was not waited out")
-	}
-}
