@@ -69,7 +69,7 @@ still held 3 GB between them half a minute after that load, and 0.5 to 0.8 GB so
 ## Past saturation
 
 Throughput still falls: with 7,200 offered a cluster answered 6,641, and then with 8,000 offered, 3,332. Writes are never shed and grow with the load offered, a refusal costs its gRPC call,
-and that second window was also the one in which compaction reached its full rate. We did not mend it.
+and that second window was also the one in which compaction reached its full rate. We [mended it later](overload.md#all-roles-on-the-same-cores).
 
 ## Not tried
 
