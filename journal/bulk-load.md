@@ -79,6 +79,7 @@ The third line also had the store to itself, and a script that spreads writes ov
 row, compaction went on for 105 s. Peak memory in the third was 11.9 GB on a stream node (four replicas), 9.2 on the gateway, 5.9 on an index node and 4.8 on a query node.
 
 On 4 stream, 16 index and 34 query nodes and 4 gateways, [300 million rows](full-load.md) then loaded at 337,000 a second.
+[A later load](full-load.md#9-the-third-30-minutes-passed), whose stream nodes had six cores and not four, ran at 510,000.
 
 ### The backlog bounds the rate
 

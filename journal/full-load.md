@@ -6,8 +6,8 @@ The results are in [docs/performance.md](../docs/performance.md#the-full-load), 
 it are in [scaling.md](scaling.md), [tails.md](tails.md), [bulk-load.md](bulk-load.md) and
 [thousand-nodes.md](thousand-nodes.md).
 
-The collection was loaded once, and every run used it, so later runs had more rows. The machines were
-virtual ones (AMD EPYC, 4 GiB a core) on shared hosts. Their network is a TCP tunnel that uses their own
+Sections 1 to 8 used one collection, so later runs had more rows, and both of their 30-minute runs missed. From section 9, whose run
+passed, there was a new collection on other hosts. The machines were virtual ones (4 GiB a core) on shared hosts. Their network is a TCP tunnel that uses their own
 cores, with a round trip of about 2 ms. Each figure is from one run.
 
 ## 1. The log bounded the load
@@ -72,30 +72,74 @@ refuse them at once, **which was far worse**. It looked the least busy, drew a q
 ## 6. Deletes wait for the worst gateway
 
 [The second run](full-load/second-30-minutes.txt) met every condition but one: deletes had a p99 of 434 ms. Once or twice a
-minute some machine's network stopped for 0.3 to 1 s, and in the last three minutes for up to 2.7. Many of its connections timed out together,
-while its processors ran on. Two gateways always stopped together, and we replaced both, which helped for a few minutes.
+minute some gateway's traffic stopped for 0.3 to 1 s, and in the last three minutes for up to 2.7, while its processors ran on.
+Two gateways always stopped together, and we replaced both, which helped for a few minutes.
 
-A search suffers only at its own gateway. But the [takedown guarantee](takedown-leases.md) makes every delete wait for every
-gateway, so one pause of half a second in 35 s uses up all that a p99 of 150 ms allows. In the intervals that were within
-the limits, which were two thirds, the p99 was 68 ms. That is the price of the guarantee, and it rises with the number of gateways.
+A search suffers only at its own gateway. But the [takedown guarantee](takedown-leases.md) made every delete wait for every
+gateway, so one pause of half a second in 35 s used up all that a p99 of 150 ms allows. In the intervals that were within
+the limits, which were two thirds, the p99 was 68 ms.
 
-**We do not know that the pauses are the network's fault alone.** The seals' bursts were ours. Gateways still fetch each view
-whole, about 4 MB up to twice a second, and the pauses grew more frequent as views and compaction grew. Also, in both runs killing a query
-node stalled strong searches and writes for a second, which nothing in the design explains, and a stream node that catches up stalled
-them for 0.3 to 0.5 s. We would next send views as differences and pace catching up, and then try fewer, larger gateways.
-[A closer look](tails.md#one-path-at-a-time) later showed that most of the pauses, those two among them, were of one path and not of a machine.
+Much of what we concluded then was wrong, or is still unproved.
+
+| We thought | It turned out |
+|---|---|
+| A whole machine's network stops | It was [mostly one path](tails.md#one-path-at-a-time), between a gateway and a leader, so a third node can carry its messages. We still do not know why a path stops |
+| The wait is the price of the guarantee | A late gateway's lease can be [revoked](takedown-leases.md#revoking-a-lease) in about 0.2 s, and the guarantee stands |
+| Killing a query node somehow stalls the logs, as it seemed to in both runs | That was one path too. In the third run the kill stalled nothing |
+| Views, fetched whole at 4 MB, cause the pauses | Unproved. They now travel [as differences](view-differences.md), and detours are still taken |
 
 ## 7. The gateways' processors
 
-Raising the load, the gateways [gave out](../docs/performance.md#until-it-breaks) at about 41,000 queries a second. That is also what
-stands between us and 128 cores: they need about 38 with their tunnels, and room to lose one. A third of their work is routing, most
-of it waiting for the centres' signs to come from memory. Every gateway also mirrors every write, so a ninth would add less than an eighth.
+Raising the load, the gateways [gave out](full-load/sweep.txt) at about 41,000 queries a second. That was also what
+stood between us and 128 cores: they needed about 38 with their tunnels, and room to lose one. A third of their work was routing, most
+of it waiting for the centres' signs to come from memory, which has [since been cut](routing-table.md#a-table-that-fits-in-no-cache). Every gateway also mirrors every write, so a ninth would add less than an eighth.
 
 ## 8. Six hundred machines did not start in time
 
 We allowed ten minutes for 554 more machines to start, and had the budget for sixteen. They came at about 25 a minute, and were
 charged for while they waited. Three minutes in that was plain, but we tried to withdraw the request and keep the cluster, which waited for it to finish. We lost about 255 core-hours for
 no figure. Adding fifty first would have shown the rate. Repeating the 30-minute run had already taken the margin.
+
+## 9. The third 30 minutes passed
+
+We [loaded a new collection](full-load/second-load.txt) with c25bf73, at 510,000 rows a second. The log had bounded the first load, and stream nodes now had
+six cores where they had had four, so we cannot credit the code. [A trial](full-load/second-just-loaded.txt) that ended 14 minutes 40 seconds after
+the first insert met every latency limit. It had no compaction in it, and its recall was not sampled.
+
+[The run](full-load/third-30-minutes.txt) then passed on 177 cores, with that commit on every node and no failed call. Deletes had a p99 of 71 ms, and strong
+searches of 60. Apart from the four elections and the killed gateway, [the checker](full-load/third-30-minutes-check.txt) listed one stall, of 0.3 s.
+
+**We cannot say which change did it**, since all these came between the second run and the third:
+
+- [Revoked leases](takedown-leases.md#revoking-a-lease), [detours](tails.md#one-path-at-a-time), [the throttle](tails.md#bursts),
+  [views as differences](view-differences.md) and [a cheaper routing table](routing-table.md#a-table-that-fits-in-no-cache).
+- Stream nodes of six cores, six gateways instead of eight, and other hosts.
+- A younger collection. **Only 364 regions were rewritten, against 4,130**, and the wave of splits began just after the window. In that
+  the first run is the fairer comparison: it had the same rows, and rewrote 503.
+
+The new hosts may simply pause less. Beforehand, a probe on eight idle machines saw one gap of 0.12 s and no long pause, but it ran for only three minutes.
+The new paths were used, though. By the sixth minute, counting from before the load, leaders had revoked about 100 leases, gateways had taken 2,170
+detours, and stream nodes 22.
+
+## 10. Replicas piled up
+
+When a stream node's power was cut for 20 s, its replicas were made again on the others, and never moved back. Three nodes carried all twelve
+for the last 14 minutes, and the strong median rose from 19 ms to about 25. That is the likely cause, but we did not prove it. The last third's
+strong p99 was 72 ms, where the first's was 49. Leads are evened out and replicas are not, which is still to be mended.
+
+## 11. Regions moved away and back
+
+A query node that was killed cost little. One that was cut off for 10 s, together with a stream node, gave the slowest stretch apart from
+elections: 50 s, while its regions moved away and back. In one interval the bounded p99 was 102 ms, against 19 for the whole run. This is not mended either.
+
+## 12. Gateways, or the busiest query node
+
+[Raising the load](../docs/performance.md#until-it-breaks), six gateways answered 44,400 queries a second, where eight had answered 41,000 among more rows.
+Their processes were again the busiest, at 65% of their cores against the query nodes' 53%. But the busiest query node was as busy as the busiest
+gateway, and we kept no profile, so this does not show which gave out.
+
+No rate passed, not even 30,000, and that window was slower than the next at 35,000. It had the most compaction, with 3.6 cores busy on index nodes against about 1.2.
+Other machines were starting on the same network, and the checker was still at work beside the load generators, so the sweep says little about the highest rate that could pass.
 
 ## Weak owners
 

@@ -47,7 +47,7 @@ among 300 million rows. We stopped there, rehearsed the faults at 7,000 a second
 
 ## One path at a time
 
-In both [30-minute runs](full-load.md), strong searches and writes stalled for a second soon after a query node was
+In the first two [30-minute runs](full-load.md), strong searches and writes stalled for a second soon after a query node was
 killed, though query nodes are on no write path. We read the code for a cause, and found none.
 
 | Guess | What we found |
@@ -122,6 +122,7 @@ A fixed rate would cap a bulk load, so the [throttle](../internal/transport/thro
 recent flow, and leaves loopback alone. Forced on there, it made a load of 3M rows take 15.4 s against 14.5, and 37.0 against 35.8 on a busier machine, side by side.
 Two earlier loads of 5M rows, run in turns, took 35 and 24 s against 24 and 22.
 
-**One machine cannot show the gain**, since loopback loses nothing. It did show something else. When a stream node woke from a pause
+**One machine cannot show the gain**, since loopback loses nothing. [The third 30-minute run](full-load.md#9-the-third-30-minutes-passed) had the throttle and
+detours, and passed, but much else had changed too. One machine did show something else. When a stream node woke from a pause
 with writes at 20 MB/s, strong searches stalled for 100 ms, both before these changes and after. We suspect the time that a leader takes to
 encode 24 MB. Two trials of a smaller window were lost in the machine's noise, and it stands. Log replicas are still not evened out after a fault.

@@ -115,6 +115,9 @@ The noise is larger than any difference that these could show.
 
 In 500 simulated runs with one fault at a time, the slowest delete took 0.94 s and the slowest bounded query 23 ms.
 
+[At full size](full-load.md#9-the-third-30-minutes-passed) deletes then had a p99 of 71 ms, though much else had changed too. Over the 10 s in which a gateway
+was killed, their p99.9 was 197 ms.
+
 ### Checked
 
 The simulator now asks, whenever a delete is acknowledged or a gateway gets a message, whether any gateway *would* answer without

@@ -64,7 +64,7 @@ We put the failures down to the machine, but have not proved it.
 
 ## What is left
 
-- None of this has met the real network, so we do not know that it cures the pauses, or that spacing the reads helps.
+- [The third 30-minute run](full-load.md#9-the-third-30-minutes-passed) had this, and passed. Much else changed with it, so we do not know that it cured any pause, or that spacing the reads helps.
 - A stream node needs only a view's floor, but follows the steps like the rest. A second kind of reader would save it 15 KB and 0.5 ms.
 - Half of a stored record is the regions' sketches, which only placement reads.
 - A seal's reply still lists each region's new rows in JSON.

@@ -54,7 +54,7 @@ def plot_size():
 
 
 def plot_full_load():
-    summary = FOLDER.parent.parent / "journal" / "full-load" / "second-30-minutes.txt"
+    summary = FOLDER.parent.parent / "journal" / "full-load" / "third-30-minutes.txt"
     rows = [line.split() for line in summary.read_text().split("\n\n")[0].splitlines()[2:]]
     minutes = [(i + 1) / 6 for i in range(len(rows))]
     figure, panels = pyplot.subplots(3, sharex=True, figsize=(11, 6.5))
@@ -62,9 +62,9 @@ def plot_full_load():
         for i, (label, colour) in enumerate([("p50", "grey"), ("p99", BLUE), ("p99.9", ORANGE)]):
             axes.plot(minutes, [float(row[field].split("/")[i]) for row in rows], color=colour, label=label, linewidth=1)
         axes.axhline(limit, color="black", linestyle=":", linewidth=1, label="the limit on p99")
-        axes.set(yscale="log", ylabel=title + ", ms")
+        axes.set(yscale="log", ylim=(3, 1500), ylabel=title + ", ms")
     panels[0].legend(frameon=False, ncols=4, loc="lower center", bbox_to_anchor=(0.5, 1))
-    panels[-1].set(xlabel="minutes at 25,000 queries/s, in intervals of 10 s (a failure counts as 5,000 ms)", xlim=(0, 30))
+    panels[-1].set(xlabel="minutes at 25,000 queries/s, in intervals of 10 s", xlim=(0, 30))
     save(figure, "full-load.png")
 
 
