@@ -2,7 +2,7 @@
 
 Short windows at 10M rows reached 750 queries/s a core, and long runs missed the p99. The goal was 1,000. It was not reached:
 [the figures](../docs/performance.md#a-steady-state) are about a tenth less CPU a query, and a truer idea of what a steady state costs.
-In that state neither 625 nor 700 a core met the p99.
+In that state neither 625 nor 700 a core met the p99 at first. After [more work](#why-the-tail-rose-with-cores-to-spare), 725 did.
 
 Profiles and small trials are from a shared Xeon whose load average was 20 to 70, at 7M rows and 5,000 queries/s. Two gateways under one load
 made a fair test there, since whatever disturbed one disturbed the other. Whole runs are from EPYC machines that ran nothing else, on shared hosts.
@@ -71,9 +71,40 @@ still held 3 GB between them half a minute after that load, and 0.5 to 0.8 GB so
 Throughput still falls: with 7,200 offered a cluster answered 6,641, and then with 8,000 offered, 3,332. Writes are never shed and grow with the load offered, a refusal costs its gRPC call,
 and that second window was also the one in which compaction reached its full rate. We [mended it later](overload.md#all-roles-on-the-same-cores).
 
+## Why the tail rose with cores to spare
+
+We suspected the index nodes. But at 5,600 queries/s, two rewrites in ten seconds were enough to double the bounded p99, with three cores idle.
+So we aged a collection to 11M rows, kept a copy to start each trial from, and ran it at 7,600 on the Xeon, whose other cores were busy.
+We read every thread's running and waiting time each 100 ms, and took Go's execution traces.
+
+The machine had a core to spare, but **the query nodes did not**. `tidewater up` gave each two processors. Searches used 0.85 of a core on each, and during a compaction
+1.5 to 1.7 were running, with the rest of the two waiting in the kernel's queues.
+
+| In a query node's trace of 6 s | Change |
+|---|---|
+| A delta, a load and a closing each paced itself to a third of a core, knowing nothing of the others. Loans had no pacing: we had counted on the round trips between pages, which loopback lacks | All upkeep [takes turns](../internal/sealed/pace.go) from one timetable, which leaves searches two thirds of the node |
+| 49 collections, marking for 22% of the time. The heap is small on purpose, and each page lent or loaded was fresh garbage | Pages and base files reuse their memory. Garbage fell from 62 MB/s to 37, in one sample each |
+| A worker with a backlog never blocked, so Go left it running for 20 ms, and replies waited up to 68 ms to be written. Gateways then hedge, and visits rose from 1.5 a query to 1.9 | It yields each millisecond |
+| Adding and removing keys waited for memory, one at a time | Prefetching 32 took a pair from 360-440 ns to 180-190 |
+
+With these, query nodes took 0.40 ms a query against 0.47, and the strong p99 was 74 ms where the cluster had collapsed. That is one run each, and other
+programs strayed onto the cores during the worse one. We did not measure the four apart.
+
+**A third processor** for each query node made no difference there: 79 ms, and 5% more CPU. On an EPYC with three clusters side by side at 6,000 queries/s, the minute's
+strong p99 was 158 ms with it and 908 without, for the same CPU. That is one run too, but it agrees with the trace, and we kept it. In the same run 61fcf09 never
+recovered from its load: it visited 2.2 nodes a query, against 1.5, and failed calls to the end. At 6,800 all three did.
+
+[Side by side in a steady state](../docs/performance.md#a-steady-state), the rate that passes went from 600 a core to 725, for only 3% less CPU at the same rate. Part of that
+may be owed to other changes between the two, such as the gateways' slower hedging. The p99 now goes when about 7.3 cores of 8 are busy, where it went at about 6.5, so further gains
+must come from CPU. Compaction offers little: an index node is 8% of the whole, and no part of it is over a sixth of that. The new build also made more regions, and wrote a tenth more. We do not know why.
+
+One fault scenario, `regions-reshape`, failed once with these changes, at a load average of 287. We had filtered its output, and lost the assertion. Its saved history keeps every promise, and
+its logs show that regions hardly merged, so it was probably the floor of ten merges, which has been missed at such loads before. We then spared a region's first page its wait for a turn. With the same
+seed at a load average of 100, the builds before and after both passed, with 93 and 113 merges.
+
 ## Not tried
 
-- **Idle priority for compaction.** A starved thread that holds one of Go's processors would hold up the seals in the same process. It needs a process of its own.
+- **Idle priority for compaction.** A starved thread that holds one of Go's processors would hold up the seals in the same process. It needs a process of its own. It may be worth one: at a niceness of 5 a job still kept a whole core while searches waited.
 - **Profile-guided builds.** Every test that builds the program would compile all its dependencies again.
 - **Fewer allocations.** A gateway allocates 35 KB a query, and spends about 15% on that and on collecting. No site is over 9% of it, and a quarter is gRPC's.
 - **Short codes for growing rows.** They would matter with a long backlog, and are about 1% otherwise.
