@@ -44,10 +44,14 @@ That is why most writes go to keys never used before.
 | 80ac686 | Those three, same seed | 113 | Passed |
 | 1d2d34e | A trial of six new scenarios, with TLS | 58 | `gateway-readiness` **failed**: a stalled gateway said that it was ready (D) |
 | 35ebda1 | That one, same seed | 8 | Passed |
-| 35ebda1 | [The closing check](../docs/guarantees.md#the-closing-check): every scenario, with TLS | 871 | All 52 passed |
+| 35ebda1 | The second closing check: every scenario, with TLS | 871 | All 52 passed |
+| c25bf73 to e87b82f | [After revocation and detours](#after-revocation-and-detours) | 1,215 | Passed |
+| 0d47658 | [The closing check](../docs/guarantees.md#the-closing-check): every scenario, with TLS | 914 | All 58 passed |
+| 0d47658 | `hand-over-heir` five times more, after [a near miss](#the-third-closing-check) | 50 | Passed |
 
 The first closing check made 1,706,522 calls with seed 10787508756220509828, and no reply broke a promise. With it
 10,000 simulator seeds passed, from 1074409573, and the 27 bugs then planted in real processes were all caught.
+The second made 2,253,195 with seed 7685216308392493003, and 10,000 seeds passed, from 2209661926.
 
 A storm's faults are brief and many, about 90 to a scenario, so the counts are not alike.
 
@@ -89,6 +93,31 @@ a change was to blame we ran both scenarios, with that seed, beside busy loops o
 Only promise 9 broke, and the old code slows in the same way. One run each cannot say whether the new code bears starvation
 worse. In its last run one gateway, whose inserts took up to 1.5 s, refused reads for about 6 s as their view was no longer
 served; it seems to have fallen behind in taking up views. That is not fixed.
+
+## The third closing check
+
+Another reader went through the changes from c25bf73 to 0d47658, and found nothing to fix. The reused buffers were the
+likeliest to lose data: a region copies all that it keeps of a streamed block, and a reply is copied to its connection before its memory is reused.
+The counts are in [docs/guarantees.md](../docs/guarantees.md#the-closing-check).
+
+**Does the valve refuse calls because of a fault?** An election holds up half a second of strong queries and then lets them all go, which
+might look like overload. No scenario has the load to show that. So the benchmark ran for 65 s, from 300,000 rows, with `tidewater check` beside it.
+Ten seconds apart, and for 3 s each, a leader was paused, a leader killed, a query node paused, another killed, and a leader paused.
+
+| Queries/s offered | Cores, and how many busy | The checker's seed | Its calls: succeeded, refused | Longest gap, s: strong, bounded, insert, delete | The benchmark's calls refused |
+|--:|---|---|---|---|---|
+| 7,000 | 8, 5.9 | 18235451029314504574 | 43,210, 0 | 0.53, 0.08, 0.57, 0.58 | None |
+| 8,500 | 8, 6.5 | 16198853790823223984 | 42,483, 0 | 0.50, 0.07, 0.53, 0.58 | None |
+| 14,000 | 4, 3.8 | 17927622191884261532 | 19,735, 11,719 | 1.56, 1.56, 1.51, 0.67 | 63% of queries, 54% of inserts, no delete |
+
+Neither program saw a wrong answer or a lost row. Three elections in a minute put the p99 of strong queries and writes over
+its limit in all three. The last row is outside promise 9's times, which assume processors to spare. Two earlier tries of the first and
+last rows showed nothing either way, since our script struck before the load began, and then after it had ended.
+
+**A near miss.** In `hand-over-heir` (seed 4942823416702610990), killing the heir stopped strong queries and inserts for 1.45 s. It came 42 s into the
+suite, with six clusters running and the load average rising from 70 to 90. The scenario passed, so the nodes' logs were not kept. Five more runs, side by side
+and with fresh seeds, gave 0.39 to 0.48 s for strong queries and 0.44 to 0.56 for inserts. Whether it was a second election or a
+starved machine we do not know. Keeping the logs of a scenario that comes close to a limit would have told us.
 
 ## Bugs in the system
 
