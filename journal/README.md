@@ -43,6 +43,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A thousand nodes](thousand-nodes.md)
 - [Where the slowest searches came from](tails.md)
 - [The full load](full-load.md)
+- [Six hundred machines](six-hundred-machines.md)
 - [Views as differences](view-differences.md)
 
 ## The API

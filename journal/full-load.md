@@ -141,6 +141,10 @@ gateway, and we kept no profile, so this does not show which gave out.
 No rate passed, not even 30,000, and that window was slower than the next at 35,000. It had the most compaction, with 3.6 cores busy on index nodes against about 1.2.
 Other machines were starting on the same network, and the checker was still at work beside the load generators, so the sweep says little about the highest rate that could pass.
 
+## 13. Fewer cores, and more machines
+
+[On 128 cores](../docs/performance.md#on-128-cores) the rates were answered, but too slowly. [On 600 machines](six-hundred-machines.md) the bottleneck became the gateways' packets.
+
 ## Weak owners
 
 Leaving out nodes that hold only unlikely cells [had not paid](scaling.md) on one-core nodes at 44M rows. At 180M

@@ -3,7 +3,7 @@
 The aim is to grow a loaded cluster of 400 million rows from 30 query nodes of four cores to a
 thousand machines, by adding nodes of one core all at once. Nothing may cost machines times machines,
 and the rows must spread within about three minutes. This entry is the work done **before** any such
-cluster existed: arithmetic, the planner on a fake clock, and 500 processes on one machine.
+cluster existed: arithmetic, the planner on a fake clock, and 500 processes on one machine. [Six hundred real machines](six-hundred-machines.md) came later.
 
 ## What arithmetic found
 
@@ -242,11 +242,9 @@ and `status --brief` says in a line whether the regions have settled. The checke
 
 ## What is left
 
-- None of this has met a real network. Links between query nodes do start cold, and a lender's
-  slot is held while one opens.
+- Links between query nodes start cold, and a lender's slot is held while one opens.
 - Loads are levelled by rows, so in the model the hottest node is 77 to 94% busy while the median is under a quarter.
-- A gateway sends some 35,000 packets a second to 900 nodes, and what its tunnel makes of that is unknown.
-- Every other role read each view whole, about 3.5 MB of JSON, until they got [differences](view-differences.md).
+- A gateway would send some 35,000 packets a second to 900 nodes. Its tunnel [proved unable to](six-hundred-machines.md).
 - If no index node answers, every query node turns to the store.
 - A courier that stops holds up the view, for 3 s at most, since some region has both its owners on it.
 - A node that answers but cannot load is offered the same regions for ever. `status --brief` names it as the emptiest, and it can be drained.
