@@ -46,10 +46,10 @@ So we made gateways of the old query nodes. That is a poor cure. Every gateway i
 ## A wrong guess, in the run that counted
 
 After a trial at 81 ms, five gateways had mean latencies about twice the others'. We took them out, and expected to pass. The result was much worse. By the hosts' readings,
-five of the small gateways were then at 100% of their processors. That run also had the checker's collection, which every node must prepare views for, and was seven times as long, so we cannot say how much
+at least five of the small gateways were then at 100% of their processors. That run also had the checker's collection, which every node must prepare views for, and was seven times as long, so we cannot say how much
 the lost gateways cost. The miss was there before the first fault, and no fault stands out: a query node was killed, another paused for 10 s, and a gateway killed. No call failed.
 
-One interval had calls of up to 3.1 s, 25 s from any fault. The first trial on 600 had some of 2.9 s. We did not find out why.
+One interval, which began 11 s after the pause had ended, had calls of up to 3.1 s. The first trial on 600 had some of 2.9 s. We did not find out why.
 
 ## What would close it
 
@@ -66,4 +66,4 @@ None of this is built.
 Machines started at about 20 a minute, and were charged for while they waited. Up to 256 of them, the network took minutes to link each new one to all the others,
 and one copy of our files waited on it for five. A refused start had already cost 33 core-hours and ten minutes. With 736 up, the rest needed about 13 minutes and
 the budget held 11, so we gave them all back. We had asked for the later batches in a way that could not be withdrawn, and 136 machines started for nothing.
-With the gateways that we had, a thousand would have missed by more: the stand-in expects about a quarter more visits.
+With the gateways that we had, a thousand would have missed by more: the stand-in expects about a fifth more visits.
