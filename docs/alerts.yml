@@ -9,6 +9,12 @@ groups:
         labels: {severity: warning, promise: "9"}
         annotations: {summary: "{{ $labels.instance }} is down"}
 
+      - alert: NodeDegraded
+        expr: tidewater_node_problems > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reports {{ $value }} problems in its status"}
+
       - alert: LogReplicaMissing # the 3 is --log-replicas
         expr: count by (shard) (tidewater_stream_tick_age_seconds < 5) < 3
         for: 2m

@@ -18,7 +18,7 @@ func statusCommand() *cobra.Command {
 	var brief bool
 	cmd := &cobra.Command{
 		Use:   "status --node STATUS_URL",
-		Short: "Show the nodes, shards and collections; fail if a shard is stalled",
+		Short: "Show the nodes, shards and collections; fail if a shard is stalled or a node has a problem",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var o console.Overview
@@ -58,5 +58,18 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%d\n", s.Name, s.Leader, strings.Join(s.Replicas, ","), s.Growing)
 		}
 	}
-	return errors.Join(w.Flush(), err)
+	return errors.Join(w.Flush(), err, nodeProblems(o.Nodes))
+}
+
+// nodeProblems returns an error with one line for each problem that a node reports, or nil.
+func nodeProblems(nodes []console.Node) (err error) {
+	for _, n := range nodes {
+		if n.Vitals == nil {
+			continue
+		}
+		for _, p := range n.Vitals.Problems {
+			err = errors.Join(err, fmt.Errorf("node %s: %s: %s", n.Name, p.Kind, p.Detail))
+		}
+	}
+	return err
 }

@@ -35,7 +35,7 @@ type Overview struct {
 // Node is one member.
 type Node struct {
 	meta.Member
-	State   string  `json:"state"`  // "ready", "catching up", "silent", "dead", or "alive" if not asked
+	State   string  `json:"state"`  // "ready", "degraded" (it has problems), "catching up", "silent", "dead", or "alive" if not asked
 	Vitals  *Vitals `json:"vitals"` // nil unless it answered
 	Drained bool    `json:"drained"`
 }
@@ -101,6 +101,8 @@ func (c *Console) survey(ctx context.Context) []Node {
 		}
 		asking.Go(func() {
 			switch v, err := protocol.Ask[Vitals](ctx, c.node.Net, m.Addr, protocol.KindVitals, nil); {
+			case err == nil && len(v.Problems) > 0:
+				n.State, n.Vitals = "degraded", &v
 			case err == nil && v.Ready:
 				n.State, n.Vitals = "ready", &v
 			case err == nil:

@@ -68,6 +68,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	c.tuneProcess()
 	n := &node{Config: c, guard: guard, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_node_problems", Help: "Problems that this node lists in its status.",
+	}, func() float64 { return float64(len(n.problems())) }))
 	// Holding this port also keeps a second copy of the node away from its disk.
 	status, err := c.listen(statusPort)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/milvus"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/query"
 	"github.com/parcelbright/tidewater/internal/stream"
 )
@@ -23,6 +24,12 @@ import (
 type role interface {
 	Run(context.Context) error
 	Ready() bool
+}
+
+// problemReporter is implemented by roles that can be in trouble while they run. Problems is called
+// for every status request and metrics scrape, from any goroutine, so it must be cheap and must not block.
+type problemReporter interface {
+	Problems() []protocol.Problem
 }
 
 func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {

@@ -85,6 +85,7 @@ func reply(w http.ResponseWriter, v any) {
 
 func (n *node) status() protocol.Status {
 	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: runtime.GOMAXPROCS(0), LeaderOf: []string{}}
+	status.Problems = n.problems()
 	if n.has(meta.GatewayRole) {
 		status.API = n.publicAPI()
 	}
@@ -101,4 +102,19 @@ func (n *node) status() protocol.Status {
 		status.LeaderOf = append(status.LeaderOf, p.stream.LeaderOf()...)
 	}
 	return status
+}
+
+// problems collects the current problems of every role.
+func (n *node) problems() []protocol.Problem {
+	problems := []protocol.Problem{}
+	p := n.parts.Load()
+	if p == nil {
+		return problems
+	}
+	for _, r := range p.roles {
+		if reporter, ok := r.(problemReporter); ok {
+			problems = append(problems, reporter.Problems()...)
+		}
+	}
+	return problems
 }

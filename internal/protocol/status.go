@@ -17,4 +17,14 @@ type Status struct {
 	LeaderOf []string `json:"leader_of"`
 	// Coordinator says that this node is the elected coordinator.
 	Coordinator bool `json:"coordinator"`
+	// Problems lists what is wrong on this node now. A node can have problems and still be Ready.
+	Problems []Problem `json:"problems"`
+}
+
+// Problem is a current condition that an operator should know about. A role reports it for as long as it lasts.
+type Problem struct {
+	// Kind is a fixed name in snake case for scripts to match, such as "log_disk_failed".
+	Kind string `json:"kind"`
+	// Detail is a sentence for people. It names the shard or collection, and says what is affected.
+	Detail string `json:"detail"`
 }

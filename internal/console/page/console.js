@@ -40,12 +40,13 @@ function showHealth({nodes, collections}) {
   showVerdict([
     ...stalled.map(shard => `Shard ${shard.name} is stalled.`),
     ...absent.slice(0, 5).map(node => `${node.name} is ${node.state}.`),
+    ...now.nodes.flatMap(node => (node.vitals?.problems ?? []).map(problem => `${node.name}: ${problem.detail}.`)).slice(0, 5),
   ], `All ${nodes.length} nodes are up, and every shard is ticking.`);
 }
 
 function showNodes(before, now, seconds) {
   byId("nodes").replaceChildren(...now.nodes.map(({name, state, vitals}) => el("tr", {},
-    cell(name), cell(state, {ready: "good", silent: "bad", dead: "bad"}[state]),
+    cell(name), cell(state, {ready: "good", degraded: "bad", silent: "bad", dead: "bad"}[state]),
     cell(number(coresBusy(before, now, seconds, name), 2)),
     cell(vitals ? `${number(vitals.values.process_resident_memory_bytes / 1e6)} MB` : "–"),
     cell([...vitals?.coordinator ? ["the cluster"] : [], ...vitals?.leader_of ?? []].join(", ")))));
