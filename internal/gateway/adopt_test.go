@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -104,5 +105,39 @@ func BenchmarkRefile(b *testing.B) {
 	cells := growing.NewCells(mirror, 0, g.views()[0])
 	for b.ReportAllocs(); b.Loop(); {
 		cells = cells.Next(0, g.views()[0])
+	}
+}
+
+// A view has no cells once every row is deleted, or just after a change of metric.
+func TestAdoptAViewWithNoCells(t *testing.T) {
+	const dim = 4
+	for name, next := range map[string]struct {
+		keepRegion bool
+		metric     vector.Metric
+	}{"no regions": {false, vector.L2}, "regions of another metric": {true, vector.Cosine}} {
+		t.Run(name, func(t *testing.T) {
+			store, region := blob.NewMemory(), view.Region{ID: 1, File: "base"}
+			if err := segment.WriteBase(t.Context(), store, region.File, &segment.Region{Centres: make([]float32, dim)}); err != nil {
+				t.Fatal(err)
+			}
+			c := &collection{g: &Gateway{atlases: atlas.NewCache(store)}}
+			adopt := func(metric vector.Metric, regions ...view.Region) *heldView {
+				c.def.Store(&catalog.Collection{Schema: schema.Schema{Dim: dim}, Metric: metric, Shards: make([]catalog.Shard, 1)})
+				if err := c.adopt(t.Context(), &view.View{Regions: regions}); err != nil {
+					t.Fatal(err)
+				}
+				return c.views()[0]
+			}
+			mirror, change := growing.New(0), &growing.Change{Time: 1}
+			change.Rows.Append(schema.Row{Vector: []float32{1, 2, 3, 4}})
+			mirror.Append(change)
+			adopt(vector.L2, region).filed(0, mirror)
+
+			var regions []view.Region
+			if next.keepRegion {
+				regions = append(regions, region)
+			}
+			adopt(next.metric, regions...).Retag(schema.Tag{}, change.Rows.Vectors)
+		})
 	}
 }

@@ -54,9 +54,11 @@ func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
 	return tags
 }
 
-// Retag implements growing.Tagger.
+// Retag implements growing.Tagger. A view has no cells when its collection is empty, or when
+// every region was clustered for another metric. No search of it probes a cell, so any tag will do.
 func (v *heldView) Retag(hint schema.Tag, vec []float32) schema.Tag {
-	if _, ok := v.atlas.Find(hint); ok {
+	_, found := v.atlas.Find(hint)
+	if found || v.atlas.Table.Cells() == 0 {
 		return hint
 	}
 	return v.atlas.Tag(v.atlas.Table.Nearest(vec))
@@ -81,6 +83,9 @@ func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
 // any search can see this one. Rows whose regions were rewritten are routed again,
 // and every search would otherwise wait for that: up to half a second, each view.
 func (v *heldView) fileAhead(last *heldView) {
+	if v.atlas.Table.Cells() == 0 {
+		return
+	}
 	var shards sync.WaitGroup
 	for i := range v.grown {
 		if cells := last.grown[i].Load(); cells != nil {
