@@ -107,7 +107,7 @@ var bugs = []bug{
 	{7, "skip a gap in the feed", simulator, in("snapshot/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
 
 	{8, "tag a whole call by its first row", "handoff-races", in("gateway/route.go", "Nearest(rows.Row(i).Vector)", "Nearest(rows.Row(0).Vector)")},
-	{8, "trust the tag of a rewritten region", "handoff-races", in("gateway/route.go", "v.atlas.Find(hint); ok", "v.atlas.Find(hint); ok || true")},
+	{8, "trust the tag of a rewritten region", "handoff-races", in("gateway/route.go", "if found ||", "if found || true ||")},
 
 	{9, "hold elections after 2 s", "time-tick-stall", in("shardlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
 	{9, "hedge a search after 2 s", "one-of-each", in("gateway/scatter.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},
