@@ -94,3 +94,16 @@ func (e *Expr) After(s *schema.Schema, key schema.Key) *Expr {
 	}
 	return newExpr(node{op: opAnd, args: []node{above, e.root}})
 }
+
+// Among returns a filter for the rows that pass e and have one of the keys, which must
+// be in order and without repeats.
+func (e *Expr) Among(s *schema.Schema, keys []schema.Key) *Expr {
+	listed := node{op: opIn, args: []node{{op: opIntKey}}, values: make([]schema.Value, len(keys))}
+	for i, key := range keys {
+		listed.values[i] = integer(key.Int)
+		if s.Key.Type == schema.String {
+			listed.args[0].op, listed.values[i] = opStringKey, text(key.Str)
+		}
+	}
+	return newExpr(node{op: opAnd, args: []node{listed, e.root}})
+}

@@ -33,7 +33,7 @@ func (p *parser) apply(op op, typ schema.Type, args ...term) term {
 	for i, arg := range args {
 		t.args[i], t.depth = arg.node, max(t.depth, arg.depth+1)
 	}
-	if t.depth >= maxDepth { // which leaves a level for After
+	if t.depth >= maxDepth { // which leaves a level for After or Among
 		p.fail("it is nested over %d deep", maxDepth)
 	}
 	return t

@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -20,16 +21,22 @@ type Mutation struct {
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
 func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Timestamp, error) {
+	at, _, err := g.WriteIf(ctx, id, m, protocol.Condition{})
+	return at, err
+}
+
+// WriteIf is Write for only those keys of m that meet the condition. It also returns the others.
+func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
 	c, err := g.collection(ctx, id)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	for i := range parts {
 		parts[i].Tags = newest.tag(&parts[i].Rows)
 	}
-	at, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Confirm: m.Confirm, Retry: m.Retry})
-	return at, g.explain(id, err)
+	at, skipped, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
+	return at, skipped, g.explain(id, err)
 }
 
 // split returns each shard's part of m.

@@ -83,6 +83,11 @@ func (g *stub) Write(_ context.Context, _ catalog.ID, m gateway.Mutation) (hlc.T
 	return snapshotTime, nil
 }
 
+func (g *stub) WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, _ protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
+	t, err := g.Write(ctx, id, m)
+	return t, nil, err
+}
+
 func (g *stub) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gateway.Answer, error) {
 	g.query = q
 	return gateway.Answer{Results: slices.Repeat([]read.Result{{Hits: g.hits}}, len(q.Requests)), Snapshot: snapshotTime, Token: tokenTime}, nil

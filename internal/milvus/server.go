@@ -24,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -35,6 +36,7 @@ type Gateway interface {
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string) error
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
+	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)

@@ -11,10 +11,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -144,45 +142,4 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	}
 	t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
 	return &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}, err
-}
-
-// deleteMatching finds rows by Strong scans, and deletes them a page at a time.
-func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry) (*milvuspb.MutationResult, error) {
-	result := &milvuspb.MutationResult{Status: success, Acknowledged: true}
-	err := s.eachPage(ctx, c, which, func(keys []schema.Key) error {
-		_, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Retry: retry})
-		if err == nil {
-			result.DeleteCnt += int64(len(keys))
-		}
-		return err
-	})
-	if err == nil {
-		// A row may have been missed only because somebody else's delete, not yet
-		// acknowledged, got there first. This write waits until every gateway
-		// knows of that one too.
-		var t hlc.Timestamp
-		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true})
-		result.Timestamp = uint64(t)
-	}
-	if err != nil && result.DeleteCnt > 0 {
-		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
-	}
-	return result, err
-}
-
-// eachPage visits the keys of the matching rows in order, each page as of a Strong read.
-func (s *server) eachPage(ctx context.Context, c *collection, which *filter.Expr, visit func([]schema.Key) error) error {
-	limit, whole := firstLimit(which)
-	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
-	for {
-		page, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{request}})
-		if err != nil || len(page.Results[0].Hits) == 0 {
-			return err
-		}
-		keys := convert(page.Results[0].Hits, keyOf)
-		if err := visit(keys); err != nil || whole || len(keys) < limit {
-			return err
-		}
-		request.Filter = which.After(&c.Schema, keys[len(keys)-1])
-	}
 }

@@ -55,9 +55,13 @@ type Attempt struct {
 	Sent hlc.Timestamp
 	// Takedown holds back the Outcome until no gateway can answer without this
 	// write and all before it.
-	Takedown bool
-	Write    schema.Write
+	Takedown  bool
+	Condition Condition
+	Write     schema.Write
 }
+
+// Size returns roughly how many bytes the attempt's write and condition take when encoded.
+func (a *Attempt) Size() int { return a.Write.Size() + a.Condition.OrMatches.Size() }
 
 // Encode implements codec.Encoder.
 func (m *Request) Encode(w *codec.Writer) {
@@ -76,6 +80,7 @@ func (m *Request) Encode(w *codec.Writer) {
 		w.Uint64(uint64(a.Expiry))
 		w.Uint(uint64(a.Sent))
 		w.Bool(a.Takedown)
+		a.Condition.Encode(w)
 		a.Write.Encode(w)
 	}
 }
@@ -92,6 +97,7 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Number = r.Uint()
 		copy(a.ID[:], r.Take(len(a.ID)))
 		a.Expiry, a.Sent, a.Takedown = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint()), r.Bool()
+		a.Condition.Decode(r)
 		a.Write.Decode(r)
 	}
 }
@@ -131,6 +137,7 @@ type Outcome struct {
 	Number  uint64
 	Verdict Verdict
 	Time    hlc.Timestamp // of the write, if it is Applied
+	Skipped []schema.Key  // the keys that an Applied write left alone, because of its Condition
 }
 
 // Verdict is a kind of Outcome. All but Applied and InDoubt are refusals.
@@ -162,6 +169,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 		w.Uint(o.Number)
 		w.Byte(byte(o.Verdict))
 		w.Uint64(uint64(o.Time))
+		schema.EncodeKeys(w, o.Skipped)
 	}
 }
 
@@ -174,7 +182,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 		Outcomes: make([]Outcome, r.Count(10)),
 	}
 	for i := range m.Outcomes {
-		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64())}
+		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r)}
 		if m.Outcomes[i].Verdict > Superseded {
 			r.Fail("unknown verdict")
 		}

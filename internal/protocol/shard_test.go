@@ -46,13 +46,13 @@ func fuzzMessage[M any, P interface {
 func FuzzRequest(f *testing.F) {
 	fuzzMessage(f, &Request{Attempts: []Attempt{{}, {}}}, &Request{
 		Holder: 1, Have: 2, Probe: 3, TickTo: 4, Leaving: true, Stranded: true,
-		Attempts: []Attempt{{Number: 5, ID: [16]byte{6}, Expiry: 7, Sent: 8, Takedown: true, Write: sampleWrite}},
+		Attempts: []Attempt{{Number: 5, ID: [16]byte{6}, Expiry: 7, Sent: 8, Takedown: true, Condition: Condition{UnchangedSince: 9}, Write: sampleWrite}},
 	})
 }
 
 func FuzzReply(f *testing.F) {
 	fuzzMessage(f, &Reply{Outcomes: []Outcome{{}, {}}}, &Reply{
-		Holder: 1, Leader: "a:1", Term: 2, Clock: 3, Full: true, Grant: Grant{4, 5, true}, Outcomes: []Outcome{{6, Busy, 7}},
+		Holder: 1, Leader: "a:1", Term: 2, Clock: 3, Full: true, Grant: Grant{4, 5, true}, Outcomes: []Outcome{{6, Busy, 7, sampleWrite.Deletes}},
 	})
 }
 

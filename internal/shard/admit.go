@@ -43,7 +43,7 @@ func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 		l.tell(g, protocol.Outcome{Number: a.Number, Verdict: protocol.Busy})
 		return
 	}
-	s := submission{a, g, attemptBytes + a.Write.Size()}
+	s := submission{a, g, attemptBytes + a.Size()}
 	l.queue, l.queueBytes = append(l.queue, s), l.queueBytes+s.size
 }
 
@@ -51,12 +51,12 @@ func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 // Repeats and refusals wait for the entry too, since the original, or the delete
 // that supersedes an insert, may itself be uncommitted.
 func (l *leader) admit(now Now, e *entry, p *proposal) {
-	wall, n, size := l.wall(now), 0, 0
+	wall, n, size, checked := l.wall(now), 0, 0, 0
 	// The limit here is above the one that gateways are told, so that calls already
 	// on their way are not applied on some shards and refused on others.
 	overfull := l.segment.Size() > l.MaxBacklog+l.MaxBacklog/4
 	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
-	for ; n < len(l.queue) && size < maxEntryBytes; n++ {
+	for ; n < len(l.queue) && size < maxEntryBytes && checked < maxCheckedKeys; n++ {
 		s := l.queue[n]
 		size += s.size
 		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
@@ -64,8 +64,14 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			t := e.time.Next(wall)
 			if outcome.Verdict = l.judge(s.Attempt, t, overfull); outcome.Verdict == protocol.Applied {
 				outcome.Time, e.time, l.ids[s.ID] = t, t, t
-				e.writes = append(e.writes, write{growing.Change{Time: t, Write: s.Write}, s.ID, s.Expiry, s.Sent})
+				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent}
+				if s.Condition.Set() {
+					checked += l.applyCondition(&w, &s.Condition, e)
+				}
+				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
 			}
+		} else if s.Condition.Set() {
+			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && outcome.Verdict == protocol.Applied})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 const (
@@ -32,6 +33,8 @@ type write struct {
 	id     [16]byte
 	expiry hlc.Timestamp
 	sent   hlc.Timestamp
+	// skipped lists the keys that failed the write's condition. The Change lacks them.
+	skipped []schema.Key
 }
 
 // follows reports whether the entry's times rise from t.
@@ -61,6 +64,7 @@ func (e *entry) Encode(w *codec.Writer) {
 		w.Buf = append(w.Buf, x.id[:]...)
 		w.Uint64(uint64(x.expiry))
 		w.Uint(uint64(x.sent))
+		schema.EncodeKeys(w, x.skipped)
 		x.Change.Encode(w)
 	}
 	encodeHolders(w, e.joined)
@@ -75,6 +79,7 @@ func (e *entry) Decode(r *codec.Reader) {
 		x := &e.writes[i]
 		copy(x.id[:], r.Take(len(x.id)))
 		x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
+		x.skipped = schema.DecodeKeys(r)
 		x.Change.Decode(r)
 	}
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)

@@ -55,6 +55,7 @@ type leader struct {
 // proposal is an entry on its way to a majority, and who waits for it.
 type proposal struct {
 	index   uint64
+	writes  []write
 	waiters []waiter
 	joined  []*gateway
 	revoked []*gateway
@@ -151,6 +152,7 @@ func (l *leader) round(now Now) {
 func (l *leader) propose(now Now) (size int, ok bool) {
 	e, p := entry{time: l.stamped}, proposal{}
 	l.admit(now, &e, &p)
+	p.writes = e.writes
 	for _, g := range l.gateways {
 		switch {
 		case g.standing == stranger:

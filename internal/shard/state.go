@@ -46,6 +46,7 @@ type memory struct {
 type retry struct {
 	id           [16]byte
 	time, expiry hlc.Timestamp
+	skipped      []schema.Key // see write.skipped
 }
 
 // deletion says that some keys were lately deleted.
@@ -84,7 +85,7 @@ func (s *state) applyEntry(e *entry) {
 	for i := range e.writes {
 		w := &e.writes[i]
 		s.segment.Append(&w.Change)
-		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry})
+		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped})
 		if len(w.Deletes) > 0 {
 			s.deletions = append(s.deletions, deletion{w.Deletes, w.Time, w.deleteSent()})
 		}
@@ -140,6 +141,7 @@ func (m *memory) Encode(w *codec.Writer) {
 		w.Buf = append(w.Buf, x.id[:]...)
 		w.Uint64(uint64(x.time))
 		w.Uint64(uint64(x.expiry))
+		schema.EncodeKeys(w, x.skipped)
 	}
 	w.Count(len(m.deletions))
 	for _, d := range m.deletions {
@@ -158,6 +160,7 @@ func (m *memory) Decode(r *codec.Reader) {
 		x := &m.retries[i]
 		copy(x.id[:], r.Take(len(x.id)))
 		x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
+		x.skipped = schema.DecodeKeys(r)
 	}
 	m.deletions = make([]deletion, r.Count(10))
 	for i := range m.deletions {

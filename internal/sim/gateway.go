@@ -113,7 +113,11 @@ func (g *gatewayNode) step() { g.wakeAt(g.machine.Step(g.elapsed())) }
 func (g *gatewayNode) write(x *write, done func(error)) {
 	x.open++
 	g.run(func() {
-		g.machine.Write(g.elapsed(), x.Write, func(t hlc.Timestamp, err error) {
+		var call *snapshot.Call
+		call = g.machine.Write(g.elapsed(), x.Write, func(t hlc.Timestamp, err error) {
+			if call != nil {
+				x.skipped = call.Skipped()
+			}
 			g.note("%s: write %d: %v %v", g.addr, x.number, t, err)
 			g.model.checkWrite(x, t, err)
 			done(err)

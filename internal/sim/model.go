@@ -44,6 +44,7 @@ type write struct {
 	applied      []hlc.Timestamp // by shard
 	open         int             // attempts that have not been refused
 	refused      bool
+	skipped      []schema.Key  // as the client was last told, if the write is conditional
 	acknowledged time.Duration // or 0
 }
 
@@ -155,6 +156,9 @@ func (m *model) extend(shard int, c *growing.Change) {
 		m.w.fail("write %d was applied to shard %d at %v and again at %v", x.number, shard, x.applied[shard], c.Time)
 	}
 	x.applied[shard] = c.Time
+	if x.Condition.Set() {
+		m.checkCondition(x, shard, c)
+	}
 	for i, key := range slices.Concat(c.Deletes, c.Rows.Keys) {
 		if key.Int < 0 {
 			continue
@@ -187,8 +191,11 @@ func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
 		return
 	}
 	m.w.counts["writes acknowledged"]++
+	if x.Condition.Set() {
+		m.checkSkipped(x)
+	}
 	for shard := range x.Parts {
-		if m.source(&x.Parts[shard]) != nil && (x.applied[shard] == 0 || x.applied[shard] > t) {
+		if m.source(&x.Parts[shard]) != nil && !x.skippedWhole(shard) && (x.applied[shard] == 0 || x.applied[shard] > t) {
 			m.w.fail("promise 1: write %d was acknowledged at %v, but its shards applied it at %v", x.number, t, x.applied)
 		}
 		if x.applied[shard] != 0 && m.w.syncedSince(shard, x.made) <= replicas/2 {

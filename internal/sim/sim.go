@@ -43,7 +43,10 @@ type violation string
 // seed has one fault at a time and checks promise 9's limits too; the rest have
 // many at once, and a third of those end with stutters. If trace is not nil, the run
 // is narrated there.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, false) }
+
+// run is Run, with a client that makes conditional writes if conditional is true.
+func run(seed uint64, trace io.Writer, conditional bool) (result Result, err error) {
 	w := newWorld(seed, trace)
 	defer func() {
 		switch cause := recover().(type) {
@@ -57,6 +60,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w.build(w.drawShape(seed%4 == 0))
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
 	load := w.startLoad()
+	if conditional {
+		load.callConditionally()
+	}
 	if w.shape.gentle {
 		w.oneFaultAtATime()
 	} else {

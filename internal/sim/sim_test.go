@@ -62,6 +62,45 @@ func TestSeeds(t *testing.T) {
 	t.Log("slowest calls with one fault:", slowest)
 }
 
+// TestConditionalWrites runs a quarter as many seeds, with a client that makes conditional writes.
+func TestConditionalWrites(t *testing.T) {
+	seeds := (*seedCount + 3) / 4
+	if testing.Short() {
+		seeds = 4
+	}
+	var trace io.Writer
+	if *seedCount == 1 {
+		trace = os.Stdout
+	}
+	var (
+		runs   errgroup.Group
+		mu     sync.Mutex // guards counts
+		counts = map[string]int{}
+	)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range seeds {
+		runs.Go(func() error {
+			result, err := run(*firstSeed+i, trace, true)
+			if err != nil {
+				t.Error(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range result.Counts {
+				counts[name] += n
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	for _, name := range []string{keysUnchanged, keysMatching, keysChanged, keysUnchecked} {
+		t.Logf("%10d %s", counts[name], name)
+		if counts[name] == 0 && seeds >= 50 {
+			t.Errorf("no run had any %s", name)
+		}
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -135,19 +136,20 @@ func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error
 // Check fails if s has outlived its query's bound. Call it just before replying.
 func (f *Follower) Check(s Snapshot) error { return s.Check(f.now()) }
 
-// Write applies w and returns its timestamp, the highest if it spans shards. Any
-// error but failure.Unknown means that no part of it was applied, or ever will be.
-func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, error) {
+// Write applies w. It returns its timestamp, the highest if it spans shards, and the keys
+// that its condition skipped.
+// Any error but failure.Unknown means that no part of it was applied, or ever will be.
+func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.Key, error) {
 	result := make(promise[hlc.Timestamp], 1)
 	var call *Call
 	f.do(func(m *Machine, now time.Duration) { call = m.Write(now, w, result.keep) })
 	select {
 	case r := <-result:
-		return r.value, r.err
+		return r.value, call.Skipped(), r.err
 	case <-ctx.Done():
 		f.do(func(*Machine, time.Duration) { call.Abandon(failure.Unavailable.Errorf("%w", ctx.Err())) })
 		r := <-result
-		return r.value, r.err
+		return r.value, call.Skipped(), r.err
 	}
 }
 

@@ -32,6 +32,8 @@ type Write struct {
 	// been deleted by a call that is still waiting for some gateway.
 	Confirm bool
 	Retry   Retry
+	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
+	Condition protocol.Condition
 }
 
 // Retry is what a client says about a write that it may send more than once.
@@ -50,7 +52,8 @@ type Call struct {
 	open     int // parts not yet ended
 	deadline time.Duration
 	time     hlc.Timestamp // the highest that any part was given
-	err      error         // why the first part to fail did
+	skipped  []schema.Key
+	err      error // why the first part to fail did
 	done     func(hlc.Timestamp, error)
 }
 
@@ -76,6 +79,7 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 			c.parts = append(c.parts, part{
 				Attempt: m.newAttempt(write, takedown, w.Retry), call: c, link: m.links[i], named: w.Retry.ID != [16]byte{},
 			})
+			c.parts[len(c.parts)-1].Condition = w.Condition
 		}
 	}
 	switch c.open = len(c.parts); {
@@ -131,6 +135,10 @@ func (m *Machine) startHeld(now time.Duration) {
 	m.held = slices.DeleteFunc(m.held, func(c *Call) bool { return c.start(now) })
 }
 
+// Skipped returns the keys that the write left alone because of its condition, in no
+// particular order. The list is complete once the call has succeeded.
+func (c *Call) Skipped() []schema.Key { return c.skipped }
+
 // Abandon makes no more attempts, and ends the call if it has not ended.
 func (c *Call) Abandon(why error) {
 	for i := range c.parts {
@@ -156,7 +164,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3)
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
-		attempts, size = append(attempts, p.Attempt), size+p.Write.Size()
+		attempts, size = append(attempts, p.Attempt), size+p.Size()
 	}
 	clear(l.queued)
 	l.queued = l.queued[:0]
@@ -171,6 +179,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	switch outcome.Verdict {
 	case protocol.Applied:
 		p.call.time = max(p.call.time, outcome.Time)
+		p.call.skipped = append(p.call.skipped, outcome.Skipped...)
 		p.end(nil)
 	case protocol.Superseded:
 		p.end(failure.Invalid.Errorf("shard %s deleted one of these rows after the insert was sent, and will not let a "+

@@ -114,7 +114,8 @@ func (r *rig) leader() (i int) {
 }
 
 func (r *rig) write(w schema.Write) (hlc.Timestamp, error) {
-	return r.logs.Write(r.Context(), snapshot.Write{Parts: []schema.Write{w}})
+	t, _, err := r.logs.Write(r.Context(), snapshot.Write{Parts: []schema.Write{w}})
+	return t, err
 }
 
 func (r *rig) insert(ids ...int64) (hlc.Timestamp, error) {

@@ -76,7 +76,7 @@ var bugs = []bug{
 	{6, "a region misses the deletes during its compaction", "delete-lag",
 		in("sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
-		in("milvus/write.go", "keys := convert(page.Results[0].Hits, keyOf)", "keys := convert(page.Results[0].Hits, keyOf); if !whole { keys = keys[1:] }")},
+		in("milvus/delete_filter.go", "d.deleteKeys(ctx, keys, at)", "d.deleteKeys(ctx, keys[map[bool]int{false: 1}[whole]:], at)")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},
 	{6, "a new leader does not wait", simulator, in("shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
 	{6, "lease before the log has the gateway", simulator, in("shard/lease.go", "g.standing == registered &&", "")},

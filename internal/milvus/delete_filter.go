@@ -1,0 +1,127 @@
+package milvus
+
+import (
+	"context"
+	"slices"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+const (
+	// recheckKeys is how many skipped keys are read again at once. The read must be quick,
+	// so that its snapshot is still in the shards' logs when the delete arrives.
+	recheckKeys = 2048
+	// maxFruitlessRechecks ends a delete whose keys the shards go on skipping, as they do if
+	// the rows keep changing and the filter is too expensive for a leader to evaluate.
+	maxFruitlessRechecks = 50
+)
+
+// filterDelete is one delete by filter in progress. It deletes a row only if the row matches
+// at the point in its shard's log where the delete lands. A row that matches from the start
+// of the call to its end is always deleted, however often it is rewritten.
+type filterDelete struct {
+	gateway    Gateway
+	collection *collection
+	which      *filter.Expr
+	retry      snapshot.Retry
+	deleted    int64
+}
+
+// deleteMatching finds rows by Strong scans, and deletes them a page at a time.
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry) (*milvuspb.MutationResult, error) {
+	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: retry}
+	err := d.deletePages(ctx)
+	result := &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: d.deleted}
+	if err == nil {
+		// A row may have been missed only because somebody else's delete, not yet
+		// acknowledged, got there first. This write waits until every gateway
+		// knows of that one too.
+		var t hlc.Timestamp
+		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true})
+		result.Timestamp = uint64(t)
+	}
+	if err != nil && result.DeleteCnt > 0 {
+		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
+	}
+	return result, err
+}
+
+// deletePages deletes the matching rows in the order of their keys.
+func (d *filterDelete) deletePages(ctx context.Context) error {
+	limit, whole := firstLimit(d.which)
+	for rest := d.which; ; {
+		keys, at, err := d.find(ctx, rest, limit)
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		err = d.deleteKeys(ctx, keys, at)
+		if err != nil || whole || len(keys) < limit {
+			return err
+		}
+		rest = d.which.After(&d.collection.Schema, keys[len(keys)-1])
+	}
+}
+
+// find returns the lowest keys whose rows pass a filter, and the Strong snapshot at which they do.
+func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
+	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
+	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}})
+	if err != nil {
+		return nil, 0, err
+	}
+	return convert(answer.Results[0].Hits, keyOf), answer.Snapshot, nil
+}
+
+// deleteKeys deletes rows that matched at a snapshot, and rechecks those that may have changed since.
+func (d *filterDelete) deleteKeys(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
+	skipped, err := d.deleteIf(ctx, keys, protocol.Condition{UnchangedSince: at})
+	for batch := range slices.Chunk(skipped, recheckKeys) {
+		err = d.recheck(ctx, batch)
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// recheck reads some keys again and deletes those that still match, until none is skipped.
+// These keys may be hot, so the filter goes with the delete for the leaders to evaluate.
+func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
+	for fruitless := 0; fruitless < maxFruitlessRechecks; {
+		matching, at, err := d.find(ctx, d.which.Among(&d.collection.Schema, keys), len(keys))
+		if err != nil || len(matching) == 0 {
+			return err
+		}
+		skipped, err := d.deleteIf(ctx, matching, protocol.Condition{UnchangedSince: at, OrMatches: d.which})
+		if err != nil || len(skipped) == 0 {
+			return err
+		}
+		if len(skipped) == len(keys) {
+			fruitless++
+		} else {
+			keys, fruitless = skipped, 0
+		}
+	}
+	return failure.Unavailable.Errorf("%d matching rows could not be deleted because they keep changing; "+
+		"retry, use a simpler filter, or delete them by key", len(keys))
+}
+
+// deleteIf deletes the keys that meet a condition, counts them, and returns the others in order.
+func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, condition protocol.Condition) ([]schema.Key, error) {
+	_, skipped, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: d.retry}, condition)
+	if err != nil {
+		return nil, err
+	}
+	d.deleted += int64(len(keys) - len(skipped))
+	slices.SortFunc(skipped, schema.Key.Compare)
+	return skipped, nil
+}

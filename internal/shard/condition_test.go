@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+func TestAConditionSeesEveryLaterWrite(t *testing.T) {
+	s := &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Attrs: []schema.Field{{Name: "state", Type: schema.String}}}
+	parse := func(source string) *filter.Expr {
+		e, err := filter.Parse(source, s, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return e
+	}
+	put := func(at hlc.Timestamp, key int64, state string) write {
+		w := write{Change: growing.Change{Time: at}}
+		attrs := schema.AppendAttrs(nil, []schema.Value{{Type: schema.String, Bytes: []byte(state)}})
+		w.Rows.Append(schema.Row{Key: schema.Key{Int: key}, Vector: []float32{1}, Attrs: attrs})
+		return w
+	}
+	// Key 1 is unchanged since 20. The rest change in an applied entry, a proposed one or the one being built.
+	l := &leader{Replica: &Replica{state: *replay(t, nil, []entry{
+		{time: 20, writes: []write{put(20, 1, "draft")}},
+		{time: 30, writes: []write{put(28, 2, "live"), put(29, 3, "live"), put(30, 6, "draft"+strings.Repeat("x", 60_000))}},
+	})}}
+	l.segment.Trim(10)
+	l.proposals = []proposal{{writes: []write{put(39, 3, "draft"), put(40, 4, "draft"), put(41, 5, "draft")}}}
+	building := &entry{writes: []write{put(50, 4, "live"), {Change: growing.Change{Time: 51, Write: schema.Write{Deletes: []schema.Key{{Int: 5}}}}}}}
+
+	drafts := `state like "draft%"`
+	for name, c := range map[string]struct {
+		since   hlc.Timestamp
+		filter  *filter.Expr
+		skipped []int64
+	}{
+		"unchanged only":           {20, nil, []int64{2, 3, 4, 5, 6}},
+		"a later snapshot":         {30, nil, []int64{3, 4, 5}},
+		"or still matching":        {20, parse(drafts), []int64{2, 4, 5}},
+		"too expensive on one row": {20, parse(drafts + strings.Repeat(" or "+drafts, 100)), []int64{2, 4, 5, 6}},
+		"below the trim point":     {9, parse(drafts), []int64{1, 2, 3, 4, 5, 6}},
+	} {
+		w := write{}
+		for key := range int64(6) {
+			w.Deletes = append(w.Deletes, schema.Key{Int: key + 1})
+		}
+		l.applyCondition(&w, &protocol.Condition{UnchangedSince: c.since, OrMatches: c.filter}, building)
+		same := func(key schema.Key, n int64) bool { return key.Int == n }
+		if !slices.EqualFunc(w.skipped, c.skipped, same) || len(w.Deletes)+len(w.skipped) != 6 {
+			t.Errorf("%s: deleted %v and skipped %v, want %v skipped", name, w.Deletes, w.skipped, c.skipped)
+		}
+	}
+}
