@@ -63,6 +63,13 @@ func (r *Reader) Take(n int) []byte {
 	return b
 }
 
+// Decode reads v, and returns the bytes that it was read from, without copying.
+func (r *Reader) Decode(v Decoder) []byte {
+	before := r.buf
+	v.Decode(r)
+	return before[:len(before)-len(r.buf)]
+}
+
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
 	if b := r.Take(1); b != nil {

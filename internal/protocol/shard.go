@@ -58,6 +58,8 @@ type Attempt struct {
 	Takedown  bool
 	Condition Condition
 	Write     schema.Write
+	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
+	Encoded []byte
 }
 
 // Size returns roughly how many bytes the attempt's write and condition take when encoded.
@@ -98,7 +100,7 @@ func (m *Request) Decode(r *codec.Reader) {
 		copy(a.ID[:], r.Take(len(a.ID)))
 		a.Expiry, a.Sent, a.Takedown = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint()), r.Bool()
 		a.Condition.Decode(r)
-		a.Write.Decode(r)
+		a.Encoded = r.Decode(&a.Write)
 	}
 }
 

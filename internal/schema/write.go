@@ -19,7 +19,13 @@ type Tag struct {
 }
 
 // Size returns roughly how many bytes x takes when encoded.
-func (x *Write) Size() int { return x.Rows.Size() + keyBytes*len(x.Deletes) }
+func (x *Write) Size() int {
+	size := x.Rows.Size() + keyBytes*len(x.Deletes)
+	for _, key := range x.Deletes {
+		size += len(key.Str)
+	}
+	return size
+}
 
 // Encode implements codec.Encoder.
 func (x *Write) Encode(w *codec.Writer) {

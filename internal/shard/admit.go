@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -11,12 +10,6 @@ import (
 )
 
 const (
-	// maxEntryBytes ends an entry, though one large write may exceed it.
-	maxEntryBytes = 4 << 20
-	// maxQueueBytes bounds the inserts that wait for a round. Deletes get as much again.
-	maxQueueBytes = 64 << 20
-	// attemptBytes is about what an attempt takes beside its write.
-	attemptBytes = 64
 	// maxRetryLife is the longest that a retry ID is remembered.
 	maxRetryLife = 5 * time.Minute
 	// lateMargin is by how much an insert's sending must precede a delete's for it
@@ -24,41 +17,20 @@ const (
 	lateMargin = 250 * time.Millisecond
 )
 
-// submission is an attempt that waits for a round.
-type submission struct {
-	*protocol.Attempt
-	gateway *gateway
-	size    int
-}
-
 // full reports whether gateways should refuse inserts.
 func (l *leader) full() bool { return l.segment.Size() > l.MaxBacklog }
 
-func (l *leader) submit(g *gateway, a *protocol.Attempt) {
-	limit := maxQueueBytes
-	if a.Write.Rows.Len() == 0 {
-		limit *= 2
-	}
-	if l.queueBytes > limit {
-		l.tell(g, protocol.Outcome{Number: a.Number, Verdict: protocol.Busy})
-		return
-	}
-	s := submission{a, g, attemptBytes + a.Size()}
-	l.queue, l.queueBytes = append(l.queue, s), l.queueBytes+s.size
-}
+// overfull reports whether the leader refuses inserts. Its limit is above the one that gateways
+// are told, so that calls already on their way are not applied on some shards and refused on others.
+func (l *leader) overfull() bool { return l.segment.Size() > l.MaxBacklog+l.MaxBacklog/4 }
 
 // admit judges submissions, and stamps those that are to apply into an entry.
 // Repeats and refusals wait for the entry too, since the original, or the delete
 // that supersedes an insert, may itself be uncommitted.
 func (l *leader) admit(now Now, e *entry, p *proposal) {
-	wall, n, size, checked := l.wall(now), 0, 0, 0
-	// The limit here is above the one that gateways are told, so that calls already
-	// on their way are not applied on some shards and refused on others.
-	overfull := l.segment.Size() > l.MaxBacklog+l.MaxBacklog/4
+	wall, overfull, checked := l.wall(now), l.overfull(), 0
 	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
-	for ; n < len(l.queue) && size < maxEntryBytes && checked < maxCheckedKeys; n++ {
-		s := l.queue[n]
-		size += s.size
+	for s := range l.dequeue(e) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
@@ -68,14 +40,17 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				if s.Condition.Set() {
 					checked += l.applyCondition(&w, &s.Condition, e)
 				}
+				w.staged = s.staged && w.Rows.Len() == s.Write.Rows.Len() // The chunks hold every row.
 				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
 			}
 		} else if s.Condition.Set() {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && outcome.Verdict == protocol.Applied})
+		if checked >= maxCheckedKeys {
+			break
+		}
 	}
-	l.queue, l.queueBytes = slices.Delete(l.queue, 0, n), l.queueBytes-size
 }
 
 // judge says whether a write that has not been seen before may apply at t.

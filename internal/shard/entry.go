@@ -25,6 +25,7 @@ type entry struct {
 	writes       []write
 	joined, left []protocol.Holder
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
+	chunk        chunk             // of a write that a later entry may apply
 }
 
 // write is a change, with what later attempts are checked against.
@@ -35,6 +36,7 @@ type write struct {
 	sent   hlc.Timestamp
 	// skipped lists the keys that failed the write's condition. The Change lacks them.
 	skipped []schema.Key
+	staged  bool // the entry has only the time, and the chunks of earlier entries have the rest
 }
 
 // follows reports whether the entry's times rise from t.
@@ -65,27 +67,39 @@ func (e *entry) Encode(w *codec.Writer) {
 		w.Uint64(uint64(x.expiry))
 		w.Uint(uint64(x.sent))
 		schema.EncodeKeys(w, x.skipped)
-		x.Change.Encode(w)
+		w.Bool(x.staged)
+		if x.staged {
+			w.Uint64(uint64(x.Time))
+		} else {
+			x.Change.Encode(w)
+		}
 	}
 	encodeHolders(w, e.joined)
 	encodeHolders(w, e.left)
+	e.chunk.Encode(w)
 }
 
 // Decode implements codec.Decoder.
 func (e *entry) Decode(r *codec.Reader) {
 	e.decodeHead(r)
-	e.writes = make([]write, r.Count(37))
+	e.writes = make([]write, r.Count(34))
 	for i := range e.writes {
 		x := &e.writes[i]
 		copy(x.id[:], r.Take(len(x.id)))
 		x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
 		x.skipped = schema.DecodeKeys(r)
-		x.Change.Decode(r)
+		x.staged = r.Bool()
+		if x.staged {
+			x.Time = hlc.Timestamp(r.Uint64())
+		} else {
+			x.Change.Decode(r)
+		}
 	}
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
+	e.chunk.Decode(r)
 }
 
-// Changes returns the writes in one entry of a shard's log.
+// Changes returns the writes in one entry of a shard's log. A staged insert has no rows there.
 func Changes(data []byte) ([]*growing.Change, error) {
 	var e entry
 	if err := codec.Unmarshal(data, &e); err != nil {

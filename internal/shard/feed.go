@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -14,7 +15,8 @@ const (
 	maxPieceBytes = 1 << 20
 	// feedWindow is how much may be sent ahead of a gateway's acknowledgements. It
 	// is all that a slow gateway costs: the rest is read from the segment when due.
-	feedWindow = 8 << 20
+	// A large piece fills it, so no later piece can overtake one.
+	feedWindow = protocol.LargeMessage
 	// rewindAfter is how long a gateway may go on reporting no progress before
 	// what it lacks is taken to be lost.
 	rewindAfter = 300 * time.Millisecond
@@ -44,7 +46,7 @@ func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
 		f.flyingSize -= f.flying[n].size
 	}
 	f.flying = slices.Delete(f.flying, 0, n)
-	if len(f.flying) > 0 && now.Elapsed > f.progressed+rewindAfter {
+	if len(f.flying) > 0 && now.Elapsed > f.progressed+rewindAfter+protocol.TransferTime(f.flying[0].size) {
 		*f = feed{have: f.have, sent: f.have, started: now.Elapsed}
 	}
 }
@@ -54,14 +56,26 @@ func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
 func (l *leader) feed(now Now) {
 	var last piece
 	var body []byte
+	var encode func() []byte // in place of body, for a large piece
 	for _, g := range l.gateways {
 		for g.addr != "" && g.standing != gone && g.sent < l.newest && g.flyingSize < feedWindow {
-			if body == nil || last.after != g.sent {
-				m := l.nextPiece(g.sent)
-				body = l.scratch.Marshal(m)
-				last = piece{g.sent, m.Through, len(body)}
+			if last.size == 0 || last.after != g.sent {
+				m, size := l.nextPiece(g.sent)
+				if size >= protocol.LargeMessage {
+					encode = sync.OnceValue(func() []byte { return protocol.MarshalLarge(m, size) })
+				} else {
+					body, encode = l.scratch.Marshal(m), nil
+					size = len(body)
+				}
+				last = piece{g.sent, m.Through, size}
 			}
-			l.Send(g.addr, transport.Log, protocol.KindFeed, body)
+			if encode == nil {
+				l.Send(g.addr, transport.Log, protocol.KindFeed, body)
+			} else if g.flyingSize < maxPieceBytes {
+				l.SendLarge(g.addr, protocol.KindFeed, encode)
+			} else {
+				break // It would overtake the pieces that are in flight, and the gateway would drop it.
+			}
 			if len(g.flying) == 0 {
 				g.progressed = now.Elapsed
 			}
@@ -70,19 +84,21 @@ func (l *leader) feed(now Now) {
 	}
 }
 
-// nextPiece returns the piece of the feed that follows after.
-func (l *leader) nextPiece(after hlc.Timestamp) *protocol.Feed {
+// nextPiece returns the piece of the feed that follows after, and the size of its writes.
+// A large write begins a piece, so that the deletes before it do not wait for it.
+func (l *leader) nextPiece(after hlc.Timestamp) (*protocol.Feed, int) {
 	floor, _ := l.segment.Bounds()
 	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Floor: floor}
 	m.Urgent = len(l.takedowns) > 0 && l.takedowns[len(l.takedowns)-1].time > after
 	changes, _ := l.segment.Changes(m.After, m.Through)
 	size := 0
 	for i, c := range changes {
-		if size >= maxPieceBytes {
+		next := c.Size()
+		if size >= maxPieceBytes || i > 0 && next >= protocol.LargeMessage {
 			m.Through = changes[i-1].Time
 			break
 		}
-		m.Changes, size = append(m.Changes, c), size+c.Size()
+		m.Changes, size = append(m.Changes, c), size+next
 	}
-	return m
+	return m, size
 }

@@ -42,11 +42,13 @@ type leader struct {
 	ids     map[[16]byte]hlc.Timestamp   // to the write's time
 	deleted map[schema.Key]hlc.Timestamp // to when its last delete was sent
 
-	queue      []submission // for the next rounds
-	queueBytes int
-	proposals  []proposal     // by rising index
-	reads      []confirmation // by rising token
-	takedowns  []takedown     // by rising time
+	queue         []submission // for the next rounds
+	queued        queued
+	staging       staging
+	proposedBytes int            // of the entries in proposals
+	proposals     []proposal     // by rising index
+	reads         []confirmation // by rising token
+	takedowns     []takedown     // by rising time
 
 	gateways []*gateway
 	replying []*gateway // those with something to be told
@@ -56,6 +58,7 @@ type leader struct {
 type proposal struct {
 	index   uint64
 	writes  []write
+	size    int
 	waiters []waiter
 	joined  []*gateway
 	revoked []*gateway
@@ -120,7 +123,7 @@ func (l *leader) tick(now Now) {
 }
 
 func (l *leader) needsEntry() bool {
-	return len(l.queue) > 0 || l.tickTo > l.stamped ||
+	return l.hasWrites() || l.tickTo > l.stamped ||
 		slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.standing == stranger || g.standing == gone || l.blames(g) })
 }
 
@@ -173,6 +176,8 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 		l.withdraw(&e, &p, err)
 		return 0, false
 	}
+	p.size = len(data)
+	l.proposedBytes += p.size
 	l.stamped, l.proposals = e.time, append(l.proposals, p)
 	for i := range e.writes {
 		l.noteDeletes(e.writes[i].Deletes, e.writes[i].deleteSent())
@@ -193,6 +198,7 @@ func (l *leader) withdraw(e *entry, p *proposal, why error) {
 	if errors.Is(why, shardlog.ErrBusy) {
 		verdict = protocol.Busy
 	}
+	l.staging.proposed -= len(e.chunk.data)
 	for i := range e.writes {
 		delete(l.ids, e.writes[i].id)
 	}
@@ -208,6 +214,7 @@ func (l *leader) committed(now Now, index uint64) {
 	}
 	p := l.proposals[0]
 	l.proposals = slices.Delete(l.proposals, 0, 1)
+	l.proposedBytes -= p.size
 	var held []waiter
 	for _, w := range p.waiters {
 		if w.takedown {

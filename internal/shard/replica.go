@@ -7,8 +7,8 @@
 // is the same over any interval that both hold.
 //
 // The leader decides everything before it proposes, and an entry holds only
-// facts. Applying one cannot fail and depends on no earlier state, which lets a
-// replica forget old retry IDs and deletes whenever it likes.
+// facts. Applying one cannot fail and depends on no earlier state but the chunks of
+// a staged insert, which lets a replica forget old retry IDs and deletes whenever it likes.
 package shard
 
 import (
@@ -40,6 +40,8 @@ type Config struct {
 	Self transport.Addr
 	Log  *shardlog.Replica
 	Send protocol.Send
+	// SendLarge is optional. Without it, large messages go through Send.
+	SendLarge protocol.SendLarge
 	// MaxBacklog is how many bytes the growing segment may hold before inserts
 	// are refused.
 	MaxBacklog int
@@ -81,6 +83,9 @@ type Replica struct {
 
 // New returns a replica that has applied nothing yet.
 func New(cfg Config, now Now) *Replica {
+	if cfg.SendLarge == nil {
+		cfg.SendLarge = cfg.Send.Inline()
+	}
 	return &Replica{
 		Config: cfg, state: state{segment: growing.New(0)},
 		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},

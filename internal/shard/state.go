@@ -16,7 +16,11 @@ import (
 type state struct {
 	memory
 	segment *growing.Segment
-	marks   []mark // one for each entry that the log still holds
+	// marks are the entries after which the log may be trimmed: all that it still holds,
+	// except those that leave a write staged, since a snapshot does not hold its chunks.
+	marks    []mark
+	unmarked int    // bytes of the entries after the last mark
+	staged   []byte // the chunks so far of the write that is being staged, or nil
 
 	// revocations are all those after recalled, by rising time. No snapshot has them: a
 	// replica that starts from one vouches only for later leases.
@@ -75,9 +79,16 @@ func (s *state) apply(committed shardlog.Entry) error {
 		if !e.follows(s.newest) {
 			return fmt.Errorf("the entry at %v is out of order after %v", e.time, s.newest)
 		}
+		if err := s.unstage(&e); err != nil {
+			return err
+		}
 		s.applyEntry(&e)
 	}
-	s.marks = append(s.marks, mark{committed.Index, s.newest, len(committed.Data)})
+	s.unmarked += len(committed.Data)
+	if s.staged == nil {
+		s.marks = append(s.marks, mark{committed.Index, s.newest, s.unmarked})
+		s.unmarked = 0
+	}
 	return nil
 }
 

@@ -20,9 +20,9 @@ func sampleLog() []entry {
 	rows := schema.Write{Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Vectors: []float32{2}, Attrs: [][]byte{{3}}}}
 	return []entry{
 		{time: 10, joined: []protocol.Holder{1, 2}},
-		{time: 20, writes: []write{{growing.Change{Time: 19, Write: rows}, [16]byte{1}, 90, 0, nil}}},
+		{time: 20, writes: []write{{growing.Change{Time: 19, Write: rows}, [16]byte{1}, 90, 0, nil, false}}},
 		{time: 30, left: []protocol.Holder{1}, revoked: []protocol.Holder{2}},
-		{time: 40, writes: []write{{growing.Change{Time: 40, Write: deletes}, [16]byte{2}, 90, 35, []schema.Key{{Int: 7}}}}},
+		{time: 40, writes: []write{{growing.Change{Time: 40, Write: deletes}, [16]byte{2}, 90, 35, []schema.Key{{Int: 7}}, false}}},
 		{time: 50, writes: []write{{Change: growing.Change{Time: 49}}, {Change: growing.Change{Time: 50}}}},
 		{time: 60, joined: []protocol.Holder{3}, left: []protocol.Holder{2}},
 	}

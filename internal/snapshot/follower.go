@@ -59,6 +59,7 @@ func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
 		hub: h, id: c.ID, origin: time.Now().Add(-time.Nanosecond),
 		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Steer), wake: never,
 	}
+	f.machine.sendLarge = h.net.SendLarge
 	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
 	h.followers.Store(c.ID, f)
 	f.SetMembers(c.Shards)

@@ -70,6 +70,8 @@ type link struct {
 
 	parts  map[uint64]*part // started and not ended, by number
 	queued []*part          // to be attempted in the next request
+
+	smallInserts, largeInserts window
 }
 
 func (l *link) have() hlc.Timestamp {

@@ -31,12 +31,13 @@ var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the c
 // Only Peek and Ready are safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
-	holder  protocol.Holder
-	send    protocol.Send
-	links   []*link // one for each shard
-	pacer   protocol.Pacer
-	scratch codec.Scratch
-	closed  bool
+	holder    protocol.Holder
+	send      protocol.Send
+	sendLarge protocol.SendLarge
+	links     []*link // one for each shard
+	pacer     protocol.Pacer
+	scratch   codec.Scratch
+	closed    bool
 
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.
@@ -56,7 +57,7 @@ type Machine struct {
 // NewMachine returns a Machine whose mirrors hold the writes above floor. The
 // holder must never have been used before.
 func NewMachine(c *catalog.Collection, floor hlc.Timestamp, holder protocol.Holder, send protocol.Send) *Machine {
-	m := &Machine{holder: holder, send: send, pacer: protocol.Pacer{Longest: requestEvery}}
+	m := &Machine{holder: holder, send: send, sendLarge: send.Inline(), pacer: protocol.Pacer{Longest: requestEvery}}
 	for i, shard := range c.Shards {
 		m.links = append(m.links, &link{
 			id: catalog.ShardID{Collection: c.ID, Index: i}, name: c.ShardName(i), members: shard.Members,
@@ -179,14 +180,7 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 		return
 	}
 	attempts, size := l.takeAttempts(now)
-	if size <= maxUrgentBytes {
-		req.Attempts, attempts = attempts, nil
-	}
-	m.post(l.leader, transport.Fast, &req)
-	for i := range attempts {
-		bulk := protocol.Request{Shard: l.id, Holder: m.holder, Have: req.Have, Attempts: attempts[i : i+1]}
-		m.post(l.leader, transport.Log, &bulk)
-	}
+	m.sendAttempts(l, &req, attempts, size)
 }
 
 // fastestClock returns the latest time that any leader has told. A shard whose clock

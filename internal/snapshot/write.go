@@ -63,11 +63,13 @@ type part struct {
 	call          *Call
 	link          *link
 	named         bool // the client chose the ID and expiry, and may have used them before
+	size          int  // of the write
 	queued, ended bool
+	inWindow      bool
 	doubts        int // attempts that were sent and not refused
 	attempts      int
 	resendAt      time.Duration
-	busy          bool // the last outcome was Busy
+	busy          bool // the last outcome was Busy, or its window is full
 }
 
 // Write starts w and calls done once, with its timestamp or an error. Any error
@@ -77,7 +79,7 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 	for i, write := range w.Parts {
 		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
 			c.parts = append(c.parts, part{
-				Attempt: m.newAttempt(write, takedown, w.Retry), call: c, link: m.links[i], named: w.Retry.ID != [16]byte{},
+				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], named: w.Retry.ID != [16]byte{},
 			})
 			c.parts[len(c.parts)-1].Condition = w.Condition
 		}
@@ -156,13 +158,14 @@ func (p *part) enqueue() {
 func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, size int) {
 	attempts = make([]protocol.Attempt, 0, len(l.queued))
 	for _, p := range l.queued {
-		if p.queued = false; p.ended {
+		if p.ended || !p.enterWindow() {
 			continue
 		}
+		p.queued = false
 		if !p.named && p.doubts == 0 {
 			p.Expiry = l.clock.Add(now - l.clockAt + retryLife)
 		}
-		p.resendAt = now + resendAfter<<min(p.attempts, 3)
+		p.resendAt = now + resendAfter<<min(p.attempts, 3) + protocol.TransferTime(p.size)
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
 		attempts, size = append(attempts, p.Attempt), size+p.Size()
 	}
@@ -173,6 +176,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 
 // settle takes the outcome of one of the part's attempts.
 func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
+	p.leaveWindow()
 	if outcome.Verdict > protocol.InDoubt {
 		p.doubts--
 	}
@@ -193,7 +197,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		}
 		fallthrough
 	default:
-		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause
+		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause+protocol.TransferTime(p.size)/4
 	}
 }
 
@@ -202,6 +206,7 @@ func (p *part) end(err error) {
 	if p.ended {
 		return
 	}
+	p.leaveWindow()
 	p.ended, p.Write = true, schema.Write{}
 	delete(p.link.parts, p.Number)
 	c := p.call
@@ -270,6 +275,6 @@ func (c *Call) whyStalled(now time.Duration) (err error) {
 }
 
 func (l *link) errBusy() error {
-	return failure.Overloaded.Errorf("shard %s has more unsealed writes than it may hold; retry later, "+
+	return failure.Overloaded.Errorf("shard %s has more queued or unsealed writes than it may hold; retry later, "+
 		"and check the index nodes and the object store", l.name)
 }

@@ -23,7 +23,8 @@ const (
 	// How much of a shard may be unsealed before inserts are refused lies between these.
 	// The least is half a million rows of 128 dimensions, which the log holds a second time.
 	leastBacklog, mostBacklog = 256 << 20, 1 << 30
-	// maxInbox bounds the messages that wait for a replica. More are dropped.
+	// maxInbox bounds the messages that wait for a replica, and separately those among them
+	// that bring inserts. More are dropped.
 	maxInbox = 128 << 20
 	// reopenEvery is the pause between attempts to open a log.
 	reopenEvery = 250 * time.Millisecond
@@ -50,12 +51,13 @@ type runner struct {
 	cancel     context.CancelFunc
 	done       chan struct{}
 
-	mu         sync.Mutex // guards the fields below
-	inbox      []event
-	inboxBytes int
-	placement  *placement // not yet passed on, or nil
-	last       report
-	stepped    chan struct{} // closed after the next step; nil if nobody waits
+	mu          sync.Mutex // guards the fields below
+	inbox       []event
+	inboxBytes  int
+	insertBytes int        // in the inbox, and not counted in inboxBytes
+	placement   *placement // not yet passed on, or nil
+	last        report
+	stepped     chan struct{} // closed after the next step; nil if nobody waits
 }
 
 // placement is what the catalog and the views say about a shard.
@@ -124,7 +126,8 @@ func (r *runner) now() shard.Now {
 
 func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	replica := shard.New(shard.Config{
-		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, MaxBacklog: r.backlog, Observer: r,
+		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
+		MaxBacklog: r.backlog, Observer: r,
 	}, r.now())
 
 	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.
@@ -170,10 +173,17 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 
 // offer queues an event that holds size bytes, unless too much is waiting. One
 // of no size is never dropped.
-func (r *runner) offer(size int, e event) {
+func (r *runner) offer(size int, e event) { r.offerWithin(&r.inboxBytes, size, e) }
+
+// offerInserts is offer for a request that brings inserts. Those have a limit of their own,
+// so that they cannot cause deletes and heartbeats to be dropped.
+func (r *runner) offerInserts(size int, e event) { r.offerWithin(&r.insertBytes, size, e) }
+
+func (r *runner) offerWithin(waiting *int, size int, e event) {
 	r.mu.Lock()
-	if size == 0 || r.inboxBytes < maxInbox {
-		r.inbox, r.inboxBytes = append(r.inbox, e), r.inboxBytes+size
+	if size == 0 || *waiting < maxInbox {
+		r.inbox = append(r.inbox, e)
+		*waiting += size
 	}
 	r.mu.Unlock()
 	r.wake.Raise()
@@ -190,7 +200,7 @@ func (r *runner) collect(spent []event) (events []event) {
 	clear(spent)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	events, r.inbox, r.inboxBytes = r.inbox, spent[:0], 0
+	events, r.inbox, r.inboxBytes, r.insertBytes = r.inbox, spent[:0], 0, 0
 	if p := r.placement; p != nil {
 		r.placement = nil
 		events = append(events, func(replica *shard.Replica, _ shard.Now) {

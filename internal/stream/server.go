@@ -95,7 +95,11 @@ func (s *Server) handleRequest(req transport.Request) {
 		return
 	}
 	if r := s.all()[m.Shard]; r != nil {
-		r.offer(len(req.Body), func(replica *shard.Replica, now shard.Now) { replica.Request(now, req.From, &m) })
+		offer := r.offer
+		if m.Probe == 0 && len(m.Attempts) == 1 && m.Attempts[0].Write.Rows.Len() > 0 {
+			offer = r.offerInserts // A gateway sends each sizeable insert in a request of its own.
+		}
+		offer(len(req.Body), func(replica *shard.Replica, now shard.Now) { replica.Request(now, req.From, &m) })
 	}
 }
 

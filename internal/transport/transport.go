@@ -29,7 +29,7 @@ const (
 	Fast Lane = iota // small and urgent: searches, heartbeats, barriers
 	Log              // writes, log entries and feeds
 	Bulk             // large or slow: scans, loans, views, jobs
-	Late             // log entries and snapshots for a replica that is behind
+	Late             // log entries and snapshots for a replica that is behind, and large writes
 )
 
 func (l Lane) String() string { return lanes[l].name }
@@ -131,6 +131,17 @@ func (n *Network) serve(kind Kind, limit int, handler func(context.Context, []by
 // Send sends a message that wants no reply, and may lose it. The body is copied.
 func (n *Network) Send(to Addr, lane Lane, kind Kind, body []byte) {
 	n.connTo(route{to, lane}).enqueue(frame{verb: verbRequest, kind: kind, body: body}, nil)
+}
+
+// SendLarge is Send for a message that takes long to encode and copy. It does both on a
+// goroutine of its own, and uses the Late lane, so that no urgent message waits for it.
+// The caller must bound how many such messages it has unanswered.
+func (n *Network) SendLarge(to Addr, kind Kind, encode func() []byte) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.ctx.Err() == nil {
+		n.running.Go(func() { n.Send(to, Late, kind, encode()) })
+	}
 }
 
 // Go starts a call. The body is copied. Unless the call is cancelled first, done

@@ -123,5 +123,5 @@ var bugs = []bug{
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("milvus/bounds.go", "if !o.radius.set {", "if true {")},
 	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
-	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(n)")},
+	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(len(p.waiters))")},
 }

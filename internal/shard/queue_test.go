@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// soloShard is a shard of one replica, with a clock and a disk that the test drives.
+type soloShard struct {
+	*Replica
+	Observer
+	t        *testing.T
+	fs       *shardlog.MemFS
+	store    blob.Store
+	now      Now
+	stalled  bool // the disk completes no write
+	write    *shardlog.Write
+	verdicts map[uint64]protocol.Verdict
+	answered []uint64 // attempts, in order
+}
+
+func (s *soloShard) Elected(uint64)             {}
+func (s *soloShard) TakedownHeld(time.Duration) {}
+func (s *soloShard) Trimming(uint64)            {}
+
+func newSoloShard(t *testing.T) *soloShard {
+	s := &soloShard{t: t, fs: shardlog.NewMemFS(), store: blob.NewMemory(), now: Now{time.Second, time.Unix(1e9, 0)}, verdicts: map[uint64]protocol.Verdict{}}
+	s.restart()
+	return s
+}
+
+func (s *soloShard) restart() {
+	log, err := shardlog.Open(s.t.Context(), shardlog.Config{
+		Shard: "s", Self: "a", Founders: []transport.Addr{"a"}, FS: s.fs, Store: s.store, Rand: rand.New(rand.NewPCG(1, uint64(s.now.Elapsed))),
+	})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.write = nil
+	s.Replica = New(Config{Self: "a", Log: log, Send: s.receive, MaxBacklog: 1 << 30, Observer: s}, s.now)
+	s.until(func() bool { return s.leader != nil })
+}
+
+func (s *soloShard) receive(_ transport.Addr, _ transport.Lane, kind transport.Kind, body []byte) {
+	var reply protocol.Reply
+	if kind == protocol.KindReply && codec.Unmarshal(body, &reply) == nil {
+		for _, o := range reply.Outcomes {
+			s.verdicts[o.Number], s.answered = o.Verdict, append(s.answered, o.Number)
+		}
+	}
+}
+
+func (s *soloShard) step() {
+	s.now = Now{s.now.Elapsed + roundEvery, s.now.Wall.Add(roundEvery)}
+	if s.write != nil && !s.stalled {
+		s.write.Do()
+		s.Log.Written(s.write)
+		s.write = nil
+	}
+	if write, _ := s.Step(s.now); write != nil {
+		s.write = write
+	}
+}
+
+func (s *soloShard) until(done func() bool) {
+	s.t.Helper()
+	for steps := 0; !done(); steps++ {
+		if steps == 1000 {
+			s.t.Fatalf("gave up waiting; the verdicts are %v", s.verdicts)
+		}
+		s.step()
+	}
+}
+
+func (s *soloShard) runFor(d time.Duration) {
+	for range d / roundEvery {
+		s.step()
+	}
+}
+
+// submit sends a write as a gateway would.
+func (s *soloShard) submit(number uint64, w schema.Write) {
+	var req protocol.Request
+	attempt := protocol.Attempt{Number: number, ID: [16]byte{byte(number)}, Expiry: hlc.At(s.now.Wall.Add(time.Minute)), Write: w}
+	if err := codec.Unmarshal(codec.Marshal(&protocol.Request{Holder: 1, Attempts: []protocol.Attempt{attempt}}), &req); err != nil {
+		s.t.Fatal(err)
+	}
+	s.Request(s.now, "gateway", &req)
+}
+
+func (s *soloShard) changes() []*growing.Change {
+	changes, _ := s.segment.Changes(s.segment.Bounds())
+	return changes
+}
+
+func wideRow(key int64, size int) schema.Write {
+	attrs := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(key)}).Read(attrs)
+	return schema.Write{Rows: schema.Rows{Keys: []schema.Key{{Int: key}}, Vectors: []float32{1}, Attrs: [][]byte{attrs}}}
+}
+
+func oneDelete(key int64) schema.Write { return schema.Write{Deletes: []schema.Key{{Int: key}}} }
+
+func TestALargeInsertAppliesOnceAndWholeWithoutHoldingUpOtherWrites(t *testing.T) {
+	s, large := newSoloShard(t), wideRow(1, 20<<20)
+	s.submit(1, large)
+	s.submit(1, large) // a repeat
+	s.step()
+	s.submit(2, oneDelete(2))
+	s.submit(3, wideRow(3, 100))
+	s.until(func() bool {
+		if s.leader.proposedBytes > 2*maxEntryBytes {
+			t.Fatalf("%d bytes were proposed at once", s.leader.proposedBytes)
+		}
+		return len(s.answered) == 4
+	})
+	if s.answered[0] != 2 || s.answered[1] != 3 || s.verdicts[1] != protocol.Applied {
+		t.Errorf("answered %v with %v", s.answered, s.verdicts)
+	}
+	// Trimming what came before the insert's last entry must leave all of its chunks.
+	s.runFor(time.Second)
+	s.SetFloor(s.changes()[1].Time)
+	s.runFor(idleTrimEvery + tidyEvery)
+	s.restart()
+	changes := s.changes()
+	if last := changes[len(changes)-1]; len(changes) > 3 || !bytes.Equal(last.Rows.Attrs[0], large.Rows.Attrs[0]) {
+		t.Errorf("after a restart there are %d writes, and the last has %d bytes", len(changes), last.Size())
+	}
+}
+
+func TestAHalfStagedInsertIsDiscardedByTheNextLeader(t *testing.T) {
+	s := newSoloShard(t)
+	s.submit(1, wideRow(1, 20<<20))
+	s.until(func() bool { return len(s.staged) > 0 })
+	s.restart()
+	s.runFor(time.Second)
+	if s.staged != nil || len(s.changes()) > 0 {
+		t.Fatalf("%d bytes are staged, and %d writes applied", len(s.staged), len(s.changes()))
+	}
+	s.submit(2, wideRow(2, 10<<20))
+	s.until(func() bool { return len(s.changes()) == 1 })
+}
+
+func TestInsertsCannotTakeTheCapacityOfDeletes(t *testing.T) {
+	s, insert := newSoloShard(t), wideRow(1, 3<<20)
+	s.stalled = true
+	for number := uint64(1); len(s.answered) == 0; number++ {
+		s.submit(number, insert)
+		s.step()
+	}
+	if s.verdicts[s.answered[0]] != protocol.Busy {
+		t.Fatalf("the verdicts are %v", s.verdicts)
+	}
+	s.submit(200, oneDelete(2))
+	s.step()
+	s.stalled = false
+	s.until(func() bool { _, ok := s.verdicts[200]; return ok })
+	before := 0
+	for _, c := range s.changes() {
+		if len(c.Deletes) > 0 {
+			break
+		}
+		before += c.Size()
+	}
+	if s.verdicts[200] != protocol.Applied || before > maxUncommittedInserts+2*maxEntryBytes {
+		t.Errorf("the delete got verdict %v, behind %d bytes of inserts", s.verdicts[200], before)
+	}
+}
