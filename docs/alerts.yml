@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning, promise: "1"}
         annotations: {summary: "Shard {{ $labels.shard }} has only {{ $value }} current replicas"}
 
+      - alert: LogDiskFailed
+        expr: tidewater_stream_disk_failed == 1
+        for: 15s
+        labels: {severity: critical, promise: "1"}
+        annotations: {summary: "{{ $labels.instance }} cannot write its logs"}
+
       - alert: ShardStalled
         expr: min by (shard) (tidewater_stream_tick_age_seconds) > 3
         for: 15s

@@ -18,7 +18,7 @@ func statusCommand() *cobra.Command {
 	var brief bool
 	cmd := &cobra.Command{
 		Use:   "status --node STATUS_URL",
-		Short: "Show the nodes, shards and collections; fail if a shard is stalled or a node has a problem",
+		Short: "Show the nodes, shards and collections; fail if a shard is stalled or lacks a replica, or a node has a problem",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var o console.Overview
@@ -39,7 +39,9 @@ func statusCommand() *cobra.Command {
 func printOverview(out io.Writer, o console.Overview) (err error) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tSTATE")
+	answering := map[string]bool{}
 	for _, n := range o.Nodes {
+		answering[n.Name] = n.Vitals != nil
 		if n.Drained {
 			n.State += ", drained"
 		}
@@ -54,6 +56,11 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 		for _, s := range c.Shards {
 			if s.Stalled {
 				s.Leader, err = "STALLED", errors.Join(err, fmt.Errorf("shard %s is stalled", s.Name))
+			}
+			for _, replica := range s.Replicas {
+				if !answering[replica] {
+					err = errors.Join(err, fmt.Errorf("shard %s has a replica on %s, which does not answer", s.Name, replica))
+				}
 			}
 			fmt.Fprintf(w, "%s\t%s\t%s\t%d\n", s.Name, s.Leader, strings.Join(s.Replicas, ","), s.Growing)
 		}

@@ -24,6 +24,8 @@ type Catalog struct {
 	Collections []*Collection // by rising ID
 	// Drained are the nodes that an operator wants to hold nothing.
 	Drained []transport.Addr
+	// FailedDisks are the stream nodes that last reported that they cannot write their logs.
+	FailedDisks []transport.Addr
 }
 
 // Collection is one collection's definition.
@@ -83,6 +85,9 @@ func (c *Catalog) Get(id ID) *Collection {
 
 // Drains reports whether a node is among the Drained.
 func (c *Catalog) Drains(node transport.Addr) bool { return slices.Contains(c.Drained, node) }
+
+// DiskFailed reports whether a node is among the FailedDisks.
+func (c *Catalog) DiskFailed(node transport.Addr) bool { return slices.Contains(c.FailedDisks, node) }
 
 // Dropped reports whether the collection once existed and is now gone for good.
 // A collection that is merely newer than c has not been dropped.

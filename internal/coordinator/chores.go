@@ -3,17 +3,20 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/planner"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// repairReplicas replaces the log replicas of dead or drained stream nodes.
-func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal) {
+// repairReplicas replaces the log replicas of stream nodes that are dead, are drained or have a failed disk.
+func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal, surveys <-chan map[transport.Addr]protocol.Standings) {
 	var replicas planner.Replicas
 	for {
 		membersChanged := s.node.Meta.Changed()
@@ -28,11 +31,45 @@ func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal)
 		select {
 		case <-membersChanged:
 		case <-catalogChanged:
+		case said := <-surveys:
+			replicas.Observe(said)
 		case <-soon:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// diskSurveyEvery is the pause between asking the stream nodes about their disks and logs.
+const diskSurveyEvery = time.Second
+
+// surveyDisks keeps the catalog's list of failed disks up to date, and passes each survey on.
+func (s *Server) surveyDisks(ctx context.Context, surveys chan<- map[transport.Addr]protocol.Standings) {
+	for wait.Sleep(ctx, diskSurveyEvery) == nil {
+		said := s.standings(ctx)
+		listed := s.node.State.Catalog().FailedDisks
+		if !slices.Equal(listed, planner.FailedDisks(listed, said)) {
+			s.recordFailedDisks(ctx, said)
+		}
+		select {
+		case surveys <- said:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) recordFailedDisks(ctx context.Context, said map[transport.Addr]protocol.Standings) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	err := s.node.State.Update(ctx, func(c *catalog.Catalog) error {
+		c.FailedDisks = planner.FailedDisks(c.FailedDisks, said)
+		return nil
+	})
+	if err != nil {
+		s.node.Log.Warn("cannot record which log disks have failed", "error", err)
+		return
+	}
+	s.node.Log.Warn("the list of failed log disks has changed", "nodes", s.node.State.Catalog().FailedDisks)
 }
 
 func (s *Server) replace(ctx context.Context, due []planner.Replacement) {

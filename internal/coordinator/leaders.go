@@ -25,7 +25,10 @@ const (
 func (s *Server) spreadLeaders(ctx context.Context) {
 	var leaders planner.Leaders
 	for wait.Sleep(ctx, surveyEvery) == nil {
-		said := s.standings(ctx)
+		said := map[transport.Addr][]protocol.Standing{}
+		for node, standings := range s.standings(ctx) {
+			said[node] = standings.Replicas
+		}
 		if move, due := leaders.Review(time.Now(), s.node.State.Catalog(), said); due {
 			err := s.handOver(ctx, move)
 			leaders.Done(time.Now(), move, err == nil)
@@ -34,16 +37,19 @@ func (s *Server) spreadLeaders(ctx context.Context) {
 	}
 }
 
-// standings asks every stream node about its replicas. One that does not answer has none.
-func (s *Server) standings(ctx context.Context) map[transport.Addr][]protocol.Standing {
+// standings asks every stream node about its replicas. One that does not answer is left out.
+func (s *Server) standings(ctx context.Context) map[transport.Addr]protocol.Standings {
 	var mu sync.Mutex // guards said
-	said := map[transport.Addr][]protocol.Standing{}
+	said := map[transport.Addr]protocol.Standings{}
 	_ = s.askEach(ctx, meta.StreamRole, func(ctx context.Context, node transport.Addr) error {
-		standings, err := protocol.Ask[[]protocol.Standing](ctx, s.node.Net, node, protocol.KindStandings, struct{}{})
+		standings, err := protocol.Ask[protocol.Standings](ctx, s.node.Net, node, protocol.KindStandings, struct{}{})
+		if err != nil {
+			return err
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		said[node] = standings
-		return err
+		return nil
 	})
 	return said
 }

@@ -62,14 +62,14 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 		}
 		var alive, dead []transport.Addr
 		for _, m := range g.Meta.Members() {
-			if m.Has(meta.StreamRole) && m.Alive {
+			if m.Serves(meta.StreamRole) && !c.DiskFailed(m.Addr) {
 				alive = append(alive, m.Addr)
 			} else if m.Has(meta.StreamRole) {
 				dead = append(dead, m.Addr)
 			}
 		}
 		if 2*len(alive) <= g.logReplicas || len(alive)+len(dead) < g.logReplicas {
-			return failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive",
+			return failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive with a working disk",
 				g.logReplicas, len(alive)+len(dead), len(alive))
 		}
 		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {

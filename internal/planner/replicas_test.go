@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -37,5 +38,49 @@ func TestReplicasAreReplacedOnlyAfterAWaitAndWithAMajority(t *testing.T) {
 	}
 	if shard := c.Collections[0].Shards[0]; !slices.Equal(shard.Members, []transport.Addr{"a", "b", "d"}) || shard.Founders[2] != "c" {
 		t.Fatalf("got %+v", shard)
+	}
+}
+
+func streamNodes(addrs ...transport.Addr) (members []meta.Member) {
+	for _, addr := range addrs {
+		members = append(members, meta.Member{Addr: addr, Roles: []string{meta.StreamRole}, Alive: true})
+	}
+	return members
+}
+
+// dueAfterWait returns the replacements for a shard on a, b and c, once nothing has changed for replaceAfter.
+func dueAfterWait(replicas *Replicas, failedDisks []transport.Addr, alive ...transport.Addr) []Replacement {
+	members := []transport.Addr{"a", "b", "c"}
+	c := &catalog.Catalog{FailedDisks: failedDisks, Collections: []*catalog.Collection{{ID: 1, Shards: []catalog.Shard{{Members: members}}}}}
+	began := time.Unix(1e9, 0)
+	replicas.Review(began, c, streamNodes(alive...))
+	due, _ := replicas.Review(began.Add(replaceAfter), c, streamNodes(alive...))
+	return due
+}
+
+func TestAReplicaOnAFailedDiskMovesToAWorkingOne(t *testing.T) {
+	due := dueAfterWait(&Replicas{}, []transport.Addr{"b", "d"}, "a", "b", "c", "d", "e")
+	if len(due) != 1 || due[0].Old != "b" || due[0].New != "e" {
+		t.Errorf("got %+v, want b replaced by e", due)
+	}
+	if due := dueAfterWait(&Replicas{}, []transport.Addr{"a", "b"}, "a", "b", "c", "d", "e"); due != nil {
+		t.Errorf("got %+v for a log that cannot commit a change of members", due)
+	}
+}
+
+func TestAForcedShardGetsNewReplicas(t *testing.T) {
+	var replicas Replicas
+	replicas.Observe(map[transport.Addr]protocol.Standings{
+		"c": {Replicas: []protocol.Standing{{Shard: catalog.ShardID{Collection: 1}, Term: 3, Leading: true, Voters: []transport.Addr{"c"}}}},
+	})
+	if due := dueAfterWait(&replicas, nil, "c", "d"); len(due) != 1 || due[0].New != "d" {
+		t.Errorf("got %+v, want a dead member replaced by d", due)
+	}
+}
+
+func TestADiskIsListedAsFailedUntilItsNodeSaysOtherwise(t *testing.T) {
+	got := FailedDisks([]transport.Addr{"healed", "silent"}, map[transport.Addr]protocol.Standings{"healed": {}, "broken": {DiskFailed: true}})
+	if !slices.Equal(got, []transport.Addr{"broken", "silent"}) {
+		t.Errorf("got %v", got)
 	}
 }

@@ -47,7 +47,7 @@ const (
 	// the draft has a number, the regions are moving, and that published view lists them.
 	// They are then borrowed from their owners, in order, or read from the store if they have none.
 	KindPreload transport.Kind = 33
-	// KindStandings is a call from the coordinator or a gateway to a stream node: struct{}, []Standing.
+	// KindStandings is a call from the coordinator or a gateway to a stream node: struct{}, Standings.
 	KindStandings transport.Kind = 34
 	// KindHandOver is a call from the coordinator to a stream node: HandOver, struct{}.
 	KindHandOver transport.Kind = 35

@@ -97,6 +97,11 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 			r.greet(f.addr, poll, 0)
 		}
 	}
+	if r.disk.broken() && r.log.hard.commit > o.ticked {
+		// The followers are committing without this disk, so one of them is a better leader. If they
+		// are not, this replica keeps the lead, because it can still confirm reads.
+		r.StepDown()
+	}
 	o.ticked = r.log.hard.commit
 	o.forsaken = !r.known.majority(func(m Member) bool { return o.follower(m.Addr).quiet <= electionTimeout })
 }

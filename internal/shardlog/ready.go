@@ -163,6 +163,7 @@ func (r *Replica) describe() Status {
 		Last:          r.log.last().index,
 		RetainedBytes: r.log.bytes,
 		DiskError:     r.disk.err,
+		DiskFailed:    r.disk.broken(),
 	}
 	if r.leader != raft.None {
 		s.Leader, _ = r.address(r.leader)

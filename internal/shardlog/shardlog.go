@@ -159,6 +159,8 @@ type Status struct {
 	RetainedBytes int
 	// DiskError is why the last Write failed, if it did.
 	DiskError error
+	// DiskFailed means that writes have failed or hung for DiskTimeout. It ends with the next that succeeds.
+	DiskFailed bool
 }
 
 // Loss is what Force may have given up.

@@ -11,6 +11,9 @@ import (
 const (
 	// retryWrite is the pause before a failed write is tried again.
 	retryWrite = 200 * time.Millisecond
+	// DiskTimeout is how long a disk may go without completing a write that is due, whether
+	// its writes fail or hang, before it counts as failed. It is far above any healthy sync.
+	DiskTimeout = 5 * time.Second
 	// settleAfter is how long a commit index waits for a write to ride on. Its
 	// own frame then proves that the one before was synced, so that rot there
 	// is not mistaken for a torn tail.
@@ -30,6 +33,9 @@ type Write struct {
 // Do writes and syncs the batch, on any goroutine. Pass w to Written afterwards.
 func (w *Write) Do() { w.err = w.wal.write(&w.batch, w.whole) }
 
+// Err returns the result of the last Do.
+func (w *Write) Err() error { return w.err }
+
 // disk tracks how far the wal lags the memLog, and what is waiting for it.
 // Writes are numbered from 1.
 type disk struct {
@@ -44,8 +50,12 @@ type disk struct {
 	failed         *Write // to be retried
 	err            error
 	idle           time.Duration // since the last write came back
+	stalled        time.Duration // how long the oldest unsynced write has been waiting
 	held           []heldMessage
 }
+
+// broken reports whether the disk has completed no write for DiskTimeout, although one was due.
+func (d *disk) broken() bool { return d.stalled >= DiskTimeout }
 
 // heldMessage is a promise that becomes true when a write is synced.
 type heldMessage struct {
@@ -92,6 +102,9 @@ func (d *disk) release(send func(*pb.Message)) {
 
 func (d *disk) tick(elapsed time.Duration, log *memLog) {
 	d.idle += elapsed
+	if d.synced < d.issued {
+		d.stalled += elapsed
+	}
 	if d.idle >= settleAfter && log.hard.commit > d.commit {
 		d.due = true
 	}
@@ -137,6 +150,7 @@ func (r *Replica) Written(w *Write) {
 		return
 	}
 	d.synced++
+	d.stalled = 0
 	d.release(r.route)
 }
 

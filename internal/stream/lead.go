@@ -13,11 +13,20 @@ import (
 // cedeEvery is the pause between tries at handing over. It is out of step with the commits.
 const cedeEvery = 3 * time.Millisecond
 
-func (s *Server) standings(context.Context, struct{}) (standings []protocol.Standing, _ error) {
+func (s *Server) standings(context.Context, struct{}) (protocol.Standings, error) {
+	standings := protocol.Standings{DiskFailed: s.diskFailed()}
 	for id, r := range s.all() {
-		if last := r.report(); last.serving && last.voter {
-			standings = append(standings, protocol.Standing{Shard: id, Term: last.term, Leading: last.leading})
+		last := r.report()
+		if !last.serving || !last.voter || last.diskFailed {
+			continue
 		}
+		standing := protocol.Standing{Shard: id, Term: last.term, Leading: last.leading}
+		for _, m := range last.members {
+			if last.leading && m.Voter {
+				standing.Voters = append(standing.Voters, m.Addr)
+			}
+		}
+		standings.Replicas = append(standings.Replicas, standing)
 	}
 	return standings, nil
 }

@@ -16,9 +16,17 @@ type metrics struct {
 	deleteWait, sync prometheus.Histogram
 }
 
-func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*runner) *metrics {
+func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*runner, diskFailed func() bool) *metrics {
 	reg.MustRegister(shardCollector(runners))
 	with := promauto.With(reg)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_stream_disk_failed", Help: "1 while writes to this node's log disk fail or hang.",
+	}, func() float64 {
+		if diskFailed() {
+			return 1
+		}
+		return 0
+	})
 	return &metrics{
 		elections: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_stream_elections_total", Help: "Times that this node has begun to lead a shard.",

@@ -72,7 +72,9 @@ type report struct {
 	leader                  transport.Addr
 	term                    uint64
 	serving, leading, voter bool
-	dismissed               bool
+	dismissed, diskFailed   bool
+	members                 []shardlog.Member
+	openError               error // why the log is not open, if an attempt has failed
 	holders, logBytes       int
 }
 
@@ -111,6 +113,9 @@ func (r *runner) open(ctx context.Context, founders []transport.Addr) *shardlog.
 		if err == nil {
 			return log
 		}
+		r.mu.Lock()
+		r.last.openError = err
+		r.mu.Unlock()
 		if !warned {
 			r.log.Warn("cannot open the log, and will keep trying", "error", err)
 		}
@@ -136,6 +141,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 		for w := range writes {
 			began := time.Now()
 			w.Do()
+			r.server.disk.record(w.Err())
 			r.server.metrics.sync.Observe(time.Since(began).Seconds())
 			r.offer(0, func(*shard.Replica, shard.Now) { log.Written(w) })
 		}
@@ -216,7 +222,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
-		term: status.Term, dismissed: replica.Dismissed(now),
+		term: status.Term, dismissed: replica.Dismissed(now), diskFailed: status.DiskFailed, members: status.Members,
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

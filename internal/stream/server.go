@@ -29,6 +29,7 @@ import (
 type Server struct {
 	cluster.Node
 	metrics *metrics
+	disk    diskHealth
 	origin  time.Time // of elapsed time
 	wake    wait.Signal
 	dropped wait.Signal          // there may be a log to wind up
@@ -45,7 +46,7 @@ func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), dropped: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.followed.Store(&catalog.Catalog{})
-	s.metrics = newMetrics(node.Metrics, s.all)
+	s.metrics = newMetrics(node.Metrics, s.all, s.diskFailed)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
 	node.Net.Handle(protocol.KindAskVouch, s.handleAskVouch)
@@ -118,6 +119,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { s.windUp(ctx) })
+	workers.Go(func() { s.watchDisk(ctx) })
 	for {
 		c := s.State.Catalog()
 		if c.Version != s.followed.Load().Version {
@@ -218,8 +220,11 @@ func (s *Server) folders() (ids []catalog.ShardID) {
 }
 
 // Ready reports whether every shard that the catalog gives this node has caught
-// up and votes.
+// up and votes, and the disk works.
 func (s *Server) Ready() bool {
+	if s.diskFailed() {
+		return false
+	}
 	for _, collection := range s.State.Catalog().Collections {
 		for i, placed := range collection.Shards {
 			if !slices.Contains(placed.Members, s.Net.Self()) {
@@ -233,6 +238,9 @@ func (s *Server) Ready() bool {
 	}
 	return true
 }
+
+// Problems lists what is wrong with this node's replicas.
+func (s *Server) Problems() []protocol.Problem { return s.diskProblems() }
 
 // LeaderOf names the shards that this node leads.
 func (s *Server) LeaderOf() []string {

@@ -1,0 +1,98 @@
+package stream
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+// diskCheckEvery is several times the pause between an idle shard's writes, so a disk
+// that holds a working replica is never probed.
+const diskCheckEvery = time.Second
+
+// diskHealth tracks whether the node's log disk works, even while it holds no replica. A spare
+// node with a failed disk must not be given one, and a node whose replicas have all been moved
+// away must notice when its disk works again.
+type diskHealth struct {
+	// idleChecks counts the checks since a write last succeeded. Counting checks instead of
+	// time keeps a process that was paused from blaming its disk.
+	idleChecks atomic.Int32
+	lastError  atomic.Pointer[error] // of the last write, or nil if that succeeded
+}
+
+// record notes the result of a write by a replica or by the probe.
+func (d *diskHealth) record(err error) {
+	if err != nil {
+		d.lastError.Store(&err)
+		return
+	}
+	d.lastError.Store(nil)
+	d.idleChecks.Store(0)
+}
+
+// watchDisk probes the disk whenever nothing has been written to it for a while, until ctx ends.
+func (s *Server) watchDisk(ctx context.Context) {
+	done := make(chan struct{})
+	defer func() { <-done }()
+	due := wait.NewSignal()
+	go func() { // A probe may hang, and the checks must go on meanwhile.
+		defer close(done)
+		for {
+			select {
+			case <-due:
+				s.disk.record(shardlog.Probe(shardlog.Dir(s.Dir)))
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for wait.Sleep(ctx, diskCheckEvery) == nil {
+		if s.disk.idleChecks.Add(1) > 1 {
+			due.Raise()
+		}
+	}
+}
+
+// diskFailed reports whether nothing can be written here, or some replica cannot write its log.
+func (s *Server) diskFailed() bool {
+	// The first two checks pass before a probe starts.
+	if time.Duration(s.disk.idleChecks.Load()-2)*diskCheckEvery >= shardlog.DiskTimeout {
+		return true
+	}
+	for _, r := range s.all() {
+		if r.report().diskFailed {
+			return true
+		}
+	}
+	return false
+}
+
+// diskProblems describes a failed disk, and the replicas whose logs cannot be opened.
+func (s *Server) diskProblems() (problems []protocol.Problem) {
+	if s.diskFailed() {
+		cause := "writes do not return"
+		if err := s.disk.lastError.Load(); err != nil {
+			cause = (*err).Error()
+		}
+		problems = append(problems, protocol.Problem{
+			Kind: "log_disk_failed", Detail: fmt.Sprintf("logs cannot be written in %s (%s), so this node acknowledges no writes", s.Dir, cause),
+		})
+	}
+	var unopened []string
+	for _, r := range s.all() {
+		if err := r.report().openError; err != nil {
+			unopened = append(unopened, fmt.Sprintf("shard %s is not running here: %v", r.name, err))
+		}
+	}
+	slices.Sort(unopened)
+	for _, detail := range unopened {
+		problems = append(problems, protocol.Problem{Kind: "log_not_open", Detail: detail})
+	}
+	return problems
+}
