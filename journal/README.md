@@ -20,6 +20,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The files in the object store](segment-files.md)
 - [Bulk load](bulk-load.md)
 - [Backups, takedowns and erasure](backups-and-erasure.md)
+- [Drops and other catalog changes](catalog-changes.md)
 
 ## Searching
 

@@ -41,7 +41,7 @@ had left that with a warning, though a drop is exactly what comes before a resto
 - *Close the logs with an entry first.* That needs a majority too, and a drop that died half way would leave a
   collection that serves rows and refuses to delete them.
 - *Have the dropping gateway record its mirror.* If it dies just after the catalog changes, the deletes are lost.
-- *Each replica [records its own disk](../internal/stream/dropped.go) before removing it* is what I built. An acknowledged
+- *Each replica records its own disk before removing it* is what I built. (It has since been replaced: see [catalog-changes.md](catalog-changes.md).) An acknowledged
   delete is on a majority of those disks, and once a majority has stopped nothing more can commit. The drop waits for none of it.
 
 A replica reads its files and not its memory, so one that was down at the drop does the same on its return, and

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -203,11 +202,13 @@ func (s *Server) completeRecord(ctx context.Context, r takedownsRequest) bool {
 	if s.State.Refresh(ctx) != nil {
 		return false
 	}
-	def, err := s.sealAll(ctx, r.Name)
-	if err == nil && def.ID == r.ID {
-		return true
+	def := s.State.Catalog().Named(r.Name)
+	if def == nil {
+		return true // A collection leaves the catalog only after its last deletes are recorded.
 	}
-	ctx, cancel := context.WithTimeout(ctx, sealPatience)
-	defer cancel()
-	return s.Gateway.WoundUp(ctx) && (err == nil || errors.Is(err, failure.NotFound))
+	if def.Dropping() {
+		return s.FinishDrop(ctx, def) == nil
+	}
+	_, err := s.sealAll(ctx, r.Name)
+	return err == nil
 }

@@ -23,7 +23,7 @@ func (c Client) Describe(ctx context.Context, name string) (def *catalog.Collect
 }
 
 func (s *Server) describe(ctx context.Context, name string, out reply) error {
-	def, err := s.Gateway.Collection(ctx, name)
+	def, err := s.Gateway.Describe(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ func (p *Plan) gap(r admin.Record) string {
 		p.Known = p.until
 		return "you asked for later ones to be left out"
 	case !r.Whole:
-		return "later ones are replayed too, except any that are still only in logs, because the collection is stalled or several stream nodes are down"
+		return "later ones are replayed too, except any that are still only in logs, because the collection is stalled"
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -17,6 +18,14 @@ import (
 // ID identifies a collection. It is the version of the catalog that created the
 // collection, and so is never used again.
 type ID uint64
+
+// Epoch counts the changes to a collection that clients can observe. The shards' logs hold it
+// too, which is how a gateway learns that its copy of the catalog is out of date.
+type Epoch uint64
+
+// DropEpoch is the last epoch. A collection has it from the start of its drop until every
+// shard's log has committed it, and only then leaves the catalog.
+const DropEpoch Epoch = math.MaxUint64
 
 // Catalog is one version of the list. Version 0 is empty.
 type Catalog struct {
@@ -33,6 +42,7 @@ type Collection struct {
 	ID     ID
 	Name   string
 	Schema schema.Schema
+	Epoch  Epoch `json:",omitempty"`
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric
 	// Indexed names the fields whose scalar indexes are made before a filter needs them.
@@ -63,6 +73,9 @@ func (id ID) Folder() string { return fmt.Sprintf("collections/%d/", id) }
 // ShardName returns the name by which operators know shard i.
 func (c *Collection) ShardName(i int) string { return fmt.Sprintf("%s/%d", c.Name, i) }
 
+// Dropping reports whether the collection's drop has begun. It cannot be undone.
+func (c *Collection) Dropping() bool { return c.Epoch == DropEpoch }
+
 // Named returns the collection with that name, or nil.
 func (c *Catalog) Named(name string) *Collection {
 	for _, collection := range c.Collections {
@@ -92,3 +105,11 @@ func (c *Catalog) DiskFailed(node transport.Addr) bool { return slices.Contains(
 // Dropped reports whether the collection once existed and is now gone for good.
 // A collection that is merely newer than c has not been dropped.
 func (c *Catalog) Dropped(id ID) bool { return uint64(id) <= c.Version && c.Get(id) == nil }
+
+// Closed reports whether the collection has been dropped or is being dropped.
+func (c *Catalog) Closed(id ID) bool {
+	if def := c.Get(id); def != nil {
+		return def.Dropping()
+	}
+	return uint64(id) <= c.Version
+}

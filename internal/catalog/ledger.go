@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -38,20 +39,6 @@ func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
 	return decode(version, data)
 }
 
-// AsCreated returns the first definition of a collection, which may since have been
-// dropped, or nil if there never was one with that ID.
-func (l *Ledger) AsCreated(ctx context.Context, id ID) (*Collection, error) {
-	data, err := l.records.Get(ctx, uint64(id)) // catalogs are never pruned
-	if err != nil {
-		return nil, err
-	}
-	c, err := decode(uint64(id), data)
-	if err != nil {
-		return nil, err
-	}
-	return c.Get(id), nil
-}
-
 func decode(version uint64, data []byte) (*Catalog, error) {
 	var r record
 	if err := json.Unmarshal(data, &r); err != nil {
@@ -65,11 +52,12 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 
 // Update publishes the catalog that edit makes of the newest, starting again if
 // somebody else gets in first. Edit is given a copy that bears the next version.
+// It fails with failure.Unknown if the edit may have been published, or may be yet.
 func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalog, error) {
 	for {
 		next, err := l.Latest(ctx)
 		if err != nil {
-			return nil, err
+			return nil, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
 		}
 		next.Version++
 		if err := edit(next); err != nil {
@@ -79,11 +67,13 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 		if err != nil {
 			return nil, err
 		}
-		if err = l.records.Publish(ctx, next.Version, data); err == nil {
+		err = l.records.Publish(ctx, next.Version, data)
+		if err == nil {
 			_ = l.records.Duplicate(ctx) // the change stands, with a spare or without
+			return next, nil
 		}
 		if !errors.Is(err, blob.ErrExists) {
-			return next, err
+			return nil, failure.Unknown.Errorf("catalog %d may have been published: %v", next.Version, err)
 		}
 	}
 }

@@ -32,6 +32,8 @@ type driver struct {
 
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
+
+	dropping bool // Server.finishDrop has been started; guarded by Server.mu
 }
 
 type upkeep struct {

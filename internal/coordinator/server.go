@@ -36,6 +36,8 @@ type Server struct {
 	metrics *metrics
 	changed wait.Signal // the catalog or a view may have changed
 
+	stuckDrops sync.Map // from catalog.ID to a sentence on why its drop has not finished
+
 	mu      sync.Mutex // guards drivers
 	drivers map[catalog.ID]*driver
 }
@@ -116,6 +118,10 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.
 			d := newDriver(ctx, s.node, collection, policy, s.metrics)
 			s.drivers[collection.ID] = d
 			running.Go(d.run)
+		}
+		if d := s.drivers[collection.ID]; collection.Dropping() && !d.dropping {
+			d.dropping = true
+			running.Go(func() { s.finishDrop(d.ctx, collection.ID) })
 		}
 	}
 }

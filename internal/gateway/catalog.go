@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -22,6 +22,8 @@ const (
 	maxShards = 64
 	// refreshPatience is how long a change of catalog waits for any one node or read.
 	refreshPatience = time.Second
+	// catalogReadTimeout bounds a read of the catalog that a call cannot do without.
+	catalogReadTimeout = 5 * time.Second
 )
 
 // Catalog returns the newest catalog, or the last one seen if the object store is down.
@@ -32,15 +34,83 @@ func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
 	return g.State.Catalog()
 }
 
-// Collection returns the definition of a collection, from memory if it can.
+// List returns the collections that exist now. Only the object store can say that none is missing.
+func (g *Gateway) List(ctx context.Context) ([]*catalog.Collection, error) {
+	if err := g.refresh(ctx); err != nil {
+		return nil, err
+	}
+	return g.State.Catalog().Collections, nil
+}
+
+func (g *Gateway) refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
+	defer cancel()
+	if err := g.State.Refresh(ctx); err != nil {
+		return failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	}
+	return nil
+}
+
+// Collection returns the definition with which to begin a read or a write, from memory unless
+// it is known to be out of date. It may be out of date all the same, so a caller whose answer
+// depends on it must compare its epoch with Answer.Epoch.
 func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collection, error) {
-	if def := g.State.Catalog().Named(name); def != nil {
+	def := g.State.Catalog().Named(name)
+	if def != nil && g.superseded(def) {
+		return g.awaitDefinition(ctx, def)
+	}
+	if def != nil && !def.Dropping() {
 		return def, nil
 	}
-	if err := g.State.Refresh(ctx); err != nil {
-		return nil, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	if err := g.refresh(ctx); err != nil {
+		return nil, err
 	}
 	return find(g.State.Catalog(), name)
+}
+
+// awaitDefinition returns what has replaced a superseded definition. Every call for a busy
+// collection gets here at the same moment, so they share the node's reader of the catalog.
+func (g *Gateway) awaitDefinition(ctx context.Context, old *catalog.Collection) (*catalog.Collection, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	defer cancel()
+	g.State.Poll()
+	for wait.Sleep(ctx, firstPause) == nil {
+		def, err := find(g.State.Catalog(), old.Name)
+		if err != nil || !g.superseded(def) {
+			return def, err
+		}
+	}
+	return nil, failure.Unavailable.Errorf("collection %q was changed or dropped, and this gateway has not been able to read the new catalog", old.Name)
+}
+
+// superseded reports whether the logs have told this gateway of a later epoch than def's.
+func (g *Gateway) superseded(def *catalog.Collection) bool {
+	c := (*g.open.Load())[def.ID]
+	return c != nil && c.logs.Epoch() > def.Epoch
+}
+
+// Describe returns a definition that reflects every change acknowledged before the call. Either
+// the logs or the object store can show that, so it works while one of them is down.
+func (g *Gateway) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
+	def := g.State.Catalog().Named(name)
+	var c *collection
+	if def != nil {
+		c = (*g.open.Load())[def.ID]
+	}
+	if c != nil && c.logs.Leased() && c.logs.Epoch() <= def.Epoch {
+		return def, nil
+	}
+	err := g.refresh(ctx)
+	if err == nil {
+		return find(g.State.Catalog(), name)
+	}
+	if c != nil {
+		_, stalled := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Bounded, Bound: snapshot.DefaultBound})
+		if stalled == nil && c.logs.Epoch() <= def.Epoch {
+			return def, nil
+		}
+	}
+	return nil, err
 }
 
 func find(c *catalog.Catalog, name string) (*catalog.Collection, error) {
@@ -56,8 +126,23 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
-	_, err := g.change(ctx, func(c *catalog.Catalog) error {
-		if c.Named(def.Name) != nil {
+	for {
+		old, err := g.create(ctx, def, shards)
+		if old == nil || !old.Dropping() {
+			return err
+		}
+		// The name is not free until the earlier collection's logs have all committed its drop.
+		if err := g.FinishDrop(ctx, old); err != nil {
+			return failure.Unavailable.Errorf("an earlier collection named %q is still being dropped: %v", def.Name, err)
+		}
+	}
+}
+
+// create also returns the collection that has the name already, if there is one.
+func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int) (old *catalog.Collection, err error) {
+	err = g.change(ctx, func(c *catalog.Catalog) error {
+		old = c.Named(def.Name)
+		if old != nil {
 			return failure.Exists.Errorf("collection %q", def.Name)
 		}
 		var alive, dead []transport.Addr
@@ -75,81 +160,105 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {
 			alive = staying
 		}
-		def.ID = catalog.ID(c.Version)
+		def.ID, def.Epoch = catalog.ID(c.Version), 0
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead)
 		c.Collections = append(c.Collections, &def)
 		return nil
 	})
-	return err
+	return old, err
 }
 
-// Alter applies edit to a copy of the newest definition, perhaps more than once.
-// It may change the metric, the notes and which fields are indexed.
+// Alter applies edit to a copy of the newest definition, perhaps more than once. It may change
+// the metric, the notes and which fields are indexed. If clients can observe the change, edit
+// must raise the epoch, and Alter then returns only when no gateway can answer without it.
 func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error {
-	_, err := g.change(ctx, func(c *catalog.Catalog) error {
-		def, err := find(c, name)
+	var def *catalog.Collection
+	var before catalog.Epoch
+	err := g.change(ctx, func(c *catalog.Catalog) (err error) {
+		def, err = find(c, name)
 		if err != nil {
 			return err
 		}
+		if def.Dropping() {
+			return failure.NotFound.Errorf("collection %q is being dropped", name)
+		}
+		before = def.Epoch
 		return edit(def)
 	})
-	return err
-}
-
-// Drop removes a collection and everything in it.
-func (g *Gateway) Drop(ctx context.Context, name string) error {
-	allHeard, err := g.change(ctx, func(c *catalog.Catalog) error {
-		def, err := find(c, name)
-		c.Collections = slices.DeleteFunc(c.Collections, func(d *catalog.Collection) bool { return d == def })
-		return err
-	})
-	if err != nil || allHeard {
+	if err != nil || def.Epoch == before {
 		return err
 	}
-	// A drop is a takedown: outwait any snapshot that an absent gateway holds.
-	return wait.Sleep(ctx, snapshot.DefaultBound)
+	if err := g.Fence(ctx, def); err != nil {
+		return failure.Unknown.Errorf("the change is in the catalog, but some gateways may not have it yet: %v", err)
+	}
+	return nil
 }
 
-// WoundUp waits for the stream nodes to record the last deletes of the collections dropped
-// so far. It reports whether those that did not are too few to be a majority of any log.
-func (g *Gateway) WoundUp(ctx context.Context) bool {
-	var asked int
-	var done atomic.Int64
-	var wg sync.WaitGroup
-	for _, m := range g.Meta.Members() {
-		if m.Has(meta.StreamRole) {
-			asked++
-			wg.Go(func() {
-				if _, err := protocol.Ask[struct{}](ctx, g.Net, m.Addr, protocol.KindWoundUp, struct{}{}); err == nil {
-					done.Add(1)
-				}
-			})
+// Drop removes a collection and everything in it. It is a takedown of every row, so it returns
+// only when the logs accept no more writes and no gateway that holds a lease can answer. Once
+// the catalog marks the collection, the coordinator finishes the drop if this call does not.
+func (g *Gateway) Drop(ctx context.Context, name string) error {
+	if err := g.refresh(ctx); err != nil {
+		return err
+	}
+	def, err := find(g.State.Catalog(), name)
+	if err != nil {
+		return err
+	}
+	if !def.Dropping() {
+		def, err = g.beginDrop(ctx, def)
+		if err != nil {
+			return err
 		}
 	}
-	wg.Wait()
-	return max(asked, g.logReplicas)-int(done.Load()) <= g.logReplicas/2 // etcd may have forgotten the dead
+	err = failpoint.Hit("drop/marked")
+	if err == nil {
+		err = g.FinishDrop(ctx, def)
+	}
+	if err != nil {
+		return failure.Unknown.Errorf("the drop has begun and will finish by itself, but some gateways may still show rows: %v", err)
+	}
+	g.broadcastCatalog(ctx)
+	return nil
 }
 
-// change publishes the next catalog and has the nodes on the request path act on
-// it, so that the client's next call finds it through any gateway. It reports
-// whether they all did.
-func (g *Gateway) change(ctx context.Context, edit func(*catalog.Catalog) error) (allHeard bool, err error) {
-	if err := g.State.Update(ctx, edit); err != nil {
-		return false, err
+// beginDrop marks a collection as being dropped, and returns its marked definition. It first
+// repeats the present epoch in the logs. A shard that has no majority thus gets the drop
+// refused with the collection intact, instead of leaving it half dropped.
+func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection) (marked *catalog.Collection, err error) {
+	if err := g.Fence(ctx, def); err != nil {
+		return nil, err
 	}
+	err = g.State.Update(ctx, func(c *catalog.Catalog) error {
+		marked = c.Get(def.ID)
+		if marked == nil {
+			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
+		}
+		marked.Epoch = catalog.DropEpoch
+		return nil
+	})
+	return marked, err
+}
+
+// change publishes the next catalog and tells the other nodes.
+func (g *Gateway) change(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	if err := g.State.Update(ctx, edit); err != nil {
+		return err
+	}
+	g.broadcastCatalog(ctx)
+	return nil
+}
+
+// broadcastCatalog has the nodes on the request path read the catalog, so that the client's next
+// call need not wait for that. It only saves time: no promise depends on any node hearing it.
+func (g *Gateway) broadcastCatalog(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
 	defer cancel()
-	var missed atomic.Bool
 	var wg sync.WaitGroup
 	for _, m := range g.Meta.Members() {
 		if m.Has(meta.StreamRole) || m.Has(meta.GatewayRole) {
-			wg.Go(func() {
-				if _, err := g.Net.Call(ctx, m.Addr, transport.Bulk, protocol.KindRefresh, nil); err != nil {
-					missed.Store(true)
-				}
-			})
+			wg.Go(func() { _, _ = g.Net.Call(ctx, m.Addr, transport.Bulk, protocol.KindRefresh, nil) })
 		}
 	}
 	wg.Wait()
-	return !missed.Load(), nil
 }

@@ -30,6 +30,8 @@ type collection struct {
 	def       atomic.Pointer[catalog.Collection]
 	held      atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
 	lastKeyed atomic.Int64                // when it was last read by key
+	// supersededAt is when the logs were first seen to have a later epoch than def, or nil if they do not.
+	supersededAt atomic.Pointer[time.Time]
 	// gauges measure recall, for each metric and for limits of 1, 2 to 3, 4 to 7 and so on.
 	gauges [vector.Cosine + 1][16]gauge
 	habits [64]habit // by the operands of a filter
@@ -60,6 +62,15 @@ func (c *collection) views() []*heldView {
 func (c *collection) define(def *catalog.Collection) {
 	if c.def.Swap(def) != def {
 		c.logs.SetMembers(def.Shards)
+	}
+}
+
+// checkDefinition notes for how long the definition has been known to be out of date.
+func (c *collection) checkDefinition() {
+	if c.logs.Epoch() > c.def.Load().Epoch {
+		c.supersededAt.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		c.supersededAt.Store(nil)
 	}
 }
 

@@ -12,6 +12,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"runtime"
 	"sync"
@@ -96,6 +98,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 				g.Log.Warn("cannot open a view", "collection", id, "error", err)
 			}
 			c.release()
+			c.checkDefinition()
 		}
 	}
 }
@@ -111,11 +114,27 @@ func (g *Gateway) Ready() bool {
 			continue
 		}
 		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
-		if !creating && !g.State.Catalog().Dropped(def.ID) {
+		dropping := g.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
+		if !creating && !dropping {
 			return false
 		}
 	}
 	return true
+}
+
+// staleDefinitionAfter is several times what it takes to read the catalog once the logs have told of a change.
+const staleDefinitionAfter = 2 * time.Second
+
+// Problems lists the collections that this gateway refuses to serve because it cannot read their new definitions.
+func (g *Gateway) Problems() (problems []protocol.Problem) {
+	for _, c := range *g.open.Load() {
+		since := c.supersededAt.Load()
+		if since != nil && time.Since(*since) > staleDefinitionAfter {
+			problems = append(problems, protocol.Problem{Kind: "catalog_stale", Detail: fmt.Sprintf(
+				"collection %q was changed or dropped, and this gateway refuses calls for it until it can read the catalog", c.def.Load().Name)})
+		}
+	}
+	return problems
 }
 
 // follow brings the open collections into line with the catalog. It leaves their
@@ -124,7 +143,7 @@ func (g *Gateway) follow(context.Context) {
 	current, open := g.State.Catalog(), maps.Clone(*g.open.Load())
 	for _, def := range current.Collections {
 		v := g.State.View(def.ID)
-		if v == nil {
+		if v == nil || def.Dropping() {
 			continue
 		}
 		if open[def.ID] == nil {
@@ -133,7 +152,7 @@ func (g *Gateway) follow(context.Context) {
 		open[def.ID].define(def)
 	}
 	for id, c := range open {
-		if current.Dropped(id) {
+		if current.Closed(id) {
 			c.logs.Close()
 			delete(open, id)
 		}
@@ -148,7 +167,7 @@ func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, e
 		if c := (*g.open.Load())[id]; c != nil && len(c.views()) > 0 {
 			return c, nil
 		}
-		if g.State.Catalog().Dropped(id) || waited > readPatience {
+		if g.State.Catalog().Closed(id) || waited > readPatience {
 			return nil, g.explain(id, errNoView)
 		}
 		if err := wait.Sleep(ctx, firstPause); err != nil {
@@ -158,9 +177,9 @@ func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, e
 }
 
 // explain replaces an error with the real cause if the collection was dropped
-// under the request.
+// under the request. A write that may have applied before the drop must not be called refused.
 func (g *Gateway) explain(id catalog.ID, err error) error {
-	if err != nil && g.State.Catalog().Dropped(id) {
+	if err != nil && !errors.Is(err, failure.Unknown) && g.State.Catalog().Closed(id) {
 		return failure.NotFound.Errorf("collection %d has been dropped", id)
 	}
 	return err

@@ -37,6 +37,9 @@ type Answer struct {
 	// Token is what a session must remember: Snapshot, or the time of a later
 	// delete that the answer honours.
 	Token hlc.Timestamp
+	// Epoch is the collection's, as of the snapshot or later. If the query was built from an
+	// older definition, the answer must be thrown away.
+	Epoch catalog.Epoch
 }
 
 const (
@@ -75,6 +78,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 		}
 		if err == nil {
 			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
+			answer.Epoch = c.logs.Epoch()
 			return answer, nil
 		}
 		if !passing(err) || time.Since(began) > readPatience {

@@ -25,7 +25,7 @@ func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol
 	defer cancel()
 	for {
 		state, err := g.askCoordinator(ctx, request)
-		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Dropped(request.Collection) {
+		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Closed(request.Collection) {
 			return state, err
 		}
 		if wait.Sleep(ctx, longestPause) != nil {

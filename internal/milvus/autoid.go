@@ -73,7 +73,7 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 
 func (s *server) reserveBlock(ctx context.Context, c *collection) error {
 	var block int64
-	err := s.alter(ctx, c.Name, func(newest *collection) error {
+	err := s.editDefinition(ctx, c.Name, func(newest *collection) error {
 		if newest.ID != c.ID {
 			return failure.NotFound.Errorf("collection %q was dropped", c.Name)
 		}

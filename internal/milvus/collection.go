@@ -15,8 +15,10 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
 // The keys of a collection's Notes.
@@ -54,11 +56,21 @@ type field struct {
 
 func (f *field) dynamic() bool { return f.Name == schema.DynamicField }
 
+// collection returns the definition for a call that goes on to the logs, which find out if it is stale.
 func (s *server) collection(ctx context.Context, name string) (*collection, error) {
+	return s.lookUp(ctx, name, Gateway.Collection)
+}
+
+// described returns the definition for a call that is answered from the definition alone.
+func (s *server) described(ctx context.Context, name string) (*collection, error) {
+	return s.lookUp(ctx, name, Gateway.Describe)
+}
+
+func (s *server) lookUp(ctx context.Context, name string, find func(Gateway, context.Context, string) (*catalog.Collection, error)) (*collection, error) {
 	if err := schema.CheckName("collection", name); err != nil {
 		return nil, err
 	}
-	def, err := s.gateway.Collection(ctx, name)
+	def, err := find(s.gateway, ctx, name)
 	if errors.Is(err, failure.NotFound) {
 		// Older clients go by these words.
 		return nil, failure.NotFound.With(fmt.Sprintf("can't find collection: collection not found[collection=%s]", name))
@@ -69,20 +81,58 @@ func (s *server) collection(ctx context.Context, name string) (*collection, erro
 }
 
 func (s *server) collectionByID(ctx context.Context, id int64) (*collection, error) {
-	def := s.gateway.Catalog(ctx).Get(catalog.ID(id))
-	if def == nil {
-		return nil, failure.NotFound.Errorf("no collection has the ID %d", id)
+	all, err := s.gateway.List(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return s.collections.get(def, newCollection)
+	for _, def := range all {
+		if def.ID == catalog.ID(id) {
+			return s.collections.get(def, newCollection)
+		}
+	}
+	return nil, failure.NotFound.Errorf("no collection has the ID %d", id)
 }
 
 // readable returns a collection that has not been released.
 func (s *server) readable(ctx context.Context, name string) (*collection, error) {
 	c, err := s.collection(ctx, name)
 	if err == nil && c.released {
-		return nil, coded{invalid("collection not loaded[collection=%s]", name), notLoaded}
+		c, err = s.described(ctx, name) // This refusal never reaches the logs, so it needs a current definition.
+	}
+	if err == nil && c.released {
+		return nil, c.errNotLoaded()
 	}
 	return c, err
+}
+
+func (c *collection) errNotLoaded() error {
+	return coded{invalid("collection not loaded[collection=%s]", c.Name), notLoaded}
+}
+
+var errRedefined = failure.Unavailable.Errorf("the collection's definition changed during the call; retry")
+
+// read answers a query that was built from c, unless c turns out to have been replaced.
+func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	answer, err := s.gateway.Read(ctx, c.ID, q)
+	if err == nil && answer.Epoch > c.Epoch {
+		return gateway.Answer{}, errRedefined
+	}
+	return answer, err
+}
+
+// maxRedefinitions is how often one call starts again, so that a stream of changes cannot hold it for ever.
+const maxRedefinitions = 4
+
+// withCurrentDefinition runs a read, and runs it again if its collection was changed, or was dropped
+// and perhaps created anew. The gateway has been told of the change by then, so the next lookup finds it.
+func withCurrentDefinition[Reply any](read func() (Reply, error)) (Reply, error) {
+	for attempt := 0; ; attempt++ {
+		reply, err := read()
+		stale := errors.Is(err, errRedefined) || errors.Is(err, snapshot.ErrDropped)
+		if !stale || attempt == maxRedefinitions {
+			return reply, err
+		}
+	}
 }
 
 func newCollection(def *catalog.Collection) (*collection, error) {
@@ -141,8 +191,17 @@ func (c *collection) field(name string) *field {
 
 func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().UnixMilli()) }
 
-// alter edits the newest definition of a collection, whose notes edit may change in place.
+// alter makes a change that clients can observe, and returns when no gateway can answer without it.
+// It raises the epoch even if edit changes nothing, since the call may repeat one that failed half way.
 func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
+	return s.editDefinition(ctx, name, func(c *collection) error {
+		c.Epoch++
+		return edit(c)
+	})
+}
+
+// editDefinition edits the newest definition of a collection, whose notes edit may change in place.
+func (s *server) editDefinition(ctx context.Context, name string, edit func(*collection) error) error {
 	if _, err := s.collection(ctx, name); err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func listAliases(_ context.Context, r *milvuspb.ListAliasesRequest) (*milvuspb.L
 }
 
 func (s *server) showPartitions(ctx context.Context, r *milvuspb.ShowPartitionsRequest) (*milvuspb.ShowPartitionsResponse, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +98,6 @@ func (s *server) showPartitions(ctx context.Context, r *milvuspb.ShowPartitionsR
 }
 
 func (s *server) hasPartition(ctx context.Context, r *milvuspb.HasPartitionRequest) (*milvuspb.BoolResponse, error) {
-	_, err := s.collection(ctx, r.CollectionName)
+	_, err := s.described(ctx, r.CollectionName)
 	return &milvuspb.BoolResponse{Status: success, Value: r.PartitionName == defaultPartition}, err
 }

@@ -56,6 +56,14 @@ func (g *stub) Collection(_ context.Context, name string) (*catalog.Collection, 
 	return nil, failure.NotFound
 }
 
+func (g *stub) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
+	return g.Collection(ctx, name)
+}
+
+func (g *stub) List(context.Context) ([]*catalog.Collection, error) {
+	return g.catalog.Collections, nil
+}
+
 func (g *stub) Create(_ context.Context, def catalog.Collection, _ int) error {
 	if g.catalog.Named(def.Name) != nil {
 		return failure.Exists

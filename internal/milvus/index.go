@@ -125,7 +125,7 @@ func (s *server) dropIndex(ctx context.Context, r *milvuspb.DropIndexRequest) (*
 // describeIndex reports every index as finished, because every row can be
 // searched from the moment that it is written. Pending are the changes not yet sealed.
 func (s *server) describeIndex(ctx context.Context, r *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return nil, err
 	}

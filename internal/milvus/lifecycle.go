@@ -58,7 +58,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 		return success, err
 	}
 	// Creating the same collection twice succeeds, so that it is safe to retry.
-	if c, err = s.collection(ctx, r.CollectionName); err != nil {
+	if c, err = s.described(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}
 	wanted := &schemapb.CollectionSchema{}
@@ -123,11 +123,11 @@ func (s *server) collectionNamedOrNumbered(ctx context.Context, name string, id 
 	if name == "" && id != 0 {
 		return s.collectionByID(ctx, id)
 	}
-	return s.collection(ctx, name)
+	return s.described(ctx, name)
 }
 
 func (s *server) hasCollection(ctx context.Context, r *milvuspb.HasCollectionRequest) (*milvuspb.BoolResponse, error) {
-	_, err := s.collection(ctx, r.CollectionName)
+	_, err := s.described(ctx, r.CollectionName)
 	if errors.Is(err, failure.NotFound) {
 		return &milvuspb.BoolResponse{Status: success}, nil
 	}
@@ -137,7 +137,11 @@ func (s *server) hasCollection(ctx context.Context, r *milvuspb.HasCollectionReq
 func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
 	reply := &milvuspb.ShowCollectionsResponse{Status: success}
 	names, onlyLoaded := r.CollectionNames, r.Type == milvuspb.ShowType_InMemory
-	for _, def := range s.gateway.Catalog(ctx).Collections {
+	all, err := s.gateway.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, def := range all {
 		c, err := s.collections.get(def, newCollection)
 		if err != nil {
 			return nil, err
@@ -167,7 +171,7 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 	if slices.ContainsFunc(r.ResourceGroups, func(name string) bool { return name != "__default_resource_group" }) {
 		return nil, unsupported("a resource group")
 	}
-	if c, err := s.collection(ctx, r.CollectionName); err != nil || !c.released {
+	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.released {
 		return success, err
 	}
 	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
@@ -185,15 +189,19 @@ func (s *server) releaseCollection(ctx context.Context, r *milvuspb.ReleaseColle
 }
 
 func (s *server) loadingProgress(ctx context.Context, r *milvuspb.GetLoadingProgressRequest) (*milvuspb.GetLoadingProgressResponse, error) {
-	if _, err := s.readable(ctx, r.CollectionName); err != nil {
+	c, err := s.described(ctx, r.CollectionName)
+	if err != nil {
 		return nil, err
+	}
+	if c.released {
+		return nil, c.errNotLoaded()
 	}
 	return &milvuspb.GetLoadingProgressResponse{Status: success, Progress: 100, RefreshProgress: 100}, checkScope("", r.PartitionNames...)
 }
 
 func (s *server) loadState(ctx context.Context, r *milvuspb.GetLoadStateRequest) (*milvuspb.GetLoadStateResponse, error) {
 	reply := &milvuspb.GetLoadStateResponse{Status: success}
-	switch c, err := s.collection(ctx, r.CollectionName); {
+	switch c, err := s.described(ctx, r.CollectionName); {
 	case errors.Is(err, failure.NotFound):
 		reply.State = commonpb.LoadState_LoadStateNotExist
 	case err != nil:
@@ -212,7 +220,7 @@ func (c *collection) loadState() commonpb.LoadState {
 }
 
 func (s *server) statistics(ctx context.Context, r *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return nil, err
 	}

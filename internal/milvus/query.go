@@ -22,6 +22,10 @@ func isCount(field string) bool { return strings.EqualFold(strings.TrimSpace(fie
 // query returns rows in the order of their keys, or counts them. A get is a
 // query whose filter lists keys.
 func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
+	return withCurrentDefinition(func() (*milvuspb.QueryResults, error) { return s.queryOnce(ctx, r) })
+}
+
+func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
 	if err := checkScope(r.GetNamespace(), r.PartitionNames...); err != nil {
 		return nil, err
 	}
@@ -54,7 +58,7 @@ func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb
 }
 
 func (s *server) count(ctx context.Context, c *collection, f snapshot.Freshness, request read.Request) (*milvuspb.QueryResults, error) {
-	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: f, Requests: []read.Request{request}})
+	answer, err := s.read(ctx, c, gateway.Query{Freshness: f, Requests: []read.Request{request}})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +86,7 @@ func (s *server) scan(ctx context.Context, c *collection, f snapshot.Freshness, 
 	// Pages would each have a snapshot of their own, so a full answer is thrown
 	// away and a longer one asked for.
 	for most := int(read.MaxBytes / out.size(1)); ; request.Limit = min(scanGrowth*request.Limit, most) {
-		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: f, Requests: []read.Request{request}})
+		answer, err := s.read(ctx, c, gateway.Query{Freshness: f, Requests: []read.Request{request}})
 		switch {
 		case err != nil:
 			return nil, err

@@ -34,7 +34,7 @@ func (s *server) restList(ctx context.Context, _ inDatabase) (restReply, error) 
 }
 
 func (s *server) restStatistics(ctx context.Context, r inCollection) (restReply, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err
 	}
@@ -46,7 +46,7 @@ func (s *server) restLoadState(ctx context.Context, r struct {
 	inCollection
 	PartitionNames []string
 }) (restReply, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err
 	}
@@ -58,7 +58,7 @@ func (s *server) restLoadState(ctx context.Context, r struct {
 }
 
 func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err
 	}
@@ -90,7 +90,7 @@ func (c *collection) indexRecord(name string) record {
 }
 
 func (s *server) restListIndexes(ctx context.Context, r inCollection) (restReply, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err
 	}
@@ -101,7 +101,7 @@ func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	inCollection
 	IndexName string
 }) (restReply, error) {
-	c, err := s.collection(ctx, r.CollectionName)
+	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err
 	}

@@ -20,6 +20,10 @@ import (
 const maxVectors = 16384
 
 func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
+	return withCurrentDefinition(func() (*milvuspb.SearchResults, error) { return s.searchOnce(ctx, r) })
+}
+
+func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
 	c, err := s.readable(ctx, r.CollectionName)
 	if err != nil {
 		return nil, err
@@ -49,7 +53,7 @@ func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvus
 	}
 	defer s.results.leave(size)
 
-	answer, err := s.gateway.Read(ctx, c.ID, query)
+	answer, err := s.read(ctx, c, query)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ import (
 // Gateway is what the server needs of a *gateway.Gateway.
 type Gateway interface {
 	Collection(ctx context.Context, name string) (*catalog.Collection, error)
+	Describe(ctx context.Context, name string) (*catalog.Collection, error)
+	List(ctx context.Context) ([]*catalog.Collection, error)
 	Catalog(ctx context.Context) *catalog.Catalog
 	Create(ctx context.Context, def catalog.Collection, shards int) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error

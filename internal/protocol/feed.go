@@ -15,6 +15,8 @@ type Feed struct {
 	// Floor is how far the shard has let go of sealed writes, and is at most After.
 	// A gateway that has not got so far must start afresh from there.
 	Floor hlc.Timestamp
+	// Epoch is the highest that the log had committed when this piece was sent.
+	Epoch catalog.Epoch
 	// Urgent says that a delete is waiting for the gateway to acknowledge.
 	Urgent  bool
 	Changes []*growing.Change
@@ -27,6 +29,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Through))
 	w.Uint64(uint64(m.Floor))
 	w.Bool(m.Urgent)
+	w.Uint(uint64(m.Epoch))
 	w.Count(len(m.Changes))
 	for _, c := range m.Changes {
 		c.Encode(w)
@@ -37,7 +40,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 func (m *Feed) Decode(r *codec.Reader) {
 	*m = Feed{
 		Shard: decodeShard(r), After: hlc.Timestamp(r.Uint64()), Through: hlc.Timestamp(r.Uint64()),
-		Floor: hlc.Timestamp(r.Uint64()), Urgent: r.Bool(),
+		Floor: hlc.Timestamp(r.Uint64()), Urgent: r.Bool(), Epoch: catalog.Epoch(r.Uint()),
 	}
 	changes := make([]growing.Change, r.Count(12))
 	m.Changes = make([]*growing.Change, len(changes))

@@ -21,6 +21,8 @@ const (
 	KindAskVouch transport.Kind = 14
 	// KindVouch is a message from a stream node to a gateway: Vouch.
 	KindVouch transport.Kind = 15
+	// KindFence is a call from a gateway or the coordinator to a stream node: Fence, struct{}.
+	KindFence transport.Kind = 19
 
 	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
 	KindReadSealed transport.Kind = 21
@@ -69,9 +71,6 @@ const (
 	// KindRefresh is a call to any node, which replies once it has acted on the
 	// newest catalog. Neither has a body.
 	KindRefresh transport.Kind = 51
-	// KindWoundUp is a call from a gateway to a stream node: struct{}, struct{}. It returns
-	// once the deletes in the node's logs of dropped collections are in the record of takedowns.
-	KindWoundUp transport.Kind = 57
 
 	// KindVitals is a call from any node's console to any node: nothing, console.Vitals.
 	KindVitals transport.Kind = 60

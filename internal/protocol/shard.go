@@ -112,6 +112,8 @@ type Reply struct {
 	// only if the sender is ready to take writes.
 	Leader transport.Addr
 	Term   uint64
+	// Epoch is the highest that the log has committed. Only a leader sets it.
+	Epoch catalog.Epoch
 	// Clock is about what the leader would stamp now. Expiries count from it, so
 	// that a gateway's own wall clock does not matter.
 	Clock hlc.Timestamp
@@ -151,6 +153,7 @@ const (
 	InDoubt                   // the leader was deposed with the attempt in its log
 	NotLeader                 // try another replica
 	Busy                      // too much is uncommitted or unsealed
+	Dropped                   // the collection is being dropped
 	Expired                   // Expiry has passed, or is too far ahead to remember
 	Superseded                // a key was deleted well after the insert was sent
 )
@@ -161,6 +164,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Holder))
 	w.Text(string(m.Leader))
 	w.Uint(m.Term)
+	w.Uint(uint64(m.Epoch))
 	w.Uint64(uint64(m.Clock))
 	w.Bool(m.Full)
 	w.Int(int64(m.Grant.Probe))
@@ -179,6 +183,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(),
+		Epoch: catalog.Epoch(r.Uint()),
 		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},
 		Outcomes: make([]Outcome, r.Count(10)),

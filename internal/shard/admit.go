@@ -55,6 +55,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 
 // judge says whether a write that has not been seen before may apply at t.
 func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool) protocol.Verdict {
+	if l.dropping() {
+		return protocol.Dropped
+	}
 	if t > a.Expiry || a.Expiry > t.Add(maxRetryLife) {
 		return protocol.Expired
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -26,6 +27,7 @@ type entry struct {
 	joined, left []protocol.Holder
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
 	chunk        chunk             // of a write that a later entry may apply
+	epoch        catalog.Epoch     // raises the log's, if it is higher
 }
 
 // write is a change, with what later attempts are checked against.
@@ -77,6 +79,7 @@ func (e *entry) Encode(w *codec.Writer) {
 	encodeHolders(w, e.joined)
 	encodeHolders(w, e.left)
 	e.chunk.Encode(w)
+	w.Uint(uint64(e.epoch))
 }
 
 // Decode implements codec.Decoder.
@@ -97,19 +100,7 @@ func (e *entry) Decode(r *codec.Reader) {
 	}
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
 	e.chunk.Decode(r)
-}
-
-// Changes returns the writes in one entry of a shard's log. A staged insert has no rows there.
-func Changes(data []byte) ([]*growing.Change, error) {
-	var e entry
-	if err := codec.Unmarshal(data, &e); err != nil {
-		return nil, err
-	}
-	changes := make([]*growing.Change, len(e.writes))
-	for i := range e.writes {
-		changes[i] = &e.writes[i].Change
-	}
-	return changes, nil
+	e.epoch = catalog.Epoch(r.Uint())
 }
 
 // decodeHead reads the entry's revocations and its time.

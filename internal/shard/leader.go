@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -50,6 +51,9 @@ type leader struct {
 	reads         []confirmation // by rising token
 	takedowns     []takedown     // by rising time
 
+	proposedEpoch catalog.Epoch // of the last entry proposed
+	fences        []fence       // for the next round
+
 	gateways []*gateway
 	replying []*gateway // those with something to be told
 }
@@ -62,6 +66,7 @@ type proposal struct {
 	waiters []waiter
 	joined  []*gateway
 	revoked []*gateway
+	fences  []fence
 	probes  []probe
 }
 
@@ -91,6 +96,7 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 	for _, d := range r.deletions {
 		l.noteDeletes(d.keys, d.sent)
 	}
+	l.proposedEpoch = r.epoch
 	for _, id := range r.holders {
 		l.gateways = append(l.gateways, &gateway{
 			id: id, standing: registered, revocable: true, heard: now.Elapsed, leased: now.Elapsed + leaseWait,
@@ -123,7 +129,7 @@ func (l *leader) tick(now Now) {
 }
 
 func (l *leader) needsEntry() bool {
-	return l.hasWrites() || l.tickTo > l.stamped ||
+	return l.hasWrites() || l.tickTo > l.stamped || l.needsFence() ||
 		slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.standing == stranger || g.standing == gone || l.blames(g) })
 }
 
@@ -156,6 +162,7 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	e, p := entry{time: l.stamped}, proposal{}
 	l.admit(now, &e, &p)
 	p.writes = e.writes
+	e.epoch, p.fences, l.fences = max(l.proposedEpoch, l.publishedEpoch), l.fences, nil
 	for _, g := range l.gateways {
 		switch {
 		case g.standing == stranger:
@@ -179,6 +186,7 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	p.size = len(data)
 	l.proposedBytes += p.size
 	l.stamped, l.proposals = e.time, append(l.proposals, p)
+	l.proposedEpoch = e.epoch
 	for i := range e.writes {
 		l.noteDeletes(e.writes[i].Deletes, e.writes[i].deleteSent())
 	}
@@ -194,6 +202,7 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 
 // withdraw refuses the attempts of an entry that the log did not take.
 func (l *leader) withdraw(e *entry, p *proposal, why error) {
+	endFences(p.fences, false)
 	verdict := protocol.NotLeader
 	if errors.Is(why, shardlog.ErrBusy) {
 		verdict = protocol.Busy
@@ -223,8 +232,8 @@ func (l *leader) committed(now Now, index uint64) {
 			l.tell(w.gateway, w.outcome)
 		}
 	}
-	if len(held) > 0 {
-		l.takedowns = append(l.takedowns, takedown{time: l.newest, applied: now.Elapsed, waiters: held})
+	if len(held) > 0 || len(p.fences) > 0 {
+		l.takedowns = append(l.takedowns, takedown{time: l.newest, applied: now.Elapsed, waiters: held, fences: p.fences})
 	}
 	for _, g := range p.joined {
 		if g.standing == joining {
@@ -249,6 +258,7 @@ func (l *leader) confirmed(reads []shardlog.Read) {
 
 // resign tells the gateways what became of their attempts, and to look elsewhere.
 func (l *leader) resign(now Now) {
+	l.abandonFences()
 	for _, s := range l.queue {
 		l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: protocol.NotLeader})
 	}

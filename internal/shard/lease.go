@@ -60,6 +60,7 @@ type takedown struct {
 	applied time.Duration
 	overdue hlc.Timestamp // the newest entry when it had waited overdueAfter, or 0
 	waiters []waiter
+	fences  []fence
 }
 
 func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
@@ -137,6 +138,7 @@ func (l *leader) release(now Now) {
 			l.tell(w.gateway, w.outcome)
 			l.Observer.TakedownHeld(now.Elapsed - t.applied)
 		}
+		endFences(t.fences, true)
 		l.takedowns[0], l.takedowns = takedown{}, l.takedowns[1:]
 	}
 }
@@ -162,7 +164,7 @@ func (l *leader) reply(now Now, leader transport.Addr) {
 	for _, g := range l.replying {
 		l.post(g.addr, protocol.KindReply, &protocol.Reply{
 			Shard: l.ID, Holder: g.id, Leader: leader, Term: l.term, Clock: clock, Full: l.full(),
-			Grant: g.grant, Outcomes: g.outcomes,
+			Grant: g.grant, Outcomes: g.outcomes, Epoch: l.epoch,
 		})
 		g.grant, g.outcomes, g.replying = protocol.Grant{}, g.outcomes[:0], false
 	}

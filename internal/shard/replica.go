@@ -72,6 +72,8 @@ type Replica struct {
 	scratch codec.Scratch
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
+	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
+	publishedEpoch catalog.Epoch
 
 	called  time.Duration // when a peer last sent a message
 	sought  time.Duration // until when to tell the leader of a stranded gateway

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -44,6 +45,7 @@ type memory struct {
 	holders   []protocol.Holder
 	retries   []retry    // by rising time
 	deletions []deletion // by rising time
+	epoch     catalog.Epoch
 }
 
 // retry says that the write with some ID has been applied.
@@ -101,7 +103,7 @@ func (s *state) applyEntry(e *entry) {
 			s.deletions = append(s.deletions, deletion{w.Deletes, w.Time, w.deleteSent()})
 		}
 	}
-	s.newest = e.time
+	s.newest, s.epoch = e.time, max(s.epoch, e.epoch)
 	s.segment.Advance(e.time)
 	for _, h := range e.revoked {
 		s.revocations = append(s.revocations, revocation{h, e.time})
@@ -120,7 +122,7 @@ func (s *state) applyEntry(e *entry) {
 func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
 	deletions, _ := slices.BinarySearchFunc(m.deletions, t, func(d deletion, t hlc.Timestamp) int { return after(d.time, t) })
-	return &memory{t, min(floor, t), m.holders, m.retries[:retries], m.deletions[:deletions]}
+	return &memory{t, min(floor, t), m.holders, m.retries[:retries], m.deletions[:deletions], m.epoch}
 }
 
 // after orders times for a search that finds the first one later than t.
@@ -144,6 +146,7 @@ func (s *state) restore(snapshot []byte) (err error) {
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
 	w.Byte(format)
+	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))
 	w.Uint64(uint64(m.floor))
 	encodeHolders(w, m.holders)
@@ -165,6 +168,7 @@ func (m *memory) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (m *memory) Decode(r *codec.Reader) {
 	decodeFormat(r, format)
+	m.epoch = catalog.Epoch(r.Uint())
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
 	m.retries = make([]retry, r.Count(32))
 	for i := range m.retries {

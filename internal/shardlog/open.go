@@ -10,8 +10,6 @@ import (
 	"math"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -34,23 +32,6 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 	}
 	r.status = r.describe()
 	return r, nil
-}
-
-// Salvage returns what was proposed in each entry that a closed replica's folder holds,
-// committed or not. As in Open, a damaged log counts as a lost one.
-func Salvage(fs FS) (proposals [][]byte, err error) {
-	w, s, err := openWAL(fs)
-	if errors.Is(err, errDamaged) {
-		return nil, nil
-	} else if err != nil || s == nil {
-		return nil, err
-	}
-	for _, e := range s.log.entries {
-		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
-			proposals = append(proposals, e.Data)
-		}
-	}
-	return proposals, w.close()
 }
 
 // Close releases the files. No Write may be running.

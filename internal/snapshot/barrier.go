@@ -44,8 +44,8 @@ func (m *Machine) Ready(now time.Duration) bool {
 func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot, error)) {
 	if s, ok := m.Peek(now, want); ok {
 		done(s, nil)
-	} else if m.closed {
-		done(Snapshot{}, errClosed)
+	} else if m.closed != nil {
+		done(Snapshot{}, m.closed)
 	} else {
 		m.wanted, m.queries = now, append(m.queries, query{want, now, done})
 		if want.Level != Strong {

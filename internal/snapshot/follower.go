@@ -74,7 +74,7 @@ type Follower struct {
 	id     catalog.ID
 	origin time.Time
 
-	mu      sync.Mutex // guards the fields below, except for machine.Peek and Ready
+	mu      sync.Mutex // guards the fields below, except for machine.Peek, Ready and Epoch
 	machine *Machine
 	timer   *time.Timer
 	wake    time.Duration // when timer fires
@@ -112,6 +112,16 @@ func (f *Follower) Trim(floor hlc.Timestamp) {
 
 // Ready reports whether a bounded query could be answered without a barrier.
 func (f *Follower) Ready() bool { return f.machine.Ready(f.now()) }
+
+// Epoch returns the highest epoch that the logs have reported. See Machine.Epoch.
+func (f *Follower) Epoch() catalog.Epoch { return f.machine.Epoch() }
+
+// Leased reports whether the gateway holds every shard's lease, and so has been told of every
+// delete and every epoch that has been acknowledged.
+func (f *Follower) Leased() bool {
+	_, ok := f.machine.Peek(f.now(), Freshness{Level: Bounded, Bound: DefaultBound})
+	return ok
+}
 
 // Stale reports whether there has been a snapshot, and the newest is older than the default bound.
 func (f *Follower) Stale() bool {

@@ -24,11 +24,15 @@ const requestEvery = 5 * time.Millisecond
 
 var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the collection")
 
+// ErrDropped says that a shard's log has committed the collection's drop. It is not
+// failure.NotFound, because the name may belong to a new collection by now.
+var ErrDropped = failure.Unavailable.Errorf("the collection has been dropped, and this gateway has yet to read the new catalog")
+
 // Machine makes a gateway's decisions about one collection. It has no clock,
 // goroutines or sockets: its owner passes in the elapsed time, which must be
 // positive, and calls Step after any other method and when Step last asked.
 //
-// Only Peek and Ready are safe for concurrent use. Callbacks run inside the methods, and
+// Only Peek, Ready and Epoch are safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
 	holder    protocol.Holder
@@ -37,7 +41,11 @@ type Machine struct {
 	links     []*link // one for each shard
 	pacer     protocol.Pacer
 	scratch   codec.Scratch
-	closed    bool
+	closed    error // why it no longer follows the logs, or nil
+
+	// epoch is the highest that any shard has reported. Like horizon, it is stored before
+	// any acknowledgement of the feed leaves.
+	epoch atomic.Uint64
 
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.
@@ -88,7 +96,7 @@ func (m *Machine) Mirrors() []*growing.Segment {
 
 // Feed applies a piece of a shard's feed.
 func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
-	if l := m.link(feed.Shard); l != nil {
+	if l := m.link(feed.Shard); l != nil && m.learnEpoch(feed.Epoch) {
 		l.apply(feed)
 		m.advance(now)
 	}
@@ -106,15 +114,31 @@ func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.
 			p.settle(now, outcome)
 		}
 	}
-	if reply.Grant.Probe != 0 {
+	if m.learnEpoch(reply.Epoch) && reply.Grant.Probe != 0 {
 		m.formBarrier()
 		m.advance(now)
 		m.startHeld(now)
 	}
 }
 
+// Epoch returns the highest epoch that the logs have reported. Read after a snapshot was
+// acquired, it covers every change of definition that the snapshot's level owes the query.
+func (m *Machine) Epoch() catalog.Epoch { return catalog.Epoch(m.epoch.Load()) }
+
+// learnEpoch takes an epoch that some log has committed, and reports whether the collection
+// still exists. If it does not, the machine closes, which also gives up its leases.
+func (m *Machine) learnEpoch(epoch catalog.Epoch) bool {
+	if epoch > m.Epoch() {
+		m.epoch.Store(uint64(epoch))
+	}
+	if epoch == catalog.DropEpoch {
+		m.close(ErrDropped)
+	}
+	return m.closed == nil
+}
+
 func (m *Machine) link(id catalog.ShardID) *link {
-	if m.closed || id.Index < 0 || id.Index >= len(m.links) {
+	if m.closed != nil || id.Index < 0 || id.Index >= len(m.links) {
 		return nil
 	}
 	return m.links[id.Index]
@@ -122,7 +146,7 @@ func (m *Machine) link(id catalog.ShardID) *link {
 
 // Step sends what is due, and returns when to call it next.
 func (m *Machine) Step(now time.Duration) (wake time.Duration) {
-	if m.closed {
+	if m.closed != nil {
 		return never
 	}
 	deadline := min(m.expireQueries(now), m.expireCalls(now), m.seekVouchers(now))
@@ -209,17 +233,19 @@ func (m *Machine) post(to transport.Addr, lane transport.Lane, req *protocol.Req
 
 // Close fails whatever is waiting and gives up the leases, so that no delete
 // waits for them to run out.
-func (m *Machine) Close() {
-	if m.closed {
+func (m *Machine) Close() { m.close(errClosed) }
+
+func (m *Machine) close(why error) {
+	if m.closed != nil {
 		return
 	}
-	m.closed = true
+	m.closed = why
 	m.horizon.Store(nil)
 	for _, q := range m.queries {
-		q.done(Snapshot{}, errClosed)
+		q.done(Snapshot{}, why)
 	}
 	for _, c := range m.calls {
-		c.Abandon(errClosed)
+		c.Abandon(why)
 	}
 	m.queries, m.calls, m.held = nil, nil, nil
 	for _, l := range m.links {

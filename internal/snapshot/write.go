@@ -87,8 +87,8 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 	switch c.open = len(c.parts); {
 	case c.open == 0:
 		done(0, nil)
-	case m.closed:
-		c.Abandon(errClosed)
+	case m.closed != nil:
+		c.Abandon(m.closed)
 	default:
 		if m.calls = append(m.calls, c); !c.start(now) {
 			m.held = append(m.held, c)

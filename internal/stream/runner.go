@@ -64,6 +64,7 @@ type runner struct {
 type placement struct {
 	members []transport.Addr
 	floor   hlc.Timestamp
+	epoch   catalog.Epoch
 }
 
 // report describes a replica after a step.
@@ -212,6 +213,7 @@ func (r *runner) collect(spent []event) (events []event) {
 		events = append(events, func(replica *shard.Replica, _ shard.Now) {
 			replica.Log.SetMembers(p.members)
 			replica.SetFloor(p.floor)
+			replica.RaiseEpoch(p.epoch)
 		})
 	}
 	return events

@@ -32,30 +32,26 @@ type Server struct {
 	disk    diskHealth
 	origin  time.Time // of elapsed time
 	wake    wait.Signal
-	dropped wait.Signal          // there may be a log to wind up
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
-	// followed is the newest catalog on which Run has acted.
-	followed atomic.Pointer[catalog.Catalog]
 }
 
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
-	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), dropped: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
+	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
-	s.followed.Store(&catalog.Catalog{})
 	s.metrics = newMetrics(node.Metrics, s.all, s.diskFailed)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
 	node.Net.Handle(protocol.KindAskVouch, s.handleAskVouch)
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
+	protocol.Answer(node.Net, protocol.KindFence, maxCalls, s.fence)
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
 	protocol.Answer(node.Net, protocol.KindStandings, maxCalls, s.standings)
 	protocol.Answer(node.Net, protocol.KindHandOver, maxCalls, s.handOver)
-	protocol.Answer(node.Net, protocol.KindWoundUp, maxCalls, s.woundUp)
 	node.State.Subscribe(func(context.Context) { s.wake.Raise() })
 	return s
 }
@@ -118,14 +114,12 @@ func (s *Server) handleAskVouch(req transport.Request) {
 func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	workers.Go(func() { s.windUp(ctx) })
 	workers.Go(func() { s.watchDisk(ctx) })
-	for {
+	for followed := uint64(0); ; {
 		c := s.State.Catalog()
-		if c.Version != s.followed.Load().Version {
+		if c.Version != followed {
 			s.follow(ctx, c, &workers)
-			s.followed.Store(c)
-			s.dropped.Raise()
+			followed = c.Version
 		}
 		s.update(c)
 		select {
@@ -139,11 +133,11 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // follow runs a replica of each shard that the catalog gives this node, and of
-// each that has a folder here. It stops those of dropped collections.
+// each that has a folder here. It discards those of dropped collections.
 func (s *Server) follow(ctx context.Context, c *catalog.Catalog, workers *sync.WaitGroup) {
 	for _, id := range slices.AppendSeq(s.folders(), maps.Keys(s.all())) {
 		if c.Dropped(id.Collection) {
-			s.stop(id)
+			s.discard(id)
 		} else {
 			s.start(ctx, c, id, workers)
 		}
@@ -194,7 +188,7 @@ func (s *Server) update(c *catalog.Catalog) {
 			s.discard(id)
 			continue
 		}
-		next := placement{members: members}
+		next := placement{members: members, epoch: c.Get(id.Collection).Epoch}
 		if v := s.State.View(id.Collection); v != nil {
 			next.floor = v.Floor
 		}
@@ -255,4 +249,4 @@ func (s *Server) LeaderOf() []string {
 }
 
 // Replicas returns how many shards have a replica on this node, wanted or not.
-func (s *Server) Replicas() int { return len(s.all()) + len(s.leftovers()) }
+func (s *Server) Replicas() int { return len(s.all()) }

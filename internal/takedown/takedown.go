@@ -4,7 +4,7 @@
 // outlive a drop.
 //
 // Invariant: a delete is in the record before any view that has it is published,
-// or before its dropped log is removed, and stays for Retention.
+// or before its dropped collection leaves the catalog, and stays for Retention.
 package takedown
 
 import (

@@ -3,7 +3,6 @@ package model_test
 import (
 	"testing"
 
-	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -16,7 +15,7 @@ func TestAGatewayStaysReadyWhileACollectionIsCreated(t *testing.T) {
 	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_FAILPOINTS=1"}})
 	gateway, link := nodes.WithRole(meta.GatewayRole)[0], "link/to/"+nodes.WithRole(meta.StreamRole)[0].Addr
 	setFailpoint(t, gateway, link, "fail")
-	open[int64](t, nodes, client.Spec{Name: "new", Dim: 1})
+	must(t, dialAPI(t, nodes.Gateways[0]).create("new")) // An index would wait for the logs.
 	if !saysReady(t, gateway) {
 		t.Fatal("a collection that is being created made the gateway unready")
 	}

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -133,17 +134,17 @@ func TestARestoreKnowsOfEveryDeleteBeforeADrop(t *testing.T) {
 	delete(want, 2999)
 	s.expect("listings", want)
 
-	// The restored collection's deletes are on disks that are all down when it is dropped.
+	// The restored collection's deletes are on disks that are all down, so it cannot be dropped.
 	streams[1].Kill()
 	streams[2].Kill()
-	s.check(s.client.Drop(t.Context(), "listings"))
-	if out := s.run("restore", "listings", place, "--dry-run"); !strings.Contains(out, "stream nodes are down") {
-		t.Fatal("it should warn")
+	if err := s.client.Drop(t.Context(), "listings"); !errors.Is(err, client.ErrRefused) {
+		t.Fatalf("a drop with no log to commit it should be refused, but gave: %v", err)
 	}
 	for _, n := range streams {
 		s.check(s.Launch(n))
 	}
 	s.check(s.AwaitReady(t.Context(), streams...))
+	s.check(s.client.Drop(t.Context(), "listings"))
 	restore()
 	s.expect("listings", want)
 }

@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+// dropGrace is how long a drop is left to the gateway that began it, which needs well under a second as a rule.
+const dropGrace = 2 * time.Second
+
+// finishDrop completes the drop of a collection if its gateway does not. It returns when ctx
+// ends, which it does once the collection has left the catalog.
+func (s *Server) finishDrop(ctx context.Context, id catalog.ID) {
+	defer s.stuckDrops.Delete(id)
+	for wait.Sleep(ctx, dropGrace) == nil {
+		def := s.node.State.Catalog().Get(id) // Its replicas may have been replaced since the last attempt.
+		if def == nil {
+			return
+		}
+		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
+		err := s.node.FinishDrop(attempt, def)
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			s.node.Log.Warn("cannot finish a drop, and will keep trying", "collection", def.Name, "error", err)
+			s.stuckDrops.Store(id, fmt.Sprintf("collection %q is half dropped: %v", def.Name, err))
+		}
+	}
+}
+
+// Problems lists the drops that this node, as the coordinator, has failed to finish.
+func (s *Server) Problems() (problems []protocol.Problem) {
+	for _, detail := range s.stuckDrops.Range {
+		problems = append(problems, protocol.Problem{Kind: "drop_stuck", Detail: detail.(string)})
+	}
+	return problems
+}
