@@ -112,3 +112,9 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Deleted rows of {{ $labels.collection }} may outstay their limit"}
+
+      - alert: RestoreUnfinished # raise the wait if your restores take longer
+        expr: max(tidewater_restoring_collections) > 0
+        for: 3h
+        labels: {severity: warning}
+        annotations: {summary: "A collection refuses clients, because its restore has not finished"}

@@ -2,7 +2,8 @@
 
 Three wishes pull against each other. A backup needs old files to stay, erasure needs them to go, and
 a restore must know what was erased. I built one design for each. The alternatives below were weighed
-on paper and not measured.
+on paper and not measured. The record of takedowns was [later rebuilt](restore-and-takedowns.md): it is now
+filed by ID, and a restore refuses unless it is complete.
 
 ## One timestamp
 

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,43 +44,51 @@ func restoreCommand() *cobra.Command {
 	as := cmd.Flags().String("as", "", "a name for the new collection (default: the old one)")
 	dry := cmd.Flags().Bool("dry-run", false, "check the backup and say what would be restored")
 	until := cmd.Flags().Time("replay-until", time.Time{}, []string{time.RFC3339Nano}, "replay no delete after this time, to undo a mistake")
+	ignored := cmd.Flags().StringSlice("ignore-deletes-in", nil, "replay no delete made in the restored copies with these names, such as a test copy")
+	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	transfer(cmd, func(job backup.Job, place string) error {
 		store, err := blob.Open(place)
 		if err != nil {
 			return err
 		}
 		backups, err := backup.List(cmd.Context(), store, job.Collection)
-		if err == nil {
-			backups, err = from(backups, *which)
-		}
 		if err != nil {
 			return err
 		}
-		limit := hlc.Max
+		chosen, err := chooseBackup(backups, *which)
+		if err != nil {
+			return err
+		}
+		options := backup.Options{Until: hlc.Max, Ignore: *ignored}
 		if !until.IsZero() {
-			limit = hlc.At(*until)
+			options.Until = hlc.At(*until)
 		}
 		if *as != "" {
 			job.Collection = *as
 		}
-		plan, err := job.Plan(cmd.Context(), store, backups, limit)
+		plan, err := job.Plan(cmd.Context(), store, chosen, options)
 		if err != nil {
 			return err
 		}
-		if describe(cmd, plan); *dry {
+		describe(cmd, plan)
+		if *dry {
 			return nil
+		}
+		if len(plan.Gaps) > 0 && !*accepted {
+			return errors.New("nothing was restored, because rows that were taken down could come back; " +
+				"close the gaps above, or give --accept-missing-takedowns and then repeat those deletes")
 		}
 		if err := job.Restore(cmd.Context(), plan); err != nil {
 			return err
 		}
-		say(cmd, "Restored %d rows to %s.", plan.Rows-plan.TakenDown, job.Collection)
+		say(cmd, "Restored %s. Deletes in other collections no longer reach it.", job.Collection)
 		return nil
 	})
 	return cmd
 }
 
-// from returns the backup with that name, or the newest, and all that follow it.
-func from(backups []*backup.Manifest, name string) ([]*backup.Manifest, error) {
+// chooseBackup returns the backup with that name, or the newest.
+func chooseBackup(backups []*backup.Manifest, name string) (*backup.Manifest, error) {
 	var names []string
 	for _, m := range backups {
 		names = append(names, m.Name())
@@ -90,13 +100,28 @@ func from(backups []*backup.Manifest, name string) ([]*backup.Manifest, error) {
 	if first < 0 {
 		return nil, fmt.Errorf("there is no such backup; this collection's backups in that place are %v", names)
 	}
-	return backups[first:], nil
+	return backups[first], nil
 }
 
 func describe(cmd *cobra.Command, p *backup.Plan) {
-	say(cmd, "Backup %s has %d rows, of which %d were deleted since and are left out.", p.Name(), p.Rows, p.TakenDown)
-	if p.Gap != "" {
-		say(cmd, "WARNING: rows that were taken down may come back. Deletes are replayed for certain only up to\n%s: %s.\n"+
-			"Repeat any that are missing before serving this collection.", when(p.Known), p.Gap)
+	say(cmd, "Backup %s has %d rows, of which %d were deleted since and are left out.", p.Name(), p.Rows, p.Rows-p.Kept())
+	for _, name := range slices.Sorted(maps.Keys(p.TakenDown)) {
+		say(cmd, "  %d were deleted in %s.", p.TakenDown[name], name)
+	}
+	if p.Until != hlc.Max {
+		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))
+	}
+	for _, name := range p.Ignore {
+		say(cmd, "WARNING: as you asked, rows deleted only in a restored copy named %s come back.", name)
+	}
+	for _, gap := range p.Gaps {
+		interval := "at any time"
+		if gap.After != 0 {
+			interval = "after " + when(gap.After)
+		}
+		if gap.Through != hlc.Max {
+			interval += " up to " + when(gap.Through)
+		}
+		say(cmd, "WARNING: rows deleted in %s (ID %d) %s may come back:\n  %s.", gap.Name, gap.ID, interval, gap.Reason)
 	}
 }

@@ -52,6 +52,9 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 	}
 	for _, c := range o.Collections {
 		fmt.Fprintf(w, "\n%s: %d dimensions, %s; view %d has %d regions and %d deltas\n", c.Name, c.Dim, c.Metric, c.View, len(c.Regions), c.Deltas)
+		if c.Restoring {
+			fmt.Fprintln(w, "RESTORING: it refuses clients until its restore finishes. If that was interrupted, drop it and restore again.")
+		}
 		fmt.Fprintln(w, "SHARD\tLEADER\tREPLICAS\tUNSEALED")
 		for _, s := range c.Shards {
 			if s.Stalled {

@@ -74,14 +74,14 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, read
 	return read(response.Body)
 }
 
-// call puts the reply's answer in *answer, and then shows visit each chunk of data.
+// call puts the reply's answer in *answer, and shows visit each chunk of data.
 func (c Client) call(ctx context.Context, route string, request, answer any, visit func(chunk) error) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
 	return c.send(ctx, http.MethodPost, root+version+"/"+route, body, func(body io.Reader) (err error) {
-		for in, first := gob.NewDecoder(body), true; err == nil; first = false {
+		for in := gob.NewDecoder(body); err == nil; {
 			var next chunk
 			switch err = in.Decode(&next); {
 			case err != nil:
@@ -90,7 +90,7 @@ func (c Client) call(ctx context.Context, route string, request, answer any, vis
 				return next.Code.With(next.Err)
 			case next.End:
 				return nil
-			case first:
+			case next.Answer:
 				err = json.Unmarshal(next.Data, answer)
 			case visit != nil:
 				err = visit(next)

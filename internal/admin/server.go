@@ -12,6 +12,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
@@ -32,23 +33,26 @@ type Server struct {
 	ClusterID string
 	Gateway   *gateway.Gateway // or nil
 	Replicas  func() int       // how many log replicas are here; nil without the stream role
+
+	history catalog.History
 }
 
-// A reply is a stream of chunks. The first holds its answer as JSON, and any
-// others hold data. The last has End set, so a broken stream is never taken as whole.
+// A reply is a stream of chunks. One holds its answer as JSON, and any others
+// hold data. The last has End set, so a broken stream is never taken as whole.
 type chunk struct {
-	Data []byte
-	Done float64 // the share of the whole that has now been sent
-	End  bool
-	Code failure.Code
-	Err  string
+	Answer bool
+	Data   []byte
+	Done   float64 // the share of the whole that has now been sent
+	End    bool
+	Code   failure.Code
+	Err    string
 }
 
 type reply struct{ out *gob.Encoder }
 
 func (r reply) answer(v any) error {
 	data, err := json.Marshal(v)
-	return errors.Join(err, r.data(data, 0))
+	return errors.Join(err, r.out.Encode(chunk{Answer: true, Data: data}))
 }
 
 func (r reply) data(data []byte, done float64) error {
@@ -77,7 +81,9 @@ func (s *Server) Handler() http.Handler {
 	route("create", s.Gateway != nil, decoded(s.create))
 	route("write", s.Gateway != nil, decoded(s.write))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
+	route("relatives", s.Gateway != nil, decoded(s.relatives))
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
+	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)
 	})

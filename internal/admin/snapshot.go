@@ -13,7 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
-	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -156,59 +155,4 @@ func (h *hold) release(ctx context.Context) {
 	for _, file := range h.files {
 		_ = h.server.Store.Delete(ctx, file) // it expires in any case
 	}
-}
-
-// Record says how complete a stream of takedowns is.
-type Record struct {
-	Cluster string
-	// The record has every delete after After that was sealed. If it is Whole, it has
-	// every one acknowledged so far.
-	After hlc.Timestamp
-	Whole bool
-}
-
-type takedownsRequest struct {
-	Name  string
-	ID    catalog.ID
-	After hlc.Timestamp
-}
-
-// Takedowns passes to visit the deletes since after in a collection, and in any that has
-// had its name since.
-func (c Client) Takedowns(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Record, err error) {
-	err = c.call(ctx, "takedowns", takedownsRequest{def.Name, def.ID, after}, &r, func(next chunk) error {
-		entries, err := takedown.Unmarshal(next.Data)
-		if err != nil {
-			return err
-		}
-		return visit(entries)
-	})
-	return r, err
-}
-
-func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
-	record := Record{Cluster: s.ClusterID, After: max(r.After, hlc.At(time.Now().Add(-takedown.Retention)))}
-	record.Whole = s.completeRecord(ctx, r)
-	if err := out.answer(record); err != nil {
-		return err
-	}
-	return takedown.Scan(ctx, s.Store, r.Name, r.After, func(entries []takedown.Entry) error {
-		return out.data(takedown.Marshal(entries), 0)
-	})
-}
-
-// completeRecord reports whether it could have every delete so far recorded.
-func (s *Server) completeRecord(ctx context.Context, r takedownsRequest) bool {
-	if s.State.Refresh(ctx) != nil {
-		return false
-	}
-	def := s.State.Catalog().Named(r.Name)
-	if def == nil {
-		return true // A collection leaves the catalog only after its last deletes are recorded.
-	}
-	if def.Dropping() {
-		return s.FinishDrop(ctx, def) == nil
-	}
-	_, err := s.sealAll(ctx, r.Name)
-	return err == nil
 }

@@ -30,9 +30,9 @@ func (s *Server) describe(ctx context.Context, name string, out reply) error {
 	return out.answer(def)
 }
 
-// Create makes an empty collection that is like another in all but its name.
-func (c Client) Create(ctx context.Context, name string, like catalog.Collection) (def *catalog.Collection, err error) {
-	like.Name = name
+// Create makes an empty collection that is like another in all but its name and origin.
+func (c Client) Create(ctx context.Context, name string, like catalog.Collection, origin *catalog.Origin) (def *catalog.Collection, err error) {
+	like.Name, like.Origin = name, origin
 	err = c.call(ctx, "create", like, &def, nil)
 	return def, err
 }
@@ -53,7 +53,9 @@ func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) 
 
 type writeRequest struct {
 	Collection catalog.ID
-	Rows       []byte
+	Rows       []byte // if there are any
+	Deletes    []byte // if there are any
+	Restore    bool
 	Retry      snapshot.Retry
 }
 
@@ -62,14 +64,34 @@ const (
 	writePatience = time.Minute
 	// pause separates two attempts, or two polls.
 	pause = 100 * time.Millisecond
+	// keysPerDelete keeps a request far below maxRequest, even with long keys.
+	keysPerDelete = 512
 )
 
-// Write upserts rows, which must be valid. Its attempts share an ID, so none
-// can apply after another and undo a delete.
-func (c Client) Write(ctx context.Context, id catalog.ID, rows *schema.Rows) error {
+// Write upserts rows, which must be valid. If def is that of a collection being
+// restored, the write counts as the restore's own.
+func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) error {
+	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)})
+}
+
+// Delete is like Write, but deletes keys.
+func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []schema.Key) error {
+	for batch := range slices.Chunk(keys, keysPerDelete) {
+		var encoded codec.Writer
+		schema.EncodeKeys(&encoded, batch)
+		err := c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Deletes: encoded.Buf})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// write gives all its attempts one ID, so that none can apply after another and undo a delete.
+func (c Client) write(ctx context.Context, request writeRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
-	request := writeRequest{id, codec.Marshal(rows), snapshot.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}}
+	request.Retry = snapshot.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}
 	rand.Read(request.Retry.ID[:])
 	for {
 		err := c.call(ctx, "write", request, nil, nil)
@@ -81,11 +103,17 @@ func (c Client) Write(ctx context.Context, id catalog.ID, rows *schema.Rows) err
 }
 
 func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
-	m, def := gateway.Mutation{Retry: r.Retry}, s.State.Catalog().Get(r.Collection)
+	m, def := gateway.Mutation{Retry: r.Retry, Restore: r.Restore}, s.State.Catalog().Get(r.Collection)
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
 	}
-	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
+	if r.Deletes != nil {
+		keys := codec.NewReader(r.Deletes)
+		m.Deletes = schema.DecodeKeys(keys)
+		if keys.Finish() != nil {
+			return failure.Invalid.Errorf("these are not keys")
+		}
+	} else if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
 		return failure.Invalid.Errorf("these are not rows of collection %q", def.Name)
 	}
 	_, err := s.Gateway.Write(ctx, def.ID, m)

@@ -1,133 +1,47 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/archive"
-	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// Plan is a restore that has been checked, and has changed nothing yet.
-type Plan struct {
-	*Manifest
-	// TakenDown is how many of the backup's rows will be left out.
-	TakenDown int64
-	// Every delete up to Known is replayed. Gap, unless empty, says why some after it may not be.
-	Known hlc.Timestamp
-	Gap   string
+const (
+	// finishAttempts bounds the rounds of catching up at the end of a restore. One is usually
+	// enough, and a few more cover a failover or a burst of deletes.
+	finishAttempts = 30
+	finishPause    = 200 * time.Millisecond
+)
 
-	store blob.Store
-	until hlc.Timestamp
-	// kept has the keys that are to be restored. It grows with the backup, where a set of
-	// the deletes would grow with the churn since.
-	kept map[takedown.Digest]struct{}
-}
-
-// Plan reads all of the first of the backups, and works out which of its rows were
-// deleted by until: from the later backups, and from the cluster's own record.
-func (j Job) Plan(ctx context.Context, store blob.Store, backups []*Manifest, until hlc.Timestamp) (*Plan, error) {
-	if _, err := j.Gateway.Describe(ctx, j.Collection); err == nil {
-		return nil, fmt.Errorf("collection %q exists; drop it, or restore under another name", j.Collection)
-	} else if !errors.Is(err, failure.NotFound) {
-		return nil, err
-	}
-	p := &Plan{Manifest: backups[0], Known: backups[0].Time, store: store, until: until, kept: map[takedown.Digest]struct{}{}}
-	err := p.read(ctx, func(rows *schema.Rows) error {
-		for _, key := range rows.Keys {
-			p.kept[takedown.DigestOf(key)] = struct{}{}
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	if int64(len(p.kept)) != p.Rows {
-		return nil, fmt.Errorf("backup %s should have %d rows, but has %d", p.Name(), p.Rows, len(p.kept))
-	}
-	for _, later := range backups[1:] {
-		if err := p.replayCopy(ctx, later); err != nil {
-			return nil, err
-		}
-	}
-	record, err := j.Gateway.Takedowns(ctx, p.Collection, p.Time, p.replay)
-	p.Gap, p.TakenDown = p.gap(record), p.Rows-int64(len(p.kept))
-	p.Known = max(p.Time, min(p.Known, until))
-	return p, err
-}
-
-func (p *Plan) replay(entries []takedown.Entry) error {
-	for _, e := range entries {
-		if e.Time > p.Time && e.Time <= p.until {
-			delete(p.kept, e.Key)
-		}
-	}
-	return nil
-}
-
-func (p *Plan) replayCopy(ctx context.Context, later *Manifest) error {
-	for _, part := range later.Takedowns {
-		data, err := later.get(ctx, p.store, part)
-		if err != nil {
-			return err
-		}
-		entries, err := takedown.Unmarshal(data)
-		if err := errors.Join(err, p.replay(entries)); err != nil {
-			return fmt.Errorf("%s: %w", later.path(part.Name), err)
-		}
-	}
-	if later.Cluster == p.Cluster && later.Collection.ID == p.Collection.ID && later.TakedownsAfter <= p.Known {
-		p.Known = later.Time
-	}
-	return nil
-}
-
-func (p *Plan) gap(r admin.Record) string {
-	switch {
-	case r.Cluster != p.Cluster:
-		return "the record of later ones is in the cluster that the backup came from, which is not this one"
-	case r.After > p.Known:
-		return fmt.Sprintf("the cluster's record goes back only %.0f days, and no backup covers the time between", takedown.Retention.Hours()/24)
-	case p.until != hlc.Max:
-		p.Known = p.until
-		return "you asked for later ones to be left out"
-	case !r.Whole:
-		return "later ones are replayed too, except any that are still only in logs, because the collection is stalled"
-	}
-	return ""
-}
-
-func (p *Plan) read(ctx context.Context, visit func(*schema.Rows) error) error {
-	for _, part := range p.Parts {
-		data, err := p.get(ctx, p.store, part)
-		if err != nil {
-			return err
-		}
-		file, err := archive.Open(bytes.NewReader(data), int64(len(data)))
-		if err == nil {
-			err = file.Read(&p.Collection.Schema, 0, visit)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", p.path(part.Name), err)
-		}
-	}
-	return nil
-}
-
-// Restore creates the collection and fills it. A row that was taken down is never
-// written, so it is not visible even for a moment.
+// Restore creates the collection and fills it. Until it has finished, gateways refuse to read or
+// write the collection for anybody else, so no client sees it half full or with a deleted row.
+// To call it is to accept the plan's gaps.
 func (j Job) Restore(ctx context.Context, p *Plan) error {
-	def, err := j.Gateway.Create(ctx, j.Collection, *p.Collection)
+	origin := &catalog.Origin{Root: p.Collection.Root(p.Cluster), Incomplete: true}
+	def, err := j.Gateway.Create(ctx, j.Collection, *p.Collection, origin)
 	if err != nil {
 		return err
 	}
+	err = j.loadKept(ctx, def, p)
+	if err == nil {
+		err = j.finish(ctx, def, p)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; collection %q is incomplete: drop it and restore again", err, j.Collection)
+	}
+	return nil
+}
+
+func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	source := func(write func(*schema.Rows) error) error {
 		return p.read(ctx, func(rows *schema.Rows) error {
 			kept := &schema.Rows{}
@@ -143,12 +57,52 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 		})
 	}
 	done := int64(0)
-	err = j.load(ctx, def, source, func(n int) {
+	return j.load(ctx, def, source, func(n int) {
 		done += int64(n)
 		j.Progress(done, float64(done)/float64(len(p.kept)))
 	})
-	if err != nil {
-		return fmt.Errorf("%w; collection %q is incomplete: drop it and restore again", err, j.Collection)
+}
+
+// finish applies the deletes that were made during the load, and has the collection opened.
+func (j Job) finish(ctx context.Context, def *catalog.Collection, p *Plan) error {
+	var err error
+	p.loaded = true
+	for range finishAttempts {
+		var done bool
+		done, err = j.tryToFinish(ctx, def, p)
+		retryable := errors.Is(err, failure.Unavailable) || errors.Is(err, failure.Unknown) || errors.Is(err, failure.Overloaded)
+		if done || err != nil && !retryable {
+			return err
+		}
+		if err := wait.Sleep(ctx, finishPause); err != nil {
+			return err
+		}
 	}
-	return nil
+	return errors.Join(errors.New("the restore could not catch up with the deletes made meanwhile"), err)
+}
+
+func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) (done bool, err error) {
+	gaps, err := j.replayCluster(ctx, p, def.ID)
+	if err != nil {
+		return false, err
+	}
+	if len(gaps) > 0 {
+		return false, failure.Unavailable.Errorf("deletes made in %s during the restore may be missing: %s", gaps[0].Name, gaps[0].Reason)
+	}
+	if err := j.Gateway.Delete(ctx, def, p.deletedSinceLoad); err != nil {
+		return false, err
+	}
+	p.deletedSinceLoad = nil
+
+	f := admin.Finish{
+		Target: def.ID, Backup: p.Snapshot, Until: p.Until,
+		Positions: map[catalog.GlobalID]hlc.Timestamp{}, Replayed: p.replayedByTarget(),
+	}
+	for id, s := range p.sources {
+		f.Positions[id] = s.position
+		if s.abandoned {
+			f.Positions[id] = hlc.Max
+		}
+	}
+	return j.Gateway.FinishRestore(ctx, f)
 }

@@ -1,8 +1,9 @@
 // Package backup copies collections out of a cluster and back in: as one Parquet
 // file, or as a backup, which is several and a copy of the record of takedowns.
 //
-// Invariant: a restore never brings back a row that is known to have been deleted
-// since, and says so whenever it cannot know.
+// Invariant: a restored collection opens only once every delete since its backup, in
+// any collection that shares its rows, has been applied to it. The only exceptions are
+// intervals that were shown to the operator, who accepted them.
 package backup
 
 import (
@@ -63,9 +64,11 @@ func (j Job) Import(ctx context.Context, file *archive.File, skip int64) (done i
 	def, err := j.Gateway.Describe(ctx, j.Collection)
 	switch missing := errors.Is(err, failure.NotFound); {
 	case missing && file.Collection != nil:
-		def, err = j.Gateway.Create(ctx, j.Collection, *file.Collection)
+		def, err = j.Gateway.Create(ctx, j.Collection, *file.Collection, nil)
 	case missing:
 		err = fmt.Errorf("%w; create it first, since only a file from 'tidewater export' says how", err)
+	case err == nil && def.Restoring():
+		err = fmt.Errorf("collection %q is being restored", def.Name)
 	case err == nil && def.Schema.AutoID && (file.Collection == nil || !maps.Equal(def.Notes, file.Collection.Notes)):
 		err = fmt.Errorf("collection %q chooses its own IDs, which could collide with the file's; import into a new one", def.Name)
 	}
@@ -86,7 +89,7 @@ func (j Job) load(ctx context.Context, def *catalog.Collection, source func(writ
 	batches := make(chan *schema.Rows, 1)
 	group.Go(func() error {
 		for rows := range batches {
-			if err := j.Gateway.Write(ctx, def.ID, rows); err != nil {
+			if err := j.Gateway.Write(ctx, def, rows); err != nil {
 				return err
 			}
 			wrote(rows.Len())

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -51,7 +52,41 @@ type Collection struct {
 	// Notes holds what the public API must remember and repeat to clients, such
 	// as index names. Nothing else reads it.
 	Notes map[string]string `json:",omitempty"`
+	// Origin is set if the collection was restored from a backup.
+	Origin *Origin `json:",omitempty"`
 }
+
+// Origin links a restored collection to the others that may hold the same rows.
+type Origin struct {
+	// Root is the collection that the rows were first written to, however many
+	// backups and restores ago.
+	Root GlobalID
+	// Incomplete is true until the restore has finished. Meanwhile gateways refuse
+	// every read and write but the restore's own.
+	Incomplete bool `json:",omitempty"`
+	// Opened is the time in this collection's logs when the restore finished.
+	// Earlier deletes were replayed by the restore, and not sent by a client.
+	Opened hlc.Timestamp `json:",omitempty"`
+	// Replayed says, for each related collection, up to when its deletes are reflected here.
+	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
+}
+
+// GlobalID identifies a collection among those of all clusters.
+type GlobalID string
+
+// In returns the global ID of the collection that has this ID in a cluster.
+func (id ID) In(cluster string) GlobalID { return GlobalID(fmt.Sprintf("%s/%d", cluster, id)) }
+
+// Root returns the collection that c's rows were first written to, given the cluster that c is in.
+func (c *Collection) Root(cluster string) GlobalID {
+	if c.Origin != nil {
+		return c.Origin.Root
+	}
+	return c.ID.In(cluster)
+}
+
+// Restoring reports whether a restore into c is running, or was interrupted.
+func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Incomplete }
 
 // Shard says where one log lives.
 type Shard struct {

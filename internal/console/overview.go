@@ -50,6 +50,8 @@ type Collection struct {
 	Oldest  view.Number `json:"oldest"`
 	Deltas  int         `json:"deltas"`
 	Regions []Region    `json:"regions"`
+	// Restoring says that a restore into it has not finished, so it refuses clients.
+	Restoring bool `json:"restoring"`
 }
 
 // Shard is one log.
@@ -128,6 +130,7 @@ func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Colle
 		return names
 	}
 	d := Collection{Name: def.Name, Dim: def.Schema.Dim, Metric: def.Metric.String(), View: v.Number, Oldest: v.Oldest, Deltas: len(v.Deltas), Regions: []Region{}}
+	d.Restoring = def.Restoring()
 	for _, r := range v.Regions {
 		d.Regions = append(d.Regions, Region{r.ID, r.Rows, r.Added, names(r.Owners)})
 	}

@@ -67,6 +67,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
 	g.atlases.Spread = atlasSpread
+	exportRestores(node)
 	g.open.Store(&map[catalog.ID]*collection{})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	node.State.Subscribe(g.follow)
@@ -161,8 +162,17 @@ func (g *Gateway) follow(context.Context) {
 	g.wake.Raise()
 }
 
-// collection waits, if need be, for the first view of a collection that is new here.
+// collection returns a collection that clients may use.
 func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, error) {
+	c, err := g.awaitCollection(ctx, id)
+	if err == nil && c.def.Load().Restoring() {
+		return nil, failure.Unavailable.Errorf("collection %q is being restored; if that restore was interrupted, drop the collection and restore again", c.def.Load().Name)
+	}
+	return c, err
+}
+
+// awaitCollection waits, if need be, for the first view of a collection that is new here.
+func (g *Gateway) awaitCollection(ctx context.Context, id catalog.ID) (*collection, error) {
 	for waited := time.Duration(0); ; waited += firstPause {
 		if c := (*g.open.Load())[id]; c != nil && len(c.views()) > 0 {
 			return c, nil

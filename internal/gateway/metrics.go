@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parcelbright/tidewater/internal/cluster"
 )
 
 type metrics struct {
@@ -42,4 +44,18 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},
 		}),
 	}
+}
+
+// exportRestores lets an alert find a restore that was interrupted and forgotten.
+func exportRestores(node cluster.Node) {
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_restoring_collections", Help: "Collections that refuse clients because their restore has not finished.",
+	}, func() (n float64) {
+		for _, def := range node.State.Catalog().Collections {
+			if def.Restoring() {
+				n++
+			}
+		}
+		return n
+	})
 }

@@ -17,6 +17,8 @@ type Mutation struct {
 	// Confirm is for a delete by filter: see snapshot.Write.
 	Confirm bool
 	Retry   snapshot.Retry
+	// Restore marks a restore's own write, which an incomplete collection accepts.
+	Restore bool
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -27,7 +29,11 @@ func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Tim
 
 // WriteIf is Write for only those keys of m that meet the condition. It also returns the others.
 func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
-	c, err := g.collection(ctx, id)
+	open := g.collection
+	if m.Restore {
+		open = g.awaitCollection
+	}
+	c, err := open(ctx, id)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -95,7 +95,10 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 		return none, err
 	}
 	var writes errgroup.Group
-	writes.Go(func() error { return takedown.Record(ctx, s.Store, r.collection, takedowns(changes)) })
+	writes.Go(func() error {
+		sealed := takedown.Interval{After: seal.After, Through: seal.Through}
+		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(ctx, r.id.Index, sealed, takedowns(changes))
+	})
 	writes.Go(func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
 	if err := writes.Wait(); err != nil {
 		return none, err

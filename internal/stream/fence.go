@@ -50,9 +50,10 @@ func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}
 // recordLastDeletes stores the deletes of a dropped shard that no seal has, so that a restore
 // leaves those rows out. No write follows a drop in the log, so the record is then complete.
 func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segment) error {
-	changes, err := unsealed.Changes(unsealed.Bounds())
+	floor, newest := unsealed.Bounds()
+	changes, err := unsealed.Changes(floor, newest)
 	if err != nil {
 		return err // A seal has just raised the floor, and the caller will ask again.
 	}
-	return takedown.Record(ctx, r.server.Store, r.collection, takedowns(changes))
+	return takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(ctx, r.id.Index, floor, takedowns(changes))
 }

@@ -41,15 +41,14 @@ type event func(*shard.Replica, shard.Now)
 
 // runner runs one replica: a goroutine for its decisions and one for its disk.
 type runner struct {
-	server     *Server
-	id         catalog.ShardID
-	collection string
-	backlog    int // the most bytes that may be unsealed
-	name       string
-	log        *slog.Logger
-	wake       wait.Signal
-	cancel     context.CancelFunc
-	done       chan struct{}
+	server  *Server
+	id      catalog.ShardID
+	backlog int // the most bytes that may be unsealed
+	name    string
+	log     *slog.Logger
+	wake    wait.Signal
+	cancel  context.CancelFunc
+	done    chan struct{}
 
 	mu          sync.Mutex // guards the fields below
 	inbox       []event
@@ -81,7 +80,7 @@ type report struct {
 
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
 	r := &runner{
-		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
+		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
 		backlog: maxBacklog(len(c.Shards)),
 	}

@@ -1,6 +1,8 @@
 package takedown
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,31 +13,97 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-func TestTheRecordIsExactAndBounded(t *testing.T) {
+// scan returns the entries that a record holds for an interval, and its gaps.
+func scan(t *testing.T, r Record, wanted Interval, shards int) (got []Entry, gaps []Interval) {
+	t.Helper()
+	gaps, err := r.Scan(t.Context(), wanted, shards, func(batch []Entry) error {
+		got = append(got, batch...)
+		return nil
+	})
+	check(t, err)
+	slices.SortFunc(got, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
+	return slices.Compact(got), gaps
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheRecordIsExactAndExpiryLeavesAGap(t *testing.T) {
 	now, store := time.Now(), blob.NewMemory()
 	ago := func(key int64, d time.Duration) Entry {
 		return Entry{DigestOf(schema.Key{Int: key}), hlc.At(now.Add(-d))}
 	}
+	record, end := NewRecord(store, 1), hlc.At(now)
 	old, recent := []Entry{ago(1, 2*Retention)}, []Entry{ago(2, Retention), ago(3, time.Minute)}
-	for _, entries := range [][]Entry{old, recent, recent} {
-		if err := Record(t.Context(), store, "c", entries); err != nil {
-			t.Fatal(err)
-		}
+	check(t, record.AddSealed(t.Context(), 0, Interval{0, old[0].Time}, old))
+	for range 2 {
+		check(t, record.AddSealed(t.Context(), 0, Interval{old[0].Time, end}, recent))
 	}
-	expect := func(after hlc.Timestamp, want []Entry) {
+	expect := func(after hlc.Timestamp, want []Entry, wantGaps ...Interval) {
 		t.Helper()
-		var got []Entry
-		err := Scan(t.Context(), store, "c", after, func(batch []Entry) error { got = append(got, batch...); return nil })
-		if err != nil || !slices.Equal(got, want) {
-			t.Fatalf("after %v: got %v, %v; want %v", after, got, err, want)
+		got, gaps := scan(t, record, Interval{after, end}, 1)
+		if !slices.Equal(got, want) || !slices.Equal(gaps, wantGaps) {
+			t.Fatalf("after %v: got %v with gaps %v; want %v with %v", after, got, gaps, want, wantGaps)
 		}
 	}
 	expect(0, slices.Concat(old, recent))
 	expect(recent[0].Time, recent[1:])
-	if err := Prune(t.Context(), store, now); err != nil {
-		t.Fatal(err)
+	expect(recent[1].Time-1, recent[1:])
+	check(t, Prune(t.Context(), store, now))
+	expect(0, recent, Interval{0, old[0].Time})
+}
+
+func TestEveryLostOrDamagedFileIsAGap(t *testing.T) {
+	store := blob.NewMemory()
+	record := NewRecord(store, 1)
+	for shard := range 2 {
+		for after := hlc.Timestamp(0); after < 30; after += 10 {
+			deletes := []Entry{{Time: after + 5}}[:shard] // The first shard has none.
+			check(t, record.AddSealed(t.Context(), shard, Interval{after, after + 10}, deletes))
+		}
 	}
-	expect(0, recent)
+	objects, err := store.List(t.Context(), root)
+	check(t, err)
+	for _, object := range objects {
+		f, _ := parseFile(object.Name)
+		expect := func(what string, want ...Interval) {
+			t.Helper()
+			if _, gaps := scan(t, record, Interval{0, 30}, 2); !slices.Equal(gaps, want) {
+				t.Fatalf("with %s %s, the gaps are %v", object.Name, what, gaps)
+			}
+		}
+		good, err := store.Get(t.Context(), object.Name)
+		check(t, errors.Join(err, store.Delete(t.Context(), object.Name)))
+		expect("lost", f.Interval)
+		if f.count > 0 {
+			check(t, store.Put(t.Context(), object.Name, Marshal([]Entry{{Time: 1}})))
+			expect("replaced by another", f.Interval)
+			check(t, store.Delete(t.Context(), object.Name))
+		}
+		check(t, store.Put(t.Context(), object.Name, good))
+		expect("intact")
+	}
+}
+
+func TestADroppedCollectionNeedsTheTailOfEveryShard(t *testing.T) {
+	record := NewRecord(blob.NewMemory(), 1)
+	expect := func(want ...Interval) {
+		t.Helper()
+		if _, gaps := scan(t, record, Interval{0, hlc.Max}, 2); !slices.Equal(gaps, want) {
+			t.Fatalf("the gaps are %v, and not %v", gaps, want)
+		}
+	}
+	check(t, record.AddTail(t.Context(), 0, 0, nil))
+	check(t, record.AddSealed(t.Context(), 1, Interval{0, 10}, nil))
+	expect(Interval{10, hlc.Max})
+	check(t, record.AddTail(t.Context(), 1, 20, nil))
+	expect(Interval{10, 20})
+	check(t, record.AddSealed(t.Context(), 1, Interval{5, 25}, nil))
+	expect()
 }
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {

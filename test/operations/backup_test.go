@@ -72,7 +72,8 @@ func TestBackupsUnderChurnAndTheTakedownsSince(t *testing.T) {
 	// With the cluster lost, only the second backup knows of any takedowns.
 	s.Stop()
 	s = start(t, small)
-	out = s.run("restore", "listings", place, "--backup", name)
+	s.refuses("nothing was restored", "restore", "listings", place, "--backup", name)
+	out = s.run("restore", "listings", place, "--backup", name, "--accept-missing-takedowns")
 	if known := timestampIn(out); known != second || !strings.Contains(out, "not this one") {
 		t.Fatalf("it should warn of the time after %d", second)
 	}
@@ -89,8 +90,8 @@ func TestBackupsUnderChurnAndTheTakedownsSince(t *testing.T) {
 	folder := filepath.Join(place, "listings", name)
 	s.check(os.WriteFile(filepath.Join(folder, "rows-00000.parquet"), []byte("rot"), 0o644))
 	s.refuses("damaged", "restore", "listings", place, "--backup", name, "--as", "other")
-	s.check(os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(`{"Version": 2}`), 0o644))
-	s.refuses("has version 2", "restore", "listings", place, "--as", "other")
+	s.check(os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(`{"Version": 3}`), 0o644))
+	s.refuses("has version 3", "restore", "listings", place, "--as", "other")
 }
 
 func TestARestoreKnowsOfEveryDeleteBeforeADrop(t *testing.T) {

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+// logsTimeout bounds a wait for a collection's logs to answer.
+const logsTimeout = 15 * time.Second
+
+// Relative is a collection, live or dropped, whose deletes concern another because the
+// two may hold the same rows.
+type Relative struct {
+	Cluster string
+	ID      catalog.ID
+	Name    string // or empty, if the only catalog that had it is lost
+	// Restored says that it came from a backup, and Since is when that restore finished.
+	Restored bool          `json:",omitempty"`
+	Since    hlc.Timestamp `json:",omitempty"`
+	Dropped  bool          `json:",omitempty"`
+}
+
+// GlobalID identifies the collection among those of all clusters.
+func (r Relative) GlobalID() catalog.GlobalID { return r.ID.In(r.Cluster) }
+
+// RelatedTo reports whether a collection of some cluster may hold the same rows as s: because
+// backups and restores link the two, or because it was created under the same name afterwards.
+func (s Snapshot) RelatedTo(cluster string, other *catalog.Collection) bool {
+	if other.Root(cluster) == s.Collection.Root(s.Cluster) {
+		return true
+	}
+	later := cluster != s.Cluster || other.ID > s.Collection.ID
+	return later && other.Origin == nil && (other.Name == s.Collection.Name || other.Name == "")
+}
+
+type relativesReply struct {
+	Cluster   string
+	Relatives []Relative
+}
+
+// Relatives returns the cluster's ID, and its collections that are related to the one in a
+// snapshot, by rising ID. A snapshot that names no cluster is taken to be of this one.
+func (c Client) Relatives(ctx context.Context, of Snapshot) (cluster string, relatives []Relative, err error) {
+	var r relativesReply
+	err = c.call(ctx, "relatives", of, &r, nil)
+	return r.Cluster, r.Relatives, err
+}
+
+func (s *Server) relatives(ctx context.Context, of Snapshot, out reply) error {
+	of.Cluster = cmp.Or(of.Cluster, s.ClusterID)
+	relatives, err := s.findRelatives(ctx, of)
+	if err != nil {
+		return err
+	}
+	return out.answer(relativesReply{s.ClusterID, relatives})
+}
+
+func (s *Server) findRelatives(ctx context.Context, of Snapshot) (relatives []Relative, err error) {
+	if of.Collection == nil {
+		return nil, failure.Invalid.Errorf("the request names no collection")
+	}
+	current, all, err := s.allCollections(ctx)
+	for _, def := range all {
+		// A collection whose restore has not finished has never accepted a client's delete.
+		if def.Restoring() || !of.RelatedTo(s.ClusterID, def) {
+			continue
+		}
+		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Dropped: current.Dropped(def.ID)}
+		if def.Origin != nil {
+			r.Restored, r.Since = true, def.Origin.Opened
+		}
+		relatives = append(relatives, r)
+	}
+	return relatives, err
+}
+
+// allCollections returns the newest catalog, and every collection that there has ever been.
+func (s *Server) allCollections(ctx context.Context) (*catalog.Catalog, []*catalog.Collection, error) {
+	if err := s.State.Refresh(ctx); err != nil {
+		return nil, nil, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	}
+	current := s.State.Catalog()
+	all, err := s.history.Through(ctx, s.Store, current.Version)
+	return current, all, err
+}
+
+// Reading says how complete a stream of one collection's deletes was.
+type Reading struct {
+	// Through is how far the collection was read: hlc.Max if it has been dropped.
+	Through hlc.Timestamp
+	// Gaps are the intervals whose deletes may be missing. One that ends at hlc.Max means that
+	// the collection's logs could not be read. Otherwise, every delete that was acknowledged
+	// before the call is at or before Through.
+	Gaps []takedown.Interval
+}
+
+type takedownsRequest struct {
+	ID    catalog.ID
+	After hlc.Timestamp
+}
+
+// Takedowns passes to visit the deletes later than after in a collection, which may have been
+// dropped. With an after of hlc.Max it only finds out how far the collection has got.
+func (c Client) Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Reading, err error) {
+	err = c.call(ctx, "takedowns", takedownsRequest{id, after}, &r, func(next chunk) error {
+		entries, err := takedown.Unmarshal(next.Data)
+		if err != nil {
+			return err
+		}
+		return visit(entries)
+	})
+	return r, err
+}
+
+func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
+	// The unsealed deletes come first. Whatever is sealed meanwhile is then in the store.
+	recent, unreachable := s.recentDeletes(ctx, r.ID, r.After)
+	current, all, err := s.allCollections(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == r.ID })
+	if i < 0 {
+		return failure.NotFound.Errorf("there has never been a collection %d", r.ID)
+	}
+	dropped := current.Dropped(r.ID)
+	if def := current.Get(r.ID); def != nil && def.Dropping() {
+		// Its last deletes are in the record once the drop has finished. If it cannot, the logs are stalled.
+		unreachable = s.FinishDrop(ctx, def)
+		dropped = unreachable == nil
+	}
+	send := func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) }
+	var reading Reading
+	switch {
+	case dropped:
+		reading.Through = hlc.Max
+		reading.Gaps, err = s.scanRecord(ctx, all[i], takedown.Interval{After: r.After, Through: hlc.Max}, send)
+	case unreachable != nil:
+		reading, err = s.readStalled(ctx, all[i], r.After, send)
+	default:
+		reading, err = s.readLive(ctx, all[i], r.After, recent, send)
+	}
+	if err != nil {
+		return err
+	}
+	return out.answer(reading)
+}
+
+func (s *Server) recentDeletes(ctx context.Context, id catalog.ID, after hlc.Timestamp) (gateway.RecentDeletes, error) {
+	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
+	defer cancel()
+	return s.Gateway.DeletesAfter(ctx, id, after)
+}
+
+type sendEntries = func([]takedown.Entry) error
+
+func (s *Server) readLive(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, recent gateway.RecentDeletes, send sendEntries) (Reading, error) {
+	for _, change := range recent.Changes {
+		entries := make([]takedown.Entry, len(change.Deletes))
+		for i, key := range change.Deletes {
+			entries[i] = takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time}
+		}
+		if err := send(entries); err != nil {
+			return Reading{}, err
+		}
+	}
+	gaps, err := s.scanRecord(ctx, def, takedown.Interval{After: after, Through: recent.After}, send)
+	return Reading{recent.Through, gaps}, err
+}
+
+// readStalled reads what was sealed of a collection whose logs do not answer.
+func (s *Server) readStalled(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, send sendEntries) (Reading, error) {
+	v, err := view.Latest(ctx, s.Store, def.ID)
+	if err != nil {
+		return Reading{}, err
+	}
+	gaps, err := s.scanRecord(ctx, def, takedown.Interval{After: after, Through: v.Frontier}, send)
+	return Reading{v.Frontier, append(gaps, takedown.Interval{After: v.Frontier, Through: hlc.Max})}, err
+}
+
+func (s *Server) scanRecord(ctx context.Context, def *catalog.Collection, wanted takedown.Interval, send sendEntries) ([]takedown.Interval, error) {
+	if wanted.After >= wanted.Through {
+		return nil, nil
+	}
+	if len(def.Shards) == 0 { // Its definition is lost, so nothing can show that its record is complete.
+		return []takedown.Interval{wanted}, nil
+	}
+	return takedown.NewRecord(s.Store, uint64(def.ID)).Scan(ctx, wanted, len(def.Shards), send)
+}

@@ -1,0 +1,323 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/archive"
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/takedown"
+)
+
+// Options are the deletes that an operator wants a restore to undo.
+type Options struct {
+	// No delete later than Until is replayed. It is hlc.Max unless the operator chose a time.
+	Until hlc.Timestamp
+	// Ignore names restored copies whose deletes are not replayed.
+	Ignore []string
+}
+
+// Plan is a restore that has been checked, and has changed nothing yet.
+type Plan struct {
+	*Manifest
+	Options
+	// TakenDown counts the rows that are left out, by the name of a collection that deleted them.
+	TakenDown map[string]int64
+	// Gaps are the intervals for which nothing proves that all the deletes are known.
+	Gaps []Gap
+
+	store   blob.Store
+	target  string
+	cluster string // that the target will be in
+	sources map[catalog.GlobalID]*source
+	// kept has the keys that are to be restored. It grows with the backup, where a set of
+	// the deletes would grow with the churn since.
+	kept map[takedown.Digest]schema.Key
+	// Once the rows are loaded, a key that leaves kept must be deleted from the target too.
+	loaded           bool
+	deletedSinceLoad []schema.Key
+}
+
+// Gap says that rows deleted from a collection in some interval may come back.
+type Gap struct {
+	admin.Relative
+	takedown.Interval
+	Reason string
+}
+
+// source is a collection whose deletes a restore replays.
+type source struct {
+	admin.Relative
+	// Deletes later than start are replayed. Those later than required must be provably complete.
+	start, required hlc.Timestamp
+	// position is how far its deletes have been read.
+	position hlc.Timestamp
+	// covered has the intervals for which other backups held all its deletes.
+	covered []takedown.Interval
+	// abandoned means that the operator is doing without its further deletes.
+	abandoned bool
+}
+
+// Kept returns how many of the backup's rows are not known to have been deleted.
+func (p *Plan) Kept() int64 { return int64(len(p.kept)) }
+
+// Plan reads all of a backup, and works out which of its rows have been deleted since, in any
+// related collection. It learns that from the other backups in store, and from the cluster.
+func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, options Options) (*Plan, error) {
+	existing, err := j.Gateway.Describe(ctx, j.Collection)
+	switch {
+	case err == nil && existing.Restoring():
+		return nil, fmt.Errorf("collection %q exists, and is being restored; if that restore was interrupted, drop the collection first", j.Collection)
+	case err == nil:
+		return nil, fmt.Errorf("collection %q exists; drop it, or restore under another name", j.Collection)
+	case !errors.Is(err, failure.NotFound):
+		return nil, err
+	}
+	p := &Plan{
+		Manifest: backup, Options: options, TakenDown: map[string]int64{}, store: store, target: j.Collection,
+		sources: map[catalog.GlobalID]*source{}, kept: map[takedown.Digest]schema.Key{},
+	}
+	if err := p.readKeys(ctx); err != nil {
+		return nil, err
+	}
+	cluster, relatives, err := j.Gateway.Relatives(ctx, p.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	p.cluster = cluster
+	p.requireLastNamesake(relatives)
+	if err := p.replayBackups(ctx); err != nil {
+		return nil, err
+	}
+	gaps, err := j.replayCluster(ctx, p, 0)
+	p.Gaps = append(p.gapsElsewhere(), gaps...)
+	return p, err
+}
+
+func (p *Plan) readKeys(ctx context.Context) error {
+	err := p.read(ctx, func(rows *schema.Rows) error {
+		for _, key := range rows.Keys {
+			key.Str = strings.Clone(key.Str) // The batch's memory must not be kept alive.
+			p.kept[takedown.DigestOf(key)] = key
+		}
+		return nil
+	})
+	if err == nil && p.Kept() != p.Rows {
+		err = fmt.Errorf("backup %s should have %d rows, but has %d", p.Name(), p.Rows, p.Kept())
+	}
+	return err
+}
+
+func (p *Plan) read(ctx context.Context, visit func(*schema.Rows) error) error {
+	for _, part := range p.Parts {
+		data, err := p.get(ctx, p.store, part)
+		if err != nil {
+			return err
+		}
+		file, err := archive.Open(bytes.NewReader(data), int64(len(data)))
+		if err == nil {
+			err = file.Read(&p.Collection.Schema, 0, visit)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.path(part.Name), err)
+		}
+	}
+	return nil
+}
+
+// reflected returns up to when the backup's rows reflect the deletes made in a related collection.
+func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
+	if r.GlobalID() == p.Collection.ID.In(p.Cluster) {
+		return p.Time
+	}
+	if p.Collection.Origin == nil {
+		return r.Since
+	}
+	return max(r.Since, p.Collection.Origin.Replayed[r.GlobalID()])
+}
+
+// source returns the state of a related collection, and on first sight decides which of its deletes count.
+//
+// Those made after the backup always do. Earlier ones do not, since the row was live in the backed-up
+// collection afterwards, and may have been written there again. The exception is a collection that
+// had the target's name: its clients would see a row return, so there the delete wins.
+func (p *Plan) source(r admin.Relative) *source {
+	if s := p.sources[r.GlobalID()]; s != nil {
+		return s
+	}
+	atBackup, known := p.position(r.GlobalID())
+	s := &source{Relative: r, required: max(atBackup, p.reflected(r))}
+	if !known && s.required == 0 && r.Cluster != p.Cluster {
+		s.required = p.Time // It merely has the same name, in another cluster, so only clocks can order the two.
+	}
+	s.start = s.required
+	if known && r.Name == p.target {
+		s.start = p.reflected(r)
+	}
+	s.position = s.start
+	s.abandoned = r.Restored && slices.Contains(p.Ignore, r.Name)
+	p.sources[r.GlobalID()] = s
+	return s
+}
+
+// requireLastNamesake demands a complete record of the last collection that had the target's name.
+// Of the ones before it, whatever has not expired is replayed, or else a name that is restored
+// every night would need the operator's consent for ever.
+func (p *Plan) requireLastNamesake(relatives []admin.Relative) {
+	for _, r := range slices.Backward(relatives) {
+		if r.Name == p.target {
+			s := p.source(r)
+			s.required = s.start
+			return
+		}
+	}
+}
+
+func (p *Plan) replay(s *source, entries []takedown.Entry) {
+	for _, e := range entries {
+		key, kept := p.kept[e.Key]
+		if !kept || e.Time <= s.start || e.Time > p.Until {
+			continue
+		}
+		delete(p.kept, e.Key)
+		p.TakenDown[s.Name]++
+		if p.loaded {
+			p.deletedSinceLoad = append(p.deletedSinceLoad, key)
+		}
+	}
+}
+
+// replayBackups replays the deletes that related backups have copied.
+func (p *Plan) replayBackups(ctx context.Context) error {
+	backups, err := listRelated(ctx, p.store, p.Snapshot)
+	if err != nil {
+		return err
+	}
+	for _, m := range backups {
+		if m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster {
+			continue // The rows had left that cluster before this backup was made.
+		}
+		for _, r := range m.Related {
+			s := p.source(r.Relative)
+			if !s.abandoned && r.Position > s.start && p.replayCopy(ctx, m, r, s) {
+				s.covered = append(s.covered, r.Covered...)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// replayCopy replays one backup's copy of one collection's deletes, and reports whether it was intact.
+func (p *Plan) replayCopy(ctx context.Context, m *Manifest, r Related, s *source) bool {
+	intact := true
+	for _, part := range r.Takedowns {
+		var entries []takedown.Entry
+		data, err := m.get(ctx, p.store, part)
+		if err == nil {
+			entries, err = takedown.Unmarshal(data)
+		}
+		if err != nil {
+			intact = false
+			continue
+		}
+		p.replay(s, entries)
+	}
+	return intact
+}
+
+// replayCluster replays the deletes that the cluster's related collections, other than the
+// target, have made since the last call. It returns the gaps among those.
+func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gaps []Gap, err error) {
+	_, relatives, err := j.Gateway.Relatives(ctx, p.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range relatives {
+		if r.ID == target {
+			continue
+		}
+		s := p.source(r)
+		if s.abandoned || s.position >= p.Until {
+			continue
+		}
+		reading, err := j.Gateway.Takedowns(ctx, r.ID, s.position, func(entries []takedown.Entry) error {
+			p.replay(s, entries)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		known := len(gaps)
+		for _, missing := range reading.Gaps {
+			for _, gap := range p.uncovered(s, missing) {
+				gaps = append(gaps, Gap{r, gap, explainGap(reading, missing)})
+			}
+		}
+		if p.loaded && len(gaps) > known {
+			continue // The operator has not accepted this gap, so the interval must be read again.
+		}
+		s.position = max(s.position, reading.Through)
+		s.abandoned = slices.ContainsFunc(reading.Gaps, func(gap takedown.Interval) bool { return gap.Through == hlc.Max })
+	}
+	return gaps, nil
+}
+
+// uncovered returns the parts of an interval whose deletes are needed, and are in no backup.
+func (p *Plan) uncovered(s *source, missing takedown.Interval) []takedown.Interval {
+	missing.After, missing.Through = max(missing.After, s.required), min(missing.Through, p.Until)
+	return missing.Without(s.covered)
+}
+
+func explainGap(reading admin.Reading, missing takedown.Interval) string {
+	switch {
+	case reading.Through != hlc.Max && missing.Through == hlc.Max:
+		return "the collection is stalled, and those deletes are only in its logs; bring back its stream nodes"
+	case missing.After != 0 && missing.After < hlc.At(time.Now().Add(-takedown.Retention)):
+		return fmt.Sprintf("the cluster keeps its record for only %.0f days, and no backup in this place has a copy", takedown.Retention.Hours()/24)
+	}
+	return "files under takedowns/ in the object store are missing or damaged, and no backup in this place has a copy"
+}
+
+// gapsElsewhere returns the gaps of the collections in other clusters, of which only backups tell.
+func (p *Plan) gapsElsewhere() (gaps []Gap) {
+	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
+		s := p.sources[id]
+		if s.Cluster == p.cluster || s.abandoned {
+			continue
+		}
+		reason := fmt.Sprintf("they, and any made in a later copy of it, are recorded in cluster %s, which is not this one", s.Cluster)
+		for _, gap := range p.uncovered(s, takedown.Interval{Through: hlc.Max}) {
+			gaps = append(gaps, Gap{s.Relative, gap, reason})
+		}
+		s.position = hlc.Max
+		if unread := (takedown.Interval{After: s.start, Through: hlc.Max}).Without(s.covered); len(unread) > 0 {
+			s.position = unread[len(unread)-1].After
+		}
+	}
+	return gaps
+}
+
+// replayedByTarget returns, for each related collection, up to when the target reflects its deletes.
+func (p *Plan) replayedByTarget() map[catalog.GlobalID]hlc.Timestamp {
+	replayed := map[catalog.GlobalID]hlc.Timestamp{}
+	if p.Collection.Origin != nil {
+		maps.Copy(replayed, p.Collection.Origin.Replayed)
+	}
+	for id, s := range p.sources {
+		if s.start <= p.reflected(s.Relative) { // Otherwise some deletes before start were skipped.
+			replayed[id] = s.position
+		}
+	}
+	return replayed
+}

@@ -1,0 +1,220 @@
+package operations
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/backup"
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/hlc"
+)
+
+func (s *site) open(name string) *client.Collection[int64] {
+	s.t.Helper()
+	c, err := client.Open[int64](s.t.Context(), s.client, name)
+	s.check(err)
+	return c
+}
+
+func (s *site) delete(name string, keys ...int64) {
+	s.t.Helper()
+	_, err := s.open(name).Delete(s.t.Context(), keys...)
+	s.check(err)
+}
+
+func (s *site) drop(name string) {
+	s.t.Helper()
+	s.check(s.client.Drop(s.t.Context(), name))
+}
+
+func (r rows) less(keys ...int64) rows {
+	r = maps.Clone(r)
+	for _, key := range keys {
+		delete(r, key)
+	}
+	return r
+}
+
+// restoreAs restores the newest backup of a collection, which must succeed with no warning and give want.
+func (s *site) restoreAs(from, place, as string, want rows) {
+	s.t.Helper()
+	if out := s.run("restore", from, place, "--as", as); strings.Contains(out, "WARNING") {
+		s.t.Fatal("the restore should be certain")
+	}
+	s.expect(as, want)
+}
+
+func TestARestoreFollowsTheWholeLineage(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	all := s.fill(s.create("a"), 100)
+	s.fill(s.create("unrelated"), 100)
+	s.run("backup", "a", place)
+	s.run("backup", "unrelated", place)
+
+	// A name that held another collection's copy does not link the two.
+	s.restoreAs("unrelated", place, "b", all)
+	s.delete("b", 99)
+	s.drop("b")
+
+	s.restoreAs("a", place, "b", all)
+	s.delete("b", 1)
+	s.run("backup", "b", place)
+	s.restoreAs("b", place, "c", all.less(1))
+	s.delete("c", 2)
+	s.drop("c")
+	s.delete("a", 3)
+	s.restoreAs("a", place, "from_a", all.less(1, 2, 3))
+	s.restoreAs("b", place, "from_b", all.less(1, 2, 3))
+	s.run("restore", "a", place, "--as", "ignoring", "--ignore-deletes-in", "b,c")
+	s.expect("ignoring", all.less(3))
+
+	// A backup keeps the rows that were live in its own collection, written again or not.
+	_, err := s.open("a").Insert(t.Context(), row(3, 5))
+	s.check(err)
+	all[3] = 5
+	s.run("backup", "a", place)
+	s.restoreAs("a", place, "newer", all)
+
+	// But no row returns under a name in which it was deleted.
+	for range 2 {
+		s.drop("b")
+		s.restoreAs("a", place, "b", all.less(1))
+	}
+
+	// A key that was written again in a copy survives the move back to the first name.
+	s.delete("a", 4)
+	s.restoreAs("a", place, "moved", all.less(4))
+	_, err = s.open("moved").Insert(t.Context(), row(4, 6))
+	s.check(err)
+	all[4] = 6
+	s.delete("a", 5)
+	s.drop("a")
+	s.run("backup", "moved", place)
+	s.restoreAs("moved", place, "a", all.less(5))
+}
+
+func TestAnotherClusterLearnsOfDeletesFromTheBackupsOfACopy(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	all := s.fill(s.create("a"), 100)
+	s.run("backup", "a", place)
+	s.restoreAs("a", place, "b", all)
+	s.delete("b", 1)
+	s.run("backup", "b", place)
+	s.Stop()
+
+	s = start(t, small)
+	s.refuses("rows deleted in b", "restore", "a", place)
+	s.run("restore", "a", place, "--accept-missing-takedowns")
+	s.expect("a", all.less(1))
+
+	// Backups made in the new cluster owe nothing to the old one.
+	s.run("backup", "a", place)
+	s.delete("a", 2)
+	s.restoreAs("a", place, "c", all.less(1, 2))
+}
+
+func TestDeletesDuringARestoreHold(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	want := s.fill(s.create("a"), 100)
+	s.run("backup", "a", place)
+	store, err := blob.Open(place)
+	s.check(err)
+	backups, err := backup.List(t.Context(), store, "a")
+	s.check(err)
+	gateway := admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller)
+	job := backup.Job{Gateway: gateway, Collection: "b"}
+	plan, err := job.Plan(t.Context(), store, backups[0], backup.Options{Until: hlc.Max})
+	s.check(err)
+
+	// The restore stands still once its rows are loaded, as it would if its command were killed.
+	loaded, resume, done := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	job.Progress = func(_ int64, share float64) {
+		if share == 1 {
+			close(loaded)
+			select {
+			case <-resume:
+			case <-t.Context().Done():
+			}
+		}
+	}
+	go func() { done <- job.Restore(t.Context(), plan) }()
+	select {
+	case <-loaded:
+	case err := <-done:
+		t.Fatal(err)
+	}
+	half := s.open("b")
+	_, readErr := half.Get(t.Context(), []int64{1}, client.Options{Level: client.Eventually})
+	_, deleteErr := half.Delete(t.Context(), 1)
+	for _, err := range []error{readErr, deleteErr} {
+		if err == nil || !strings.Contains(err.Error(), "being restored") {
+			t.Fatalf("a half-restored collection answered: %v", err)
+		}
+	}
+	s.refuses("being restored", "backup", "b", place)
+	s.refuses("being restored", "restore", "a", place, "--as", "b")
+	if !strings.Contains(s.run("status"), "RESTORING") {
+		t.Fatal("the status does not show the restore")
+	}
+
+	s.delete("a", 1)
+	s.check(s.open("a").Flush(t.Context()))
+	s.restoreAs("a", place, "c", want.less(1))
+	s.delete("c", 2)
+	s.drop("c")
+	s.delete("a", 3)
+
+	// What a restore replays is not a new delete, so it must not touch this later backup.
+	_, err = s.open("a").Insert(t.Context(), row(1, 0))
+	s.check(err)
+	s.run("backup", "a", place)
+
+	close(resume)
+	s.check(<-done)
+	s.expect("b", want.less(1, 2, 3))
+	s.restoreAs("a", place, "d", want.less(3))
+}
+
+func TestARestoreRefusesAnIncompleteRecord(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	c := s.create("a")
+	all := s.fill(c, 100)
+	s.run("backup", "a", place)
+	s.delete("a", 7)
+	s.check(c.Flush(t.Context()))
+	s.drop("a")
+
+	good := map[string][]byte{}
+	s.check(filepath.WalkDir(filepath.Join(s.Dir, "store", "takedowns"), func(file string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			good[file], err = os.ReadFile(file)
+		}
+		return err
+	}))
+	for file, data := range good {
+		s.check(os.Remove(file))
+		s.check(os.WriteFile(file, data[:len(data)-1], 0o644))
+	}
+	s.refuses("rows deleted in a", "restore", "a", place)
+	for file := range good {
+		s.check(os.Remove(file))
+	}
+	s.refuses("rows deleted in a", "restore", "a", place)
+	s.run("restore", "a", place, "--as", "accepted", "--accept-missing-takedowns")
+	s.expect("accepted", all)
+
+	for file, data := range good {
+		s.check(os.WriteFile(file, data, 0o644))
+	}
+	s.restoreAs("a", place, "a", all.less(7))
+}
