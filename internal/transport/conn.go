@@ -59,6 +59,8 @@ type conn struct {
 	gap     atomic.Int64 // see Space
 	pulse   pulse        // belongs to watchAll
 
+	cancellations cancellations // inbound only
+
 	mu       sync.Mutex // guards the rest
 	up       bool       // the socket is established
 	refusal  error      // if set, what every frame gets
@@ -107,6 +109,7 @@ func (c *conn) admit(f frame, call bool) error {
 	case c.refusal != nil:
 		c.wanted.Store(true)
 		return c.refusal
+	case f.verb == verbCancel: // There is at most one for each call that was admitted.
 	case len(c.queue) >= lanes[c.lane].queue || call && len(c.calls) >= maxCalls:
 		return failure.Overloaded.Errorf("the %v lane to %s is full", c.lane, c.peer)
 	}
@@ -208,6 +211,8 @@ func (c *conn) readAll(r io.Reader) error {
 			}
 		case verbReply, verbFail:
 			c.finish(f)
+		case verbCancel:
+			c.cancellations.cancel(f.call)
 		case verbPing:
 			c.enqueue(frame{verb: verbPong}, nil)
 		case verbPong:

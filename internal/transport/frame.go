@@ -23,6 +23,7 @@ const (
 	verbLetter  // a steered message, whose number is call
 	verbScout   // asks for a receipt by the path that it came by; call is when it left
 	verbReceipt // call is the scout's, or 0
+	verbCancel  // the caller no longer wants the reply to call
 )
 
 // frame is what travels. On the wire, little-endian:

@@ -166,8 +166,14 @@ type Pending struct {
 }
 
 // Cancel forgets the call, unless it has ended. It reports whether it did, in
-// which case the call's callback never runs.
-func (p Pending) Cancel() bool { return p.conn != nil && p.conn.take(p.call) != nil }
+// which case the call's callback never runs, and the peer is told: see Request.Cancelled.
+func (p Pending) Cancel() bool {
+	if p.conn == nil || p.conn.take(p.call) == nil {
+		return false
+	}
+	p.conn.enqueue(frame{verb: verbCancel, call: p.call}, nil) // A broken connection cancels its calls too.
+	return true
+}
 
 // Call makes a call and waits for its reply, or for the end of ctx.
 func (n *Network) Call(ctx context.Context, to Addr, lane Lane, kind Kind, body []byte) ([]byte, error) {

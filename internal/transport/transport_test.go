@@ -286,3 +286,27 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestCancellationReachesTheHandler(t *testing.T) {
+	a, b := pair(t)
+	requests := make(chan Request, 3)
+	b.Handle(other, func(r Request) { requests <- r })
+	call := func() (Pending, Request) {
+		return a.Go(b.Self(), Fast, other, nil, func([]byte, error) {}), <-requests
+	}
+	running, runningRequest := call()
+	queued, queuedRequest := call()
+	_, keptRequest := call()
+
+	ctx, stop := runningRequest.Context()
+	defer stop()
+	queued.Cancel()
+	running.Cancel()
+	<-ctx.Done()
+	// This handler asks only after the cancellation has arrived, as one with a queue does.
+	ctx, stop = queuedRequest.Context()
+	defer stop()
+	if ctx.Err() == nil || !queuedRequest.Cancelled() || keptRequest.Cancelled() {
+		t.Errorf("the queued call has %v, and is cancelled: %v; the kept one: %v", ctx.Err(), queuedRequest.Cancelled(), keptRequest.Cancelled())
+	}
+}
