@@ -21,8 +21,9 @@ const maxDepth = 128
 // Expr is a parsed filter, bound to a schema. It is immutable. A nil *Expr
 // matches every row.
 type Expr struct {
-	root node
-	keys keySet
+	root   node
+	keys   keySet
+	costly bool
 }
 
 // node is an operator and its arguments.
@@ -76,18 +77,13 @@ func (n *node) wellFormed() bool {
 	return n.op <= opPower && len(n.args) == 2
 }
 
-func newExpr(root node) *Expr { return &Expr{root: root, keys: root.keys()} }
-
-// Match reports whether a row passes. It does not allocate.
-func (e *Expr) Match(key schema.Key, attrs []byte) bool {
-	if e == nil {
-		return true
-	}
-	r := row{key: key, attrs: attrs}
-	passes := r.test(&e.root) == yes
-	r.release()
-	return passes
+func newExpr(root node) *Expr {
+	return &Expr{root: root, keys: root.keys(), costly: root.weight() > costlyWeight || root.size() > costlyBytes}
 }
+
+// Match reports whether a row passes. It does not allocate. Nothing limits its work,
+// so a read on behalf of a client uses Meter.Match instead.
+func (e *Expr) Match(key schema.Key, attrs []byte) bool { return (*Meter)(nil).Match(e, key, attrs) }
 
 // Keys reports whether only rows with certain keys can pass, and which, in order
 // and without repeats. If sufficient is true, every row with one of those keys

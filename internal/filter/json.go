@@ -47,9 +47,14 @@ func nextJSON(s []byte) (item, rest []byte) {
 
 // follow returns the value at the end of a path of member names and positions.
 func (r *row) follow(document []byte, path []schema.Value) schema.Value {
+	if !r.meter.spend(jsonByteWork * len(document)) {
+		return missing
+	}
 	item, _ := nextJSON(document)
 	for _, step := range path {
 		switch {
+		case !r.meter.spend(jsonByteWork * len(item)):
+			return missing
 		case item != nil && item[0] == '{' && step.Type == schema.String:
 			item = r.member(item, step.Bytes)
 		case item != nil && item[0] == '[' && step.Type == schema.Int64:
@@ -116,6 +121,9 @@ func (r *row) fromJSON(item []byte) schema.Value {
 	return double(x)
 }
 
+// maxScratch bounds the unescaped strings that pile up while a long filter tests one row.
+const maxScratch = 1 << 20
+
 func (r *row) unquote(s []byte) []byte {
 	if bytes.IndexByte(s, '\\') < 0 {
 		return s
@@ -123,6 +131,9 @@ func (r *row) unquote(s []byte) []byte {
 	if r.scratch == nil {
 		r.scratch = scratches.Get().(*[]byte)
 		*r.scratch = (*r.scratch)[:0]
+	}
+	if len(*r.scratch) > maxScratch {
+		*r.scratch = nil // Values that are still in use keep the old memory alive.
 	}
 	start := len(*r.scratch)
 	*r.scratch, _ = unescape(*r.scratch, transient(s))

@@ -32,6 +32,9 @@ type row struct {
 	key     schema.Key
 	attrs   []byte
 	scratch *[]byte // from scratches, once a JSON string has needed unescaping
+
+	meter    *Meter // or nil
+	operands int    // evaluated so far; the meter is told at the end of the row
 }
 
 var scratches = sync.Pool{New: func() any { return new([]byte) }}
@@ -69,7 +72,7 @@ func (r *row) test(n *node) truth {
 		}
 	case opEqual, opLess, opAtMost:
 		if a, b := r.value(&n.args[0]), r.value(&n.args[1]); !a.Null() && !b.Null() {
-			return truthOf(related(n.op, a, b))
+			return truthOf(r.meter.spend(len(a.Bytes)/comparedPerUnit) && related(n.op, a, b))
 		}
 	default:
 		if v := r.value(n); !v.Null() {
@@ -83,9 +86,9 @@ func (r *row) test(n *node) truth {
 func (r *row) fits(v schema.Value, n *node) bool {
 	switch n.op {
 	case opIn:
-		return inSet(n.values, v)
+		return r.meter.spend(len(v.Bytes)/comparedPerUnit) && inSet(n.values, v)
 	case opLike:
-		return v.Type == schema.String && like(v.Bytes, n.values[0].Bytes)
+		return v.Type == schema.String && like(v.Bytes, n.values[0].Bytes, r.meter)
 	case opContainsAny:
 		return r.containsAny(v, n.values)
 	}
@@ -98,7 +101,7 @@ func (r *row) fits(v schema.Value, n *node) bool {
 }
 
 func (r *row) containsAny(array schema.Value, set []schema.Value) bool {
-	if !isArray(array) {
+	if !isArray(array) || !r.meter.spend(jsonByteWork*len(array.Bytes)) {
 		return false
 	}
 	for item, rest := nextJSON(array.Bytes[1:]); item != nil; item, rest = nextJSON(rest) {
@@ -116,6 +119,7 @@ func inSet(set []schema.Value, v schema.Value) bool {
 
 // value evaluates an operand.
 func (r *row) value(n *node) schema.Value {
+	r.operands++
 	switch n.op {
 	case opLiteral:
 		return n.values[0]
@@ -128,7 +132,10 @@ func (r *row) value(n *node) schema.Value {
 	case opPath:
 		return r.follow(schema.Attr(r.attrs, n.attr).Bytes, n.values)
 	case opLength:
-		return arrayLength(r.value(&n.args[0]))
+		if v := r.value(&n.args[0]); r.meter.spend(jsonByteWork * len(v.Bytes)) {
+			return arrayLength(v)
+		}
+		return missing
 	case opAdd, opSubtract, opMultiply, opDivide, opModulo, opPower:
 		return calculate(n.op, r.value(&n.args[0]), r.value(&n.args[1]))
 	}

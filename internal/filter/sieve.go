@@ -11,6 +11,11 @@ import (
 const (
 	maxTests  = 8
 	maxListed = 4096
+	maxMeshes = 512
+	// An operand is evaluated for every row of a region under a lock, and again for each
+	// new row, with no Meter to stop it. So only a small one is indexed.
+	maxOperandWeight = 4 * scanWeight
+	maxOperandBytes  = 1024
 )
 
 // Sieve is as much of a filter as can be decided from the ranks of a few operands,
@@ -43,8 +48,28 @@ type mesh struct {
 // Sieve returns the sieve of a filter that is not nil.
 func (e *Expr) Sieve() *Sieve {
 	s := &Sieve{root: weave(&e.root, false)}
+	if s.root.count() > maxMeshes {
+		s.root = mesh{}
+	}
 	s.collect(&s.root)
 	return s
+}
+
+func (m *mesh) count() int {
+	n := 1
+	for i := range m.args {
+		n += m.args[i].count()
+	}
+	return n
+}
+
+// indexable reports whether an operand is cheap to evaluate on any row.
+func (n *node) indexable() bool {
+	return n.weight() <= maxOperandWeight && n.size() <= maxOperandBytes && !n.hasPattern()
+}
+
+func (n *node) hasPattern() bool {
+	return n.op == opLike || slices.ContainsFunc(n.args, func(arg node) bool { return arg.hasPattern() })
 }
 
 // FieldTests returns a test of each of the named fields that is a scalar attribute, for
@@ -111,7 +136,7 @@ func weave(n *node, negated bool) mesh {
 		return m
 	}
 	t := testOf(n)
-	if t == nil || t.operand.op == opLiteral {
+	if t == nil || t.operand.op == opLiteral || !t.operand.indexable() {
 		return mesh{}
 	}
 	if negated {

@@ -108,8 +108,11 @@ func wrapping(op op, a, b int64) int64 {
 }
 
 // like matches s against a pattern in which % is any text, _ is any character,
-// and a backslash makes the next character plain.
-func like(s, pattern []byte) bool {
+// and a backslash makes the next character plain. It gives up if the meter stops.
+func like(s, pattern []byte, meter *Meter) bool {
+	if !meter.spend(likeStepWork * (len(s) + len(pattern))) {
+		return false
+	}
 	var retryText, retryPattern []byte // where the last % began, to let it take more
 	for wild := false; len(s) > 0; {
 		head := 1
@@ -125,6 +128,10 @@ func like(s, pattern []byte) bool {
 		case len(pattern) > 0 && pattern[head-1] == s[0]:
 			s, pattern = s[1:], pattern[head:]
 		case wild:
+			// The bytes that matched since the last % will be compared again.
+			if repeated := len(retryText) - len(s); repeated > 0 && !meter.spend(likeStepWork*repeated) {
+				return false
+			}
 			retryText = afterRune(retryText)
 			s, pattern = retryText, retryPattern
 		default:

@@ -59,7 +59,8 @@ func (s *search) startEarly(ctx context.Context, target float64) *headStart {
 	}
 	head := &headStart{view: s.view, effort: s.effort}
 	if head.err = s.g.gate.enter(ctx); head.err == nil {
-		defer s.g.gate.leave()
+		s.gated = true
+		defer s.leaveGate()
 		request := s.request
 		request.Limit = firstAsk(request.Limit)
 		head.sealed, head.cells, head.err = s.askSealed(ctx, request)

@@ -101,7 +101,7 @@ func (w *widening) visit(ctx context.Context) error {
 		w.g.metrics.widenings.Inc()
 		parts = parts[:len(parts)-len(w.view.strays)] // which the first round searched whole
 	}
-	if float64(len(ring)) > quickWidth*w.effort {
+	if float64(len(ring)) > quickWidth*w.effort || w.asking.Filter.Costly() {
 		pace = slow
 	}
 	results, err := w.scatter(w.asking, pace).ask(ctx, parts)

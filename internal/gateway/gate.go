@@ -21,6 +21,9 @@ const (
 	gatePatience = time.Second
 	// maxWaiting bounds the queue, and with it the goroutines that hold requests.
 	maxWaiting = 4096
+	// longestTurn is how long a search keeps its turn while it waits for a query node.
+	// By then the node has moved it to a slow queue, which has a bound of its own.
+	longestTurn = 500 * time.Millisecond
 )
 
 var errCrowded = failure.Overloaded.Errorf("this gateway has more searches waiting than the cluster can answer; retry later")
@@ -60,6 +63,15 @@ func (g *gate) enter(ctx context.Context) error {
 }
 
 func (g *gate) leave() { g.pass(time.Duration(elapsed())) }
+
+// leaveGate gives up the search's turn, if it has one. A search that proves slow does so
+// early, or a few hundred of them would keep every quick search waiting.
+func (s *search) leaveGate() {
+	if s.gated {
+		s.gated = false
+		s.g.gate.leave()
+	}
+}
 
 func (g *gate) quiet() bool {
 	g.mu.Lock()

@@ -24,6 +24,10 @@ type Query struct {
 	Recall    float32 // 0 means the default
 	Requests  []read.Request
 
+	// Reserve, if set, is told how many bytes the results take so far, each time that
+	// they grow, and perhaps by several goroutines at once. An error ends the read.
+	Reserve func(total int64) error
+
 	patience time.Duration // the least with a silent node, which grows as attempts fail
 	located  []part        // the only regions that can have an answer, or nil if any may
 }
@@ -143,8 +147,12 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 			s.head = head
 		}
 		answer.Results[i], err = s.answerAbove(ctx, target)
-		if size.Add(answer.Results[i].Size()) > read.MaxBytes {
+		total := size.Add(answer.Results[i].Size())
+		if total > read.MaxBytes {
 			return read.ErrTooLarge
+		}
+		if err == nil && q.Reserve != nil {
+			return q.Reserve(total)
 		}
 		return err
 	}
@@ -168,7 +176,8 @@ func (s *search) answer(ctx context.Context, target float64) (read.Result, error
 		if err := s.g.gate.enter(ctx); err != nil {
 			return read.Result{}, err
 		}
-		defer s.g.gate.leave()
+		s.gated = true
+		defer s.leaveGate()
 	}
 	return s.run(ctx)
 }

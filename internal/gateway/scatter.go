@@ -46,7 +46,8 @@ type scatter struct {
 	keyed   prometheus.Counter // counts the calls of a read by key; nil for any other
 	pace    pace
 	encode  func(*codec.Writer, []part)
-	thrifty bool // leaves out the nodes that are not worth a visit, stand-ins too
+	thrifty bool    // leaves out the nodes that are not worth a visit, stand-ins too
+	search  *search // that is asking, or nil
 }
 
 // leg is the progress of one share.
@@ -185,6 +186,10 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 			return replies, nil
 		}
 		if late {
+			// Only the first flight runs on the search's own goroutine. The others are hedges.
+			if f.search != nil && f.avoid == nil && time.Duration(elapsed()-f.start) > longestTurn {
+				f.search.leaveGate()
+			}
 			if err := f.chase(ctx, left); err != nil {
 				return nil, err
 			}

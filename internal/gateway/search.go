@@ -30,6 +30,7 @@ type search struct {
 	patience  time.Duration // as in Query
 	head      *headStart    // until the first ask takes it, if there is one
 	located   []part        // as in Query
+	gated     bool          // it holds a turn at the gate
 }
 
 // firstAsk returns how many rows each side is first asked for.
@@ -42,6 +43,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 	if !errors.Is(err, failure.TooLarge) {
 		return result, err
 	}
+	s.leaveGate()
 	if err := s.g.bulkyReads.Acquire(ctx, 1); err != nil {
 		return read.Result{}, err
 	}
@@ -123,7 +125,12 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 		pace = bulky
 	}
 	pace.patience = max(pace.patience, s.patience)
-	return s.g.scatter(s.view, request, pace)
+	if pace.lane != quick.lane {
+		s.leaveGate()
+	}
+	scatter := s.g.scatter(s.view, request, pace)
+	scatter.search = s
+	return scatter
 }
 
 // scatter returns the means to put a request to the regions of a view.
@@ -145,7 +152,7 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 // pace says whether the search reads a few rows or all of them.
 func (s *search) pace() pace {
 	few := s.effort > 0 || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
-	if byKey(s.request.Filter) || few && len(s.view.strays) == 0 {
+	if !s.request.Filter.Costly() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
 		return quick
 	}
 	return slow
@@ -157,11 +164,14 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 	if s.mask.snapshot == s.mask.frontier {
 		return nil, nil
 	}
-	if pace == slow {
-		if err := s.g.slowReads.Acquire(ctx, 1); err != nil {
+	if pace == slow || request.Filter != nil {
+		turn := &growingTurn{ctx: ctx, search: s, slow: pace == slow}
+		turn.meter.Pause = turn.pause
+		defer turn.release()
+		request.Meter = &turn.meter
+		if err := turn.meter.Check(); err != nil {
 			return nil, err
 		}
-		defer s.g.slowReads.Release(1)
 	}
 	results := make([]read.Result, len(s.mask.shards))
 	for i, shard := range s.mask.shards {

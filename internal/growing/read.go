@@ -66,9 +66,20 @@ func (r *reading) lookUp(keys []schema.Key, after hlc.Timestamp) {
 	}
 }
 
+// checkRows is how many rows a scan reads before it lets its meter interrupt it.
+const checkRows = 4096
+
 func (r *reading) scan(changes []*Change) {
 	var distances []float32
+	unchecked := 0
 	for _, c := range changes {
+		unchecked += c.Rows.Len()
+		if unchecked >= checkRows {
+			if r.q.Meter.Check() != nil {
+				return
+			}
+			unchecked = 0
+		}
 		distances = slices.Grow(distances[:0], c.Rows.Len())[:c.Rows.Len()]
 		if r.q.Ranked() && len(distances) > 0 {
 			r.q.Metric.Distances(distances, r.q.Vector, c.Rows.Vectors)
@@ -84,7 +95,7 @@ func (r *reading) scan(changes []*Change) {
 // offer takes row i of c if it is wanted, and live at the snapshot.
 func (r *reading) offer(c *Change, i int, distance float32) {
 	row := c.Rows.Row(i)
-	if r.exclude[row.Key] || !r.q.Floor.Admits(distance) || !r.q.Filter.Match(row.Key, row.Attrs) {
+	if r.exclude[row.Key] || !r.q.Floor.Admits(distance) || !r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs) {
 		return
 	}
 	if v := r.version(row.Key); v == nil || v.change != c || v.row != i {
@@ -103,8 +114,12 @@ func (r *reading) offer(c *Change, i int, distance float32) {
 	r.top.Offer(read.Hit{Row: row, Distance: distance})
 }
 
-// finish returns the answer, unless a trim took part of the interval meanwhile.
+// finish returns the answer, unless the meter stopped the read, or a trim took part of
+// the interval meanwhile.
 func (r *reading) finish(after hlc.Timestamp) (read.Result, error) {
+	if err := r.q.Meter.Err(); err != nil {
+		return read.Result{}, err
+	}
 	if _, err := r.segment.Changes(after, r.snapshot); err != nil {
 		return read.Result{}, err
 	}

@@ -17,13 +17,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
-// A full queue refuses at once. A read that has waited longer than its queue's
-// patience is refused unread, because its gateway has turned elsewhere by then.
 const (
+	// A full queue refuses at once. A read that has waited longer than quickPatience is
+	// refused unread, because its gateway has turned elsewhere by then.
 	quickQueuePerCore = 512
 	quickPatience     = 500 * time.Millisecond
-	slowQueue         = 512
-	slowPatience      = 20 * time.Second
 	// keptReplyBytes is the most that a worker holds on to after a large reply.
 	keptReplyBytes = 1 << 20
 	// yieldEvery is how long a worker may keep its core while reads wait. Go would leave it
@@ -32,12 +30,13 @@ const (
 )
 
 // reads answers ReadSealed. Every read goes to a quick worker, one for each core, in
-// a single hand-off. Those that prove long move on to fewer, patient workers, so
-// that scans and exact searches cannot starve the rest.
+// a single hand-off. Those that prove long move on to slowReads, so that scans, exact
+// searches and costly filters cannot starve the rest.
 type reads struct {
-	follower    func(catalog.ID) *follower
-	metrics     *metrics
-	quick, slow chan task
+	follower func(catalog.ID) *follower
+	metrics  *metrics
+	quick    chan task
+	slowReads
 }
 
 type task struct {
@@ -47,18 +46,17 @@ type task struct {
 }
 
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
-	return &reads{follower, m, make(chan task, quickQueuePerCore*runtime.GOMAXPROCS(0)), make(chan task, slowQueue)}
+	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*runtime.GOMAXPROCS(0))}
+	r.slow, r.long = newClass("slow", m), newClass("long", m)
+	return r
 }
 
 func (r *reads) accept(request transport.Request) {
-	r.enqueue(r.quick, task{request: request, arrived: time.Now()})
-}
-
-func (r *reads) enqueue(queue chan task, t task) {
+	t := task{request: request, arrived: time.Now()}
 	select {
-	case queue <- t:
+	case r.quick <- t:
 	default:
-		r.fail(t, failure.Overloaded.Errorf("%d reads are already waiting on this query node", cap(queue)))
+		r.fail(t, failure.Overloaded.Errorf("%d reads are already waiting on this query node", cap(r.quick)))
 	}
 }
 
@@ -66,48 +64,45 @@ func (r *reads) fail(t task, err error) {
 	if t.view != nil {
 		t.view.unpin()
 	}
-	r.metrics.refused.WithLabelValues(failure.CodeOf(err).Error()).Inc()
+	reason := failure.CodeOf(err).Error()
+	if err == errCancelled {
+		reason = "cancelled"
+	}
+	r.metrics.refused.WithLabelValues(reason).Inc()
 	t.request.Fail(err)
 }
 
 func (r *reads) run(ctx context.Context) {
 	var group sync.WaitGroup
-	cores := runtime.GOMAXPROCS(0)
-	for range cores {
-		w := &worker{reads: r, queue: r.quick, patience: quickPatience, meter: r.metrics.meter("quick")}
-		group.Go(func() { w.run(ctx) })
-	}
-	for range max(1, cores/2) {
-		w := &worker{reads: r, queue: r.slow, patience: slowPatience, meter: r.metrics.meter("slow")}
-		w.reader.Patient = true
-		group.Go(func() { w.run(ctx) })
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() { (&worker{reads: r}).run(ctx) })
 	}
 	group.Wait()
-	for len(r.slow) > 0 {
-		r.fail(<-r.slow, errStopping)
-	}
+	r.stopping.Store(true)
+	r.running.Wait()
 }
 
-var errStopping = failure.Unavailable.Errorf("the query node is stopping")
+var (
+	errStopping  = failure.Unavailable.Errorf("the query node is stopping")
+	errCancelled = failure.Unavailable.Errorf("the gateway cancelled the read")
+)
 
 // worker owns the memory that one read at a time needs.
 type worker struct {
 	*reads
-	queue    chan task
-	patience time.Duration
-	meter    meter
-	reader   sealed.Reader
-	message  protocol.ReadSealed
-	reply    codec.Writer
+	reader  sealed.Reader
+	message protocol.ReadSealed
+	reply   codec.Writer
 }
 
+// run serves the quick queue.
 func (w *worker) run(ctx context.Context) {
-	yielded := time.Now()
+	yielded, meter := time.Now(), w.metrics.meter("quick")
 	for {
 		select {
-		case t := <-w.queue:
-			w.serve(ctx, t)
-			if len(w.queue) == 0 {
+		case t := <-w.quick:
+			w.serve(ctx, t, meter)
+			if len(w.quick) == 0 {
 				yielded = time.Now()
 			} else if time.Since(yielded) > yieldEvery {
 				runtime.Gosched()
@@ -119,30 +114,56 @@ func (w *worker) run(ctx context.Context) {
 	}
 }
 
-func (w *worker) serve(ctx context.Context, t task) {
+func (w *worker) serve(ctx context.Context, t task, m meter) {
 	start := time.Now()
+	if waited := start.Sub(t.arrived); waited > quickPatience {
+		w.fail(t, failure.Overloaded.Errorf("the read waited %v on this query node", waited.Round(time.Millisecond)))
+		return
+	}
+	if t.request.Cancelled() {
+		w.fail(t, errCancelled)
+		return
+	}
+	defer w.reset()
 	switch err := w.answer(ctx, &t, start); {
 	case err == nil:
-		t.view.unpin()
-		t.request.Reply(w.reply.Buf)
-		w.meter.observe(start.Sub(t.arrived), time.Since(start), w.reader.Fetches())
+		w.send(&t, m, start)
 	case errors.Is(err, sealed.ErrSlow):
-		w.enqueue(w.slow, t)
+		w.passOn(t)
 	case ctx.Err() != nil:
 		w.fail(t, errStopping)
 	default:
 		w.fail(t, err)
 	}
-	if w.reply.Buf = w.reply.Buf[:0]; cap(w.reply.Buf) > keptReplyBytes {
+}
+
+// passOn hands the read in hand to slowReads. A filter that is costly for each row
+// goes straight to the long class, but a long list of keys is soon looked up.
+func (w *worker) passOn(t task) {
+	class, which := w.slow, w.message.Request.Filter
+	if _, _, onlyKeys := which.Keys(); which.Costly() && !onlyKeys {
+		class = w.long
+	}
+	w.running.Go(func() { w.serveSlowly(t, class) })
+}
+
+// send replies with what answer has encoded.
+func (w *worker) send(t *task, m meter, start time.Time) {
+	t.view.unpin()
+	t.request.Reply(w.reply.Buf)
+	m.observe(start.Sub(t.arrived), time.Since(start), w.reader.Fetches())
+}
+
+// reset lets go of a large filter or reply.
+func (w *worker) reset() {
+	w.message.Request.Filter, w.reply.Buf = nil, w.reply.Buf[:0]
+	if cap(w.reply.Buf) > keptReplyBytes {
 		w.reply.Buf = nil
 	}
 }
 
 // answer pins t's view, and encodes the result in w.reply.
 func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
-	if waited := now.Sub(t.arrived); waited > w.patience {
-		return failure.Overloaded.Errorf("the read waited %v on this query node", waited.Round(time.Millisecond))
-	}
 	m := &w.message
 	if err := codec.Unmarshal(t.request.Body, m); err != nil {
 		return failure.Invalid.Errorf("reading sealed rows: %w", err)

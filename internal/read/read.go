@@ -55,6 +55,8 @@ type Request struct {
 	Exclude []schema.Key
 	// WantAttrs and WantVector say what a Hit carries beside its key.
 	WantAttrs, WantVector bool
+	// Meter, if set, limits and can interrupt a read of growing rows. It is not encoded.
+	Meter *filter.Meter
 }
 
 // Ranked reports whether q's hits are ordered by their distance from Vector.

@@ -2,7 +2,6 @@ package sealed
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/filter"
@@ -55,7 +54,7 @@ func (r *Reader) survey() error {
 }
 
 // filtered searches the rows that pass, in the cells that the read names.
-func (r *Reader) filtered(ctx context.Context) error {
+func (r *Reader) filtered() error {
 	if err := r.index(); err != nil {
 		return err
 	}
@@ -64,7 +63,7 @@ func (r *Reader) filtered(ctx context.Context) error {
 	}
 	r.sifting.stops = r.sifting.stops[:0]
 	for _, s := range r.sources[:r.asked] {
-		if err := r.plan(ctx, s); err != nil {
+		if err := r.plan(s); err != nil {
 			return err
 		}
 	}
@@ -72,7 +71,7 @@ func (r *Reader) filtered(ctx context.Context) error {
 		return ErrSlow
 	}
 	for stops := range slices.Chunk(r.sifting.stops, flushCells) {
-		if err := r.visit(ctx, stops); err != nil {
+		if err := r.visit(stops); err != nil {
 			return err
 		}
 	}
@@ -80,7 +79,7 @@ func (r *Reader) filtered(ctx context.Context) error {
 }
 
 // plan adds a source's cells to the stops.
-func (r *Reader) plan(ctx context.Context, s *source) (err error) {
+func (r *Reader) plan(s *source) (err error) {
 	w := &r.sifting
 	var cells []uint32
 	if len(s.cells) == 0 {
@@ -93,7 +92,7 @@ func (r *Reader) plan(ctx context.Context, s *source) (err error) {
 		if err := r.narrow(s, cells); err != nil {
 			return err
 		}
-		return r.scan(ctx, s)
+		return r.scan(s)
 	}
 	for _, cell := range cells {
 		s.codes.PrefetchCell(int(cell))
@@ -120,7 +119,7 @@ func (r *Reader) candidates(s *source) (cells []uint32, rows int) {
 }
 
 // visit searches the rows that pass at some stops.
-func (r *Reader) visit(ctx context.Context, stops []stop) error {
+func (r *Reader) visit(stops []stop) error {
 	w := &r.sifting
 	for i := -siftAhead; i < len(stops); i++ {
 		if i+siftAhead < len(stops) {
@@ -135,12 +134,11 @@ func (r *Reader) visit(ctx context.Context, stops []stop) error {
 			r.searcher.Pick(source, cell, places, passing)
 		}
 	}
-	if r.searcher.Flush(); r.Patient {
-		r.pacer.pause()
-	} else if w.matches > quickMatches {
+	r.searcher.Flush()
+	if !r.Patient && w.matches > quickMatches {
 		return ErrSlow
 	}
-	return ctx.Err()
+	return r.meter.Check()
 }
 
 // sift returns the set of the places in a cell whose rows pass, and how many they are.

@@ -1,7 +1,6 @@
 package sealed
 
 import (
-	"context"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -11,19 +10,19 @@ import (
 const sliceCells = 2048
 
 // nearest searches the cells that the read names.
-func (r *Reader) nearest(ctx context.Context) error {
+func (r *Reader) nearest() error {
 	if r.original == nil {
 		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
 	}
 	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
 	r.scanned = r.scanned[:0]
 	if r.q.Filter != nil {
-		return r.filtered(ctx)
+		return r.filtered()
 	}
 	pending := 0
 	for _, s := range r.sources[:r.asked] {
 		if s.region.metric != r.q.Metric { // so its codes are of no use
-			if err := r.scan(ctx, s); err != nil {
+			if err := r.scan(s); err != nil {
 				return err
 			}
 			continue
@@ -37,7 +36,7 @@ func (r *Reader) nearest(ctx context.Context) error {
 		r.scanned = append(r.scanned, s)
 		s.region.probes.Add(uint64(len(cells)))
 		if pending += len(cells); pending > sliceCells {
-			if err := r.finishSlice(ctx); err != nil {
+			if err := r.finishSlice(); err != nil {
 				return err
 			}
 			pending = 0
@@ -61,15 +60,14 @@ func (r *Reader) collect() error {
 }
 
 // finishSlice does the work that the searcher has put off so far.
-func (r *Reader) finishSlice(ctx context.Context) error {
+func (r *Reader) finishSlice() error {
 	if !r.Patient {
 		return ErrSlow
 	}
 	if _, err := r.searcher.Finish(r.original); err != nil {
 		return err
 	}
-	r.pacer.pause()
-	return ctx.Err()
+	return r.meter.Check()
 }
 
 // cellsOf returns the cells to search in a region, checked: they came over the

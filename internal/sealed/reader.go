@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,13 +27,21 @@ const (
 	quickFetches = 256
 )
 
+// quickWork is the most work, as a filter.Meter counts it, that a quick Reader gives a filter.
+const quickWork = 1 << 23
+
 // Reader answers reads, one at a time, and reuses its memory. The zero value is a
 // quick one.
 type Reader struct {
 	// Patient says that the Reader takes reads of any length, and makes way for
 	// other goroutines as it goes.
 	Patient bool
+	// Interrupt, if set, is called by a Patient Reader between pieces of work. If it
+	// returns an error, the read ends with it.
+	Interrupt func() error
 
+	ctx     context.Context // of the read in hand
+	meter   filter.Meter
 	shelf   *Shelf
 	q       *read.Request
 	pacer   pacer
@@ -72,6 +81,11 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
 	r.sifting.yield, r.sifting.matches, r.sifting.coded, r.sifting.surveyed = read.Yield{}, 0, 0, r.sifting.surveyed[:0]
 	r.top.Reset(max(q.Limit, 1))
+	r.ctx = ctx
+	if r.meter.Pause == nil {
+		r.meter.Pause = r.pause
+	}
+	r.meter.Reset()
 	if r.Patient {
 		r.pacer = r.shelf.host.newPacer()
 	} else {
@@ -86,10 +100,10 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
 	case q.Mode != read.Count && q.Mode != read.Survey && q.Limit == 0:
 		return read.Result{}, nil
-	case !r.Patient && len(q.Exclude) > quickKeys:
+	case !r.Patient && (len(q.Exclude) > quickKeys || q.Filter.Costly()):
 		return read.Result{}, ErrSlow
 	}
-	if err := r.gather(ctx); err != nil {
+	if err := cmp.Or(r.gather(), r.meter.Err()); err != nil {
 		return read.Result{}, err
 	}
 	hits := r.top.Hits()
@@ -133,7 +147,28 @@ func (r *Reader) forget() {
 		}
 		r.bySlot[s.region.slot], s.part, s.visible, s.codes = nil, nil, nil, nil
 	}
-	r.asked, r.q = 0, nil
+	r.asked, r.q, r.ctx = 0, nil, nil
+}
+
+// pause is the meter's Pause. It decides whether the read goes on.
+func (r *Reader) pause() error {
+	if r.Patient {
+		r.pacer.pause()
+	} else if r.meter.Work() > quickWork {
+		return ErrSlow
+	}
+	if err := r.ctx.Err(); err != nil || r.Interrupt == nil {
+		return err
+	}
+	return r.Interrupt()
+}
+
+// checkEvery lets a loop over keys or rows be interrupted, now and then.
+func (r *Reader) checkEvery(i int) error {
+	if i%quickKeys == quickKeys-1 {
+		return r.meter.Check()
+	}
+	return nil
 }
 
 func (r *Reader) step() {
@@ -143,7 +178,7 @@ func (r *Reader) step() {
 }
 
 // gather takes the cheapest way to the answer.
-func (r *Reader) gather(ctx context.Context) error {
+func (r *Reader) gather() error {
 	if r.q.Mode == read.Count && r.q.Filter == nil {
 		r.countAll()
 		return nil
@@ -156,13 +191,13 @@ func (r *Reader) gather(ctx context.Context) error {
 		return r.lookUp(keys)
 	}
 	if r.q.Mode == read.Nearest {
-		return r.nearest(ctx)
+		return r.nearest()
 	}
 	if r.q.Mode != read.Exact && r.q.Filter != nil { // an exact search stays a check on the indexes
-		return r.scanSifted(ctx)
+		return r.scanSifted()
 	}
 	for _, s := range r.sources[:r.asked] {
-		if err := r.scan(ctx, s); err != nil {
+		if err := r.scan(s); err != nil {
 			return err
 		}
 	}
@@ -205,7 +240,11 @@ func (r *Reader) exclude() {
 
 func (r *Reader) passes(s *source, row uint32) bool {
 	r.step()
-	return r.q.Filter == nil || r.q.Filter.Match(s.columns.row(row))
+	if r.q.Filter == nil {
+		return true
+	}
+	key, attrs := s.columns.row(row)
+	return r.meter.Match(r.q.Filter, key, attrs)
 }
 
 // offer takes a row that is visible and passes the filter.
@@ -228,6 +267,9 @@ func (r *Reader) fillVectors(hits []read.Hit) error {
 		return nil
 	}
 	for i := range hits {
+		if err := r.checkEvery(i); err != nil {
+			return err
+		}
 		vec, err := r.vector(r.locate(hits[i].Key))
 		if err != nil {
 			return err

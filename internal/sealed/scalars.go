@@ -88,8 +88,8 @@ func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column
 			return nil, nil
 		}
 		r.sifting.coded += cmp.Or(coded, quickCoded/8) // or for having waited on another's work
-		if r.Patient {
-			r.pacer.pause() // not under the lock, for which quick Readers wait
+		if err := r.meter.Check(); err != nil {        // not under the lock, for which quick Readers wait
+			return nil, err
 		}
 	}
 	if x.used.Load() != now {

@@ -1,7 +1,6 @@
 package sealed
 
 import (
-	"context"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -22,7 +21,10 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 	if !r.Patient && len(keys) > quickKeys {
 		return ErrSlow
 	}
-	for _, key := range keys {
+	for i, key := range keys {
+		if err := r.checkEvery(i); err != nil {
+			return err
+		}
 		if s, row := r.locate(key); s != nil && r.passes(s, row) {
 			if r.rows = append(r.rows[:0], row); !r.q.Ranked() {
 				r.offer(s, row, 0)
@@ -36,7 +38,7 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 
 // scanSifted offers every row that passes, and reads only those that the scalar
 // indexes cannot rule out.
-func (r *Reader) scanSifted(ctx context.Context) error {
+func (r *Reader) scanSifted() error {
 	if !r.Patient {
 		return ErrSlow
 	}
@@ -49,7 +51,7 @@ func (r *Reader) scanSifted(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := r.scan(ctx, s); err != nil {
+		if err := r.scan(s); err != nil {
 			return err
 		}
 	}
@@ -57,7 +59,7 @@ func (r *Reader) scanSifted(ctx context.Context) error {
 }
 
 // scan offers every row of a region, at its exact distance if the read ranks them.
-func (r *Reader) scan(ctx context.Context, s *source) error {
+func (r *Reader) scan(s *source) error {
 	if !r.Patient {
 		return ErrSlow
 	}
@@ -84,7 +86,7 @@ func (r *Reader) scan(ctx context.Context, s *source) error {
 			return err
 		}
 	}
-	return ctx.Err()
+	return r.meter.Check()
 }
 
 // score offers some rows, which are near each other and rising, at their exact distances.

@@ -1,0 +1,176 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/sealed"
+)
+
+const (
+	// A slow read that has run for longAfter becomes a long one.
+	longAfter = 200 * time.Millisecond
+	// Each class of reads has a queue with these bounds, and refuses a read at once
+	// when it is full.
+	queueReads = 512
+	queueBytes = 128 << 20
+	// queueTimeout is how long a read may wait in a queue before it is refused.
+	queueTimeout = 20 * time.Second
+	// runTimeout ends a read whose gateway has neither cancelled it nor disconnected.
+	runTimeout = 10 * time.Minute
+	// A class is reported as a problem once its reads have waited for backedUpAfter.
+	backedUpAfter = 5 * time.Second
+)
+
+// errBecameLong stops a slow read that has run too long, if no long slot is free.
+var errBecameLong = errors.New("the read must wait for a long slot")
+
+// class limits how many reads of one kind run at once. The others wait in order of arrival.
+type class struct {
+	name  string
+	slots *semaphore.Weighted
+	meter meter
+
+	mu      sync.Mutex // guards the fields below
+	waiting map[*task]time.Time
+	bytes   int // of the waiting requests
+}
+
+func newClass(name string, m *metrics) *class {
+	slots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	return &class{name: name, slots: slots, meter: m.meter(name), waiting: map[*task]time.Time{}}
+}
+
+// acquire waits for a slot, which the caller must release.
+func (c *class) acquire(ctx context.Context, t *task) error {
+	if err := c.join(t); err != nil {
+		return err
+	}
+	defer c.leave(t)
+	waitCtx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	err := c.slots.Acquire(waitCtx, 1)
+	if err != nil && ctx.Err() == nil {
+		return failure.Overloaded.Errorf("the read waited %v behind other %s reads on this query node", queueTimeout, c.name)
+	}
+	return err
+}
+
+func (c *class) join(t *task) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiting) >= queueReads || c.bytes >= queueBytes {
+		return failure.Overloaded.Errorf("%d %s reads are already waiting on this query node", len(c.waiting), c.name)
+	}
+	c.waiting[t] = time.Now()
+	c.bytes += len(t.request.Body)
+	return nil
+}
+
+func (c *class) leave(t *task) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.waiting, t)
+	c.bytes -= len(t.request.Body)
+}
+
+// backlog returns how many reads are waiting, and the longest wait among them.
+func (c *class) backlog() (reads int, longest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, since := range c.waiting {
+		longest = max(longest, time.Since(since))
+	}
+	return len(c.waiting), longest
+}
+
+// slowReads runs the reads that are too long for a quick worker, each on a goroutine of
+// its own. They begin in the slow class and move to the long class after longAfter. So
+// however many long reads there are, a scan or an exact search of modest size has slots
+// that they cannot take.
+type slowReads struct {
+	slow, long *class
+	running    sync.WaitGroup
+	stopping   atomic.Bool
+	workers    sync.Pool // of *worker, for their memory
+}
+
+// Problems reports the classes of reads that have a standing queue.
+func (s *Server) Problems() []protocol.Problem {
+	var problems []protocol.Problem
+	for _, c := range []*class{s.reads.slow, s.reads.long} {
+		if reads, longest := c.backlog(); longest > backedUpAfter {
+			problems = append(problems, protocol.Problem{
+				Kind:   "reads_backed_up",
+				Detail: fmt.Sprintf("%d %s reads (scans, exact searches or costly filters) have waited up to %v", reads, c.name, longest.Round(time.Second)),
+			})
+		}
+	}
+	return problems
+}
+
+// serveSlowly answers a read that a quick worker has passed on. It ends as soon as
+// the gateway cancels the read, whether that is waiting or running.
+func (r *reads) serveSlowly(t task, c *class) {
+	ctx, stop := t.request.Context()
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	err := r.attempt(ctx, &t, c)
+	if errors.Is(err, errBecameLong) {
+		err = r.attempt(ctx, &t, r.long)
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errCancelled
+	}
+	if err != nil {
+		r.fail(t, err)
+	}
+}
+
+// attempt runs a read in a class, and replies unless it fails.
+func (r *reads) attempt(ctx context.Context, t *task, c *class) error {
+	if err := c.acquire(ctx, t); err != nil {
+		return err
+	}
+	defer func() { c.slots.Release(1) }()
+	if r.stopping.Load() {
+		return errStopping
+	}
+	w, _ := r.workers.Get().(*worker)
+	if w == nil {
+		w = &worker{reads: r, reader: sealed.Reader{Patient: true}}
+	}
+	defer r.workers.Put(w)
+	defer w.reset()
+
+	start := time.Now()
+	w.reader.Interrupt = func() error {
+		switch {
+		case r.stopping.Load():
+			return errStopping
+		case c == r.long || time.Since(start) < longAfter:
+			return nil
+		case !r.long.slots.TryAcquire(1):
+			// The read gives up its work so far, so that it holds no memory while it waits.
+			return errBecameLong
+		}
+		c.slots.Release(1)
+		c = r.long
+		return nil
+	}
+	if err := w.answer(ctx, t, start); err != nil {
+		return err
+	}
+	w.send(t, c.meter, start)
+	return nil
+}
