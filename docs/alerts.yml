@@ -15,6 +15,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reports {{ $value }} problems in its status"}
 
+      - alert: PanicContained
+        expr: increase(tidewater_panics_total[10m]) > 0
+        labels: {severity: warning, promise: "13"}
+        annotations: {summary: "A bug on {{ $labels.instance }} failed a call or restarted a collection"}
+
       - alert: LogReplicaMissing # the 3 is --log-replicas
         expr: count by (shard) (tidewater_stream_tick_age_seconds < 5) < 3
         for: 2m

@@ -21,6 +21,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Bulk load](bulk-load.md)
 - [Backups, takedowns and erasure](backups-and-erasure.md)
 - [Drops and other catalog changes](catalog-changes.md)
+- [A panic in one collection](panics.md)
 - [A restore that can prove it knows every takedown](restore-and-takedowns.md)
 
 ## Searching

@@ -11,9 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
@@ -115,7 +114,7 @@ func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric
 		}
 	}
 	entries, missing := c.lookUp(files)
-	var group errgroup.Group
+	var group panics.Group
 	group.SetLimit(readers)
 	start := time.Now()
 	for n, i := range missing {

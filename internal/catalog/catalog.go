@@ -131,6 +131,14 @@ func (c *Catalog) Get(id ID) *Collection {
 	return nil
 }
 
+// NameOf returns the name of the collection with that ID, or "" if there is none.
+func (c *Catalog) NameOf(id ID) string {
+	if def := c.Get(id); def != nil {
+		return def.Name
+	}
+	return ""
+}
+
 // Drains reports whether a node is among the Drained.
 func (c *Catalog) Drains(node transport.Addr) bool { return slices.Contains(c.Drained, node) }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -28,6 +29,7 @@ type Node struct {
 	State   *State
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	Panics  *panics.Monitor
 }
 
 // Members is Meta.Members with every node, even on one that does not follow them all.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -49,7 +50,8 @@ func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, po
 	}
 }
 
-// run starts a planner from the newest view, and again whenever a rival wins one.
+// run starts a planner from the newest view, and again whenever a rival wins one or the
+// planner panics. A planner holds nothing that the published views do not, so that is always safe.
 func (d *driver) run() {
 	for d.ctx.Err() == nil {
 		if err := d.plan(); d.ctx.Err() == nil {
@@ -59,7 +61,8 @@ func (d *driver) run() {
 	}
 }
 
-func (d *driver) plan() error {
+func (d *driver) plan() (err error) {
+	defer d.node.Panics.Recover(d.collection.Name, "the planning", &err)
 	ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
 	defer cancel()
 	latest, err := d.views.Latest(ctx)
@@ -84,6 +87,7 @@ func (d *driver) drive(p *planner.Planner) {
 	misplaced := d.metrics.misplaced.WithLabelValues(d.collection.Name)
 	defer d.metrics.misplaced.DeleteLabelValues(d.collection.Name)
 	for members := d.inform(p); !p.Deposed(); {
+		failpoint.Panic("coordinator/plan", d.collection.Name)
 		actions := p.Step(time.Now())
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		misplaced.Set(float64(p.Misplaced()))
@@ -130,6 +134,7 @@ func (d *driver) inform(p *planner.Planner) <-chan struct{} {
 
 func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err error) {
 	defer func() { d.metrics.count(call, err) }()
+	defer d.node.Panics.Recover(d.collection.Name, "a call for the planning", &err)
 	if work, ok := call.Request.(planner.StoreWork); ok {
 		if collect, ok := work.(planner.Collect); ok {
 			collect.AtOnce = deletesAtOnce
@@ -161,7 +166,12 @@ func (d *driver) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.Upkeep
 	state := make(chan protocol.UpkeepState, 1)
 	select {
 	case d.upkeeps <- upkeep{u, state}:
-		return <-state, nil
+		select {
+		case answer := <-state:
+			return answer, nil
+		case <-time.After(retryPause): // The planner has panicked, or is too busy.
+			return protocol.UpkeepState{}, failure.Unavailable.Errorf("the planner of %s did not answer", d.collection.Name)
+		}
 	case <-d.ctx.Done():
 		return protocol.UpkeepState{}, failure.Unavailable.Errorf("%s no longer coordinates %s", d.node.Name, d.collection.Name)
 	case <-ctx.Done():

@@ -89,12 +89,23 @@ func (d *directory) warm() bool {
 
 func (d *directory) add(hashes []uint64, s slot) {
 	for some := range slices.Chunk(hashes, hashesPerLock) {
-		d.mu.Lock()
-		for _, hash := range some {
-			d.table.add(hash, s)
-		}
-		d.mu.Unlock()
+		d.change(func() {
+			for _, hash := range some {
+				d.table.add(hash, s)
+			}
+		})
 	}
+}
+
+// change edits the table under the lock. If edit panics, the directory answers for no view
+// from then on, since its table may have lost keys.
+func (d *directory) change(edit func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	editions := d.editions
+	d.editions = nil
+	edit()
+	d.editions = editions
 }
 
 // publish starts answering for v if enough of it has been read, and reports whether

@@ -5,9 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -60,7 +59,7 @@ func (f *follower) run(ctx context.Context, net *transport.Network, newest func(
 // round asks each query node once, and reports whether any had something to tell.
 func (f *follower) round(ctx context.Context, net *transport.Network, v *view.View) (progress bool) {
 	var learning sync.Mutex // guards progress, and the directory
-	var group errgroup.Group
+	var group panics.Group
 	group.SetLimit(errandsAtOnce)
 	for _, e := range f.plan(v, time.Now()) {
 		group.Go(func() error {

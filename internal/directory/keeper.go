@@ -143,7 +143,12 @@ func (k *Keeper) Run(ctx context.Context) {
 	start := func(id catalog.ID, s shape) *follower {
 		ctx, stop := context.WithCancel(ctx)
 		f := &follower{newDirectory(s), wait.NewSignal(), stop}
-		running.Go(func() { f.run(ctx, k.node.Net, func() *view.View { return k.node.State.View(id) }) })
+		running.Go(func() {
+			newest := func() *view.View { return k.node.State.View(id) }
+			if k.node.Panics.Catch(k.node.State.Catalog().NameOf(id), "the directory of keys", func() { f.run(ctx, k.node.Net, newest) }) != nil {
+				k.discard(id)
+			}
+		})
 		return f
 	}
 	for again := (<-chan time.Time)(nil); ; {
@@ -156,6 +161,16 @@ func (k *Keeper) Run(ctx context.Context) {
 		if again = nil; k.tend(start) {
 			again = time.After(tendEvery)
 		}
+	}
+}
+
+// discard forgets a collection's directory. Reads ask every region until they have earned a new one.
+func (k *Keeper) discard(id catalog.ID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if c := k.kept[id]; c != nil {
+		c.keep()
+		delete(k.kept, id)
 	}
 }
 

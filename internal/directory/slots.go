@@ -57,9 +57,7 @@ func (d *directory) sweep() (more bool) {
 		return false
 	}
 	for end := min(s.swept+bucketsPerStep, len(d.table.buckets)); s.swept < end; s.swept++ {
-		d.mu.Lock()
-		d.table.purge(s.swept, s.isDoomed)
-		d.mu.Unlock()
+		d.change(func() { d.table.purge(s.swept, s.isDoomed) })
 	}
 	if s.swept < len(d.table.buckets) {
 		return true

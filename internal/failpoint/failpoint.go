@@ -26,6 +26,8 @@ var ErrInjected = errors.New("injected failure")
 type action struct {
 	verb string
 	span time.Duration
+	// collection is the one whose work a "panic" strikes.
+	collection string
 }
 
 var (
@@ -55,16 +57,25 @@ func Hit(name string) error {
 	return nil
 }
 
+// Panic panics if the point is set to "panic" with that collection's name.
+func Panic(name, collection string) {
+	if a := lookup(name); a.verb == "panic" && a.collection == collection {
+		panic("injected panic at " + name)
+	}
+}
+
 // Wall returns the wall clock, moved by the point "clock".
 func Wall() time.Time { return time.Now().Round(0).Add(lookup("clock").span) }
 
 // Set gives a point its action: "fail", "kill", "pause" (once), "sleep 50ms",
-// "shift -10s" (for "clock"), or "" for none.
+// "shift -10s" (for "clock"), "panic COLLECTION" (for the points that call Panic), or "" for none.
 func Set(name, spec string) (err error) {
 	verb, arg, _ := strings.Cut(strings.TrimSpace(spec), " ")
 	a := action{verb: verb}
 	switch verb {
 	case "", "fail", "kill", "pause":
+	case "panic":
+		a.collection = arg
 	case "sleep", "shift":
 		if a.span, err = time.ParseDuration(arg); err != nil {
 			return err

@@ -26,7 +26,10 @@ const (
 type collection struct {
 	g         *Gateway
 	logs      *snapshot.Follower
+	name      string
 	opened    time.Time
+	restarted bool                  // it replaces one that panicked
+	crashed   atomic.Pointer[crash] // nil unless its work has panicked
 	def       atomic.Pointer[catalog.Collection]
 	held      atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
 	lastKeyed atomic.Int64                // when it was last read by key

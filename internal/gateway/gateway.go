@@ -54,6 +54,7 @@ type Gateway struct {
 	keeper      *directory.Keeper
 	hedges      hedgeBudget
 	metrics     *metrics
+	following   sync.Mutex // serialises follow
 	// open is replaced, never modified, and only by follow.
 	open atomic.Pointer[map[catalog.ID]*collection]
 }
@@ -78,7 +79,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 func (g *Gateway) Run(ctx context.Context) error {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	helpers.Go(func() { g.takeSamples(ctx) })
+	helpers.Go(func() { g.keepSampling(ctx) })
 	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
 	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
@@ -95,18 +96,18 @@ func (g *Gateway) Run(ctx context.Context) error {
 			return nil
 		}
 		for id, c := range *g.open.Load() {
-			if err := c.adopt(ctx, g.State.View(id)); err != nil && ctx.Err() == nil {
-				g.Log.Warn("cannot open a view", "collection", id, "error", err)
+			if c.dueForRestart() {
+				g.follow(ctx)
+			} else if c.crashed.Load() == nil {
+				c.maintain(ctx, g.State.View(id))
 			}
-			c.release()
-			c.checkDefinition()
 		}
 	}
 }
 
 // Ready reports whether the gateway could answer a bounded read of every collection.
-// One that is being created or dropped does not count: every gateway would be unready
-// at once, and a load balancer would have none left for the other collections.
+// One that is being created, dropped or restarted after a panic does not count: every gateway
+// would be unready at once, and a load balancer would have none left for the other collections.
 func (g *Gateway) Ready() bool {
 	open := *g.open.Load()
 	for _, def := range g.State.Catalog().Collections {
@@ -116,7 +117,8 @@ func (g *Gateway) Ready() bool {
 		}
 		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
 		dropping := g.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
-		if !creating && !dropping {
+		panicked := c != nil && (c.crashed.Load() != nil || c.justRestarted())
+		if !creating && !dropping && !panicked {
 			return false
 		}
 	}
@@ -138,17 +140,21 @@ func (g *Gateway) Problems() (problems []protocol.Problem) {
 	return problems
 }
 
-// follow brings the open collections into line with the catalog. It leaves their
-// views to Run, since opening one reads the object store.
+// follow brings the open collections into line with the catalog, and replaces any that has
+// panicked. It leaves their views to Run, since opening one reads the object store.
 func (g *Gateway) follow(context.Context) {
+	g.following.Lock()
+	defer g.following.Unlock()
 	current, open := g.State.Catalog(), maps.Clone(*g.open.Load())
 	for _, def := range current.Collections {
 		v := g.State.View(def.ID)
 		if v == nil || def.Dropping() {
 			continue
 		}
-		if open[def.ID] == nil {
-			open[def.ID] = &collection{g: g, logs: g.hub.Open(def, v.Floor), opened: time.Now()}
+		if old := open[def.ID]; old == nil {
+			open[def.ID] = g.openCollection(def, v, false)
+		} else if old.dueForRestart() {
+			open[def.ID] = g.openCollection(def, v, true)
 		}
 		open[def.ID].define(def)
 	}
@@ -174,8 +180,13 @@ func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, e
 // awaitCollection waits, if need be, for the first view of a collection that is new here.
 func (g *Gateway) awaitCollection(ctx context.Context, id catalog.ID) (*collection, error) {
 	for waited := time.Duration(0); ; waited += firstPause {
-		if c := (*g.open.Load())[id]; c != nil && len(c.views()) > 0 {
+		c := (*g.open.Load())[id]
+		if c != nil && len(c.views()) > 0 && c.crashed.Load() == nil {
 			return c, nil
+		}
+		// A call waits for one restart, but not for one after another.
+		if c != nil && c.justRestarted() && c.crashed.Load() != nil {
+			return nil, c.errCrashed()
 		}
 		if g.State.Catalog().Closed(id) || waited > readPatience {
 			return nil, g.explain(id, errNoView)

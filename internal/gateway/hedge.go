@@ -61,8 +61,10 @@ func (f *flight) hedge(ctx context.Context, i int) bool {
 	f.stops = append(f.stops, stop)
 	l.waiting++
 	go func() {
-		replies, err := s.collect(ctx, parts, avoid)
-		inbox.put(outcome{leg: i, replies: replies, err: err})
+		result := outcome{leg: i}
+		defer func() { inbox.put(result) }()
+		defer s.g.Panics.Recover("", "a hedged read", &result.err)
+		result.replies, result.err = s.collect(ctx, parts, avoid)
 	}()
 	return true
 }

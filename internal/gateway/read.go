@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -62,11 +62,13 @@ var (
 )
 
 // Read answers q.
-func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error) {
+func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err error) {
 	c, err := g.collection(ctx, id)
 	if err != nil {
 		return Answer{}, err
 	}
+	defer c.recoverPanic("a read", &err)
+	failpoint.Panic("gateway/read", c.name)
 	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		at, head, err := c.acquire(ctx, q)
@@ -83,7 +85,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (Answer, err
 		if err == nil {
 			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
 			answer.Epoch = c.logs.Epoch()
-			return answer, nil
+			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
 		}
 		if !passing(err) || time.Since(began) > readPatience {
 			return Answer{}, g.explain(id, giveUp(err))
@@ -187,7 +189,7 @@ func each(ctx context.Context, n int, f func(context.Context, int) error) error 
 	if n == 1 {
 		return f(ctx, 0)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error { return f(ctx, i) })

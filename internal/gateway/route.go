@@ -3,9 +3,9 @@ package gateway
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
@@ -86,13 +86,16 @@ func (v *heldView) fileAhead(last *heldView) {
 	if v.atlas.Table.Cells() == 0 {
 		return
 	}
-	var shards sync.WaitGroup
+	var shards panics.Group
 	for i := range v.grown {
 		if cells := last.grown[i].Load(); cells != nil {
-			shards.Go(func() { v.grown[i].Store(cells.Next(v.Frontier, v)) })
+			shards.Go(func() error {
+				v.grown[i].Store(cells.Next(v.Frontier, v))
+				return nil
+			})
 		}
 	}
-	shards.Wait()
+	_ = shards.Wait()
 }
 
 // parts groups probes by region, and adds the regions that no probe can name.

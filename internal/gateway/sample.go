@@ -100,6 +100,7 @@ func (g *Gateway) takeSamples(ctx context.Context) {
 // rehearsal's vector is a row's own, which does not count as found. It reports
 // whether it learned anything.
 func (c *collection) sample(ctx context.Context, g *gauge, request read.Request, target float64, rehearsed bool) bool {
+	defer c.recoverPanic("the sampling of recall", nil)
 	s, ok := c.background(ctx, request)
 	if !ok {
 		return false

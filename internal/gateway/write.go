@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -28,7 +29,7 @@ func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Tim
 }
 
 // WriteIf is Write for only those keys of m that meet the condition. It also returns the others.
-func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
+func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (_ hlc.Timestamp, _ []schema.Key, err error) {
 	open := g.collection
 	if m.Restore {
 		open = g.awaitCollection
@@ -37,6 +38,8 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	if err != nil {
 		return 0, nil, err
 	}
+	defer c.recoverPanic("a write", &err)
+	failpoint.Panic("gateway/write", c.name)
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	for i := range parts {
 		parts[i].Tags = newest.tag(&parts[i].Rows)

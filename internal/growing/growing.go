@@ -69,7 +69,15 @@ func (s *Segment) Advance(t hlc.Timestamp) {
 
 // Trim forgets the writes at or below floor, or the newest if that is lower.
 func (s *Segment) Trim(floor hlc.Timestamp) {
+	floor = s.trimChanges(floor)
+	for s.keys.trim(floor) {
+	}
+}
+
+// trimChanges returns the new floor.
+func (s *Segment) trimChanges(floor hlc.Timestamp) hlc.Timestamp {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	floor = max(s.floor, min(floor, s.newest))
 	s.floor = floor
 	if n := s.countThrough(floor); n > 0 {
@@ -78,12 +86,7 @@ func (s *Segment) Trim(floor hlc.Timestamp) {
 		}
 		s.changes = append([]*Change(nil), s.changes[n:]...)
 	}
-	s.mu.Unlock()
-	for more := true; more; {
-		s.keys.mu.Lock()
-		more = s.keys.trim(floor)
-		s.keys.mu.Unlock()
-	}
+	return floor
 }
 
 // Bounds returns the interval (floor, newest] that the segment holds.

@@ -35,13 +35,17 @@ func (s *Segment) history() *history {
 		return h
 	}
 	h.mu.RUnlock()
+	h.catchUp(s)
+	h.mu.RLock()
+	return h
+}
+
+func (h *history) catchUp(s *Segment) {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	for _, c := range s.since(h.through) {
 		h.add(c)
 	}
-	h.mu.Unlock()
-	h.mu.RLock()
-	return h
 }
 
 func (h *history) add(c *Change) {
@@ -65,6 +69,8 @@ const trimStep = 32
 
 // trim forgets some changes at or below floor, and reports whether more remain.
 func (h *history) trim(floor hlc.Timestamp) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for range trimStep {
 		if len(h.changes) == 0 || h.changes[0].Time > floor {
 			h.shrink()

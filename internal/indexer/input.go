@@ -6,9 +6,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
@@ -48,7 +47,7 @@ func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Re
 func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, v *view.View, r view.Region, dim int) *segment.Holding {
 	rows, ask := newBlock(r.Rows+r.Added, dim), protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}
 	digests := make([]uint64, len(owners))
-	var group errgroup.Group
+	var group panics.Group
 	for i, owner := range owners {
 		group.Go(func() (err error) {
 			digests[i], err = w.readPages(ctx, owner, ask, func(row schema.Row) {

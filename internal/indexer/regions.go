@@ -6,10 +6,9 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/placement"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/router"
@@ -38,7 +37,7 @@ const basesAtOnce = 4
 
 // writeRegions stores the base files of new regions.
 func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Timestamp, parts []*segment.Region) (regions []view.Region, err error) {
-	var writes errgroup.Group
+	var writes panics.Group
 	writes.SetLimit(basesAtOnce)
 	for i, part := range parts {
 		r := view.Region{

@@ -4,12 +4,10 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -29,7 +27,7 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 		seals, earlier []*segment.Seal
 		remnants       []*segment.Holding
 		a              *atlas.Atlas
-		reads          errgroup.Group
+		reads          panics.Group
 	)
 	reads.Go(func() (err error) {
 		seals, err = w.readSeals(ctx, job.Seals, segment.ReadSeal)
@@ -68,7 +66,7 @@ const sealsAtOnce = 32
 
 func (w *Worker) readSeals(ctx context.Context, files []string, read func(context.Context, blob.Store, string) (*segment.Seal, error)) ([]*segment.Seal, error) {
 	seals := make([]*segment.Seal, len(files))
-	var group errgroup.Group
+	var group panics.Group
 	group.SetLimit(sealsAtOnce)
 	for i, file := range files {
 		group.Go(func() (err error) {
@@ -125,18 +123,19 @@ const rowsPerRouter = 8192
 func route(a *atlas.Atlas, rows []arrival, dim int) []segment.Section {
 	cells := make([]router.Probe, len(rows))
 	share := max(rowsPerRouter, len(rows)/runtime.GOMAXPROCS(0)+1)
-	var routers sync.WaitGroup
+	var routers panics.Group
 	for from := 0; from < len(rows); from += share {
-		routers.Go(func() {
+		routers.Go(func() error {
 			for i := from; i < min(from+share, len(rows)); i++ {
 				var tagged bool
 				if cells[i], tagged = a.Find(rows[i].tag); !tagged {
 					cells[i] = a.Table.Nearest(rows[i].Vector)
 				}
 			}
+			return nil
 		})
 	}
-	routers.Wait()
+	_ = routers.Wait()
 
 	sections, sizes := make([]segment.Section, len(a.Regions)), make([]int, len(a.Regions))
 	for _, cell := range cells {

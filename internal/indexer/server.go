@@ -99,6 +99,9 @@ func (s *Server) Ready() bool { return true }
 // handler completes and times a kind of job, and marks the files of one that offers them to its readers.
 func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, protocol.Abridged[Job, Pointer]) (Result, error) {
 	return func(ctx context.Context, abridged protocol.Abridged[Job, Pointer]) (result Result, err error) {
+		collection := s.node.State.Catalog().NameOf(abridged.Collection)
+		defer s.node.Panics.Recover(collection, "a "+name+" job", &err) // A job keeps no state for the next.
+		failpoint.Panic("index/job", collection)
 		job, err := abridged.Complete(ctx, s.node.State.Views(abridged.Collection))
 		if err != nil {
 			return result, err

@@ -88,7 +88,8 @@ type wire interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
-func (e *endpoint) answer(ctx context.Context, now time.Time) (proto.Message, error) {
+func (e *endpoint) answer(ctx context.Context, now time.Time) (_ proto.Message, err error) {
+	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
 	if err := e.authorize(ctx); err != nil {
 		return nil, err
 	}

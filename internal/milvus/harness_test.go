@@ -135,7 +135,7 @@ func dial(t testing.TB, g Gateway) *grpc.ClientConn {
 		t.Fatal(err)
 	}
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), listener, g, nil, slog.New(slog.DiscardHandler), nil) }()
+	go func() { served <- Serve(t.Context(), listener, g, nil, slog.New(slog.DiscardHandler), nil, nil) }()
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)

@@ -29,7 +29,7 @@ func testPort(t *testing.T, guard *access.Guard, caller access.Caller) {
 	g, _ := newStub(t)
 	ctx, stop := context.WithCancel(t.Context())
 	addr, served := listener.Addr().String(), make(chan error, 1)
-	go func() { served <- Serve(ctx, listener, g, guard, slog.New(slog.DiscardHandler), nil) }()
+	go func() { served <- Serve(ctx, listener, g, guard, slog.New(slog.DiscardHandler), nil, nil) }()
 	var silent []net.Conn
 	for _, opening := range []string{"", "P", "POST /v2"} {
 		conn, err := net.Dial("tcp", addr)

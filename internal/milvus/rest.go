@@ -184,7 +184,8 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	send(w, status, text)
 }
 
-func (e *restEndpoint) answer(r *http.Request) (restReply, error) {
+func (e *restEndpoint) answer(r *http.Request) (_ restReply, err error) {
+	defer e.server.panics.Recover("", e.rpc, &err)
 	if err := e.server.guard.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), e.need); err != nil {
 		return restReply{}, err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -56,6 +57,7 @@ type server struct {
 	gateway Gateway
 	guard   *access.Guard
 	log     *slog.Logger
+	panics  *panics.Monitor
 
 	// Deletes have a lane of their own, so that no flood of inserts or reads can
 	// hold up a takedown.
@@ -94,8 +96,9 @@ func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometh
 }
 
 // Serve answers clients on listener until ctx ends, and then returns nil.
-func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer) error {
+func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer, monitor *panics.Monitor) error {
 	s, shared := newServer(g, guard, log, metrics), newPort(ctx, listener.Addr(), guard.Public())
+	s.panics = monitor
 	var rest sync.WaitGroup
 	rest.Go(func() { s.serveREST(shared) })
 	defer rest.Wait()

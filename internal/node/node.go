@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
@@ -25,6 +26,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/console"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/recent"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -39,6 +41,7 @@ type node struct {
 	guard   *access.Guard
 	log     *slog.Logger
 	metrics *prometheus.Registry
+	panics  *panics.Monitor
 	parts   atomic.Pointer[parts] // nil until the node has started
 }
 
@@ -71,6 +74,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_node_problems", Help: "Problems that this node lists in its status.",
 	}, func() float64 { return float64(len(n.problems())) }))
+	n.panics = panics.NewMonitor(n.log, n.metrics)
+	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
 	// Holding this port also keeps a second copy of the node away from its disk.
 	status, err := c.listen(statusPort)
 	if err != nil {
@@ -137,7 +142,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	network.SetRelays(state.Relays)
 	p.network, p.state = network, state
 	store = recent.NewStore(store, network, p.meta.Members, n.metrics)
-	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics}
+	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics, Panics: n.panics}
 	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	n.addRoles(p, env, operator)

@@ -75,7 +75,7 @@ func (a *api) Run(ctx context.Context) error {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
 	a.open.Store(true)
-	return milvus.Serve(ctx, listener, a.gateway, a.guard, a.gateway.Log, a.gateway.Metrics)
+	return milvus.Serve(ctx, listener, a.gateway, a.guard, a.gateway.Log, a.gateway.Metrics, a.gateway.Panics)
 }
 
 func (a *api) Ready() bool { return a.open.Load() }

@@ -107,6 +107,9 @@ func (n *node) status() protocol.Status {
 // problems collects the current problems of every role.
 func (n *node) problems() []protocol.Problem {
 	problems := []protocol.Problem{}
+	for _, detail := range n.panics.Recent() {
+		problems = append(problems, protocol.Problem{Kind: "panic", Detail: detail})
+	}
 	p := n.parts.Load()
 	if p == nil {
 		return problems

@@ -41,6 +41,8 @@ type follower struct {
 	wake        wait.Signal
 	chores      sync.WaitGroup // loading and closing regions
 	metDamage   atomic.Bool    // in the store, since the coordinator last asked
+	// crashed says that the follower's work has panicked. It then serves nothing, and closes.
+	crashed atomic.Bool
 
 	mu        sync.Mutex // guards the fields below
 	metric    vector.Metric

@@ -12,11 +12,12 @@ import (
 const maxKeyCalls = 128
 
 // keys tells a gateway's directory which keys some regions have gained.
-func (s *Server) keys(_ context.Context, body []byte) ([]byte, error) {
+func (s *Server) keys(_ context.Context, body []byte) (_ []byte, err error) {
 	var ask protocol.AskKeys
 	if err := codec.Unmarshal(body, &ask); err != nil {
 		return nil, failure.Invalid.Errorf("asking for keys: %w", err)
 	}
+	defer s.node.Panics.Recover(s.node.State.Catalog().NameOf(ask.Collection), "listing the keys", &err)
 	v, err := s.follower(ask.Collection).pin(ask.Stamp)
 	if err != nil {
 		return nil, err

@@ -49,11 +49,13 @@ func (f *follower) startLoad(ctx context.Context, wanted map[string]view.Region)
 // load runs beside the follower's goroutine, and hands it regions that are nearly
 // current, so that the regions already in service never wait for new ones.
 func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.Metric) {
+	defer f.recoverPanic("loading a region")
 	regions := make([]*sealed.Region, len(batch))
 	var group errgroup.Group
 	group.SetLimit(f.parallelism)
 	for i := range batch {
 		group.Go(func() (err error) {
+			defer f.recoverPanic("loading a region")
 			if regions[i], err = f.loadBase(ctx, &batch[i], metric); err == nil {
 				f.shelf.Index(regions[i])
 			}
@@ -92,6 +94,7 @@ func (f *follower) countFailure(step string, err error) {
 func (f *follower) catchUp(ctx context.Context, regions []*sealed.Region) {
 	ctx, cancel := context.WithTimeout(ctx, loadPatience)
 	defer cancel()
+	defer f.recoverPanic("loading a region") // The caller must still hand over the regions, to be freed.
 	var reached *view.View
 	for range catchUpRounds {
 		f.mu.Lock()
@@ -106,6 +109,7 @@ func (f *follower) catchUp(ctx context.Context, regions []*sealed.Region) {
 }
 
 func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	failpoint.Panic("query/load", f.name)
 	if err := failpoint.Hit("query/load"); err != nil {
 		return nil, err
 	}

@@ -19,11 +19,12 @@ const maxPages = 32
 var pageBuffers = sync.Pool{New: func() any { return new(sealed.PageBuffer) }}
 
 // page lends some of a region's rows to a compaction, or to its next owner.
-func (s *Server) page(_ context.Context, body, room []byte) ([]byte, error) {
+func (s *Server) page(_ context.Context, body, room []byte) (_ []byte, err error) {
 	var ask protocol.AskPage
 	if err := codec.Unmarshal(body, &ask); err != nil {
 		return nil, failure.Invalid.Errorf("asking for a page: %w", err)
 	}
+	defer s.node.Panics.Recover(s.node.State.Catalog().NameOf(ask.Collection), "lending a region", &err)
 	f := s.follower(ask.Collection)
 	v, err := f.pin(ask.Stamp)
 	if err != nil {
@@ -48,7 +49,7 @@ func (s *Server) page(_ context.Context, body, room []byte) ([]byte, error) {
 
 // pin returns a view for reading. The follower is nil if the collection is unknown.
 func (f *follower) pin(stamp uint64) (*servedView, error) {
-	if f != nil {
+	if f != nil && !f.crashed.Load() {
 		if v := f.views.pin(stamp); v != nil {
 			return v, nil
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/sealed"
@@ -33,6 +34,7 @@ const (
 // a single hand-off. Those that prove long move on to slowReads, so that scans, exact
 // searches and costly filters cannot starve the rest.
 type reads struct {
+	panics   *panics.Monitor
 	follower func(catalog.ID) *follower
 	metrics  *metrics
 	quick    chan task
@@ -163,14 +165,14 @@ func (w *worker) reset() {
 }
 
 // answer pins t's view, and encodes the result in w.reply.
-func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
+func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error) {
 	m := &w.message
 	if err := codec.Unmarshal(t.request.Body, m); err != nil {
 		return failure.Invalid.Errorf("reading sealed rows: %w", err)
 	}
 	f := w.follower(m.Collection)
+	defer w.recoverPanic(f, &err)
 	if t.view == nil {
-		var err error
 		if t.view, err = f.pin(m.Stamp); err != nil {
 			return err
 		}
@@ -180,6 +182,9 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
 		if err := failpoint.Hit("query/read"); err != nil {
 			return failure.Unavailable.Errorf("%w", err)
 		}
+	}
+	if f != nil {
+		failpoint.Panic("query/read", f.name)
 	}
 	result, err := w.reader.Read(ctx, t.view.Snapshot, m)
 	if err != nil {
@@ -193,4 +198,19 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) error {
 	}
 	result.Encode(&w.reply)
 	return nil
+}
+
+// recoverPanic fails a read that has panicked. What it was reading is immutable, so only the
+// worker's own memory must be discarded. It must be deferred directly.
+func (w *worker) recoverPanic(f *follower, err *error) {
+	recovered := recover()
+	if recovered == nil {
+		return
+	}
+	collection := ""
+	if f != nil {
+		collection = f.name
+	}
+	*err = w.panics.Report(collection, "a read", recovered)
+	w.reader = sealed.Reader{Patient: w.reader.Patient}
 }

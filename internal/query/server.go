@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/sealed"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -33,12 +34,12 @@ const (
 
 // Server is a query node.
 type Server struct {
-	node    cluster.Node
-	host    *sealed.Host
-	metrics *metrics
-	reads   *reads
-	// followers is replaced, never changed, and only by State's subscriber. It is nil
-	// until the first catalog.
+	node     cluster.Node
+	host     *sealed.Host
+	metrics  *metrics
+	reads    *reads
+	noticing sync.Mutex // serialises changes to followers
+	// followers is replaced, never changed. It is nil until the first catalog.
 	followers atomic.Pointer[map[catalog.ID]*follower]
 	wake      wait.Signal
 }
@@ -47,6 +48,7 @@ type Server struct {
 func New(node cluster.Node) *Server {
 	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal()}
 	s.reads = newReads(s.follower, s.metrics)
+	s.reads.panics = node.Panics
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)
 	node.Net.Serve(protocol.KindKeys, maxKeyCalls, s.keys)
@@ -65,20 +67,20 @@ func (s *Server) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.reads.run(ctx) })
-	running := map[*follower]context.CancelFunc{}
+	running := map[catalog.ID]context.CancelFunc{}
 	for {
 		current := s.allFollowers()
-		for _, f := range current {
-			if running[f] == nil {
+		for id, f := range current {
+			if running[id] == nil {
 				ctx, stop := context.WithCancel(ctx)
-				running[f] = stop
-				group.Go(func() { f.run(ctx) })
+				running[id] = stop
+				group.Go(func() { s.follow(ctx, f) })
 			}
 		}
-		for f, stop := range running {
-			if current[f.id] == nil {
+		for id, stop := range running {
+			if current[id] == nil {
 				stop()
-				delete(running, f)
+				delete(running, id)
 			}
 		}
 		select {
@@ -86,6 +88,19 @@ func (s *Server) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// follow runs a collection's follower until ctx ends, and a new one each time that it crashes.
+func (s *Server) follow(ctx context.Context, f *follower) {
+	var backoff panics.Backoff
+	for f != nil {
+		f.run(ctx)
+		if wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
+			return
+		}
+		s.updateFollowers(f)
+		f = s.follower(f.id)
 	}
 }
 
@@ -100,10 +115,16 @@ func (s *Server) Ready() bool {
 }
 
 // notice keeps a follower for each collection, and tells them all to look again.
-func (s *Server) notice(context.Context) {
+func (s *Server) notice(context.Context) { s.updateFollowers(nil) }
+
+// updateFollowers does notice's work, and also replaces a follower that has closed, if one is given.
+func (s *Server) updateFollowers(closed *follower) {
+	s.noticing.Lock()
+	defer s.noticing.Unlock()
 	old, next := s.allFollowers(), map[catalog.ID]*follower{}
 	for _, c := range s.node.State.Catalog().Collections {
-		if next[c.ID] = old[c.ID]; next[c.ID] == nil {
+		next[c.ID] = old[c.ID]
+		if next[c.ID] == nil || next[c.ID] == closed {
 			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
 		}
 		if next[c.ID].shelf.Declare(c.Indexed) {

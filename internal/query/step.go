@@ -19,10 +19,15 @@ const (
 	applyPatience = 30 * time.Second
 )
 
-// run steps whenever there is news, and otherwise only while work is left over.
+// run steps whenever there is news, and otherwise only while work is left over. It returns
+// when ctx ends or the follower has crashed.
 func (f *follower) run(ctx context.Context) {
+	defer f.recoverPanic("freeing the regions")
 	defer f.close()
-	for {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // which ends the loads that close waits for
+	defer f.recoverPanic("following the views")
+	for !f.crashed.Load() {
 		var again <-chan time.Time
 		if f.step(ctx) {
 			again = time.After(retryAfter)
@@ -33,6 +38,16 @@ func (f *follower) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// recoverPanic makes the follower stop after a panic on any of its goroutines. The regions share
+// a key index, so none can be trusted, and the server loads them all afresh. It must be deferred directly.
+func (f *follower) recoverPanic(work string) {
+	if recovered := recover(); recovered != nil {
+		f.crashed.Store(true)
+		f.wake.Raise()
+		_ = f.node.Panics.Report(f.name, work, recovered)
 	}
 }
 
@@ -156,6 +171,7 @@ func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, pub
 	if len(regions) == 0 {
 		return nil
 	}
+	failpoint.Panic("query/apply", f.name)
 	if err := failpoint.Hit("query/apply"); err != nil {
 		return err
 	}
@@ -180,6 +196,7 @@ func (f *follower) closeUnused(snapshots []*sealed.Snapshot) {
 	})
 	if len(unused) > 0 {
 		f.chores.Go(func() {
+			defer f.recoverPanic("freeing the regions")
 			for _, r := range unused {
 				r.Close()
 			}

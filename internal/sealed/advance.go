@@ -6,9 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -127,7 +126,7 @@ func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, pu
 }
 
 // addAll gives each region its section, on all the cores unless searches want them.
-func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Section, published hlc.Timestamp) error {
+func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Section, published hlc.Timestamp) (err error) {
 	var taken atomic.Int64
 	work := func(a *appender) error {
 		for i := int(taken.Add(1)); i <= len(sections); i = int(taken.Add(1)) {
@@ -139,13 +138,15 @@ func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Sect
 		}
 		return nil
 	}
-	var helpers errgroup.Group
+	var helpers panics.Group
+	// Even after a panic here, the regions must not be freed under the helpers.
+	defer func() { err = errors.Join(err, helpers.Wait()) }()
 	if host := c.shelf.host; !host.searched() {
 		for range min(runtime.GOMAXPROCS(0), len(sections)/sectionsPerCore) - 1 {
 			helpers.Go(func() error { return work(&appender{pacer: host.newPacer()}) })
 		}
 	}
-	return errors.Join(work(a), helpers.Wait())
+	return work(a)
 }
 
 // kill hides the row at p if it has the key, and its region has yet to see the change.

@@ -62,6 +62,11 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if r.settled == nil { // The load has failed or panicked.
+			r.Close()
+		}
+	}()
 	a := appender{pacer: s.host.newPacer()}
 	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
 		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
@@ -73,7 +78,6 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 		return a.append(ctx, r, b)
 	})
 	if err != nil {
-		r.Close()
 		return nil, err
 	}
 	r.settled = &version{through: at}

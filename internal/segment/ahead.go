@@ -2,7 +2,8 @@ package segment
 
 import (
 	"context"
-	"sync"
+
+	"github.com/parcelbright/tidewater/internal/panics"
 )
 
 // Ahead hides an object store's latency. It passes each item to use, in order
@@ -19,8 +20,8 @@ func Ahead[Item, Fetched any](ctx context.Context, items []Item, width int,
 		fetched Fetched
 		err     error
 	}
-	var fetchers sync.WaitGroup
-	defer fetchers.Wait()
+	var fetchers panics.Group
+	defer func() { _ = fetchers.Wait() }() // which panics if a fetch did
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var results []chan result
@@ -28,12 +29,17 @@ func Ahead[Item, Fetched any](ctx context.Context, items []Item, width int,
 		for _, next := range items[len(results):min(i+width, len(items))] {
 			done := make(chan result, 1)
 			results = append(results, done)
-			fetchers.Go(func() {
+			fetchers.Go(func() error {
+				defer close(done)
 				fetched, err := fetch(ctx, next)
 				done <- result{fetched, err}
+				return nil
 			})
 		}
-		r := <-results[i]
+		r, returned := <-results[i]
+		if !returned {
+			break
+		}
 		if err := use(item, r.fetched, r.err); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -53,10 +54,11 @@ func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)
 }
 
 // Open starts to follow a collection's writes above floor. A collection may have
-// one Follower at a time.
-func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
+// one Follower at a time. If its Machine panics, the Follower stops for good and passes what
+// was recovered to onPanic, which must not call back.
+func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp, onPanic func(recovered any)) *Follower {
 	f := &Follower{
-		hub: h, id: c.ID, origin: time.Now().Add(-time.Nanosecond),
+		hub: h, id: c.ID, name: c.Name, onPanic: onPanic, broken: make(chan struct{}), origin: time.Now().Add(-time.Nanosecond),
 		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Steer), wake: never,
 	}
 	f.machine.sendLarge = h.net.SendLarge
@@ -72,10 +74,15 @@ func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp) *Follower {
 type Follower struct {
 	hub    *Hub
 	id     catalog.ID
+	name   string
 	origin time.Time
+
+	onPanic func(recovered any)
+	broken  chan struct{} // closed when the machine has panicked
 
 	mu      sync.Mutex // guards the fields below, except for machine.Peek, Ready and Epoch
 	machine *Machine
+	stopped bool // the machine has panicked, and must not run again
 	timer   *time.Timer
 	wake    time.Duration // when timer fires
 }
@@ -86,12 +93,32 @@ func (f *Follower) now() time.Duration { return time.Since(f.origin) }
 func (f *Follower) do(event func(*Machine, time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.stopped {
+		return
+	}
+	defer f.recoverPanic()
+	failpoint.Panic("gateway/logs", f.name)
 	event(f.machine, f.now())
 	now := f.now() // Later than the event, so that a probe can serve its query.
 	if wake := f.machine.Step(now); wake < f.wake {
 		f.wake = wake
 		f.timer.Reset(wake - now)
 	}
+}
+
+// recoverPanic keeps a machine that has panicked from answering or acknowledging anything more.
+// It does not even give up the leases, since that would run the machine. The shards revoke them,
+// as they do those of a gateway that has died.
+func (f *Follower) recoverPanic() {
+	recovered := recover()
+	if recovered == nil {
+		return
+	}
+	f.stopped = true
+	f.machine.horizon.Store(nil)
+	f.timer.Stop()
+	close(f.broken)
+	f.onPanic(recovered)
 }
 
 // SetMembers says where the catalog now puts the shards.
@@ -139,6 +166,8 @@ func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error
 	select {
 	case r := <-result:
 		return r.value, r.err
+	case <-f.broken:
+		return Snapshot{}, errClosed
 	case <-ctx.Done():
 		return Snapshot{}, failure.Unavailable.Errorf("waiting for a snapshot: %w", ctx.Err())
 	}
@@ -156,12 +185,18 @@ func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.
 	f.do(func(m *Machine, now time.Duration) { call = m.Write(now, w, result.keep) })
 	select {
 	case r := <-result:
-		return r.value, call.Skipped(), r.err
+		if call != nil {
+			return r.value, call.Skipped(), r.err
+		}
+	case <-f.broken:
 	case <-ctx.Done():
 		f.do(func(*Machine, time.Duration) { call.Abandon(failure.Unavailable.Errorf("%w", ctx.Err())) })
-		r := <-result
-		return r.value, call.Skipped(), r.err
+		if len(result) > 0 && call != nil { // Both hold unless the machine has panicked.
+			r := <-result
+			return r.value, call.Skipped(), r.err
+		}
 	}
+	return 0, nil, failure.Unknown.Errorf("a bug stopped this gateway from following the collection's logs")
 }
 
 // Close fails whatever is waiting and gives up the leases.

@@ -4,14 +4,13 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/shard"
@@ -82,6 +81,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	if err != nil {
 		return none, err
 	}
+	defer s.Panics.Recover(r.collection, "a seal", &err)
 	r.offer(1, func(replica *shard.Replica, _ shard.Now) { replica.TickTo(seal.Through) })
 	held, err := r.await(ctx, seal.Through)
 	if err != nil {
@@ -94,7 +94,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	if err := failpoint.Hit("seal/before"); err != nil {
 		return none, err
 	}
-	var writes errgroup.Group
+	var writes panics.Group
 	writes.Go(func() error {
 		sealed := takedown.Interval{After: seal.After, Through: seal.Through}
 		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(ctx, r.id.Index, sealed, takedowns(changes))

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -41,14 +42,15 @@ type event func(*shard.Replica, shard.Now)
 
 // runner runs one replica: a goroutine for its decisions and one for its disk.
 type runner struct {
-	server  *Server
-	id      catalog.ShardID
-	backlog int // the most bytes that may be unsealed
-	name    string
-	log     *slog.Logger
-	wake    wait.Signal
-	cancel  context.CancelFunc
-	done    chan struct{}
+	server     *Server
+	id         catalog.ShardID
+	backlog    int    // the most bytes that may be unsealed
+	collection string // its name
+	name       string
+	log        *slog.Logger
+	wake       wait.Signal
+	cancel     context.CancelFunc
+	done       chan struct{}
 
 	mu          sync.Mutex // guards the fields below
 	inbox       []event
@@ -80,21 +82,49 @@ type report struct {
 
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
 	r := &runner{
-		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, name: c.ShardName(index),
+		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
 		backlog: maxBacklog(len(c.Shards)),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
 		defer close(r.done)
-		if log := r.open(ctx, c.Shards[index].Founders); log != nil {
-			r.run(ctx, log)
-			if err := log.Close(); err != nil {
-				r.log.Warn("cannot close the log", "error", err)
+		var backoff panics.Backoff
+		for r.openAndRun(ctx, c.Shards[index].Founders) != nil {
+			r.reset()
+			if wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
+				return
 			}
+			r.reset()
+			s.wake.Raise() // The next replica needs its placement.
 		}
 	})
 	return r
+}
+
+// openAndRun runs a replica until ctx ends, and returns an error only if it panics. To its peers
+// that is a crash: it keeps nothing but its files, and must catch up before it votes or answers.
+func (r *runner) openAndRun(ctx context.Context, founders []transport.Addr) (err error) {
+	defer r.server.Panics.Recover(r.collection, "a log replica", &err)
+	log := r.open(ctx, founders)
+	if log == nil {
+		return nil
+	}
+	defer func() {
+		if err := log.Close(); err != nil {
+			r.log.Warn("cannot close the log", "error", err)
+		}
+	}()
+	r.run(ctx, log)
+	return nil
+}
+
+// reset forgets a replica that has panicked, and the messages that have come for it.
+func (r *runner) reset() {
+	r.collect(nil)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.last = report{}
 }
 
 func (r *runner) stop() {
@@ -165,6 +195,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 		for _, e := range events {
 			e(replica, now)
 		}
+		failpoint.Panic("stream/replica", r.collection)
 		write, wake := replica.Step(now)
 		if write != nil {
 			writes <- write

@@ -59,7 +59,7 @@ func newRig(t *testing.T) *rig {
 	c := &catalog.Collection{ID: 1, Name: "c", Shards: []catalog.Shard{{Founders: r.members, Members: r.members}}}
 	r.edit(func(next *catalog.Catalog) { next.Collections = append(next.Collections, c) })
 	r.net, r.shard = r.listen("127.0.0.1:0"), catalog.ShardID{Collection: c.ID}
-	r.logs = snapshot.NewHub(r.net).Open(c, 0)
+	r.logs = snapshot.NewHub(r.net).Open(c, 0, func(recovered any) { panic(recovered) })
 	t.Cleanup(func() { r.logs.Close(); r.net.Close() })
 	r.awaitReady()
 	return r

@@ -79,7 +79,7 @@ func (r *run) start(s scenario) {
 		s.before(r)
 	}
 	s.options.Dir, s.options.Binary = dir, *binary
-	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=" + cmp.Or(s.seal, tinySeals), "GOMAXPROCS=2"}
+	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=" + cmp.Or(s.seal, tinySeals), "GOMAXPROCS=2", "TIDEWATER_EXIT_ON_PANIC=1"}
 	if *secure {
 		s.options.Security = filepath.Join(dir, "security")
 		r.must(access.Create(s.options.Security, nil))

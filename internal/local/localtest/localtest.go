@@ -32,6 +32,8 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	if o.Binary == "" {
 		o.Binary = Build(t)
 	}
+	// A node that recovered from a panic would hide the bug from the test.
+	o.Env = append([]string{"TIDEWATER_EXIT_ON_PANIC=1"}, o.Env...)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := local.Start(ctx, o)
