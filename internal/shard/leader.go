@@ -97,6 +97,11 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 		l.noteDeletes(d.keys, d.sent)
 	}
 	l.proposedEpoch = r.epoch
+	if r.newest == 0 {
+		// The first entry of a new log may be proposed before the first call of tick.
+		// It must bear the wall clock's time, because queries will read at it.
+		l.tickTo = hlc.At(l.wall(now).Truncate(idleTickEvery))
+	}
 	for _, id := range r.holders {
 		l.gateways = append(l.gateways, &gateway{
 			id: id, standing: registered, revocable: true, heard: now.Elapsed, leased: now.Elapsed + leaseWait,

@@ -56,7 +56,9 @@ func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot,
 
 // formBarrier makes a barrier of the shards' latest grants.
 func (m *Machine) formBarrier() {
-	b := barrier{began: never}
+	// The first grants of a new collection carry the time zero. Waiting for a time above
+	// that makes the first snapshot wait for each log's first entry.
+	b := barrier{began: never, time: 1}
 	for _, l := range m.links {
 		b.began, b.time = min(b.began, l.grant.Probe), max(b.time, l.grant.Newest)
 	}

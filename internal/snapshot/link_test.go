@@ -46,6 +46,7 @@ func TestAReplicaThatIsBeingReplacedIsAskedToVouch(t *testing.T) {
 			asked = append(asked, to)
 		}
 	})
+	m.Feed(2, &protocol.Feed{Through: 1})
 	m.Reply(2, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 1, Leased: true}})
 	for range 2 { // as any later catalog does
 		m.SetMembers([]catalog.Shard{{Members: []transport.Addr{"leader", "stays", "learns"}}})
@@ -60,5 +61,20 @@ func TestAReplicaThatIsBeingReplacedIsAskedToVouch(t *testing.T) {
 	}
 	if !answered {
 		t.Errorf("with the leader dead, a bounded query waits; the gateway asked %v", asked)
+	}
+}
+
+// A new shard's first grant has no timestamp to give, and may arrive before its feed.
+func TestTheFirstSnapshotWaitsForAnEntry(t *testing.T) {
+	c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
+	m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
+	var got []Snapshot
+	m.Acquire(1, Freshness{Level: Strong}, func(s Snapshot, _ error) { got = append(got, s) })
+	m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 2}})
+	m.Step(3)
+	m.Feed(4, &protocol.Feed{Through: 100})
+	m.Step(4)
+	if len(got) != 1 || got[0].Time != 100 {
+		t.Errorf("the query got the snapshots %+v, want one at 100", got)
 	}
 }
