@@ -2,8 +2,6 @@ package model_test
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
 )
 
 // open starts a session, on a connection of its own, creating the collection if need be.
@@ -42,15 +41,11 @@ func setFailpoint(t *testing.T, n *local.Node, name, action string) {
 // metric returns the sum of one series over some nodes.
 func metric(t *testing.T, series string, nodes ...*local.Node) (sum float64) {
 	for _, n := range nodes {
-		response, err := http.Get(n.URL("/metrics"))
+		values, err := localtest.Metrics(n)
 		must(t, err)
-		text, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		must(t, err)
-		_, rest, _ := strings.Cut(string(text), "\n"+series+" ")
-		var value float64
-		if _, err := fmt.Sscan(rest, &value); err != nil {
-			t.Fatalf("%s does not report %s: %v", n.Name, series, err)
+		value, reported := values[series]
+		if !reported {
+			t.Fatalf("%s does not report %s", n.Name, series)
 		}
 		sum += value
 	}

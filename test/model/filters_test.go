@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
 )
 
 // filter draws an expression, and says the same in Go. Between them they pass from
@@ -90,7 +91,7 @@ func (d *driver[K]) judge(query []float32, result client.Result[K], rows map[K]*
 	}
 	missed = len(best)
 	for _, hit := range result.Hits {
-		own := score(d.spec.Metric, query, rows[hit.Key].vector)
+		own := localtest.Score(d.spec.Metric, query, rows[hit.Key].vector)
 		if math.Abs(float64(hit.Score)-own) > 0.01*math.Abs(own)+1e-5 {
 			d.Fatalf("%v at %d has the score %v, and truly %v", hit.Key, result.Snapshot, hit.Score, own)
 		}
@@ -120,7 +121,7 @@ func (d *driver[K]) distance(score float64) float64 {
 
 func (d *driver[K]) distances(query []float32, rows map[K]*value) (sorted []float64) {
 	for _, v := range rows {
-		sorted = append(sorted, d.distance(score(d.spec.Metric, query, v.vector)))
+		sorted = append(sorted, d.distance(localtest.Score(d.spec.Metric, query, v.vector)))
 	}
 	slices.Sort(sorted)
 	return sorted

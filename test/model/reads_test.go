@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
 )
 
 // read makes a read at a random level, and returns its result with the rows that
@@ -61,7 +62,7 @@ func (d *driver[K]) search() {
 	})
 	var best []float64
 	for _, v := range rows {
-		best = append(best, score(d.spec.Metric, query, v.vector))
+		best = append(best, localtest.Score(d.spec.Metric, query, v.vector))
 	}
 	if slices.Sort(best); d.spec.Metric != client.L2 {
 		slices.Reverse(best)
@@ -71,26 +72,11 @@ func (d *driver[K]) search() {
 	}
 	// Rows that nearly tie may come in either order, so ranks are compared by score.
 	for i, hit := range result.Hits {
-		own := score(d.spec.Metric, query, rows[hit.Key].vector)
+		own := localtest.Score(d.spec.Metric, query, rows[hit.Key].vector)
 		if slack := 1e-5 * (1 + math.Abs(own)); math.Abs(float64(hit.Score)-own) > slack || math.Abs(own-best[i]) > slack {
 			d.Fatalf("hit %d at %d is %v with score %v; its true score is %v, and that rank's %v", i, result.Snapshot, hit.Key, hit.Score, own, best[i])
 		}
 	}
-}
-
-func score(metric client.Metric, a, b []float32) float64 {
-	var dot, aa, bb float64
-	for i := range a {
-		x, y := float64(a[i]), float64(b[i])
-		dot, aa, bb = dot+x*y, aa+x*x, bb+y*y
-	}
-	switch metric {
-	case client.IP:
-		return dot
-	case client.Cosine:
-		return dot / math.Sqrt(aa*bb)
-	}
-	return aa + bb - 2*dot
 }
 
 func (d *driver[K]) count() {
