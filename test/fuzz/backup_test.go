@@ -1,0 +1,107 @@
+package fuzz
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// command runs the program against the cluster, as an operator would.
+func (c *caller) command(args ...string) *outcome {
+	ctx, cancel := context.WithTimeout(c.round.ctx, callTimeout)
+	defer cancel()
+	o := &outcome{sent: c.round.now()}
+	gateway := pick(c.Rand, c.round.cluster.WithRole("gateway")...)
+	out, err := exec.CommandContext(ctx, *binary, append(args, "--node", gateway.StatusURL)...).CombinedOutput()
+	// A restore warns if it cannot know of every delete, which in a healthy cluster it can.
+	if err != nil || strings.Contains(string(out), "WARNING") {
+		o.err = fmt.Errorf("%v: %s", err, out)
+	}
+	c.finish(o, "tidewater "+strings.Join(args, " "))
+	return o
+}
+
+func (c *caller) backupAndRestore() error { return c.copyCollection("backup", "restore") }
+
+func (c *caller) exportAndImport() error { return c.copyCollection("export", "import") }
+
+// copyCollection saves the collection, changes it a little, and loads what it saved,
+// either beside the original or after dropping it. It checks the copy, and then carries
+// on with the copy in place of the original.
+func (c *caller) copyCollection(save, load string) error {
+	source, definition := c.model, c.model.settings()
+	dir, err := os.MkdirTemp(c.round.cluster.Dir, save)
+	if err != nil {
+		return err
+	}
+	place := filepath.Join(dir, source.name)
+	saved := c.command(save, source.name, place)
+	err = saved.failure()
+	for i := c.IntN(6); i > 0 && err == nil; i-- {
+		err = pick(c.Rand, c.upsert, c.deleteKeys, c.deleteKeys, c.deleteByFilter, c.bulkInsert, c.compact, c.changeVectorIndex)()
+	}
+	name, beside := source.name, oneIn(c.Rand, 2)
+	if beside {
+		name = c.name + "_copy"
+		if name == source.name {
+			name = c.name + "_a"
+		}
+	} else if err == nil {
+		err = c.drop()
+	}
+	if err != nil {
+		return err
+	}
+
+	args := []string{"import", name, place}
+	if load == "restore" {
+		args = []string{"restore", source.name, place, "--as", name}
+	}
+	var loaded *outcome
+	err = c.whileProbing(name, func() error {
+		loaded = c.command(args...)
+		return loaded.failure()
+	})
+	if err == nil && beside {
+		err = c.drop()
+	}
+	if err != nil {
+		return err
+	}
+	w := strong(saved)
+	if load == "restore" { // which leaves out the rows that have been deleted since
+		w.deletesFrom, w.deletesTo = loaded.sent, c.round.now()
+	}
+	if err := c.adopt(name, definition, source, w); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}
+
+// adopt reads all of a copy, checks it against its source, and makes it the model.
+func (c *caller) adopt(name string, definition settings, source *model, w window) error {
+	c.model = newModel(name, source.spec)
+	c.model.changes[0].settings = definition
+	everything := selection{fields: []string{"*"}}
+	k, result := c.queryCall(everything)
+	o := c.send(k)
+	rows, err := result()
+	if err := errors.Join(o.failure(), err); err != nil {
+		return err
+	}
+	if w.deletesTo < source.doubtful {
+		if err := source.checkQuery(w, everything, rows); err != nil {
+			return fmt.Errorf("the copy differs from its source: %w", err)
+		}
+	}
+	c.model.put(&outcome{text: "the copy"}, rows)
+	if source.spec.autoID {
+		c.model.autoIDs = convert(rows, func(row object) any { return row[keyField] })
+	}
+	c.startBackground()
+	return errors.Join(c.describe(), c.describeIndexes())
+}

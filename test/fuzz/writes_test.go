@@ -1,0 +1,206 @@
+package fuzz
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+)
+
+// keyRun returns n keys that follow one another in the keyspace. With auto IDs, the
+// keyspace is the keys that the server has most recently chosen.
+func (c *caller) keyRun(n int) (keys []any) {
+	m := c.model
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	first := c.IntN(m.spec.keyspace)
+	for i := first; i < first+n; i++ {
+		if recent := min(len(m.autoIDs), m.spec.keyspace); recent > 0 {
+			keys = append(keys, m.autoIDs[len(m.autoIDs)-1-i%recent])
+		} else if m.spec.autoID {
+			keys = append(keys, m.spec.nthKey(0)) // the server never chooses this one
+		} else {
+			keys = append(keys, m.spec.nthKey(i%m.spec.keyspace))
+		}
+	}
+	return keys
+}
+
+// randomKeys returns 1 to most keys, which may repeat, and need not exist.
+func (c *caller) randomKeys(most int) (keys []any) {
+	for range 1 + c.IntN(most) {
+		keys = append(keys, c.keyRun(1)...)
+	}
+	return keys
+}
+
+func (c *caller) insert() error { return c.put("insert", c.randomKeys(pick(c.Rand, 1, 10, 60))) }
+
+func (c *caller) upsert() error { return c.put("upsert", c.randomKeys(pick(c.Rand, 1, 10, 60))) }
+
+// bulkInsert writes up to the whole keyspace, in one call or several.
+func (c *caller) bulkInsert() error {
+	s, verb := c.model.spec, "insert"
+	if s.autoID && len(c.model.rows) > 2*s.keyspace {
+		verb = "upsert" // inserts would grow the collection without bound
+	}
+	keys := c.keyRun(max(1, s.keyspace/pick(c.Rand, 1, 2, 5)))
+	for batch := range slices.Chunk(keys, pick(c.Rand, 300, 2000, 30000)) {
+		if err := c.put(verb, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// put writes a random row for each key. An insert with auto IDs ignores the keys.
+func (c *caller) put(verb string, keys []any) error {
+	m, s := c.model, c.model.spec
+	chosenByServer := s.autoID && verb == "insert"
+	rows := convert(keys, func(key any) object {
+		row := s.randomRow(c.Rand)
+		if !chosenByServer {
+			row[keyField] = key
+		}
+		return row
+	})
+	text := fmt.Sprintf("%s %d rows %.200s", verb, len(rows), encodeJSON(keys[:min(len(keys), 60)]))
+	if chosenByServer {
+		text = fmt.Sprintf("insert %d rows with auto IDs", len(rows))
+	}
+	var result *milvuspb.MutationResult
+	var reply data[map[string]json.RawMessage]
+	c.write(call{
+		text: text, route: "entities/" + verb, body: object{"data": rows}, reply: &reply,
+		grpc: func(ctx context.Context, api stub) (_ any, err error) {
+			if verb == "upsert" {
+				result, err = api.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: m.name, FieldsData: s.toColumns(rows), NumRows: uint32(len(rows))})
+			} else {
+				result, err = api.Insert(ctx, &milvuspb.InsertRequest{CollectionName: m.name, FieldsData: s.toColumns(rows), NumRows: uint32(len(rows))})
+			}
+			return result, err
+		},
+	}, putRows, func(o *outcome) error {
+		ids := fromIDs(result.GetIDs())
+		if o.rest {
+			ids, _ = decodeJSON(reply.Data[verb+"Ids"]).([]any)
+		}
+		if len(ids) != len(rows) || !chosenByServer && !slices.Equal(ids, keys) {
+			return fmt.Errorf("the reply lists the keys %.300s", encodeJSON(ids))
+		}
+		for i, row := range rows {
+			row[keyField] = ids[i]
+			s.fillDefaults(row)
+		}
+		if chosenByServer {
+			if err := m.addAutoIDs(ids); err != nil {
+				return err
+			}
+		}
+		m.put(o, rows)
+		return nil
+	})
+	return nil
+}
+
+// addAutoIDs requires that no row has had any of the keys.
+func (m *model) addAutoIDs(ids []any) error {
+	for _, id := range ids {
+		if _, used := m.rows[id]; used {
+			return fmt.Errorf("an auto ID was given out twice: %s", m.history(id))
+		}
+		m.rows[id] = nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.autoIDs = append(m.autoIDs, ids...)
+	return nil
+}
+
+func (c *caller) deleteKeys() error { return c.deleteListed(c.randomKeys(pick(c.Rand, 1, 10, 60))) }
+
+func (c *caller) bulkDelete() error {
+	return c.deleteListed(c.keyRun(max(1, c.model.spec.keyspace/pick(c.Rand, 1, 2, 5))))
+}
+
+func (c *caller) deleteListed(keys []any) error {
+	m := c.model
+	c.delete(c.keyFilter(keys), deleteKeys, func(o *outcome, deleted int) error {
+		distinct := map[any]bool{}
+		for _, key := range keys {
+			markDeleted(o, m.rows[key], true)
+			distinct[key] = true
+		}
+		return checkCount(deleted, len(distinct), len(distinct))
+	})
+	return nil
+}
+
+func (c *caller) deleteByFilter() error { return c.deleteWhere(c.randomFilter()) }
+
+func (c *caller) deleteWhere(f filter) error {
+	m := c.model
+	c.delete(f, deleteMatching, func(o *outcome, deleted int) error {
+		least, most := m.deleteMatching(o, f)
+		if f.usesKey {
+			return nil // it may amount to a list of keys, which are counted even if absent
+		}
+		return checkCount(deleted, least, most)
+	})
+	return nil
+}
+
+func (c *caller) delete(f filter, kind writeKind, apply func(o *outcome, deleted int) error) {
+	var result *milvuspb.MutationResult
+	var reply data[struct{ DeleteCount int }]
+	c.write(call{
+		text: fmt.Sprint("delete ", f), route: "entities/delete", body: object{"filter": f.text, "exprParams": f.templates}, reply: &reply,
+		grpc: func(ctx context.Context, api stub) (_ any, err error) {
+			result, err = api.Delete(ctx, &milvuspb.DeleteRequest{CollectionName: c.model.name, Expr: f.text, ExprTemplateValues: toTemplates(f.templates)})
+			return result, err
+		},
+	}, kind, func(o *outcome) error { return apply(o, reply.Data.DeleteCount+int(result.GetDeleteCnt())) })
+}
+
+// empty deletes every row. Half the time it also stops the background writes and
+// compacts, so that the collection is left with no sealed rows at all.
+func (c *caller) empty() error {
+	thorough := oneIn(c.Rand, 2)
+	if thorough {
+		c.stopBackground()
+		defer c.startBackground()
+	}
+	if err := c.model.verify(); err != nil {
+		return err
+	}
+	var err error
+	if keys := slices.SortedFunc(maps.Keys(c.model.rows), compareKeys); oneIn(c.Rand, 2) {
+		err = c.deleteListed(keys)
+	} else {
+		err = c.deleteWhere(filter{text: keyField + " >= " + spell(c.model.spec.nthKey(0)), usesKey: true})
+	}
+	if err != nil || !thorough {
+		return err
+	}
+	for _, step := range []func() error{c.search, c.compact, c.search, c.count} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func compareKeys(a, b any) int {
+	order, _ := compareValues(a, b)
+	return order
+}
+
+func checkCount(got, least, most int) error {
+	if got < least || got > most {
+		return fmt.Errorf("the count is %d, and should be from %d to %d", got, least, most)
+	}
+	return nil
+}
