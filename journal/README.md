@@ -7,6 +7,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [The log](log.md)
 - [Old, empty and damaged disks](old-disks.md)
+- [Recovering a shard whose replicas will not return](force-recover.md)
 - [A log disk that has failed](failed-disks.md)
 - [Snapshots and ticks](snapshots-and-ticks.md)
 - [A leader that no gateway can reach](hidden-leader.md)

@@ -56,7 +56,7 @@ These two came from the storm, in five of the first 6,000 seeds:
 ## The price, and what is not covered
 
 - Of three, a restart completes only while the other two are reachable. One node dead for good plus one
-  restart stops the shard until the operator forces it. So does a second lost disk before the first is repaired.
+  restart stops the shard until the operator [recovers it](force-recover.md). So does a second lost disk before the first is repaired.
 - Shards of one and two tolerate no lost disk. If a majority's disks are old at once, nothing can tell.
 - A replica can still be misled by a disk from before *both* its peers were replaced, if one of them has
   been wiped and the other has heard from no member since before its removal.
@@ -64,6 +64,7 @@ These two came from the storm, in five of the first 6,000 seeds:
 
 ## Force
 
+[force-recover.md](force-recover.md) says when it is used, and on which replica.
 `Force` makes one survivor the only member, commits all that it holds, and reports its last index, its
 commit index and whom it fenced. It raises an epoch that every message carries; a replica that hears of a
 higher one drops its log and joins afresh. That is destructive, so the survivor says nothing until its own

@@ -84,8 +84,7 @@ has just deleted. What is left: pymilvus renews its send time on each attempt, s
 recognised unless the call [opts in](api.md#what-stock-clients-forced); nor is a retry of an insert sent within 250 ms of the delete; and a client more than 250 ms slow
 is refused for a while after *another* client's delete of the same key.
 
-**After `force-recover`**, a gateway's mirror may still show writes that the survivor lost, until a view
-passes them. Restart the gateways to be rid of them at once.
+**After `force-recover`**, a gateway [fills its mirror again](force-recover.md), since it may hold writes that the survivor lacks.
 
 ## Wrong guesses
 

@@ -2,47 +2,91 @@ package main
 
 import (
 	"errors"
-	"net/http"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/admin"
 )
 
-const forceWarning = `Make one surviving replica a shard's only member. This is the last resort for a
-shard that has lost its majority for good: in every other case, bring the missing
-nodes back, even with empty disks, and the shard recovers by itself.
+const forceHelp = `Bring back every shard, or just those named, that is waiting for stream nodes
+that will not return. Shards that work are left alone. Any node can be asked:
+it consults every replica that it can reach, and keeps the best log.
 
-What may be lost: any write, acknowledged or not, that had not reached this
-replica and is not yet sealed. Deletes too, so rows that were taken down can
-return. Stop the other replicas first; they discard their logs and join afresh.`
+If a majority of a shard's replicas still have their logs, they go on without
+the others and nothing is lost. That rests on one assumption, which cannot
+always be checked: none of their disks is an old copy, such as a restored
+backup or snapshot, or has dropped writes that it had synced.
+
+Otherwise acknowledged writes may be lost. The command then only says what is
+at stake, unless it is given --accept-data-loss. Leave the gateways running,
+because the deletes that they have seen are applied again. Make sure that the
+missing nodes are really stopped, and not merely cut off.`
 
 func forceCommand() *cobra.Command {
-	var node string
-	var accepted bool
 	cmd := &cobra.Command{
-		Use:     "force-recover SHARD --node STATUS_URL",
-		Short:   "Make a shard that cannot recover carry on from one replica, perhaps losing writes",
-		Long:    forceWarning,
-		Example: "  tidewater force-recover listings/0 --node http://10.0.0.7:7531/status --accept-data-loss",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if !accepted {
-				say(cmd, "%s\n", forceWarning)
-				return errors.New("nothing was done; to go ahead, add --accept-data-loss")
-			}
-			var forced protocol.Forced
-			if err := askNode(cmd.Context(), http.MethodPost, node, "/force/"+args[0], &forced); err != nil {
-				return err
-			}
-			say(cmd, "Shard %s carries on from this replica, and has fenced %v.\n"+
-				"Every write up to %s is kept. Later ones may be lost:\nrepeat them, the takedowns first. Restart the gateways, which may still show them.",
-				args[0], forced.Fenced, when(forced.Certain))
-			return nil
-		},
+		Use:     "force-recover [SHARD...]",
+		Short:   "Bring back shards that are waiting for stream nodes that will not return",
+		Long:    forceHelp,
+		Example: "  tidewater force-recover\n  tidewater force-recover listings/0 --accept-data-loss",
 	}
-	cmd.Flags().StringVar(&node, "node", "", "the status URL of the surviving stream node")
-	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
-	cobra.CheckErr(cmd.MarkFlagRequired("node"))
+	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead even where acknowledged writes may be lost")
+	operate(cmd, func(node admin.Client, shards []string) error {
+		recoveries, err := node.Recover(cmd.Context(), *acceptLoss, shards...)
+		if err != nil {
+			return err
+		}
+		working := 0
+		for _, r := range recoveries {
+			if r.Outcome != admin.Untouched {
+				say(cmd, "%s", describeRecovery(r))
+			}
+			switch {
+			case r.Error != "":
+				err = errors.Join(err, fmt.Errorf("shard %s is not working: %s", r.Shard, r.Error))
+			case r.Outcome == admin.NeedsConsent:
+				err = errors.Join(err, fmt.Errorf("nothing was done to shard %s; to go ahead, add --accept-data-loss", r.Shard))
+			default:
+				working++
+			}
+		}
+		say(cmd, "%d of %d shards are working.", working, len(recoveries))
+		return err
+	})
 	return cmd
+}
+
+// describeRecovery says what was done to a shard, or would be, and what that costs.
+func describeRecovery(r admin.Recovery) string {
+	missing := "none"
+	if len(r.Missing) > 0 {
+		missing = strings.Join(r.Missing, ", ")
+	}
+	action := map[admin.Outcome]string{
+		admin.Resumed:      "goes on with a majority of its replicas",
+		admin.Forced:       "goes on from the best log that could be reached, on " + r.Best,
+		admin.NeedsConsent: "can only go on from the best log that can be reached, on " + r.Best,
+	}[r.Outcome]
+	lines := []string{fmt.Sprintf("Shard %s %s. Missing replicas: %s.", r.Shard, action, missing)}
+	loss := r.Loss
+	if loss == nil {
+		return lines[0] + "\n  Nothing is lost, provided that no remaining replica's disk is an old copy."
+	}
+	if loss.Certain != 0 {
+		lines = append(lines, fmt.Sprintf("Every write up to %s is kept.", when(loss.Certain)))
+	}
+	if loss.Seen > loss.Certain {
+		lines = append(lines, fmt.Sprintf("A gateway saw the later writes up to %s. Of those, %d inserted or updated rows are lost, "+
+			"and %d deletes that the log lacks are applied again.", when(loss.Seen), loss.LostRows, loss.KeptDeletes))
+	}
+	unknown := "any write at all"
+	if loss.Seen != 0 {
+		unknown = "any write after " + when(loss.Seen)
+	}
+	lines = append(lines,
+		fmt.Sprintf("What may be lost: %s, even if it was acknowledged. That includes deletes, so rows that were "+
+			"taken down can return. Repeat those writes, the takedowns first.", unknown),
+		"A missing replica that returns after the shard has gone on discards its log, even if it has those writes.")
+	return strings.Join(lines, "\n  ")
 }

@@ -188,7 +188,7 @@ func (r *ranking) finish(after hlc.Timestamp) (read.Result, error) {
 func (x *Cells) catchUp(through hlc.Timestamp) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, c := range x.segment.since(x.through) {
+	for _, c := range x.segment.Since(x.through) {
 		for i, cell := range x.segment.retagged.tags(c, x.tagger) {
 			f := filed{vector: c.Rows.Row(i).Vector, cell: cell, change: c, row: int32(i)}
 			x.filled.add(cell)

@@ -115,8 +115,8 @@ func (s *Segment) Changes(after, through hlc.Timestamp) ([]*Change, error) {
 	return s.changes[s.countThrough(after):end:end], nil
 }
 
-// since returns the writes held that are later than t.
-func (s *Segment) since(t hlc.Timestamp) []*Change {
+// Since returns the writes held that are later than t.
+func (s *Segment) Since(t hlc.Timestamp) []*Change {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if n := len(s.changes); n == 0 || s.changes[n-1].Time <= t {

@@ -31,7 +31,7 @@ const deleted = -1
 func (s *Segment) history() *history {
 	h := &s.keys
 	h.mu.RLock()
-	if len(s.since(h.through)) == 0 {
+	if len(s.Since(h.through)) == 0 {
 		return h
 	}
 	h.mu.RUnlock()
@@ -43,7 +43,7 @@ func (s *Segment) history() *history {
 func (h *history) catchUp(s *Segment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, c := range s.since(h.through) {
+	for _, c := range s.Since(h.through) {
 		h.add(c)
 	}
 }

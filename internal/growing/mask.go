@@ -27,7 +27,7 @@ func (s *Segment) Fate(key schema.Key, frontier, snapshot hlc.Timestamp) Fate {
 
 // Fates adds to fates every key whose Fate is not zero, on the same terms.
 func (s *Segment) Fates(fates map[schema.Key]Fate, frontier, snapshot hlc.Timestamp) {
-	for _, c := range s.since(frontier) {
+	for _, c := range s.Since(frontier) {
 		for _, key := range c.Deletes {
 			fate := fates[key]
 			if c.Time <= snapshot {

@@ -145,6 +145,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics, Panics: n.panics}
 	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
+	operator.Log = n.log
 	n.addRoles(p, env, operator)
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
 	p.admin = operator.Handler()

@@ -37,7 +37,6 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	admin.HandleFunc("POST /force/{shard...}", n.force)
 	failpoint.Register(admin)
 	mux.Handle("/", n.guard.Require(access.Admin, admin))
 	server := &http.Server{

@@ -7,7 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
-// Feed is every committed write to a shard in (After, Through]. It is true
+// Feed is every committed write to a shard in (After, Through]. Within one log epoch it is true
 // whoever sends it and whoever receives it, so one encoding serves all gateways.
 type Feed struct {
 	Shard          catalog.ShardID
@@ -17,6 +17,8 @@ type Feed struct {
 	Floor hlc.Timestamp
 	// Epoch is the highest that the log had committed when this piece was sent.
 	Epoch catalog.Epoch
+	// LogEpoch is the sender's; see Request.
+	LogEpoch uint64
 	// Urgent says that a delete is waiting for the gateway to acknowledge.
 	Urgent  bool
 	Changes []*growing.Change
@@ -28,6 +30,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.After))
 	w.Uint64(uint64(m.Through))
 	w.Uint64(uint64(m.Floor))
+	w.Uint(m.LogEpoch)
 	w.Bool(m.Urgent)
 	w.Uint(uint64(m.Epoch))
 	w.Count(len(m.Changes))
@@ -40,7 +43,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 func (m *Feed) Decode(r *codec.Reader) {
 	*m = Feed{
 		Shard: decodeShard(r), After: hlc.Timestamp(r.Uint64()), Through: hlc.Timestamp(r.Uint64()),
-		Floor: hlc.Timestamp(r.Uint64()), Urgent: r.Bool(), Epoch: catalog.Epoch(r.Uint()),
+		Floor: hlc.Timestamp(r.Uint64()), LogEpoch: r.Uint(), Urgent: r.Bool(), Epoch: catalog.Epoch(r.Uint()),
 	}
 	changes := make([]growing.Change, r.Count(12))
 	m.Changes = make([]*growing.Change, len(changes))

@@ -3,20 +3,62 @@ package protocol
 import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
-// Force asks a replica to carry on as the only member of a shard that cannot
-// recover by itself. It travels as JSON. Acknowledged writes may be lost.
-type Force struct{ Shard catalog.ShardID }
+// These are the messages of "tidewater force-recover". They travel as JSON.
 
-// Forced says what a Force may have given up.
-type Forced struct {
-	// Kept is the survivor's last log index. Later entries, acknowledged or not,
-	// are gone. Those from Committed to Kept had an unknown outcome, and now apply.
-	Kept, Committed uint64
-	// Certain is a timestamp up to which no write was lost.
-	Certain hlc.Timestamp
-	// Fenced are the other members, which discard their logs and join afresh.
-	Fenced []transport.Addr
+// Inspection is what one replica of a shard holds.
+type Inspection struct {
+	Log shardlog.Report
+	// Certain is the time of the last entry that it knows to have committed. It holds every
+	// write up to then. Newest is the time of its last entry.
+	Certain, Newest hlc.Timestamp
+	// Unconfirmed are the times of its writes after Certain, in order.
+	Unconfirmed []hlc.Timestamp
+}
+
+// Resume asks a replica to stop waiting for the Missing members.
+type Resume struct {
+	Shard   catalog.ShardID
+	Missing []transport.Addr
+}
+
+// Force asks a replica to carry on as the only member of a shard. Acknowledged writes may be lost.
+type Force struct {
+	Shard catalog.ShardID
+	// Inspected is the report that the decision rests on. The replica refuses if its log has changed since.
+	Inspected shardlog.Report
+	LogEpoch  uint64
+	// After is at or after every timestamp that the old log is known to have issued.
+	After hlc.Timestamp
+	// Sealed, unless zero, is a frontier that the log may not have reached. The writes up to it
+	// are in a published view, and the shard must no longer answer for them.
+	Sealed hlc.Timestamp
+	// Deletes were committed by the old log and are missing from this replica. They are applied again.
+	Deletes []schema.Key
+}
+
+// AskMirror asks a gateway what it has seen of a shard's writes after some time.
+type AskMirror struct {
+	Shard catalog.ShardID
+	After hlc.Timestamp
+}
+
+// Mirror describes a gateway's copy of a shard's committed writes.
+type Mirror struct {
+	LogEpoch uint64
+	// HasLeader says that a leader has answered the gateway within the length of a lease.
+	HasLeader bool
+	Newest    hlc.Timestamp
+	Writes    []MirroredWrite
+}
+
+// MirroredWrite is a committed write, without its rows.
+type MirroredWrite struct {
+	Time    hlc.Timestamp
+	Rows    int
+	Deletes []schema.Key
 }

@@ -15,8 +15,6 @@ const (
 	KindReply transport.Kind = 11
 	// KindFeed is a message from a stream node to a gateway: Feed.
 	KindFeed transport.Kind = 12
-	// KindForce is a call from an operator to a stream node: Force, Forced.
-	KindForce transport.Kind = 13
 	// KindAskVouch is a message from a gateway to a stream node: AskVouch.
 	KindAskVouch transport.Kind = 14
 	// KindVouch is a message from a stream node to a gateway: Vouch.
@@ -80,4 +78,14 @@ const (
 	KindMembers transport.Kind = 62
 	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
 	KindGreeting transport.Kind = 63
+
+	// KindInspect is a call from any node to a stream node, for an operator: catalog.ShardID, Inspection.
+	// It fails with failure.NotServed if the node has no replica of the shard.
+	KindInspect transport.Kind = 80
+	// KindResume is a call from any node to a stream node, for an operator: Resume, struct{}.
+	KindResume transport.Kind = 81
+	// KindForce is a call from any node to a stream node, for an operator: Force, struct{}.
+	KindForce transport.Kind = 82
+	// KindMirror is a call from any node to a gateway, for an operator: AskMirror, Mirror.
+	KindMirror transport.Kind = 83
 )

@@ -30,6 +30,9 @@ type Holder uint64
 type Request struct {
 	Shard  catalog.ShardID
 	Holder Holder
+	// LogEpoch is the epoch of the log that Have refers to. It rises when an operator forces the
+	// shard to go on from one replica. A leader serves only gateways that are in its own epoch.
+	LogEpoch uint64
 	// Have is how far the gateway has applied the feed.
 	Have hlc.Timestamp
 	// Probe, unless zero, asks for a Grant. It is the gateway's elapsed time.
@@ -74,6 +77,7 @@ func (m *Request) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.TickTo))
 	w.Bool(m.Leaving)
 	w.Bool(m.Stranded)
+	w.Uint(m.LogEpoch)
 	w.Count(len(m.Attempts))
 	for i := range m.Attempts {
 		a := &m.Attempts[i]
@@ -92,6 +96,7 @@ func (m *Request) Decode(r *codec.Reader) {
 	*m = Request{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Have: hlc.Timestamp(r.Uint64()),
 		Probe: time.Duration(r.Int()), TickTo: hlc.Timestamp(r.Uint64()), Leaving: r.Bool(), Stranded: r.Bool(),
+		LogEpoch: r.Uint(),
 		Attempts: make([]Attempt, r.Count(31)),
 	}
 	for i := range m.Attempts {
@@ -114,6 +119,8 @@ type Reply struct {
 	Term   uint64
 	// Epoch is the highest that the log has committed. Only a leader sets it.
 	Epoch catalog.Epoch
+	// LogEpoch is the replica's; see Request.
+	LogEpoch uint64
 	// Clock is about what the leader would stamp now. Expiries count from it, so
 	// that a gateway's own wall clock does not matter.
 	Clock hlc.Timestamp
@@ -164,6 +171,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Holder))
 	w.Text(string(m.Leader))
 	w.Uint(m.Term)
+	w.Uint(m.LogEpoch)
 	w.Uint(uint64(m.Epoch))
 	w.Uint64(uint64(m.Clock))
 	w.Bool(m.Full)
@@ -182,7 +190,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
-		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(),
+		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(), LogEpoch: r.Uint(),
 		Epoch: catalog.Epoch(r.Uint()),
 		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},

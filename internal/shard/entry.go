@@ -23,6 +23,7 @@ const (
 // it is a tick.
 type entry struct {
 	time         hlc.Timestamp // after the last entry's, and at or after every write's
+	floor        hlc.Timestamp // if not zero, the log may lack sealed writes up to this time; see Force
 	writes       []write
 	joined, left []protocol.Holder
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
@@ -62,6 +63,7 @@ func (e *entry) Encode(w *codec.Writer) {
 		encodeHolders(w, e.revoked)
 	}
 	w.Uint64(uint64(e.time))
+	w.Uint(uint64(e.floor))
 	w.Count(len(e.writes))
 	for i := range e.writes {
 		x := &e.writes[i]
@@ -85,6 +87,7 @@ func (e *entry) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (e *entry) Decode(r *codec.Reader) {
 	e.decodeHead(r)
+	e.floor = hlc.Timestamp(r.Uint())
 	e.writes = make([]write, r.Count(34))
 	for i := range e.writes {
 		x := &e.writes[i]

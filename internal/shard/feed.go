@@ -88,7 +88,7 @@ func (l *leader) feed(now Now) {
 // A large write begins a piece, so that the deletes before it do not wait for it.
 func (l *leader) nextPiece(after hlc.Timestamp) (*protocol.Feed, int) {
 	floor, _ := l.segment.Bounds()
-	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Floor: floor, Epoch: l.epoch}
+	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Floor: floor, Epoch: l.epoch, LogEpoch: l.Log.Status().Epoch}
 	m.Urgent = len(l.takedowns) > 0 && l.takedowns[len(l.takedowns)-1].time > after
 	changes, _ := l.segment.Changes(m.After, m.Through)
 	size := 0

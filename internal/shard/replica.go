@@ -63,7 +63,7 @@ type Observer interface {
 
 // Replica is a state machine with no goroutines, clock or sockets, and is not
 // safe for concurrent use. Its owner gives it any number of events, and then
-// calls Step. The owner may also call the log's Written, SetMembers and Force.
+// calls Step. The owner may also call the log's Written, SetMembers and ResumeWithout.
 type Replica struct {
 	Config
 	state
@@ -121,10 +121,12 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 
 // Request takes a message from a gateway, and keeps references into it.
 func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
-	if r.leader != nil {
+	if r.leader != nil && req.LogEpoch == r.Log.Status().Epoch {
 		r.leader.request(now, from, req)
 		return
 	}
+	// A gateway from before a forced recovery may have seen later timestamps than this log has.
+	r.TickTo(req.Have)
 	if req.Probe == 0 && len(req.Attempts) == 0 {
 		return
 	}
@@ -132,7 +134,7 @@ func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
 		r.sought = now.Elapsed + soughtFor
 	}
 	status := r.Log.Status()
-	reply := protocol.Reply{Shard: r.ID, Holder: req.Holder, Term: status.Term}
+	reply := protocol.Reply{Shard: r.ID, Holder: req.Holder, Term: status.Term, LogEpoch: status.Epoch}
 	if status.Leader != r.Self {
 		reply.Leader = status.Leader
 	}

@@ -105,6 +105,9 @@ func (s *state) applyEntry(e *entry) {
 	}
 	s.newest, s.epoch = e.time, max(s.epoch, e.epoch)
 	s.segment.Advance(e.time)
+	if e.floor != 0 {
+		s.segment.Trim(e.floor)
+	}
 	for _, h := range e.revoked {
 		s.revocations = append(s.revocations, revocation{h, e.time})
 	}

@@ -1,10 +1,7 @@
 package shardlog
 
 import (
-	"errors"
 	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -68,38 +65,4 @@ func (r *Replica) canSpare(m Member) bool {
 	return roster{members: r.known.without(m)}.majority(func(other Member) bool {
 		return other.ID == r.id || r.office.follower(other.Addr).active()
 	})
-}
-
-// Force makes this replica the shard's only member, whatever the others hold. It
-// is the operator's last resort for a shard that has lost its majority for good,
-// and should be used on the survivor with the longest log. It has taken effect
-// once Status shows Leading. The others are fenced as they hear of it, so any
-// that are alive but cut off must be stopped first.
-func (r *Replica) Force() (Loss, error) {
-	if !r.log.lastRoster().has(r.id) {
-		return Loss{}, errors.New("this replica holds none of the shard's log; choose another survivor")
-	}
-	last := r.log.last()
-	loss := Loss{Kept: last.index, Committed: r.log.hard.commit}
-	for _, m := range r.known.members {
-		if m.Addr != r.cfg.Self {
-			loss.Fenced = append(loss.Fenced, m.Addr)
-		}
-	}
-	alone := roster{
-		// The random half decides between two survivors that were both forced.
-		epoch:   (r.known.epoch>>32+1)<<32 | uint64(r.cfg.Rand.Uint32()),
-		since:   position{term: r.log.hard.term + 1, index: last.index + 1},
-		members: []Member{{ID: r.id, Addr: r.cfg.Self, Voter: true}},
-	}
-	entry := alone.entry()
-	entry.Term, entry.Index = &alone.since.term, &alone.since.index
-	r.append([]*pb.Entry{entry})
-	r.log.hard = hardState{term: alone.since.term, commit: alone.since.index}
-	r.known, r.committed, r.disk.held = alone, position{}, nil
-	// If the others dropped their logs and this one then forgot why, all would be lost.
-	r.recovery = recovery{muteUntil: r.disk.covering()}
-	r.startRaft()
-	r.logger.Warn("forced to continue alone", "kept", loss.Kept, "committed", loss.Committed, "fenced", loss.Fenced)
-	return loss, nil
 }

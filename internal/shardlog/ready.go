@@ -165,6 +165,9 @@ func (r *Replica) describe() Status {
 		DiskError:     r.disk.err,
 		DiskFailed:    r.disk.broken(),
 	}
+	if r.disk.synced >= r.recovery.muteUntil {
+		s.Epoch = r.known.epoch
+	}
 	if r.leader != raft.None {
 		s.Leader, _ = r.address(r.leader)
 	}

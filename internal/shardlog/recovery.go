@@ -193,9 +193,13 @@ func (r *Replica) witnesses() (addrs []transport.Addr) {
 }
 
 // conclude ends the inquiry if every witness has answered.
-func (r *Replica) conclude() {
+func (r *Replica) conclude() { r.concludeWithout(nil) }
+
+// concludeWithout ends the inquiry if every witness has answered, except perhaps the missing ones.
+func (r *Replica) concludeWithout(missing []transport.Addr) {
 	q := r.recovery.inquiry
-	if q == nil || slices.ContainsFunc(r.witnesses(), func(addr transport.Addr) bool { return !q.answered(addr) }) {
+	awaited := func(addr transport.Addr) bool { return !q.answered(addr) && !slices.Contains(missing, addr) }
+	if q == nil || slices.ContainsFunc(r.witnesses(), awaited) {
 		return
 	}
 	best := r.log.last() // It may be the only holder left of entries that have committed.

@@ -144,13 +144,13 @@ func TestForce(t *testing.T) {
 			c.start(survivor)
 		}
 		c.run(time.Second)
-		if _, err := c.nodes[3].Force(); err == nil {
+		if _, err := c.nodes[3].Force(1, nil); err == nil {
 			t.Error("forced a node that holds nothing")
 		}
 
 		// The ledger forgives only what the survivor never had, whatever Force says.
 		held := survivor.Status().Last
-		loss, err := survivor.Force()
+		loss, err := survivor.Force(1, nil)
 		if err != nil || held >= c.ledger.last() || loss.Kept != held || loss.Committed < survivor.index || loss.Committed > held ||
 			!slices.Equal(loss.Fenced, addrs(leader, other)) {
 			c.fail("Force = %+v, %v; the survivor held %d and had applied %d", loss, err, held, survivor.index)
@@ -176,7 +176,7 @@ func TestForceFencesNobodyUntilItIsDurable(t *testing.T) {
 	c := running(t, 0, 3, 0)
 	_, survivor, _ := c.roles()
 	survivor.fs.FailAfter(0)
-	if _, err := survivor.Force(); err != nil {
+	if _, err := survivor.Force(1, nil); err != nil {
 		t.Fatal(err)
 	}
 	for range 20 {

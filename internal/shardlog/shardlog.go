@@ -143,6 +143,8 @@ type Member struct {
 type Status struct {
 	Phase Phase
 	Term  uint64
+	// Epoch rises with each Force. It is zero while this replica's own Force is not yet on its disk.
+	Epoch uint64
 	// Leader is empty if none is known.
 	Leader transport.Addr
 	// Leading means that this replica leads and has handed out every entry of

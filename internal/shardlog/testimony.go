@@ -21,9 +21,5 @@ func (r *Replica) Testify() (Testimony, bool) {
 	if r.phase() != Serving || !ro.votes(r.id) {
 		return Testimony{}, false
 	}
-	t := Testimony{Term: ro.since.term, Index: ro.since.index, Voters: ro.voters()}
-	for _, e := range r.log.entries[r.log.offset(r.applied.index):] {
-		t.Pending = append(t.Pending, entryOf(e))
-	}
-	return t, true
+	return Testimony{Term: ro.since.term, Index: ro.since.index, Voters: ro.voters(), Pending: r.Unapplied()}, true
 }

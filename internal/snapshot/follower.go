@@ -44,7 +44,19 @@ func NewHub(net *transport.Network) *Hub {
 			h.deliver(vouch.Shard, func(m *Machine, now time.Duration) { m.Vouch(now, r.From, &vouch) })
 		}
 	})
+	protocol.Answer(net, protocol.KindMirror, maxMirrorCalls, h.mirror)
 	return h
+}
+
+// maxMirrorCalls is more than the shards that one force-recover works on at once.
+const maxMirrorCalls = 256
+
+func (h *Hub) mirror(_ context.Context, ask protocol.AskMirror) (protocol.Mirror, error) {
+	f, ok := h.followers.Load(ask.Shard.Collection)
+	if !ok {
+		return protocol.Mirror{}, nil
+	}
+	return f.(*Follower).Mirror(ask), nil
 }
 
 func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)) {
@@ -135,6 +147,12 @@ func (f *Follower) Trim(floor hlc.Timestamp) {
 	for _, mirror := range mirrors {
 		mirror.Trim(floor)
 	}
+}
+
+// Mirror describes what the gateway has seen of a shard.
+func (f *Follower) Mirror(ask protocol.AskMirror) (mirror protocol.Mirror) {
+	f.do(func(m *Machine, now time.Duration) { mirror = m.Mirror(now, ask) })
+	return mirror
 }
 
 // Ready reports whether a bounded query could be answered without a barrier.

@@ -65,6 +65,7 @@ type link struct {
 	canvassed time.Duration // when the replicas were last asked to vouch for it
 	vouchers  []voucher     // for moments after unrevoked
 
+	logEpoch       uint64 // of the log that mirror copies
 	mirror         *growing.Segment
 	unacknowledged int // bytes of the feed
 

@@ -96,7 +96,7 @@ func (m *Machine) Mirrors() []*growing.Segment {
 
 // Feed applies a piece of a shard's feed.
 func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
-	if l := m.link(feed.Shard); l != nil && m.learnEpoch(feed.Epoch) {
+	if l := m.link(feed.Shard); l != nil && feed.LogEpoch == l.logEpoch && m.learnEpoch(feed.Epoch) {
 		l.apply(feed)
 		m.advance(now)
 	}
@@ -105,8 +105,11 @@ func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
 // Reply takes a replica's reply.
 func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.Reply) {
 	l := m.link(reply.Shard)
-	if l == nil || reply.Holder != m.holder {
+	if l == nil || reply.Holder != m.holder || reply.LogEpoch < l.logEpoch {
 		return
+	}
+	if reply.LogEpoch > l.logEpoch {
+		m.enterLogEpoch(l, reply.LogEpoch)
 	}
 	l.hear(now, from, reply)
 	for _, outcome := range reply.Outcomes {
@@ -190,7 +193,7 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 	if !probe && !l.owed(m.target()) {
 		return
 	}
-	req := protocol.Request{Shard: l.id, Holder: m.holder, Have: l.have(), TickTo: m.target()}
+	req := protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Have: l.have(), TickTo: m.target()}
 	if len(l.queued) > 0 { // so the shard makes an entry anyway
 		req.TickTo = max(req.TickTo, m.fastestClock())
 	}
@@ -249,6 +252,6 @@ func (m *Machine) close(why error) {
 	}
 	m.queries, m.calls, m.held = nil, nil, nil
 	for _, l := range m.links {
-		m.broadcast(l, &protocol.Request{Shard: l.id, Holder: m.holder, Leaving: true})
+		m.broadcast(l, &protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Leaving: true})
 	}
 }

@@ -80,7 +80,7 @@ func (m *Machine) sendAttempts(l *link, req *protocol.Request, attempts []protoc
 	}
 	m.post(l.leader, transport.Fast, req)
 	for _, a := range append(deletes, inserts...) {
-		single := &protocol.Request{Shard: l.id, Holder: m.holder, Have: req.Have, Attempts: []protocol.Attempt{a}}
+		single := &protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Have: req.Have, Attempts: []protocol.Attempt{a}}
 		size := a.Size()
 		if size >= protocol.LargeMessage {
 			m.sendLarge(l.leader, protocol.KindRequest, func() []byte { return protocol.MarshalLarge(single, size) })

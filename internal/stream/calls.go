@@ -115,29 +115,3 @@ func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
 	}
 	return entries
 }
-
-func (s *Server) force(ctx context.Context, force protocol.Force) (protocol.Forced, error) {
-	r, err := s.runner(force.Shard)
-	if err != nil {
-		return protocol.Forced{}, err
-	}
-	var forced protocol.Forced
-	done := make(chan error, 1)
-	r.offer(0, func(replica *shard.Replica, _ shard.Now) {
-		if err := ctx.Err(); err != nil {
-			done <- err
-			return
-		}
-		loss, err := replica.Log.Force()
-		_, newest := replica.Segment().Bounds()
-		forced = protocol.Forced{Kept: loss.Kept, Committed: loss.Committed, Certain: newest, Fenced: loss.Fenced}
-		r.log.Warn("forced to carry on alone", "kept", loss.Kept, "fenced", loss.Fenced, "error", err)
-		done <- err
-	})
-	select {
-	case err := <-done:
-		return forced, err
-	case <-ctx.Done():
-		return protocol.Forced{}, failure.Unknown.Errorf("forcing shard %s: %w", r.name, ctx.Err())
-	}
-}

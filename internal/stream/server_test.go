@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -199,12 +200,21 @@ func TestLostMajorityRefusesUntilForced(t *testing.T) {
 	if _, err := r.insert(2); failure.CodeOf(err) != failure.Unavailable {
 		t.Fatalf("an insert got %v", err)
 	}
-	forced, err := protocol.Ask[protocol.Forced](t.Context(), r.net, survivor.Net.Self(), protocol.KindForce, protocol.Force{Shard: r.shard})
-	if err != nil || len(forced.Fenced) != 2 {
-		t.Fatalf("forced %+v, %v", forced, err)
-	}
-	_, err = r.insert(3)
+	inspected, err := protocol.Ask[protocol.Inspection](t.Context(), r.net, survivor.Net.Self(), protocol.KindInspect, r.shard)
 	r.check(err)
+	order := protocol.Force{Shard: r.shard, Inspected: inspected.Log, LogEpoch: 1}
+	order.Inspected.LastIndex--
+	if _, err := protocol.Ask[struct{}](t.Context(), r.net, survivor.Net.Self(), protocol.KindForce, order); err == nil {
+		t.Fatal("forced a log that is not the one inspected")
+	}
+	// The old log had issued timestamps that the survivor's clock has yet to reach.
+	order.Inspected, order.After = inspected.Log, inspected.Newest.Add(time.Hour)
+	_, err = protocol.Ask[struct{}](t.Context(), r.net, survivor.Net.Self(), protocol.KindForce, order)
+	r.check(err)
+	at, err := r.insert(3)
+	if err != nil || at <= order.After {
+		t.Fatalf("an insert got %v, %v; want a time after %v", at, err, order.After)
+	}
 	r.expect(survivor, 1, 3)
 }
 

@@ -14,7 +14,8 @@ import (
 
 // messages are the bodies that nodes send one another.
 var messages = []any{
-	protocol.Raft{}, protocol.Request{}, protocol.Reply{}, protocol.Feed{}, protocol.Force{}, protocol.Forced{},
+	protocol.Raft{}, protocol.Request{}, protocol.Reply{}, protocol.Feed{},
+	protocol.Inspection{}, protocol.Resume{}, protocol.Force{}, protocol.AskMirror{}, protocol.Mirror{},
 	protocol.ReadSealed{}, reads.Result{}, protocol.AskPage{}, protocol.Page{}, protocol.AskParcel{}, protocol.AskRange{},
 	protocol.AskKeys{}, protocol.Keys{}, protocol.Locate{}, protocol.Located{}, protocol.AskNews{}, protocol.News{},
 	protocol.AskBacklog{}, protocol.Backlog{}, protocol.Seal{}, protocol.Prepare{}, protocol.Prepared{},
@@ -25,7 +26,7 @@ var messages = []any{
 }
 
 // shapes has a digest of the messages' fields at each version of the protocol.
-var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27, 5: 0x5a909690, 6: 0xd782da4a, 7: 0xd782da4a, 8: 0x606fedfc, 9: 0xcb3b81f3, 10: 0x564872a4, 11: 0x34d83fb4, 12: 0x274d4dfd}
+var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27, 5: 0x5a909690, 6: 0xd782da4a, 7: 0xd782da4a, 8: 0x606fedfc, 9: 0xcb3b81f3, 10: 0x564872a4, 11: 0x34d83fb4, 12: 0x274d4dfd, 13: 0xa6336a95}
 
 // A node ignores a JSON field that it does not know, and misreads a binary one. Either
 // can lose rows, so nodes whose messages differ must refuse each other.
