@@ -1,6 +1,10 @@
 package read
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/schema"
+)
 
 // Top keeps the best hits offered to it, in the order of Compare.
 type Top struct {
@@ -16,6 +20,9 @@ func NewTop(limit int) Top { return Top{limit: limit} }
 // Admits reports whether a hit at that distance could be kept, so that a scan
 // can pass over most rows before it looks at anything else.
 func (t *Top) Admits(distance float32) bool { return !t.full || distance <= t.worst.Distance }
+
+// AdmitsKey is Admits for a scan, whose hits are ordered by key alone.
+func (t *Top) AdmitsKey(key schema.Key) bool { return !t.full || key.Compare(t.worst.Key) < 0 }
 
 // Offer considers a hit.
 func (t *Top) Offer(hit Hit) {

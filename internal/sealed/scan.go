@@ -3,6 +3,7 @@ package sealed
 import (
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -66,6 +67,11 @@ func (r *Reader) scan(s *source) error {
 	stride := s.region.originals.stride()
 	run := r.rows[:0]
 	for row := range s.visible.all() {
+		// Once a scan has its limit of rows, most of the rest can be ruled out by their keys alone.
+		if r.q.Mode == read.Scan && !r.top.AdmitsKey(s.columns.key(row)) {
+			r.step()
+			continue
+		}
 		if !r.passes(s, row) {
 			continue
 		}
