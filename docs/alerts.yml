@@ -112,6 +112,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot use the object store"}
 
+      - alert: SnapshotsEvicted
+        expr: increase(tidewater_read_evicted_views_total[10m]) > 0 or increase(tidewater_query_evicted_views_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has taken snapshots from long reads or iterators"}
+
       - alert: ErasureLate # rewriting begins at half the limit
         expr: tidewater_view_unerased_age_seconds > on (instance) group_left 0.75 * tidewater_coordinator_erase_within_seconds
         for: 1m

@@ -56,6 +56,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The choice of API](api.md)
 - [REST on the gRPC port, and what stock clients found](rest-and-clients.md)
 - [Conditional writes, and delete by filter](conditional-writes.md)
+- [Long reads and iterators keep their snapshots](pinned-snapshots.md)
 
 ## How fast it is
 

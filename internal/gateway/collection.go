@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -51,7 +52,8 @@ type heldView struct {
 	grown                   []atomic.Pointer[growing.Cells] // by shard; made ahead, or by the first search
 	searched                atomic.Bool                     // by cell
 	readers                 atomic.Int32
-	adopted                 int64 // when
+	adopted                 int64        // when
+	replaced                atomic.Int64 // when the next was adopted, or 0
 }
 
 // views returns the views that a read may use, newest first.
@@ -92,6 +94,9 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	next := c.hold(v, def, cells)
 	if len(held) > 0 && held[0].searched.Load() {
 		next.fileAhead(held[0])
+	}
+	if len(held) > 0 {
+		held[0].replaced.Store(elapsed())
 	}
 	held = append([]*heldView{next}, held...)
 	c.held.Store(&held)
@@ -138,14 +143,30 @@ func (ps *peers) parts(regions []view.Region, last []part) []part {
 
 // release lets go of the views that no read is using or could fall back on, and
 // of the changes that only they needed. A read that loses the race to pin one
-// finds its mask no longer intact, and starts again.
-func (c *collection) release() {
-	held := slices.Clone(c.views())
+// finds its mask no longer intact, and starts again. Long reads may keep budget
+// bytes of changes, and it returns how many they do.
+func (c *collection) release(budget int) int {
+	held, mirrors := slices.Clone(c.views()), c.logs.Mirrors()
 	if len(held) == 0 {
-		return
+		return 0
 	}
 	oldest := min(held[0].Oldest, c.oldestLocatable(held))
 	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.readers.Load() == 0 })
+	left, bytes := limitLongReads(held, oldest, mirrors, budget)
+	c.g.metrics.evictedViews.Add(float64(len(held) - len(left)))
+	clear(held[len(left):])
+
+	limit := c.replaceViews(left, oldest, mirrors)
+	c.logs.Trim(min(limit, left[len(left)-1].Frontier))
+	return bytes
+}
+
+// replaceViews publishes the views that are still held, once the pins can do without those below
+// oldest. It returns how far the pins allow the mirrors to be trimmed.
+func (c *collection) replaceViews(held []*heldView, oldest view.Number, mirrors []*growing.Segment) hlc.Timestamp {
+	c.g.pins.mu.Lock()
+	defer c.g.pins.mu.Unlock()
+	limit := c.g.pins.beforeTrim(c, oldest, mirrors, time.Now())
 	c.held.Store(&held)
-	c.logs.Trim(held[len(held)-1].Frontier)
+	return limit
 }

@@ -49,6 +49,7 @@ type Gateway struct {
 	slowReads   *semaphore.Weighted
 	bulkyReads  *semaphore.Weighted
 	gate        gate
+	pins        pinTable
 	peers       peers // query nodes
 	holders     peers // other gateways
 	keeper      *directory.Keeper
@@ -71,6 +72,8 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	exportRestores(node)
 	g.open.Store(&map[catalog.ID]*collection{})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
+	protocol.Answer(node.Net, protocol.KindPinSnapshot, maxPinCalls, g.servePin)
+	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
 	node.State.Subscribe(g.follow)
 	return g
 }
@@ -83,6 +86,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
 	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
+	helpers.Go(func() { g.keepViews(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -95,11 +99,12 @@ func (g *Gateway) Run(ctx context.Context) error {
 			}
 			return nil
 		}
+		budget := maxLongReadBytes
 		for id, c := range *g.open.Load() {
 			if c.dueForRestart() {
 				g.follow(ctx)
 			} else if c.crashed.Load() == nil {
-				c.maintain(ctx, g.State.View(id))
+				budget -= c.maintain(ctx, g.State.View(id), budget)
 			}
 		}
 	}

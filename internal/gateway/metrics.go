@@ -12,6 +12,8 @@ type metrics struct {
 	widenings, surveys                                prometheus.Counter
 	located, unlocated, keyedToQuery, keyedToGateways prometheus.Counter
 	effort, recall                                    prometheus.Gauge
+	pins, pinnedBytes                                 prometheus.Gauge
+	evictedViews                                      prometheus.Counter
 	snapshotAge                                       prometheus.Histogram
 }
 
@@ -29,6 +31,10 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	return &metrics{
 		located: keyed.WithLabelValues("named"), unlocated: keyed.WithLabelValues("all"),
 		keyedToQuery: keyedCalls.WithLabelValues("query"), keyedToGateways: keyedCalls.WithLabelValues("gateway"),
+
+		pins:         auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_iterator_pins", Help: "Views that are pinned for query iterators."}),
+		pinnedBytes:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_iterator_pinned_bytes", Help: "Memory that those pins hold, roughly."}),
+		evictedViews: counter("tidewater_read_evicted_views_total", "Views taken from long reads or from iterators in progress, to stay within the limits."),
 
 		calls:      counter("tidewater_read_calls_total", "Calls made to other nodes to answer reads."),
 		hedges:     counter("tidewater_read_hedges_total", "Calls repeated to other replicas because the first was slow or failed."),

@@ -23,6 +23,8 @@ type Query struct {
 	Freshness snapshot.Freshness
 	Recall    float32 // 0 means the default
 	Requests  []read.Request
+	// Page, if it is set, takes the place of Freshness.
+	Page *Page
 
 	// Reserve, if set, is told how many bytes the results take so far, each time that
 	// they grow, and perhaps by several goroutines at once. An error ends the read.
@@ -30,6 +32,7 @@ type Query struct {
 
 	patience time.Duration // the least with a silent node, which grows as attempts fail
 	located  []part        // the only regions that can have an answer, or nil if any may
+	pinned   hlc.Timestamp // the snapshot of a Page, once it is known
 }
 
 func (q Query) target() float64 { return cmp.Or(float64(q.Recall), recall.Default) }
@@ -69,6 +72,12 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 	}
 	defer c.recoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
+	if q.Page != nil {
+		q, err = c.startPage(ctx, q)
+		if err != nil {
+			return Answer{}, g.explain(id, err)
+		}
+	}
 	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		at, head, err := c.acquire(ctx, q)
@@ -83,12 +92,12 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 			continue
 		}
 		if err == nil {
-			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
+			g.metrics.snapshotAge.Observe(began.Sub(max(at.Time, answer.Snapshot).Time()).Seconds())
 			answer.Epoch = c.logs.Epoch()
 			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
 		}
 		if !passing(err) || time.Since(began) > readPatience {
-			return Answer{}, g.explain(id, giveUp(err))
+			return Answer{}, g.explain(id, q.failure(err, time.Since(began)))
 		}
 		// A node that is busy with a large answer is as silent as one that is gone.
 		spent := time.Since(began)
@@ -106,6 +115,20 @@ func passing(err error) bool {
 	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable)
 }
 
+// failure explains why a query's last attempt failed, after the query had run for some time.
+func (q Query) failure(err error, took time.Duration) error {
+	switch {
+	case !errors.Is(err, failure.NotServed):
+		return err
+	case q.Page != nil && q.Page.Snapshot != 0:
+		return errSnapshotGone(q.pinned, err.Error())
+	case took > readPatience+time.Second:
+		// Attempts that are refused at once end soon after readPatience, so this one was long.
+		return errViewLost(took, err)
+	}
+	return giveUp(err)
+}
+
 func giveUp(err error) error {
 	if errors.Is(err, failure.NotServed) {
 		return failure.Unavailable.Errorf("part of the collection is not loaded on any node that can be reached: %v", err)
@@ -116,6 +139,9 @@ func giveUp(err error) error {
 // answer tries the views that the gateway holds, newest first. A read by key first
 // tries just the regions that the directory names.
 func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query, head *headStart) (answer Answer, err error) {
+	if q.Page != nil {
+		return c.answerPinned(ctx, at, q)
+	}
 	if keys, limited := q.keys(); limited {
 		narrowed := q
 		var v *heldView

@@ -70,15 +70,16 @@ func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarte
 	return c
 }
 
-// maintain brings the collection to its newest view, and lets go of old ones.
-func (c *collection) maintain(ctx context.Context, v *view.View) {
+// maintain brings the collection to its newest view, and lets go of old ones. Its long reads
+// may keep budget bytes of changes, and it returns how many they do.
+func (c *collection) maintain(ctx context.Context, v *view.View, budget int) (kept int) {
 	defer c.recoverPanic("opening a view", nil)
 	failpoint.Panic("gateway/view", c.name)
 	if err := c.adopt(ctx, v); err != nil && ctx.Err() == nil {
 		c.g.Log.Warn("cannot open a view", "collection", c.name, "error", err)
 	}
-	c.release()
 	c.checkDefinition()
+	return c.release(budget)
 }
 
 // keepSampling measures recall until ctx ends, and starts again after a panic.

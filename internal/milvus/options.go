@@ -12,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -73,6 +74,7 @@ type options struct {
 	vectorField, metric     string
 	exact, tracksReads      bool
 	iterator                bool
+	collectionID            int64 // that an iterator began on, or 0
 	recall                  float64
 	radius, rangeFilter     scoreBound
 	bound                   time.Duration
@@ -108,6 +110,8 @@ func (o *options) set(p param) (err error) {
 		o.tracksReads, err = p.boolean()
 	case "iterator":
 		o.iterator, err = p.boolean()
+	case "collection_id":
+		o.collectionID, err = p.integer(0, math.MaxInt64)
 	case "max_staleness_ms":
 		var ms int64
 		ms, err = p.integer(0, math.MaxInt64/int64(time.Millisecond))
@@ -121,7 +125,7 @@ func (o *options) set(p param) (err error) {
 			err = invalid("recall must be over 0 and at most 1, not %.40q", p.value)
 		}
 	case "ef", "nprobe", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
-		"reduce_stop_for_best", "collection_id", "page_retain_order":
+		"reduce_stop_for_best", "page_retain_order":
 		// These tune how Milvus finds an answer. Here recall does that.
 	default:
 		if !isOff(p.value) {
@@ -202,6 +206,19 @@ func (c *collection) freshness(r readRequest, o options) (snapshot.Freshness, er
 		return f, unsupported("travel_timestamp")
 	}
 	return f, nil
+}
+
+// page returns which page of an iterator a query is, or nil if it is none. pymilvus sends the first
+// page's snapshot back as the guarantee timestamp. While it skips an iterator's offset it turns
+// the iterator flag off, and then only the collection ID shows that the query is a page.
+func (c *collection) page(f snapshot.Freshness, o options) (*gateway.Page, error) {
+	if !o.iterator && (o.collectionID == 0 || f.Token == 0) {
+		return nil, nil
+	}
+	if o.collectionID != 0 && o.collectionID != int64(c.ID) {
+		return nil, invalid("collection %q has been dropped and created again since this iterator began", c.Name)
+	}
+	return &gateway.Page{Snapshot: f.Token}, nil
 }
 
 func (c *collection) filter(source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {

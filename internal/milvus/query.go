@@ -12,7 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
-	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
 const countField = "count(*)"
@@ -44,21 +43,27 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if err != nil {
 		return nil, err
 	}
+	page, err := c.page(freshness, o)
+	if err != nil {
+		return nil, err
+	}
+	q := gateway.Query{Freshness: freshness, Page: page}
 	which, err := c.filter(r.Expr, r.ExprTemplateValues)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(r.OutputFields, isCount) {
-		return s.scan(ctx, c, freshness, read.Request{Filter: which}, r.OutputFields, o)
+		return s.scan(ctx, c, q, read.Request{Filter: which}, r.OutputFields, o)
 	}
 	if len(r.OutputFields) > 1 || o.limit != unset || o.offset != 0 {
 		return nil, invalid("%s cannot have other output fields, a limit or an offset", countField)
 	}
-	return s.count(ctx, c, freshness, read.Request{Mode: read.Count, Filter: which})
+	return s.count(ctx, c, q, read.Request{Mode: read.Count, Filter: which})
 }
 
-func (s *server) count(ctx context.Context, c *collection, f snapshot.Freshness, request read.Request) (*milvuspb.QueryResults, error) {
-	answer, err := s.read(ctx, c, gateway.Query{Freshness: f, Requests: []read.Request{request}})
+func (s *server) count(ctx context.Context, c *collection, q gateway.Query, request read.Request) (*milvuspb.QueryResults, error) {
+	q.Requests = []read.Request{request}
+	answer, err := s.read(ctx, c, q)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +75,7 @@ func (s *server) count(ctx context.Context, c *collection, f snapshot.Freshness,
 }
 
 // scan returns every row that the request selects, up to any limit.
-func (s *server) scan(ctx context.Context, c *collection, f snapshot.Freshness, request read.Request, fields []string, o options) (*milvuspb.QueryResults, error) {
+func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, request read.Request, fields []string, o options) (*milvuspb.QueryResults, error) {
 	out, err := c.output(fields)
 	if err != nil {
 		return nil, err
@@ -86,7 +91,8 @@ func (s *server) scan(ctx context.Context, c *collection, f snapshot.Freshness, 
 	// Pages would each have a snapshot of their own, so a full answer is thrown
 	// away and a longer one asked for.
 	for most := int(read.MaxBytes / out.size(1)); ; request.Limit = min(scanGrowth*request.Limit, most) {
-		answer, err := s.read(ctx, c, gateway.Query{Freshness: f, Requests: []read.Request{request}})
+		q.Requests = []read.Request{request}
+		answer, err := s.read(ctx, c, q)
 		switch {
 		case err != nil:
 			return nil, err

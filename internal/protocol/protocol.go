@@ -33,6 +33,12 @@ const (
 	KindKeys transport.Kind = 25
 	// KindLocate is a call between gateways: Locate, Located.
 	KindLocate transport.Kind = 26
+	// KindPinSnapshot is a call between gateways: SnapshotPin, struct{}.
+	KindPinSnapshot transport.Kind = 27
+	// KindRenewSnapshot is a message between gateways: SnapshotPin.
+	KindRenewSnapshot transport.Kind = 28
+	// KindKeepViews is a message from a gateway to a query node: KeepViews.
+	KindKeepViews transport.Kind = 29
 
 	// KindBacklog is a call from the coordinator to a stream node: AskBacklog, Backlog.
 	KindBacklog transport.Kind = 30

@@ -11,8 +11,8 @@ type metrics struct {
 	readSeconds                             *prometheus.HistogramVec
 	waitSeconds, fetches, refused, failures *prometheus.CounterVec
 	loadedRows, loadSeconds, applySeconds   prometheus.Counter
-	borrowed, parcels                       prometheus.Counter
-	rows, regions, memory, view             *prometheus.GaugeVec
+	borrowed, parcels, evictedViews         prometheus.Counter
+	rows, regions, memory, view, keptViews  *prometheus.GaugeVec
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -41,12 +41,14 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		rows:         gauges("rows", "Rows held, by their state at the newest published view.", "state"),
 		regions:      gauges("regions", "Regions that the newest published view gives this node.", "state"),
 		memory:       gauges("memory_bytes", "Memory held by codes, keys, attributes and the key index."),
+		keptViews:    gauges("kept_views", "Old views that are served only because a long read or an iterator needs them."),
+		evictedViews: counters("evicted_views_total", "Such views dropped early to bound memory.").WithLabelValues(),
 		view:         gauges("view", "Number of the newest published view that this node has acted on."),
 	}
 }
 
 func (m *metrics) forget(collection string) {
-	for _, g := range []*prometheus.GaugeVec{m.rows, m.regions, m.memory, m.view} {
+	for _, g := range []*prometheus.GaugeVec{m.rows, m.regions, m.memory, m.view, m.keptViews} {
 		g.DeletePartialMatch(prometheus.Labels{"collection": collection})
 	}
 }

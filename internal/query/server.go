@@ -50,6 +50,7 @@ func New(node cluster.Node) *Server {
 	s.reads = newReads(s.follower, s.metrics)
 	s.reads.panics = node.Panics
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
+	node.Net.Handle(protocol.KindKeepViews, s.keepViews)
 	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)
 	node.Net.Serve(protocol.KindKeys, maxKeyCalls, s.keys)
 	protocol.Answer(node.Net, protocol.KindPrepare, maxWaiters, s.prepare)

@@ -76,6 +76,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	// A coming region that falls behind only makes its Prepare slower.
 	_ = f.advance(applying, p.coming, p.published, p.published)
 	expiring := f.views.expire(p.published, time.Now())
+	f.limitKeptViews(p, time.Now())
 	snapshots, draining := f.views.inUse()
 	f.closeUnused(snapshots)
 	regions := slices.Collect(maps.Values(p.regions))

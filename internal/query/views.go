@@ -29,13 +29,15 @@ type servedView struct {
 	stamp   uint64
 	pins    atomic.Int32 // reads under way
 	expires time.Time    // zero until the view is below Oldest
+	// keptUntil puts off the expiry, for a gateway's long read or iterator.
+	keptUntil time.Time
 }
 
 func (v *servedView) unpin() { v.pins.Add(-1) }
 
 // views is the views of a collection that reads may pin.
 type views struct {
-	mu      sync.RWMutex // guards the fields below, and each view's expires
+	mu      sync.RWMutex // guards the fields below, and each view's expires and keptUntil
 	byStamp map[uint64]*servedView
 	retired []*servedView // not to be pinned again, but perhaps still being read
 }
@@ -111,7 +113,7 @@ func (s *views) expire(published *view.View, now time.Time) (more bool) {
 			v.expires = now.Add(grace)
 		}
 		lost := v.number == published.Number && v.stamp != published.Stamp
-		if lost || !v.expires.IsZero() && now.After(v.expires) {
+		if lost || !v.expires.IsZero() && now.After(v.expires) && now.After(v.keptUntil) {
 			s.retire(v)
 		} else if !v.expires.IsZero() {
 			more = true
@@ -119,7 +121,11 @@ func (s *views) expire(published *view.View, now time.Time) (more bool) {
 	}
 	if excess := len(s.byStamp) - maxViews; excess > 0 {
 		spare := slices.SortedFunc(maps.Values(s.byStamp), func(a, b *servedView) int { return cmp.Compare(a.number, b.number) })
-		spare = slices.DeleteFunc(spare, func(v *servedView) bool { return v.number == published.Oldest || v.number == published.Number })
+		spare = slices.DeleteFunc(spare, func(v *servedView) bool {
+			// The views that gateways keep have limits of their own, in limitKept.
+			kept := !v.expires.IsZero() && now.Before(v.keptUntil)
+			return kept || v.number == published.Oldest || v.number == published.Number
+		})
 		for _, v := range spare[:min(excess, len(spare))] {
 			s.retire(v)
 		}

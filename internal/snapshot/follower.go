@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -141,10 +142,7 @@ func (f *Follower) SetMembers(shards []catalog.Shard) {
 // Trim forgets the writes at or below floor, which a published view must hold.
 // At full load that takes tens of milliseconds, so it holds up no feed or write.
 func (f *Follower) Trim(floor hlc.Timestamp) {
-	f.mu.Lock()
-	mirrors := f.machine.Mirrors()
-	f.mu.Unlock()
-	for _, mirror := range mirrors {
+	for _, mirror := range f.Mirrors() {
 		mirror.Trim(floor)
 	}
 }
@@ -153,6 +151,13 @@ func (f *Follower) Trim(floor hlc.Timestamp) {
 func (f *Follower) Mirror(ask protocol.AskMirror) (mirror protocol.Mirror) {
 	f.do(func(m *Machine, now time.Duration) { mirror = m.Mirror(now, ask) })
 	return mirror
+}
+
+// Mirrors returns each shard's mirror. One is replaced if its feed skips writes.
+func (f *Follower) Mirrors() []*growing.Segment {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Mirrors()
 }
 
 // Ready reports whether a bounded query could be answered without a barrier.

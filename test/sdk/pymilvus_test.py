@@ -172,6 +172,17 @@ class Pymilvus(unittest.TestCase):
                 client.insert(self.name, {"id": 7, "vector": [1.0] * 8}, **options)
             self.assertEqual((attempts.call_count, self.count("id == 7")), (2, survivors))
 
+    def test_iterator_is_a_snapshot(self):
+        self.fill(20, dim=2)
+        pages = other.query_iterator(self.name, batch_size=4, offset=2, filter="id >= 0", output_fields=["n"])
+        seen = list(pages.next())
+        client.delete(self.name, ids=[9])
+        client.upsert(self.name, [{"id": key, "vector": [1.0, 1.0], "n": -1} for key in (12, 99)])
+        client.flush(self.name)
+        while page := pages.next():
+            seen += page
+        self.assertEqual([(row["id"], row["n"]) for row in seen], [(key, key % 10) for key in range(2, 20) if key != 9])
+
     def test_more_rows_than_one_page(self):
         self.fill(40000, dim=2)
         self.assertEqual(ids(other.query(self.name, "id >= 0", output_fields=["id"], **STRONG)), list(range(40000)))
