@@ -82,3 +82,15 @@ whether they had finished.
 
 Reads at Eventually, or with a bound above the default, need no lease. A gateway that is cut off from both the
 logs and the store can still show dropped rows at those levels, as it can deleted rows.
+
+## How it is tested now
+
+The simulator's `TestDrops` changes the definition about twice a second under its storms and stutters, and then
+drops the collection. No node is ever given the new catalog. After every message it checks that no gateway would
+answer from an epoch older than a confirmed one, and that no write applies after a drop. 1,500 seeds passed. Each of
+four planted bugs (confirming at commit, no epoch in the feed, answering after a drop, writing after a drop) was
+caught by one of the first few seeds. The catalog's own steps are not simulated. [Tests on real
+processes](../test/model/catalog_test.go) kill the gateway between them, and take away the store or a majority.
+
+Two existing tests relied on the hole. One dropped a collection with all its replicas dead, and now expects a refusal.
+The other created an index through a gateway that was cut off from the logs, and now creates the collection without one.

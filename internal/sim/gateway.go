@@ -99,6 +99,9 @@ func (g *gatewayNode) checkLeases() {
 		return
 	}
 	at, ok := g.machine.Peek(g.elapsed(), bounded)
+	if ok {
+		g.checkEpoch(bounded, g.model.fenced())
+	}
 	for shard, mirror := range at.Shards {
 		if _, have := mirror.Bounds(); ok && have < g.model.logs[shard].takenDown {
 			g.fail("promise 6: %s would answer from shard %d at %v, without an acknowledged delete at %v",
@@ -128,13 +131,14 @@ func (g *gatewayNode) write(x *write, done func(error)) {
 
 // query sends a query. If the gateway dies, done is never called.
 func (g *gatewayNode) query(want snapshot.Freshness, done func(answer, error)) {
-	sent := g.now
+	sent, fenced := g.now, g.model.fenced()
 	g.run(func() {
 		g.machine.Acquire(g.elapsed(), want, func(at snapshot.Snapshot, err error) {
 			if err != nil {
 				done(answer{}, err)
 				return
 			}
+			g.checkEpoch(want, fenced)
 			pinned := g.known
 			g.pinned = append(g.pinned, pinned)
 			g.later(g.upTo(5*time.Millisecond), func() {

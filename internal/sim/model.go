@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -34,6 +35,7 @@ type history struct {
 	acknowledged hlc.Timestamp
 	takenDown    hlc.Timestamp     // the newest delete acknowledged
 	holders      []protocol.Holder // every gateway that it has ever registered
+	fenced       catalog.Epoch     // the highest that it has confirmed
 }
 
 // write is one client's call, which it may send more than once.
@@ -150,6 +152,8 @@ func (m *model) extend(shard int, c *growing.Change) {
 	switch {
 	case x == nil:
 		return
+	case m.logs[shard].fenced == catalog.DropEpoch:
+		m.w.fail("promise 1: write %d was applied to shard %d after its drop, and is lost", x.number, shard)
 	case x.refused:
 		m.w.fail("promise 5: write %d was refused, and then applied at %v", x.number, c.Time)
 	case x.applied[shard] != 0:

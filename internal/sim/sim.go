@@ -48,15 +48,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace,
 // run is Run, with a client that makes conditional writes if conditional is true.
 func run(seed uint64, trace io.Writer, conditional bool) (result Result, err error) {
 	w := newWorld(seed, trace)
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case violation:
-			err = fmt.Errorf("seed %d at %v: %s", seed, w.now, cause)
-		default:
-			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
-		}
-	}()
+	defer w.recoverViolation(seed, &err)
 	w.build(w.drawShape(seed%4 == 0))
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
 	load := w.startLoad()
@@ -76,6 +68,17 @@ func run(seed uint64, trace io.Writer, conditional bool) (result Result, err err
 	load.stop()
 	w.checkProgress()
 	return Result{w.digest.Sum64(), w.counts, load.slowest}, nil
+}
+
+// recoverViolation turns the panic that ended a run into an error. It must be deferred directly.
+func (w *world) recoverViolation(seed uint64, err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case violation:
+		*err = fmt.Errorf("seed %d at %v: %s", seed, w.now, cause)
+	default:
+		*err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
+	}
 }
 
 // checkProgress requires a healed cluster to seal what it holds, to take writes

@@ -4,7 +4,7 @@ package mutants
 type bug struct {
 	promise int
 	name    string
-	checker string // a scenario of the fault suite, or one of the two below
+	checker string // a scenario of the fault suite, or one of the simulator's below
 	edits   []edit
 }
 
@@ -13,6 +13,7 @@ type edit struct{ file, right, wrong string }
 
 const (
 	simulator = "simulator"
+	drops     = "simulated drops"
 	stories   = "stories" // the simulator's, for what its seeds seldom reach
 	// otherRule stands for a rule that has no number. Any failure catches its bugs.
 	otherRule = 0
@@ -98,6 +99,10 @@ var bugs = []bug{
 	{otherRule, "keep to a relay that has stopped", "lost-relays", in("transport/strand.go", "} else if via != s.via {", "} else if s.via == \"\" {")},
 	{6, "count a voucher from its arrival", simulator, in("snapshot/vouch.go", "voucher{from, v.Asked,", "voucher{from, now,")},
 	{6, "ask about revocations after the feed", simulator, in("snapshot/vouch.go", "Since: l.since", "Since: l.have()")},
+	{6, "confirm a change of definition once it commits", drops, in("shard/leader.go", "var held []waiter", "endFences(p.fences, true); p.fences = nil; var held []waiter")},
+	{6, "leave the epoch out of the feed", drops, in("shard/feed.go", ", Epoch: l.epoch", "")},
+	{6, "answer after hearing of a drop", drops, in("snapshot/machine.go", "m.close(ErrDropped)", "")},
+	{1, "take writes after a drop", drops, in("shard/admit.go", "if l.dropping() {", "if false {")},
 	{9, "ask nobody to vouch", simulator, in("snapshot/barrier.go", "m.doubted = now", "m.doubted = 0")},
 	{9, "revoke when no gateway is ahead", simulator, in("shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
