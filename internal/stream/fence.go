@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -9,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/transport"
 )
 
 func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}, err error) {
@@ -16,11 +18,11 @@ func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}
 	if err != nil {
 		return none, err
 	}
-	if !r.report().leading {
-		return none, failure.NotServed.Errorf("%s does not lead shard %s", s.Name, r.name)
-	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.FenceTimeout)
 	defer cancel()
+	if last := r.report(); !last.leading {
+		return s.forwardFence(ctx, fence, last.leader)
+	}
 	// The segment is nil if the fence failed. It is taken on the replica's goroutine, so that
 	// it is sure to hold every write before the fence.
 	fenced := make(chan *growing.Segment, 1)
@@ -45,6 +47,16 @@ func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}
 		return none, nil
 	}
 	return none, r.recordLastDeletes(ctx, unsealed)
+}
+
+// forwardFence passes a fence on to a leader that is being replaced. The caller asks only the
+// members that the catalog lists, and such a leader is no longer among them.
+func (s *Server) forwardFence(ctx context.Context, fence protocol.Fence, leader transport.Addr) (none struct{}, err error) {
+	def := s.State.Catalog().Get(fence.Shard.Collection)
+	if def == nil || leader == "" || leader == s.Net.Self() || slices.Contains(def.Shards[fence.Shard.Index].Members, leader) {
+		return none, failure.NotServed.Errorf("%s does not lead the shard", s.Name)
+	}
+	return protocol.Ask[struct{}](ctx, s.Net, leader, protocol.KindFence, fence)
 }
 
 // recordLastDeletes stores the deletes of a dropped shard that no seal has, so that a restore
