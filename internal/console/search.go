@@ -16,6 +16,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
+// searchTimeout ends a search whose page is left open.
+const searchTimeout = 30 * time.Second
+
 type found struct {
 	Hits         []hit   `json:"hits"`
 	Milliseconds float64 `json:"milliseconds"`
@@ -32,6 +35,8 @@ func (c *Console) search(ctx context.Context, name, like, where string) (found, 
 	if c.gateway == nil {
 		return found{}, errors.New("to search, open the console of a gateway")
 	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
 	def, err := c.gateway.Collection(ctx, name)
 	if err != nil {
 		return found{}, err

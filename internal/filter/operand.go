@@ -11,6 +11,7 @@ import (
 // This file reads what the operators stand between: values, fields, calls and lists.
 
 func (p *parser) operand() term {
+	p.use(operandBytes)
 	if p.operands++; p.operands > maxOperands {
 		p.fail("it has over %d terms; use in with a list", maxOperands)
 	}
@@ -118,12 +119,24 @@ func (p *parser) list() []schema.Value {
 		if p.count(len(t.Values)); !t.List {
 			p.fail("the template's value must be a list")
 		}
+		p.use(len(t.Values) * ValueBytes)
+		if p.err != nil {
+			return nil
+		}
 		return slices.Clone(t.Values)
 	}
 	p.expect("[")
 	rest, _, _ := strings.Cut(p.source[p.start:], "]")
-	values := make([]schema.Value, 0, min(strings.Count(rest, ",")+1, maxValues))
+	expected := min(strings.Count(rest, ",")+1, MaxValues)
+	p.use(expected * ValueBytes)
+	if p.err != nil {
+		return nil
+	}
+	values := make([]schema.Value, 0, expected)
 	for p.token != "" && p.token != "]" {
+		if len(values) >= expected { // A string in the list has a bracket in it.
+			p.use(2 * ValueBytes)
+		}
 		values = append(values, p.item())
 		if p.count(1); !p.accept(",") {
 			break
@@ -145,8 +158,8 @@ func (p *parser) item() schema.Value {
 }
 
 func (p *parser) count(values int) {
-	if p.values += values; p.values > maxValues {
-		p.fail("it lists over %d values", maxValues)
+	if p.values += values; p.values > MaxValues {
+		p.fail("it lists over %d values", MaxValues)
 	}
 }
 
@@ -155,6 +168,13 @@ func (p *parser) template() Template {
 	t, ok := p.templates[p.token]
 	if !ok {
 		p.fail("template {%.40s} has no value", p.token)
+	}
+	for i := range t.Values {
+		p.templateBytes += len(t.Values[i].Bytes)
+		p.use(len(t.Values[i].Bytes)) // Each use is a copy, once the filter is encoded.
+	}
+	if p.templateBytes > maxTemplateBytes {
+		p.fail("its templates add over %d MiB of strings", maxTemplateBytes>>20)
 	}
 	p.next()
 	p.expect("}")

@@ -10,8 +10,20 @@ import (
 // These bound the memory that one filter takes, and the time it takes on a row.
 const (
 	maxOperands = 1 << 16
-	maxValues   = 1 << 20 // in all its lists
 	maxPattern  = 1024
+	// MaxValues is the most values in all of a filter's lists.
+	MaxValues = 1 << 20
+	// maxTemplateBytes bounds the strings that templates add, counting each use of one.
+	maxTemplateBytes = 64 << 20
+)
+
+// These estimate the memory that parsing takes.
+const (
+	// ValueBytes is for a value in a list, and the key that may be made from it.
+	ValueBytes   = 80
+	operandBytes = 384
+	// reserveStep is how much a parser uses before it asks for it. Most filters never do.
+	reserveStep = 16 << 10
 )
 
 // Template is what a {name} in a filter stands for: a list, or else one value.
@@ -22,10 +34,16 @@ type Template struct {
 
 // Parse compiles a filter over rows of s. An empty filter gives nil.
 func Parse(source string, s *schema.Schema, templates map[string]Template) (*Expr, error) {
+	return ParseWithin(source, s, templates, func(int64) error { return nil })
+}
+
+// ParseWithin is Parse for a filter from a client, which can take 40 times its length in
+// memory. It calls reserve for each further piece of that, and stops if reserve fails.
+func ParseWithin(source string, s *schema.Schema, templates map[string]Template, reserve func(bytes int64) error) (*Expr, error) {
 	if strings.TrimSpace(source) == "" {
 		return nil, nil
 	}
-	p := parser{lexer: lexer{source: source}, schema: s, templates: templates}
+	p := parser{lexer: lexer{source: source}, schema: s, templates: templates, reserve: reserve}
 	p.next()
 	root := p.disjunction()
 	if p.token != "" {
@@ -42,8 +60,22 @@ type parser struct {
 	lexer
 	schema    *schema.Schema
 	templates map[string]Template
+	reserve   func(bytes int64) error
 
 	nesting, operands, values int
+	templateBytes, unreserved int
+}
+
+// use accounts for memory that the parser is about to take.
+func (p *parser) use(bytes int) {
+	p.unreserved += bytes
+	if p.unreserved < reserveStep || p.err != nil {
+		return
+	}
+	p.err, p.unreserved = p.reserve(int64(p.unreserved)), 0
+	if p.err != nil {
+		p.token = ""
+	}
 }
 
 func (p *parser) disjunction() term { return p.chain(opOr, "or", "||", (*parser).conjunction) }

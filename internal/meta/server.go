@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -36,6 +37,11 @@ type ServerConfig struct {
 	Store    blob.Store
 	Guard    *access.Guard // nil for no TLS
 	Log      *slog.Logger
+
+	// LoopbackOnly refuses requests that are addressed to any other host.
+	LoopbackOnly bool
+	// Limit, if set, puts limits on the connections of clients.
+	Limit func(net.Listener) *connlimit.Listener
 }
 
 // Server is an embedded etcd member.
@@ -75,7 +81,18 @@ func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
 		peers:        &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: cfg.Guard.Peer()}},
 		admitting:    make(chan struct{}, 1),
 	}
-	front := &http.Server{Handler: s.routes(), Protocols: new(http.Protocols), ReadHeaderTimeout: time.Minute}
+	// With TLS, only a client that has shown a node's certificate gets as far as a request.
+	front := &http.Server{
+		Handler: connlimit.Authenticating(s.routes()), Protocols: new(http.Protocols),
+		ReadHeaderTimeout: time.Minute, MaxHeaderBytes: connlimit.MaxHeaderBytes,
+	}
+	if cfg.LoopbackOnly {
+		front.Handler = access.RequireLoopbackHost(front.Handler)
+	}
+	if cfg.Limit != nil {
+		limited := cfg.Limit(listener)
+		listener, front.ConnContext = limited, limited.ConnContext
+	}
 	front.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	front.Protocols.SetHTTP1(true)
 	front.Protocols.SetHTTP2(true)

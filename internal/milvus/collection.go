@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -113,11 +114,24 @@ var errRedefined = failure.Unavailable.Errorf("the collection's definition chang
 
 // read answers a query that was built from c, unless c turns out to have been replaced.
 func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	call := callOf(ctx)
+	if mayRunLong(&q.Requests[0]) {
+		if err := call.moveTo(&s.scans); err != nil {
+			return gateway.Answer{}, err
+		}
+	}
+	q.Reserve = call.reserveResult
 	answer, err := s.gateway.Read(ctx, c.ID, q)
 	if err == nil && answer.Epoch > c.Epoch {
 		return gateway.Answer{}, errRedefined
 	}
 	return answer, err
+}
+
+// mayRunLong reports whether a read is anything but an approximate search or a get.
+func mayRunLong(r *read.Request) bool {
+	_, byKey, _ := r.Filter.Keys()
+	return r.Filter.Costly() || r.Mode != read.Nearest && !byKey
 }
 
 // maxRedefinitions is how often one call starts again, so that a stream of changes cannot hold it for ever.

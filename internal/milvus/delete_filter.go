@@ -38,6 +38,10 @@ type filterDelete struct {
 
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time.
 func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry) (*milvuspb.MutationResult, error) {
+	// Its scans may take minutes, and must not use up the memory of deletes by key.
+	if err := callOf(ctx).moveTo(&s.filterDeletes); err != nil {
+		return nil, err
+	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: retry}
 	err := d.deletePages(ctx)
 	result := &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: d.deleted}

@@ -3,17 +3,13 @@ package milvus
 import (
 	"context"
 	"encoding/base64"
-	"encoding/binary"
-	"slices"
+	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -22,38 +18,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
-const (
-	// maxRequest is Milvus's default, to which tools size their batches.
-	maxRequest = 64 << 20
-	// callBytes is what a call is charged on top of its request, for its stack and
-	// its stream. It bounds the number of small calls: about 16,000 reads.
-	callBytes = 16 << 10
-	// maxFields keeps a request near the size that it was admitted at: an empty
-	// column is 2 bytes on the wire, and over 100 once decoded.
-	maxFields = 1 << 16
-)
-
-// lane bounds the memory of one kind of call. When it is full, calls are
-// refused at once, in a way that stock clients retry.
-type lane struct {
-	name     string
-	maxBytes int64
-	bytes    atomic.Int64
-}
-
-func (l *lane) enter(bytes int64) error {
-	for {
-		used := l.bytes.Load()
-		if used+bytes > l.maxBytes {
-			return failure.Overloaded.Errorf("this gateway has %d MiB of %s in flight; retry later", used>>20, l.name)
-		}
-		if l.bytes.CompareAndSwap(used, used+bytes) {
-			return nil
-		}
-	}
-}
-
-func (l *lane) leave(bytes int64) { l.bytes.Add(-bytes) }
+// maxRequest is Milvus's default, to which tools size their batches.
+const maxRequest = 64 << 20
 
 // endpoint takes one RPC from the wire to its handler and back.
 type endpoint struct {
@@ -70,80 +36,43 @@ type endpoint struct {
 }
 
 func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
-	start := time.Now()
-	reply, err := e.answer(stream.Context(), start)
+	start, ctx := time.Now(), stream.Context()
+	c := ctx.Value(grpcCallKey{}).(*grpcCall)
+	defer c.release()
+	var reply proto.Message
+	err := e.authorize(ctx)
+	stranger := errors.Is(err, access.ErrStranger)
+	if !stranger {
+		c.reply.conn.Authenticated()
+	}
+	if err == nil {
+		reply, err = e.answer(ctx, c, start)
+	}
 	if err != nil {
 		reply = e.failed(err)
 	}
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
 	e.latency.Observe(time.Since(start).Seconds())
-	return stream.SendMsg(reply)
+	return c.send(stream, reply, stranger)
 }
 
-// wire is the stream under grpc.ServerStream. RecvMsg buffers a whole message
-// before anyone learns its size, so nothing built on it can bound memory; and it
-// reports damaged input with a code that stock clients retry for minutes.
-type wire interface {
-	ReadMessageHeader(header []byte) error
-	Read(n int) (mem.BufferSlice, error)
-}
-
-func (e *endpoint) answer(ctx context.Context, now time.Time) (_ proto.Message, err error) {
+func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ proto.Message, err error) {
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
-	if err := e.authorize(ctx); err != nil {
-		return nil, err
-	}
-	if err := e.server.valve.enter(e.flow, now); err != nil {
+	body, err := e.server.valve.admit(e.flow, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
+	if err != nil {
 		return nil, err
 	}
 	defer e.server.valve.leave(e.flow)
-	if err := e.lane.enter(callBytes); err != nil {
-		return nil, err
-	}
-	defer e.lane.leave(callBytes)
-
-	stream := grpc.ServerTransportStreamFromContext(ctx).(wire)
-	size, err := readSize(stream)
-	if err != nil {
-		return nil, err
-	}
-	if err := e.lane.enter(size); err != nil {
-		return nil, err
-	}
-	defer e.lane.leave(size)
-
-	frames, err := stream.Read(int(size))
-	if err != nil {
-		return nil, invalid("the request ended before its %d bytes: %v", size, err)
-	}
-	body := frames.MaterializeToBuffer(mem.DefaultBufferPool())
-	frames.Free()
-	defer body.Free()
-	return e.run(ctx, body.ReadOnlyData())
+	return e.run(ctx, body)
 }
 
-// authorize comes before the request is read, so that a stranger takes no room in a lane.
+// authorize comes before the request is read, so that a stranger takes no room in a budget.
 func (e *endpoint) authorize(ctx context.Context) error {
 	if e.server.guard == nil {
 		return nil
 	}
 	token, _ := base64.StdEncoding.DecodeString(header(ctx, "authorization")) // what is not base64 is no token
 	return e.server.guard.Check(string(token), e.need)
-}
-
-func readSize(stream wire) (int64, error) {
-	var header [5]byte // whether the message is compressed, and its length
-	if err := stream.ReadMessageHeader(header[:]); err != nil {
-		return 0, invalid("the call has no request: %v", err)
-	}
-	if header[0] != 0 {
-		return 0, unsupported("compression")
-	}
-	size := int64(binary.BigEndian.Uint32(header[1:]))
-	if size > maxRequest {
-		return 0, invalid("the request is too large: %d bytes, over the limit of %d; send smaller batches", size, maxRequest)
-	}
-	return size, nil
 }
 
 // failed returns a reply that holds nothing but err.
@@ -180,43 +109,6 @@ func (e *endpoint) replyOf(err error) proto.Message {
 func (s *server) countFailure(method string, err error) {
 	s.failures.WithLabelValues(method, failure.CodeOf(err).Error()).Inc()
 	s.log.Debug("call failed", "method", method, "error", err)
-}
-
-func decode(body []byte, into proto.Message) error {
-	if len(body) > 2*maxFields && countFields(body) > maxFields {
-		return invalid("a %s has over %d entries", into.ProtoReflect().Descriptor().Name(), maxFields)
-	}
-	// Template values nest as deep as a client likes.
-	if err := (proto.UnmarshalOptions{RecursionLimit: 32}).Unmarshal(body, into); err != nil {
-		return invalid("malformed protobuf for %s: %v", into.ProtoReflect().Descriptor().Name(), err)
-	}
-	return checkKnown(into)
-}
-
-// countFields counts the top-level fields of a message, as far as it is well formed.
-func countFields(body []byte) (n int) {
-	for ; len(body) > 0; n++ {
-		_, _, size := protowire.ConsumeField(body)
-		if size < 0 {
-			break
-		}
-		body = body[size:]
-	}
-	return n
-}
-
-// checkKnown refuses a message in which a newer client has set an option that
-// this version of the protocol lacks.
-func checkKnown(m proto.Message) error {
-	for rest := []byte(m.ProtoReflect().GetUnknown()); len(rest) > 0; {
-		number, kind, tagSize := protowire.ConsumeTag(rest)
-		size := tagSize + protowire.ConsumeFieldValue(number, kind, rest[tagSize:])
-		if slices.ContainsFunc(rest[tagSize:size], func(b byte) bool { return b != 0 }) {
-			return unsupported("field number %d of %s", number, m.ProtoReflect().Descriptor().Name())
-		}
-		rest = rest[size:]
-	}
-	return nil
 }
 
 // header returns one value of a call's metadata, or "".

@@ -15,8 +15,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -128,6 +130,14 @@ func newStub(t testing.TB) (*stub, *server) {
 	return g, s
 }
 
+func limited(l net.Listener) *connlimit.Listener {
+	return connlimit.Listen(l, connlimit.Limits{Anonymous: 64, Authenticated: 64})
+}
+
+func serve(ctx context.Context, l net.Listener, g Gateway, guard *access.Guard) error {
+	return New(g, Config{Guard: guard, Log: slog.New(slog.DiscardHandler)}).Serve(ctx, limited(l))
+}
+
 // dial serves g on a real socket.
 func dial(t testing.TB, g Gateway) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -135,7 +145,7 @@ func dial(t testing.TB, g Gateway) *grpc.ClientConn {
 		t.Fatal(err)
 	}
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), listener, g, nil, slog.New(slog.DiscardHandler), nil, nil) }()
+	go func() { served <- serve(t.Context(), listener, g, nil) }()
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)
@@ -211,4 +221,12 @@ func validSearch(edit func(*milvuspb.SearchRequest), params ...string) *milvuspb
 	return edited(&milvuspb.SearchRequest{
 		CollectionName: "items", SearchInput: placeholders([]float32{1, 2}), SearchParams: pairs(append([]string{"topk", "10"}, params...)...),
 	}, edit)
+}
+
+// charged returns the bytes held in all of a server's budgets.
+func charged(s *server) (bytes int64) {
+	for _, b := range s.all() {
+		bytes += b.usageNow().bytes
+	}
+	return bytes
 }

@@ -31,7 +31,7 @@ func (s *server) createCollection(ctx context.Context, r *milvuspb.CreateCollect
 
 // createIndexed creates a collection and its indexes in one step.
 func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollectionRequest, indexes []*milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
-	declared, err := declaredSchema(r)
+	declared, err := declaredSchema(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	return success, err
 }
 
-func declaredSchema(r *milvuspb.CreateCollectionRequest) (*schemapb.CollectionSchema, error) {
+func declaredSchema(ctx context.Context, r *milvuspb.CreateCollectionRequest) (*schemapb.CollectionSchema, error) {
 	switch {
 	case r.ShardsNum < 0:
 		return nil, invalid("shards_num is %d; 0 asks for the default", r.ShardsNum)
@@ -87,7 +87,7 @@ func declaredSchema(r *milvuspb.CreateCollectionRequest) (*schemapb.CollectionSc
 		return nil, err
 	}
 	declared := &schemapb.CollectionSchema{}
-	if err := decode(r.Schema, declared); err != nil {
+	if err := decode(ctx, r.Schema, declared); err != nil {
 		return nil, err
 	}
 	declared.Name, declared.Properties = r.CollectionName, append(declared.Properties, r.Properties...)

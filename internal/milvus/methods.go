@@ -20,8 +20,9 @@ const serviceName = "milvus.proto.milvus.MilvusService"
 
 // handler is one RPC. It returns a reply, Status and all, or else an error.
 type handler struct {
-	lane    *lane
+	budget  *budget
 	flow    flow
+	bulky   bool // its request carries rows, vectors or filters
 	changes bool // a failure may leave its outcome unknown
 	run     func(ctx context.Context, request []byte) (proto.Message, error)
 }
@@ -29,11 +30,11 @@ type handler struct {
 // handlers lists every RPC that is supported.
 func (s *server) handlers() map[string]handler {
 	return map[string]handler{
-		"Search": asks(&s.reads, s.search).as(reading),
-		"Query":  asks(&s.reads, s.query).as(reading),
-		"Insert": changes(&s.inserts, s.insert).as(inserting),
-		"Upsert": changes(&s.inserts, s.upsert).as(inserting),
-		"Delete": changes(&s.deletes, s.delete),
+		"Search": asks(&s.reads, s.search).bulk(reading),
+		"Query":  asks(&s.reads, s.query).bulk(reading),
+		"Insert": changes(&s.inserts, s.insert).bulk(inserting),
+		"Upsert": changes(&s.inserts, s.upsert).bulk(inserting),
+		"Delete": changes(&s.deletes, s.delete).bulk(free),
 
 		"CreateCollection":        changes(&s.others, s.createCollection),
 		"DropCollection":          changes(&s.others, s.dropCollection),
@@ -91,10 +92,10 @@ type message[T any] interface {
 	proto.Message
 }
 
-func asks[T any, Request message[T], Reply proto.Message](lane *lane, f func(context.Context, Request) (Reply, error)) handler {
-	return handler{lane: lane, run: func(ctx context.Context, body []byte) (proto.Message, error) {
+func asks[T any, Request message[T], Reply proto.Message](budget *budget, f func(context.Context, Request) (Reply, error)) handler {
+	return handler{budget: budget, run: func(ctx context.Context, body []byte) (proto.Message, error) {
 		request := Request(new(T))
-		if err := decode(body, request); err != nil {
+		if err := decode(ctx, body, request); err != nil {
 			return nil, err
 		}
 		if err := checkDatabase(ctx, request); err != nil {
@@ -104,15 +105,24 @@ func asks[T any, Request message[T], Reply proto.Message](lane *lane, f func(con
 	}}
 }
 
-func changes[T any, Request message[T], Reply proto.Message](lane *lane, f func(context.Context, Request) (Reply, error)) handler {
-	h := asks(lane, f)
+func changes[T any, Request message[T], Reply proto.Message](budget *budget, f func(context.Context, Request) (Reply, error)) handler {
+	h := asks(budget, f)
 	h.changes = true
 	return h
 }
 
-func (h handler) as(f flow) handler {
-	h.flow = f
+// bulk marks a handler whose requests may be large, and says how the valve treats it.
+func (h handler) bulk(f flow) handler {
+	h.flow, h.bulky = f, true
 	return h
+}
+
+// maxBody returns the size of the longest request.
+func (h handler) maxBody() int {
+	if h.bulky {
+		return maxRequest
+	}
+	return 4 * maxDefinition
 }
 
 // service describes every RPC whose reply can carry a Status, supported or not,
@@ -134,7 +144,7 @@ func (s *server) service() *grpc.ServiceDesc {
 		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
 		e.saturated = encoded(e.replyOf(errSaturated))
 		if e.run == nil {
-			e.handler = handler{lane: &s.others, run: func(context.Context, []byte) (proto.Message, error) {
+			e.handler = handler{budget: &s.others, bulky: true, run: func(context.Context, []byte) (proto.Message, error) {
 				return nil, unsupported("%s", name)
 			}}
 		}

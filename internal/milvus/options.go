@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"context"
 	"encoding/json"
 	"maps"
 	"math"
@@ -221,9 +222,23 @@ func (c *collection) page(f snapshot.Freshness, o options) (*gateway.Page, error
 	return &gateway.Page{Snapshot: f.Token}, nil
 }
 
-func (c *collection) filter(source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {
-	if len(values) == 0 {
-		return filter.Parse(source, &c.Schema, nil)
+func (c *collection) filter(ctx context.Context, source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {
+	if source == "" && len(values) == 0 {
+		return nil, nil
+	}
+	call, listed := callOf(ctx), 0
+	for _, value := range values {
+		array := value.GetArrayVal()
+		listed += len(array.GetBoolData().GetData()) + len(array.GetLongData().GetData()) +
+			len(array.GetDoubleData().GetData()) + len(array.GetStringData().GetData())
+	}
+	if listed > filter.MaxValues {
+		return nil, invalid("the filter's templates list over %d values", filter.MaxValues)
+	}
+	if bytes := int64(listed) * filter.ValueBytes; bytes > callBytes {
+		if err := call.reserve(bytes); err != nil {
+			return nil, err
+		}
 	}
 	templates := make(map[string]filter.Template, len(values))
 	for name, value := range values {
@@ -233,7 +248,7 @@ func (c *collection) filter(source string, values map[string]*schemapb.TemplateV
 		}
 		templates[name] = t
 	}
-	return filter.Parse(source, &c.Schema, templates)
+	return filter.ParseWithin(source, &c.Schema, templates, call.reserve)
 }
 
 func templateOf(value *schemapb.TemplateValue) (t filter.Template, ok bool) {

@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/parcelbright/tidewater/internal/connlimit"
 )
 
 // port shares one listener between gRPC and REST. gRPC accepts every connection
@@ -19,16 +21,16 @@ import (
 type port struct {
 	credentials.TransportCredentials // for the methods that only clients use
 
-	addr net.Addr
-	tls  *tls.Config // or nil
-	rest chan net.Conn
+	listener *connlimit.Listener
+	tls      *tls.Config // or nil
+	rest     chan net.Conn
 
 	open context.Context
 	shut context.CancelFunc
 }
 
-func newPort(ctx context.Context, addr net.Addr, config *tls.Config) *port {
-	p := &port{TransportCredentials: insecure.NewCredentials(), addr: addr, tls: config, rest: make(chan net.Conn)}
+func newPort(ctx context.Context, listener *connlimit.Listener, config *tls.Config) *port {
+	p := &port{TransportCredentials: insecure.NewCredentials(), listener: listener, tls: config, rest: make(chan net.Conn)}
 	p.open, p.shut = context.WithCancel(ctx)
 	if config != nil {
 		// The server's order decides. curl and browsers offer both; gRPC offers only h2.
@@ -37,12 +39,18 @@ func newPort(ctx context.Context, addr net.Addr, config *tls.Config) *port {
 	return p
 }
 
+// connInfo is how a gRPC call finds its connection.
+type connInfo struct{ conn *connlimit.Conn }
+
+// AuthType implements credentials.AuthInfo.
+func (connInfo) AuthType() string { return "token" }
+
 // ServerHandshake returns a connection that speaks gRPC, and passes any other to Accept.
 func (p *port) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	keep := context.AfterFunc(p.open, func() { socket.Close() }) // or a silent client would hold up shutdown
 	conn, http2, err := p.identify(socket)
 	if keep(); err != nil || http2 {
-		return conn, nil, err
+		return conn, connInfo{p.listener.Find(socket)}, err
 	}
 	select {
 	case p.rest <- conn:
@@ -101,4 +109,4 @@ func (p *port) Close() error {
 }
 
 // Addr returns the address of the shared listener.
-func (p *port) Addr() net.Addr { return p.addr }
+func (p *port) Addr() net.Addr { return p.listener.Addr() }

@@ -3,7 +3,6 @@ package milvus
 import (
 	"context"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"testing"
@@ -29,7 +28,7 @@ func testPort(t *testing.T, guard *access.Guard, caller access.Caller) {
 	g, _ := newStub(t)
 	ctx, stop := context.WithCancel(t.Context())
 	addr, served := listener.Addr().String(), make(chan error, 1)
-	go func() { served <- Serve(ctx, listener, g, guard, slog.New(slog.DiscardHandler), nil, nil) }()
+	go func() { served <- serve(ctx, listener, g, guard) }()
 	var silent []net.Conn
 	for _, opening := range []string{"", "P", "POST /v2"} {
 		conn, err := net.Dial("tcp", addr)
@@ -84,7 +83,7 @@ func TestGRPCGetsTheBareSocket(t *testing.T) {
 	socket, _ := listener.Accept()
 	defer socket.Close()
 	go func() { io.WriteString(client, "RI *"); client.Close() }()
-	conn, _, err := newPort(t.Context(), nil, nil).ServerHandshake(socket)
+	conn, _, err := newPort(t.Context(), limited(listener), nil).ServerHandshake(socket)
 	if text, _ := io.ReadAll(socket); err != nil || conn != socket || string(text) != "PRI *" {
 		t.Errorf("gRPC got a %T that holds %q: %v", conn, text, err)
 	}

@@ -48,7 +48,7 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	q := gateway.Query{Freshness: freshness, Page: page}
-	which, err := c.filter(r.Expr, r.ExprTemplateValues)
+	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 		case err != nil:
 			return nil, err
 		case whole || len(answer.Results[0].Hits) < request.Limit:
-			return s.rowsReply(&out, answer, o.offset)
+			return out.rowsReply(answer, o.offset), nil
 		case request.Limit == most:
 			return nil, read.ErrTooLarge
 		}
@@ -116,15 +116,10 @@ func firstLimit(which *filter.Expr) (limit int, whole bool) {
 	return read.MaxLimit, false
 }
 
-func (s *server) rowsReply(out *output, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
+func (out *output) rowsReply(answer gateway.Answer, offset int64) *milvuspb.QueryResults {
 	rows := &answer.Results[0]
-	size := rows.Size()
-	if err := s.results.enter(size); err != nil {
-		return nil, err
-	}
-	defer s.results.leave(size)
 	return &milvuspb.QueryResults{
 		Status: answered(answer.Token), CollectionName: out.Name, SessionTs: uint64(answer.Snapshot),
 		OutputFields: out.names(), PrimaryFieldName: out.key.Name, FieldsData: out.data(skip(rows.Hits, offset)),
-	}, nil
+	}
 }

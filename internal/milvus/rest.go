@@ -8,8 +8,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
@@ -30,7 +31,7 @@ const (
 )
 
 // route is one call of Milvus's REST API. It turns JSON into requests for the
-// handlers, and takes its lane, token level and metrics from one RPC.
+// handlers, and takes its budget, token level and metrics from one RPC.
 type route struct {
 	rpc string
 	run func(ctx context.Context, body []byte) (restReply, error)
@@ -76,6 +77,11 @@ type inCollection struct {
 
 func takes[Request any](rpc string, f func(context.Context, Request) (restReply, error)) route {
 	return route{rpc, func(ctx context.Context, body []byte) (restReply, error) {
+		if bytes := decodedJSONBytes(body); bytes > callBytes {
+			if err := callOf(ctx).reserve(bytes); err != nil {
+				return restReply{}, err
+			}
+		}
 		var request Request
 		if err := decodeJSON(body, &request); err != nil {
 			return restReply{}, err
@@ -124,10 +130,11 @@ type record map[string]any
 func done(_ any, err error) (restReply, error) { return restReply{Data: record{}}, err }
 
 // serveREST serves until the listener is closed, and then lets calls finish.
-func (s *server) serveREST(listener net.Listener) {
+func (s *server) serveREST(listener *port) {
 	web := &http.Server{
 		Handler: s.restHandler(), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: connlimit.MaxHeaderBytes,
+		ConnContext: listener.listener.ConnContext,
 	}
 	defer web.Close()
 	web.Serve(listener)
@@ -141,99 +148,117 @@ func (s *server) restHandler() http.Handler {
 	for path, route := range s.routes() {
 		h := handlers[route.rpc]
 		mux.Handle("POST "+restPrefix+path, &restEndpoint{
-			route: route, server: s, lane: h.lane, flow: h.flow, changes: h.changes, need: need(route.rpc, h), bulky: strings.HasPrefix(path, "entities/"),
+			route: route, server: s, budget: h.budget, flow: h.flow, changes: h.changes, need: need(route.rpc, h), maxBody: h.maxBody(),
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		_, text := refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false)
-		send(w, http.StatusNotFound, text)
+		send(w, http.StatusNotFound, text, func() {})
 	})
 	// Without this, any web page could drop the collections of a cluster on loopback.
-	return http.NewCrossOriginProtection().Handler(mux)
+	handler := http.NewCrossOriginProtection().Handler(mux)
+	if s.loopbackOnly {
+		return access.RequireLoopbackHost(handler)
+	}
+	return handler
 }
 
 // restEndpoint takes one route from the wire to its handler and back.
 type restEndpoint struct {
 	route
 	server  *server
-	lane    *lane
+	budget  *budget
 	flow    flow
 	need    access.Level
 	changes bool
-	bulky   bool // it carries rows, vectors or filters
+	maxBody int
 }
+
+// restTransfer is the reading of a request, or the writing of a reply.
+type restTransfer struct {
+	*http.ResponseController
+	reply bool
+}
+
+func (t restTransfer) abort() {
+	t.SetReadDeadline(time.Now()) // Before it replies, net/http reads what is left of a request.
+	if t.reply {
+		t.SetWriteDeadline(time.Now())
+	}
+}
+
+func (restTransfer) orphaned() bool { return false }
 
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
-	var text []byte
-	reply, err := e.answer(r)
-	if err == nil {
-		text, err = json.Marshal(reply)
-	}
-	// Rows are larger as text, and are held for as long as the client takes to read them.
-	if _, rows := reply.Data.(table); rows && err == nil {
-		if err = e.server.results.enter(int64(len(text))); err == nil {
-			defer e.server.results.leave(int64(len(text)))
-		}
-	}
+	text, err := e.answer(w, r)
 	if err != nil {
 		e.server.countFailure(e.rpc, err)
 		status, text = refusal(err, e.changes)
 	}
 	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
-	send(w, status, text)
+	var held hold
+	e.server.holdReply(&held, len(text), errors.Is(err, access.ErrStranger), restTransfer{http.NewResponseController(w), true})
+	defer held.release()
+	send(w, status, text, held.advance)
 }
 
-func (e *restEndpoint) answer(r *http.Request) (_ restReply, err error) {
+// answer returns the text of a successful reply.
+func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte, err error) {
 	defer e.server.panics.Recover("", e.rpc, &err)
-	if err := e.server.guard.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), e.need); err != nil {
-		return restReply{}, err
+	err = e.server.guard.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), e.need)
+	if !errors.Is(err, access.ErrStranger) {
+		connlimit.FromRequest(r).Authenticated()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if r.URL.RawQuery != "" {
-		return restReply{}, unsupported("an option in the URL")
+		return nil, unsupported("an option in the URL")
 	}
 	timeout, err := strconv.ParseUint(cmp.Or(r.Header.Get("Request-Timeout"), "30"), 10, 20) // Milvus's default
 	if err != nil || timeout == 0 {
-		return restReply{}, invalid("Request-Timeout must be a number of seconds")
+		return nil, invalid("Request-Timeout must be a number of seconds")
 	}
-	if err := e.server.valve.enter(e.flow, time.Now()); err != nil {
-		return restReply{}, err
+	c := &call{}
+	defer c.release()
+	body, err := e.server.valve.admit(e.flow, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
+	if err != nil {
+		return nil, err
 	}
 	defer e.server.valve.leave(e.flow)
-	body, held, err := e.admit(r.Body)
-	defer e.lane.leave(held)
-	if err != nil {
-		return restReply{}, err
-	}
 	headers := metadata.Pairs("dbname", r.Header.Get("DB-Name"))
 	for name, values := range r.Header {
 		headers.Append(name, values...)
 	}
-	ctx, cancel := context.WithTimeout(metadata.NewIncomingContext(r.Context(), headers), time.Duration(timeout)*time.Second)
-	defer cancel()
-	return e.run(ctx, body)
+	c.init(metadata.NewIncomingContext(r.Context(), headers), min(time.Duration(timeout)*time.Second, maxCallTime), e.server.budgets)
+	defer c.cancel()
+	reply, err := e.run(c, body)
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(reply)
+	if _, rows := reply.Data.(table); rows && err == nil {
+		// Rows are larger as text. Unlike the reply to a write, they can still be refused.
+		err = c.reserveResult(int64(len(text)))
+	}
+	return text, err
 }
 
-// admit reads a body, charging the lane for each piece first, since HTTP need not
-// say how long it is. The caller gives back what is held, even after an error.
-func (e *restEndpoint) admit(source io.Reader) (body []byte, held int64, err error) {
-	limit := 4 * maxDefinition
-	if e.bulky {
-		limit = maxRequest
+// receive reads a request's body, whose length HTTP need not announce.
+func (e *restEndpoint) receive(c *call, w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	limit := e.maxBody + 1
+	if r.ContentLength >= 0 {
+		limit = int(min(r.ContentLength, int64(limit)))
 	}
-	var buffer bytes.Buffer
-	for buffer.Len() <= limit {
-		if err := e.lane.enter(callBytes); err != nil {
-			return nil, held, err
-		}
-		held += callBytes
-		if _, err := io.CopyN(&buffer, source, callBytes); err != nil && err != io.EOF {
-			return nil, held, invalid("the request was cut short: %v", err)
-		} else if err == io.EOF && buffer.Len() <= limit {
-			return buffer.Bytes(), held, nil
-		}
+	if err := c.admit(e.budget, restTransfer{ResponseController: http.NewResponseController(w)}); err != nil {
+		return nil, err
 	}
-	return nil, held, invalid("the request is too large: over the limit of %d bytes; send smaller batches", limit)
+	body, err := c.receive(r.Body, limit)
+	if len(body) > e.maxBody {
+		return nil, invalid("the request is too large: over the limit of %d bytes; send smaller batches", e.maxBody)
+	}
+	return body, err
 }
 
 // refusal reports err. As in Milvus, the status is 200 unless the token is at fault.
@@ -252,10 +277,16 @@ func refusal(err error, changes bool) (status int, text []byte) {
 	return status, text
 }
 
-func send(w http.ResponseWriter, status int, text []byte) {
+// send writes a reply, and calls progress after each piece of it.
+func send(w http.ResponseWriter, status int, text []byte, progress func()) {
 	w.Header().Set("Content-Type", "application/json")
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTime))
 	w.WriteHeader(status)
-	w.Write(text)
+	for piece := range slices.Chunk(text, pieceBytes) {
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+		progress()
+	}
 	io.WriteString(w, "\n")
 }

@@ -23,11 +23,40 @@ import (
 // maxObject has room for a row with every field at its longest.
 const maxObject = 8 << 20
 
+// maxVectorText has room for the widest vector, with every digit of a float64 and indentation.
+const maxVectorText = 1 << 20
+
+// decodedJSONBytes estimates the memory that a request takes beyond its text. The decoder
+// copies the text a few times, and each value with a name or in quotes becomes a struct.
+// The numbers of a vector, which are the bulk of most requests, take less than their text.
+func decodedJSONBytes(text []byte) int64 {
+	return int64(3*len(text) + 64*bytes.Count(text, []byte(":")) + 16*bytes.Count(text, []byte(`"`)))
+}
+
+// countMembers returns how many members the objects in a JSON text have, at any depth.
+func countMembers(text []byte) (n int) {
+	quoted := false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == ':' && !quoted:
+			n++
+		}
+	}
+	return n
+}
+
 type object map[string]json.RawMessage
 
 func (o *object) UnmarshalJSON(text []byte) error {
 	if len(text) > maxObject {
 		return fmt.Errorf("an object is over %d bytes", maxObject)
+	}
+	if len(*o) > maxFields || len(text) > 4*maxFields && countMembers(text) > maxFields {
+		return fmt.Errorf("an object has over %d members", maxFields)
 	}
 	return json.Unmarshal(text, (*map[string]json.RawMessage)(o))
 }
@@ -94,7 +123,7 @@ func isNull(value json.RawMessage) bool { return value == nil || string(value) =
 
 func parseVector(text json.RawMessage) (floats []float32, err error) {
 	// The decoder would take a null for 0.
-	if bytes.Contains(text, []byte("null")) || json.Unmarshal(text, &floats) != nil {
+	if len(text) > maxVectorText || bytes.Contains(text, []byte("null")) || json.Unmarshal(text, &floats) != nil {
 		return nil, invalid("%.40q is not a vector of 32-bit floats", text)
 	}
 	return floats, nil

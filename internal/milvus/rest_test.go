@@ -80,7 +80,7 @@ func TestRESTRefusalsChangeNothing(t *testing.T) {
 		if reply.Code == 0 || reply.Outcome != "refused" || !strings.Contains(reply.Message, c.words) {
 			t.Errorf("%s %.100s: got %+v, want a refusal with %q", c.route, c.body, reply, c.words)
 		}
-		if g.mutation != nil || !slices.Equal(before, g.catalog.Collections) || s.reads.bytes.Load()+s.inserts.bytes.Load()+s.others.bytes.Load() != 0 {
+		if g.mutation != nil || !slices.Equal(before, g.catalog.Collections) || charged(s) != 0 {
 			t.Errorf("%s %.100s left something behind", c.route, c.body)
 		}
 	}
@@ -114,12 +114,12 @@ func TestRESTReadsAtTheLevelAsked(t *testing.T) {
 
 func TestRESTSharesLanesAndOutcomes(t *testing.T) {
 	g, s := newStub(t)
-	s.inserts.bytes.Store(s.inserts.maxBytes)
+	s.inserts.bytes = s.inserts.maxBytes
 	if _, reply := post(t, s, "entities/insert", `{@"data":{"id":1,"vector":[1,2]}}`); reply.Code != 8 {
 		t.Errorf("an insert into a full lane: %+v", reply)
 	}
-	g.hits = oneHit(`{"n":"` + strings.Repeat("x", 1000) + `"}`)
-	s.results.bytes.Store(s.results.maxBytes - 500) // room for the hit as a search guesses it, but not for its text
+	g.hits = oneHit(`{"n":"` + strings.Repeat("x", 2*callBytes) + `"}`)
+	s.results.bytes = s.results.maxBytes - 500 // room for the hit as a search guesses it, but not for its text
 	if _, reply := post(t, s, "entities/search", `{@"data":[[1,2]],"limit":1,"outputFields":["n"]}`); reply.Code != 8 {
 		t.Errorf("a reply with no room: %+v", reply)
 	}

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 
@@ -11,6 +12,23 @@ import (
 
 // maxBatch is as many rows of 128 dimensions as fit in a request.
 const maxBatch = maxRequest / (4 * 128)
+
+// rowBytes is about what the gateway keeps for each row of a batch, beside its values.
+const rowBytes = 96
+
+// reserveRows charges a call for what n rows take beyond their request. Default values
+// are not in the request, and can make the rows far larger than it is.
+func (c *collection) reserveRows(ctx context.Context, n int) error {
+	each := rowBytes
+	for i := range c.fields {
+		each += len(c.fields[i].fallback.Bytes)
+	}
+	bytes := min(int64(min(n, maxBatch))*int64(each), 2*maxRequest)
+	if bytes <= callBytes {
+		return nil
+	}
+	return callOf(ctx).reserve(bytes)
+}
 
 // rows checks a client's columns and turns them into n rows. Without keyed, the
 // keys must be absent and are left zero.

@@ -19,6 +19,9 @@ import (
 // maxVectors is the most that one search may hold, as in Milvus.
 const maxVectors = 16384
 
+// vectorBytes is about what the gateway keeps for each vector of a search, beside its hits.
+const vectorBytes = 512
+
 func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
 	return withCurrentDefinition(func() (*milvuspb.SearchResults, error) { return s.searchOnce(ctx, r) })
 }
@@ -39,7 +42,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
 		out.add(c.key) // that SDK reads only columns, and would show scores with no keys
 	}
-	query, err := out.searchQuery(r, o)
+	query, err := out.searchQuery(ctx, r, o)
 	if err != nil {
 		return nil, err
 	}
@@ -48,10 +51,9 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if size > read.MaxBytes {
 		return nil, invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", len(query.Requests), o.limit)
 	}
-	if err := s.results.enter(size); err != nil {
+	if err := callOf(ctx).reserveResult(size + int64(len(query.Requests))*vectorBytes); err != nil {
 		return nil, err
 	}
-	defer s.results.leave(size)
 
 	answer, err := s.read(ctx, c, query)
 	if err != nil {
@@ -63,7 +65,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	}, nil
 }
 
-func (out *output) searchQuery(r *milvuspb.SearchRequest, o options) (q gateway.Query, err error) {
+func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o options) (q gateway.Query, err error) {
 	if err := out.checkSearch(r, o); err != nil {
 		return q, err
 	}
@@ -77,10 +79,10 @@ func (out *output) searchQuery(r *milvuspb.SearchRequest, o options) (q gateway.
 	if q.Freshness, err = out.freshness(r, o); err != nil {
 		return q, err
 	}
-	if request.Filter, err = out.filter(r.Dsl, r.ExprTemplateValues); err != nil {
+	if request.Filter, err = out.filter(ctx, r.Dsl, r.ExprTemplateValues); err != nil {
 		return q, err
 	}
-	q.Requests, err = out.forEachVector(r, request)
+	q.Requests, err = out.forEachVector(ctx, r, request)
 	return q, err
 }
 
@@ -103,9 +105,9 @@ func (c *collection) checkSearch(r *milvuspb.SearchRequest, o options) error {
 }
 
 // forEachVector returns a copy of request for each of a search's vectors.
-func (c *collection) forEachVector(r *milvuspb.SearchRequest, request read.Request) ([]read.Request, error) {
+func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchRequest, request read.Request) ([]read.Request, error) {
 	var group commonpb.PlaceholderGroup
-	if err := decode(r.GetPlaceholderGroup(), &group); err != nil {
+	if err := decode(ctx, r.GetPlaceholderGroup(), &group); err != nil {
 		return nil, err
 	}
 	if len(group.Placeholders) != 1 {

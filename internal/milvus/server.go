@@ -9,22 +9,22 @@ package milvus
 import (
 	"context"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -54,17 +54,14 @@ var _ Gateway = (*gateway.Gateway)(nil)
 const drainTime = time.Second
 
 type server struct {
-	gateway Gateway
-	guard   *access.Guard
-	log     *slog.Logger
-	panics  *panics.Monitor
+	gateway      Gateway
+	guard        *access.Guard
+	log          *slog.Logger
+	panics       *panics.Monitor
+	loopbackOnly bool // see Config
 
-	// Deletes have a lane of their own, so that no flood of inserts or reads can
-	// hold up a takedown.
-	reads, inserts, deletes, others lane
-	// results is charged with what a read's hits will take, not its request.
-	results lane
-	valve   *valve
+	*budgets
+	valve *valve
 
 	collections memo[*catalog.Collection, *collection]
 	params      memo[string, []param]
@@ -75,15 +72,13 @@ type server struct {
 }
 
 func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer) *server {
+	budgets := newBudgets()
+	budgets.register(metrics)
 	return &server{
 		gateway: g,
 		guard:   guard,
 		log:     log,
-		reads:   lane{name: "reads", maxBytes: 4 * maxRequest},
-		inserts: lane{name: "inserts", maxBytes: 4 * maxRequest},
-		deletes: lane{name: "deletes", maxBytes: 2 * maxRequest},
-		others:  lane{name: "administrative calls", maxBytes: 2 * maxRequest},
-		results: lane{name: "results", maxBytes: 2 * read.MaxBytes},
+		budgets: budgets,
 		valve:   newValve(),
 		latency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tidewater_api_seconds", Help: "Time to answer a client's call.",
@@ -95,12 +90,35 @@ func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometh
 	}
 }
 
+// Config is what an API needs beside its gateway.
+type Config struct {
+	Guard *access.Guard // or nil, to let everybody do anything
+	// LoopbackOnly refuses REST requests that are addressed to any other host.
+	LoopbackOnly bool
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer // or nil
+	Panics       *panics.Monitor       // or nil
+}
+
+// API serves a gateway's clients.
+type API struct{ s *server }
+
+// New returns the API of a gateway.
+func New(g Gateway, c Config) *API {
+	s := newServer(g, c.Guard, c.Log, c.Metrics)
+	s.loopbackOnly, s.panics = c.LoopbackOnly, c.Panics
+	return &API{s}
+}
+
+// Problems reports the budgets that are full, and the calls that have stalled.
+func (a *API) Problems() []protocol.Problem { return a.s.problems() }
+
 // Serve answers clients on listener until ctx ends, and then returns nil.
-func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer, monitor *panics.Monitor) error {
-	s, shared := newServer(g, guard, log, metrics), newPort(ctx, listener.Addr(), guard.Public())
-	s.panics = monitor
+func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
+	s, shared := a.s, newPort(ctx, listener, a.s.guard.Public())
 	var rest sync.WaitGroup
 	rest.Go(func() { s.serveREST(shared) })
+	rest.Go(func() { s.expireStalled(shared.open) })
 	defer rest.Wait()
 	defer shared.Close()
 
@@ -111,12 +129,17 @@ func Serve(ctx context.Context, listener net.Listener, g Gateway, guard *access.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		// Windows that adapt cost a ping and its answer for nearly every call.
-		grpc.StaticStreamWindowSize(1<<20),
+		// A stream can buffer its window without being asked, so that is small. Reading
+		// a longer piece of a request widens it.
+		grpc.StaticStreamWindowSize(64<<10),
 		grpc.StaticConnWindowSize(16<<20),
 		// A worker keeps its grown stack. Most calls wait on other nodes, so there
 		// are many more workers than cores; past them, calls get new goroutines.
 		grpc.NumStreamWorkers(128),
-		grpc.MaxHeaderListSize(64<<10),
+		grpc.MaxHeaderListSize(16<<10),
+		grpc.ConnectionTimeout(20*time.Second), // for the handshake
+		grpc.InTapHandle(s.beginCall),
+		grpc.ForceServerCodecV2(replyCodec{encoding.GetCodecV2("proto")}),
 		grpc.UnknownServiceHandler(refuseUnknown),
 		grpc.WaitForHandlers(true),
 	)

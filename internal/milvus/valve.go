@@ -18,7 +18,7 @@ const (
 	// leastReads for each processor are never refused. Fewer left cores idle, and
 	// twice as many missed the latency target.
 	leastReads = 32
-	// mostReads is more than the reads' lane holds, so the valve is then wide open.
+	// mostReads is about as many as the reads' budget holds, so the valve is then wide open.
 	mostReads = 16 << 10
 	// The limit halves in each halving that the gateway is crowded, and doubles in each
 	// that it is not. So a burst must last over half a second to be taken for overload.
@@ -46,7 +46,7 @@ const (
 	inserting
 )
 
-// valve refuses the calls that a gateway has no processor time for, before it has read
+// valve refuses the calls that a gateway has no processor time for, before it has decoded
 // them. Let in, they would stand in one run queue with the replies, feeds and barriers
 // that earlier calls are waiting for, and every call would be late.
 //
@@ -70,6 +70,23 @@ func newValve() *valve {
 		metrics.Read(sample)
 		return int(sample[0].Value.Uint64())
 	}}
+}
+
+// admit is enter for a call whose request has yet to be received. An insert, which may be
+// long, is refused unread. A read enters only once it has arrived, or clients that never
+// send their requests could fill the valve.
+func (v *valve) admit(f flow, now time.Time, receive func() ([]byte, error)) ([]byte, error) {
+	if f != reading {
+		if err := v.enter(f, now); err != nil {
+			return nil, err
+		}
+		return receive()
+	}
+	body, err := receive()
+	if err != nil {
+		return nil, err
+	}
+	return body, v.enter(f, time.Now())
 }
 
 // enter lets a call in or refuses it. The caller ends one that was let in with leave.

@@ -52,6 +52,9 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
 		return nil, coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
 	}
+	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
+		return nil, err
+	}
 	keyed := upsert || !c.Schema.AutoID
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
 	if err == nil && !keyed {
@@ -126,7 +129,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	if err != nil {
 		return nil, err
 	}
-	which, err := c.filter(r.Expr, r.ExprTemplateValues)
+	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
 	if err != nil {
 		return nil, err
 	}

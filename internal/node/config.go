@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/meta"
 )
 
@@ -89,10 +90,11 @@ func (c *Config) complete() error {
 func (c *Config) exposed() bool {
 	own, _ := split(c.Addr)
 	api, _ := split(c.API)
-	return !loopback(own) || !loopback(c.Bind) || c.has(meta.GatewayRole) && !loopback(api)
+	return !access.Loopback(own) || !access.Loopback(c.Bind) || c.has(meta.GatewayRole) && !access.Loopback(api)
 }
 
-func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+// loopbackOnly reports whether the node trusts its callers because they are on this machine.
+func (c *Config) loopbackOnly() bool { return c.Security == "" && !c.exposed() }
 
 func (c *Config) embedsEtcd() bool { return c.has(meta.MetaRole) && len(c.Etcd) == 0 }
 

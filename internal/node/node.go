@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/console"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -38,11 +40,12 @@ const maxRefreshes = 64
 
 type node struct {
 	Config
-	guard   *access.Guard
-	log     *slog.Logger
-	metrics *prometheus.Registry
-	panics  *panics.Monitor
-	parts   atomic.Pointer[parts] // nil until the node has started
+	guard     *access.Guard
+	log       *slog.Logger
+	metrics   *prometheus.Registry
+	panics    *panics.Monitor
+	listeners listeners
+	parts     atomic.Pointer[parts] // nil until the node has started
 }
 
 // parts are the pieces of a started node.
@@ -70,6 +73,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	c.tuneProcess()
 	n := &node{Config: c, guard: guard, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
+	n.listeners.metrics = n.metrics
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_node_problems", Help: "Problems that this node lists in its status.",
@@ -82,7 +86,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.serveStatus(running, status) })
+	group.Go(func() error { return n.serveStatus(running, n.listeners.limit("status", status, statusLimits)) })
 	group.Go(func() error { return n.run(running) })
 	group.Go(func() error { c.keepHeap(running); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -103,6 +107,8 @@ func (n *node) run(ctx context.Context) error {
 		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
 			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), Bind: n.Bind, PeerPort: n.port(etcdPeerPort),
 			Dir: filepath.Join(n.Dir, meta.MetaRole), Store: store, Guard: n.guard, Log: n.log,
+			LoopbackOnly: n.loopbackOnly(),
+			Limit:        func(l net.Listener) *connlimit.Listener { return n.listeners.limit("etcd", l, etcdLimits) },
 		})
 		if err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/coordinator"
@@ -55,17 +54,19 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 		case meta.GatewayRole:
 			p.gateway = gateway.New(env, n.LogReplicas)
 			operator.Gateway = p.gateway
-			p.roles = append(p.roles, p.gateway, &api{addr: n.API, guard: n.guard, gateway: p.gateway})
+			public := milvus.New(p.gateway, milvus.Config{Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics})
+			p.roles = append(p.roles, p.gateway, &api{API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway})
 		}
 	}
 }
 
 // api is the door by which clients reach a gateway.
 type api struct {
-	addr    string
-	guard   *access.Guard
-	gateway *gateway.Gateway
-	open    atomic.Bool
+	*milvus.API
+	addr      string
+	listeners *listeners
+	gateway   *gateway.Gateway
+	open      atomic.Bool
 }
 
 func (a *api) Run(ctx context.Context) error {
@@ -75,7 +76,7 @@ func (a *api) Run(ctx context.Context) error {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
 	a.open.Store(true)
-	return milvus.Serve(ctx, listener, a.gateway, a.guard, a.gateway.Log, a.gateway.Metrics, a.gateway.Panics)
+	return a.Serve(ctx, a.listeners.limit("API", listener, apiLimits))
 }
 
 func (a *api) Ready() bool { return a.open.Load() }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -19,13 +18,14 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
 // serveStatus serves the node's status, metrics and profiles until ctx ends.
-func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
+func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { reply(w, n.status()) })
 	mux.Handle("GET /members", n.onceStarted(members))
@@ -39,9 +39,13 @@ func (n *node) serveStatus(ctx context.Context, l net.Listener) error {
 	admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	failpoint.Register(admin)
 	mux.Handle("/", n.guard.Require(access.Admin, admin))
+	// A web page must not be able to act through an operator's browser.
+	handler := http.NewCrossOriginProtection().Handler(n.guard.Require(access.Read, connlimit.Authenticating(mux)))
+	if n.loopbackOnly() {
+		handler = access.RequireLoopbackHost(handler)
+	}
 	server := &http.Server{
-		// A web page must not be able to act through an operator's browser.
-		Handler:           http.NewCrossOriginProtection().Handler(n.guard.Require(access.Read, mux)),
+		Handler: handler, ConnContext: l.ConnContext, MaxHeaderBytes: connlimit.MaxHeaderBytes, IdleTimeout: 2 * time.Minute,
 		ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
@@ -105,7 +109,7 @@ func (n *node) status() protocol.Status {
 
 // problems collects the current problems of every role.
 func (n *node) problems() []protocol.Problem {
-	problems := []protocol.Problem{}
+	problems := append([]protocol.Problem{}, n.listeners.problems()...)
 	for _, detail := range n.panics.Recent() {
 		problems = append(problems, protocol.Problem{Kind: "panic", Detail: detail})
 	}

@@ -1,0 +1,201 @@
+package milvus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+type fakeTransfer struct{ aborted bool }
+
+func (t *fakeTransfer) abort()         { t.aborted = true }
+func (t *fakeTransfer) orphaned() bool { return false }
+
+// waiting adds a call that holds some bytes and has waited for its client for some time.
+// Calls must be added oldest first.
+func waiting(t *testing.T, b *budget, bytes int64, idle time.Duration) *fakeTransfer {
+	h, transfer := &hold{budget: b}, &fakeTransfer{}
+	if err := h.grow(bytes); err != nil {
+		t.Fatal(err)
+	}
+	h.await(transfer)
+	h.progress = time.Now().Add(-idle)
+	return transfer
+}
+
+func TestStalledCallsMakeRoomForSmallOnes(t *testing.T) {
+	b := &newBudgets().deletes
+	var stalled []*fakeTransfer
+	for range b.maxBytes / callBytes {
+		stalled = append(stalled, waiting(t, b, callBytes, 0))
+	}
+	if err := (&hold{budget: b}).grow(callBytes); err != nil || !stalled[0].aborted || stalled[1].aborted {
+		t.Errorf("got %v, with the two oldest aborted: %v and %v", err, stalled[0].aborted, stalled[1].aborted)
+	}
+	b.expire(time.Now().Add(stallTimeout))
+	if b.bytes != callBytes {
+		t.Errorf("%d bytes are held after the stalled calls expired", b.bytes)
+	}
+}
+
+func TestLargeCallsLeaveTheReserve(t *testing.T) {
+	b := &newBudgets().deletes
+	for (&hold{budget: b}).grow(2*smallCall) == nil {
+	}
+	if err := (&hold{budget: b}).grow(smallCall); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheUploadThatIsFurthestAlongWins(t *testing.T) {
+	const active = -time.Hour // so that it does not stall, however slow the test is
+	b := &newBudgets().inserts
+	behind := waiting(t, b, 16<<20, active)
+	ahead := waiting(t, b, 208<<20, active)
+	h := &hold{budget: b, bulky: true}
+	if err := h.grow(32 << 20); err != nil || behind.aborted {
+		t.Fatal(err)
+	}
+	if err := h.grow(48 << 20); err != nil || !behind.aborted {
+		t.Errorf("got %v, and an upload that was behind was aborted: %v", err, behind.aborted)
+	}
+	if err := h.grow(64 << 20); !errors.Is(err, failure.Overloaded) || ahead.aborted {
+		t.Errorf("got %v, and an upload that was ahead was aborted: %v", err, ahead.aborted)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+// startAPI serves g, and returns a function that makes a call and does not read its reply.
+// The call is over gRPC unless its name is a REST route.
+func startAPI(t *testing.T, g Gateway) (*server, func(name string, body []byte) *http.Response) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	api, served := New(g, Config{Log: slog.New(slog.DiscardHandler)}), make(chan error)
+	go func() { served <- api.Serve(t.Context(), limited(listener)) }()
+	t.Cleanup(func() { <-served })
+	return api.s, func(name string, body []byte) *http.Response {
+		path, transport := restPrefix+name, &http.Transport{}
+		if !strings.Contains(name, "/") {
+			path, transport.Protocols = "/"+serviceName+"/"+name, new(http.Protocols)
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			body = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
+		}
+		request, _ := http.NewRequestWithContext(t.Context(), "POST", "http://"+listener.Addr().String()+path, bytes.NewReader(body))
+		request.Header.Set("Content-Type", "application/grpc")
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return response
+	}
+}
+
+func TestRepliesAreChargedUntilTheyAreRead(t *testing.T) {
+	g, _ := newStub(t)
+	g.hits = slices.Repeat(oneHit(`{"n":"`+strings.Repeat("x", 60_000)+`"}`), 500)
+	s, call := startAPI(t, g)
+	for name, body := range map[string][]byte{
+		"Search":          marshal(validSearch(func(r *milvuspb.SearchRequest) { r.OutputFields = []string{"*"} })),
+		"entities/search": []byte(`{"collectionName":"items","data":[[1,2]],"outputFields":["*"]}`),
+	} {
+		for _, ending := range []string{"read", "cancelled", "evicted"} {
+			response := call(name, body)
+			eventually(t, "the unread reply is charged", func() bool { return s.results.usage(time.Now()).stalled == 1 })
+			switch ending {
+			case "read":
+				if n, err := io.Copy(io.Discard, response.Body); err != nil || n < 500*60_000 {
+					t.Errorf("%s: read %d bytes: %v", name, n, err)
+				}
+			case "evicted":
+				eventually(t, "it is evicted", func() bool {
+					s.results.expire(time.Now().Add(stallTimeout))
+					return charged(s) == 0
+				})
+				if _, err := io.Copy(io.Discard, response.Body); err == nil {
+					t.Errorf("%s: an evicted reply was still sent", name)
+				}
+			}
+			response.Body.Close()
+			eventually(t, name+" is released once "+ending, func() bool { return charged(s) == 0 })
+		}
+	}
+}
+
+func TestDeletesByFilterLeaveTheBudgetOfDeletes(t *testing.T) {
+	g, _ := newStub(t)
+	s, call := startAPI(t, g)
+	held := make(chan [2]int64, 1)
+	g.onWrite = func(gateway.Mutation) error {
+		held <- [2]int64{s.deletes.usageNow().bytes, s.filterDeletes.usageNow().bytes}
+		return nil
+	}
+	call("Delete", marshal(&milvuspb.DeleteRequest{CollectionName: "items", Expr: "id > 5"})).Body.Close()
+	if got := <-held; got != [2]int64{0, scanBytes} {
+		t.Errorf("the budgets of deletes and of deletes by filter held %v", got)
+	}
+}
+
+func delimited(number protowire.Number, contents []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), contents)
+}
+
+func TestRequestsAreMeasuredBeforeTheyAreDecoded(t *testing.T) {
+	for name, c := range map[string]struct {
+		body []byte
+		into proto.Message
+		want string
+	}{
+		"nested messages": {delimited(5, bytes.Repeat(delimited(1, nil), 2*maxFields)), &schemapb.TemplateArrayValue{}, "too many entries"},
+		"strings":         {bytes.Repeat(delimited(1, nil), maxDecodedBytes/15), &schemapb.StringArray{}, "too many entries"},
+		"packed numbers":  {delimited(1, make([]byte, maxDecodedBytes/7)), &schemapb.LongArray{}, "too many entries"},
+		"a list in parts": {bytes.Repeat(delimited(1, make([]byte, 4)), 1000), &schemapb.FloatArray{}, "more than once"},
+	} {
+		if err := decode(t.Context(), c.body, c.into); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+	widest := &milvuspb.InsertRequest{FieldsData: slices.Repeat([]*schemapb.FieldData{
+		scalars("title", schemapb.DataType_VarChar, make([]schema.Value, maxBatch)...),
+	}, schema.MaxFields)}
+	if err := new(decodedSize).add(marshal(widest), widest.ProtoReflect().Descriptor(), maxNesting); err != nil {
+		t.Errorf("the largest batch was refused: %v", err)
+	}
+}
+
+func TestATemplateCannotMultiplyARequest(t *testing.T) {
+	_, s := newStub(t)
+	_, err := s.query(t.Context(), &milvuspb.QueryRequest{
+		CollectionName: "items", Expr: strings.Repeat("title == {a} or ", 1000) + "id == 1",
+		ExprTemplateValues: map[string]*schemapb.TemplateValue{"a": {Val: &schemapb.TemplateValue_StringVal{StringVal: strings.Repeat("x", 1<<20)}}},
+	})
+	if err == nil || !strings.Contains(err.Error(), "templates add over") {
+		t.Errorf("got %v", err)
+	}
+}
