@@ -14,6 +14,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/disk"
 )
 
 const (
@@ -53,6 +55,9 @@ func (d dirStore) path(name string) string { return filepath.Join(d.root, name) 
 
 func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
 	if err := cmp.Or(checkName(name), ctx.Err()); err != nil {
+		return err
+	}
+	if err := disk.CheckRoom(d.root, len(data)); err != nil {
 		return err
 	}
 	draft := d.path(path.Join(drafts, rand.Text()))

@@ -15,18 +15,25 @@ import (
 // leaving it out means Amazon's. Keys come from the usual AWS variables and
 // files. A missing directory or bucket is created.
 func Open(location string) (Store, error) {
-	scheme, rest, isURL := strings.Cut(location, "://")
+	scheme, _, _ := strings.Cut(location, "://")
 	switch {
 	case location == "":
 		return nil, errors.New("no object store given: name a directory or an s3:// URL")
-	case !isURL:
-		return openDir(location)
-	case scheme == "file":
-		return openDir(rest)
+	case Folder(location) != "":
+		return openDir(Folder(location))
 	case scheme == "s3":
 		return openS3(location)
 	}
 	return nil, fmt.Errorf("object store scheme %q is unknown: name a directory or an s3:// URL", scheme)
+}
+
+// Folder returns the directory that location names, or "" if it is another kind of store.
+func Folder(location string) string {
+	path := strings.TrimPrefix(location, "file://")
+	if strings.Contains(path, "://") {
+		return ""
+	}
+	return path
 }
 
 // checkName refuses names that stores would disagree on, or that would leave

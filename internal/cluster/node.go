@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -30,6 +31,9 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	Panics  *panics.Monitor
+	// Disk watches the file system under Dir, and StoreDisk the one under an object store
+	// that is a folder. Either may be nil.
+	Disk, StoreDisk *disk.Monitor
 }
 
 // Members is Meta.Members with every node, even on one that does not follow them all.

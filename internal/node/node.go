@@ -58,6 +58,7 @@ type parts struct {
 	members func(context.Context) []meta.Member
 	etcd    *meta.Server // or nil
 	roles   []role
+	disks   disks
 	admin   http.Handler
 	stream  interface{ LeaderOf() []string } // or nil
 }
@@ -126,6 +127,9 @@ func (n *node) run(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.state.Run(ctx) })
+	for _, m := range p.disks.all() {
+		group.Go(func() error { m.Run(ctx); return nil })
+	}
 	for _, r := range p.roles {
 		group.Go(func() error { return r.Run(ctx) })
 	}
@@ -149,6 +153,8 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	p.network, p.state = network, state
 	store = recent.NewStore(store, network, p.meta.Members, n.metrics)
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics, Panics: n.panics}
+	p.disks = n.openDisks()
+	env.Disk, env.StoreDisk = p.disks.own, p.disks.store
 	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	operator.Log = n.log

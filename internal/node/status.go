@@ -117,6 +117,7 @@ func (n *node) problems() []protocol.Problem {
 	if p == nil {
 		return problems
 	}
+	problems = append(problems, n.diskProblems(p.disks)...)
 	for _, r := range p.roles {
 		if reporter, ok := r.(problemReporter); ok {
 			problems = append(problems, reporter.Problems()...)

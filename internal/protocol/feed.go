@@ -67,7 +67,9 @@ type Raft struct {
 	Wall hlc.Timestamp
 	// Sought says that a Stranded gateway has just turned to the sender.
 	Sought bool
-	Data   []byte
+	// Room is how many more bytes of inserts the sender's disk can take.
+	Room int
+	Data []byte
 }
 
 // Encode implements codec.Encoder.
@@ -75,10 +77,11 @@ func (m *Raft) Encode(w *codec.Writer) {
 	encodeShard(w, m.Shard)
 	w.Uint64(uint64(m.Wall))
 	w.Bool(m.Sought)
+	w.Uint(uint64(m.Room))
 	w.Bytes(m.Data)
 }
 
 // Decode implements codec.Decoder.
 func (m *Raft) Decode(r *codec.Reader) {
-	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bool(), r.Bytes()}
+	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bool(), int(r.Uint()), r.Bytes()}
 }

@@ -125,7 +125,9 @@ type Reply struct {
 	// that a gateway's own wall clock does not matter.
 	Clock hlc.Timestamp
 	// Full asks the gateway to refuse inserts, because too much is unsealed.
-	Full     bool
+	Full bool
+	// DiskFull asks the same, because no majority of the replicas has room for them.
+	DiskFull bool
 	Grant    Grant
 	Outcomes []Outcome
 }
@@ -161,6 +163,7 @@ const (
 	NotLeader                 // try another replica
 	Busy                      // too much is uncommitted or unsealed
 	Dropped                   // the collection is being dropped
+	DiskFull                  // no majority of the replicas has room for the insert
 	Expired                   // Expiry has passed, or is too far ahead to remember
 	Superseded                // a key was deleted well after the insert was sent
 )
@@ -175,6 +178,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Uint(uint64(m.Epoch))
 	w.Uint64(uint64(m.Clock))
 	w.Bool(m.Full)
+	w.Bool(m.DiskFull)
 	w.Int(int64(m.Grant.Probe))
 	w.Uint64(uint64(m.Grant.Newest))
 	w.Bool(m.Grant.Leased)
@@ -192,7 +196,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(), LogEpoch: r.Uint(),
 		Epoch: catalog.Epoch(r.Uint()),
-		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(),
+		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},
 		Outcomes: make([]Outcome, r.Count(10)),
 	}

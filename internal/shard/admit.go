@@ -34,7 +34,11 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
-			if outcome.Verdict = l.judge(s.Attempt, t, overfull); outcome.Verdict == protocol.Applied {
+			outcome.Verdict = l.judge(s.Attempt, t, overfull)
+			if outcome.Verdict == protocol.Applied {
+				outcome.Verdict = l.takeRoom(now, &s)
+			}
+			if outcome.Verdict == protocol.Applied {
 				outcome.Time, e.time, l.ids[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent}
 				if s.Condition.Set() {

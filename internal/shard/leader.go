@@ -45,6 +45,7 @@ type leader struct {
 
 	queue         []submission // for the next rounds
 	queued        queued
+	budget        insertBudget
 	staging       staging
 	proposedBytes int            // of the entries in proposals
 	proposals     []proposal     // by rising index
@@ -107,6 +108,7 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 			id: id, standing: registered, revocable: true, heard: now.Elapsed, leased: now.Elapsed + leaseWait,
 		})
 	}
+	l.updateBudget(now)
 	return l
 }
 
@@ -115,6 +117,7 @@ func (l *leader) wall(now Now) time.Time { return l.clock.read(now, l.Log.Status
 
 // tick does what depends only on the passing of time.
 func (l *leader) tick(now Now) {
+	l.updateBudget(now)
 	wall := l.wall(now)
 	l.tickTo = max(l.tickTo, hlc.At(wall.Truncate(idleTickEvery)))
 	switch {

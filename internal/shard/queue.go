@@ -75,7 +75,7 @@ func (l *leader) dequeue(e *entry) iter.Seq[submission] {
 				s.staged, mayStage = true, false
 				l.staging = staging{}
 			case l.needsStaging(&s):
-				if mayStage && l.staging.attempt == nil {
+				if mayStage && l.staging.attempt == nil && l.fits(s.size) {
 					l.staging = staging{attempt: s.Attempt}
 				}
 				return false
@@ -89,5 +89,6 @@ func (l *leader) dequeue(e *entry) iter.Seq[submission] {
 			return true
 		})
 		e.chunk = l.staging.next(open)
+		l.budget.admitted[0] += len(e.chunk.data)
 	}
 }

@@ -67,9 +67,11 @@ type Observer interface {
 type Replica struct {
 	Config
 	state
-	clock   clock
-	leader  *leader // nil unless this replica leads
-	scratch codec.Scratch
+	clock     clock
+	leader    *leader // nil unless this replica leads
+	scratch   codec.Scratch
+	room      int // see SetRoom
+	peerRooms map[transport.Addr]peerRoom
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
 	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
@@ -89,7 +91,7 @@ func New(cfg Config, now Now) *Replica {
 		cfg.SendLarge = cfg.Send.Inline()
 	}
 	return &Replica{
-		Config: cfg, state: state{segment: growing.New(0)},
+		Config: cfg, state: state{segment: growing.New(0)}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
 		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
 	}
 }
@@ -113,6 +115,7 @@ func (r *Replica) Dismissed(now Now) bool {
 func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	r.called = now.Elapsed
 	r.clock.sample(now, from, m.Wall)
+	r.notePeerRoom(now, from, m.Room)
 	if m.Sought && r.leader != nil {
 		r.leader.yieldIfHidden(now, from)
 	}
@@ -200,7 +203,7 @@ func (r *Replica) handle(now Now, out *shardlog.Ready) {
 			lane = transport.Late
 		}
 		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
-			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Data: m.Data,
+			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
 		}))
 	}
 	status := r.Log.Status()

@@ -52,6 +52,13 @@ type staging struct {
 
 func (s *staging) complete() bool { return s.proposed == len(s.attempt.Encoded) }
 
+func (s *staging) remaining() int {
+	if s.attempt == nil {
+		return 0
+	}
+	return len(s.attempt.Encoded) - s.proposed
+}
+
 // next returns the chunk for the next entry. It has data only if the log has room for inserts.
 func (s *staging) next(room bool) chunk {
 	if s.attempt == nil {
@@ -69,7 +76,7 @@ func (s *staging) next(room bool) chunk {
 // is never staged, so each delete can be read from a single entry.
 func (l *leader) needsStaging(s *submission) bool {
 	return len(s.Encoded) > maxEntryBytes && s.inserts() && len(s.Write.Deletes) == 0 &&
-		l.ids[s.ID] == 0 && s.Expiry > l.stamped && !l.overfull()
+		l.ids[s.ID] == 0 && s.Expiry > l.stamped && !l.overfull() && s.size <= l.budget.reported
 }
 
 // unstage fills in the write of e that earlier entries hold, if any, and then keeps e's chunk.

@@ -13,6 +13,9 @@ const (
 	tidyEvery = time.Second
 	// idleTrimEvery is how often a log with little in it is trimmed all the same.
 	idleTrimEvery = 30 * time.Second
+	// With less room than tightRoom, it is trimmed every tightTrimEvery. A file is removed only
+	// by the trim after the one that ends it, and the largest insert must not wait long for that.
+	tightRoom, tightTrimEvery = 128 << 20, 2 * time.Second
 	// largeSnapshot is the size from which making one shows in the latency of writes.
 	largeSnapshot = 1 << 20
 	// keptEntries are never trimmed, so that a follower a moment behind needs no snapshot.
@@ -80,7 +83,11 @@ func (r *Replica) trimLog(now Now) {
 	for ; n < len(r.marks)-keptEntries && r.marks[n].time < needed; n++ {
 		freed += r.marks[n].size
 	}
-	if n == 0 || freed < r.trimmed.worthFreeing() && now.Elapsed < r.trimmed.at+idleTrimEvery {
+	every := idleTrimEvery
+	if r.room < tightRoom {
+		every = tightTrimEvery
+	}
+	if n == 0 || freed < r.trimmed.worthFreeing() && now.Elapsed < r.trimmed.at+every {
 		return
 	}
 	last := r.marks[n-1]

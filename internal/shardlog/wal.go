@@ -28,6 +28,7 @@ type wal struct {
 	next     uint64    // the next segment's number
 	garbage  []uint64  // segments to remove after the next checkpoint
 	buf      []byte
+	failed   bool // the last write failed, and may have left part of a frame
 }
 
 type segment struct {
@@ -46,8 +47,9 @@ const segmentPattern = "%016x.wal"
 func segmentName(number uint64) string { return fmt.Sprintf(segmentPattern, number) }
 
 // write makes b durable. With whole set, b is a checkpoint and all the entries
-// after it. After an error the only valid next write is the same one.
-func (w *wal) write(b *batch, whole bool) error {
+// after it. After an error the only valid next write is the same one, or a whole one.
+func (w *wal) write(b *batch, whole bool) (err error) {
+	defer func() { w.failed = err != nil }()
 	if b.checkpoint == nil && w.size < segmentBytes {
 		b.oldest = w.segments[0].number
 		return w.extend(b)
@@ -55,6 +57,12 @@ func (w *wal) write(b *batch, whole bool) error {
 	obsolete := 0
 	if whole {
 		obsolete = len(w.segments)
+	}
+	if whole && w.failed && w.file != nil {
+		// Only the last segment may end in a torn frame, and this one is about to have a successor.
+		if err := errors.Join(w.file.Truncate(int64(w.size)), w.file.Sync()); err != nil {
+			return err
+		}
 	}
 	for b.checkpoint != nil && obsolete < len(w.segments) &&
 		w.segments[obsolete].highest <= b.checkpoint.base.through.index {
@@ -93,6 +101,11 @@ func (w *wal) roll(b *batch, obsolete int) error {
 	file, err := w.fs.Open(segmentName(w.next))
 	if err != nil {
 		return err
+	}
+	if w.failed { // The file may hold part of a longer frame.
+		if err := file.Truncate(0); err != nil {
+			return errors.Join(err, file.Close())
+		}
 	}
 	n, err := w.put(file, place{segment: w.next}, b)
 	if err == nil {

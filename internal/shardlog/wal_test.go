@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -294,4 +295,43 @@ func TestOpenSyncsWhatItReads(t *testing.T) {
 			t.Fatalf("the entry was read and then lost: %v", err)
 		}
 	})
+}
+
+// On a full disk the failed write may never fit, and only a checkpoint can make room.
+func TestACheckpointReplacesTheFailedWriteThatItCovers(t *testing.T) {
+	replaced := 0
+	for seed := range uint64(200) {
+		fs := NewMemFS()
+		s := newScribe(t, fs, seed)
+		s.logger = slog.New(slog.DiscardHandler)
+		for range 10 {
+			mustDo(t, s.write())
+		}
+		s.add(s.log.last().index+1, 1000)
+		failed := s.flush()
+		fs.FailAfter(s.rand.IntN(2))
+		failed.Do()
+		fs.FailAfter(-1)
+		s.Written(failed)
+
+		s.log.hard.commit, s.applied = s.log.last().index, s.log.last()
+		s.Trim(s.applied.index, []byte("trimmed"))
+		s.add(s.applied.index+1, 10)
+		s.disk.idle = retryWrite
+		next := s.disk.next(s.identity, s.log)
+		if next != failed && next.ReplacesLog() {
+			replaced++
+		}
+		mustDo(t, next)
+		s.Written(next)
+		fs.Crash(s.rand)
+		files, _ := fs.List()
+		got, err := reopen(fs)
+		if err != nil || got != contents(s.log) || s.disk.synced != s.disk.issued {
+			t.Fatalf("seed %d: the log in %v differs: %v", seed, files, err)
+		}
+	}
+	if replaced != 200 {
+		t.Errorf("only %d of the failed writes were replaced", replaced)
+	}
 }

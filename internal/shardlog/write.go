@@ -27,6 +27,7 @@ type Write struct {
 	wal   *wal
 	batch batch
 	whole bool
+	from  uint64 // the first index that differed from the disk
 	err   error
 }
 
@@ -35,6 +36,9 @@ func (w *Write) Do() { w.err = w.wal.write(&w.batch, w.whole) }
 
 // Err returns the result of the last Do.
 func (w *Write) Err() error { return w.err }
+
+// ReplacesLog reports whether all of the older files are removed once the write succeeds.
+func (w *Write) ReplacesLog() bool { return w.whole }
 
 // disk tracks how far the wal lags the memLog, and what is waiting for it.
 // Writes are numbered from 1.
@@ -114,13 +118,18 @@ func (d *disk) tick(elapsed time.Duration, log *memLog) {
 func (d *disk) next(who identity, log *memLog) *Write {
 	if w := d.failed; w != nil && d.idle >= retryWrite {
 		d.failed = nil
-		return w
-	}
-	if !d.due || d.synced < d.issued {
+		from := min(w.from, d.unwritten)
+		if !d.checkpoint || from > log.base.through.index {
+			return w
+		}
+		// A snapshot now covers the start of the failed write. Writing that in its place needs little
+		// room and frees the old files, whereas the failed write may never fit on a full disk.
+		d.unwritten = from
+	} else if !d.due || d.synced < d.issued {
 		return nil
 	}
 	// A replica may apply and trim entries that its own disk has yet to see.
-	w := &Write{wal: d.wal, batch: batch{hard: log.hard}, whole: d.unwritten <= log.base.through.index}
+	w := &Write{wal: d.wal, batch: batch{hard: log.hard}, from: d.unwritten, whole: d.unwritten <= log.base.through.index}
 	if d.checkpoint {
 		w.batch.checkpoint = &checkpoint{identity: who, base: log.base}
 	}
@@ -149,7 +158,7 @@ func (r *Replica) Written(w *Write) {
 		d.failed = w
 		return
 	}
-	d.synced++
+	d.synced = d.issued
 	d.stalled = 0
 	d.release(r.route)
 }

@@ -120,6 +120,9 @@ func (c *Call) start(now time.Duration) bool {
 		case p.Write.Rows.Len() == 0:
 		case p.link.lost(now):
 			return false
+		case p.link.diskFull:
+			c.Abandon(p.link.errDiskFull())
+			return true
 		case p.link.full:
 			c.Abandon(p.link.errBusy())
 			return true
@@ -188,6 +191,8 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	case protocol.Superseded:
 		p.end(failure.Invalid.Errorf("shard %s deleted one of these rows after the insert was sent, and will not let a "+
 			"late retry bring it back; if the insert is new, check the client's clock", p.link.name))
+	case protocol.DiskFull:
+		p.end(p.link.errDiskFull())
 	case protocol.Expired:
 		if p.named || p.doubts > 0 {
 			p.doubts++ // The shard has forgotten whether an earlier attempt applied.
@@ -272,6 +277,11 @@ func (c *Call) whyStalled(now time.Duration) (err error) {
 		}
 	}
 	return err
+}
+
+func (l *link) errDiskFull() error {
+	return failure.Overloaded.Errorf("shard %s has too little disk space for this insert; retry once sealing has "+
+		"caught up, or make room by deleting rows, dropping a collection or adding space", l.name)
 }
 
 func (l *link) errBusy() error {

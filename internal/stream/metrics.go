@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/shard"
 )
 
 type metrics struct {
@@ -61,6 +62,12 @@ func newGauge(name, help string, value func(report) float64) gauge {
 var gauges = []gauge{
 	newGauge("backlog_bytes", "Writes in the growing segment.", func(r report) float64 { return float64(r.segment.Size()) }),
 	newGauge("log_bytes", "Log entries held in memory.", func(r report) float64 { return float64(r.logBytes) }),
+	newGauge("refusing_inserts", "1 if this replica leads, and refuses inserts for lack of disk space or a full backlog.", func(r report) float64 {
+		if r.refusal == shard.NotRefusing {
+			return 0
+		}
+		return 1
+	}),
 	newGauge("lease_holders", "Gateways registered in the log.", func(r report) float64 { return float64(r.holders) }),
 	newGauge("tick_age_seconds", "Age of the newest entry applied.", func(r report) float64 {
 		_, newest := r.segment.Bounds()

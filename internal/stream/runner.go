@@ -77,6 +77,7 @@ type report struct {
 	dismissed, diskFailed   bool
 	members                 []shardlog.Member
 	openError               error // why the log is not open, if an attempt has failed
+	refusal                 shard.Refusal
 	holders, logBytes       int
 }
 
@@ -170,7 +171,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	disk.Go(func() {
 		for w := range writes {
 			began := time.Now()
-			w.Do()
+			r.server.writeLog(w)
 			r.server.disk.record(w.Err())
 			r.server.metrics.sync.Observe(time.Since(began).Seconds())
 			r.offer(0, func(*shard.Replica, shard.Now) { log.Written(w) })
@@ -196,6 +197,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 			e(replica, now)
 		}
 		failpoint.Panic("stream/replica", r.collection)
+		replica.SetRoom(r.server.room.Load())
 		write, wake := replica.Step(now)
 		if write != nil {
 			writes <- write
@@ -254,7 +256,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
-		term: status.Term, dismissed: replica.Dismissed(now), diskFailed: status.DiskFailed, members: status.Members,
+		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -34,6 +34,9 @@ type Server struct {
 	wake    wait.Signal
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
+	room     atomic.Int64 // see roomForInserts
+	ballasts ballasts
+
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
 }
@@ -42,6 +45,7 @@ type Server struct {
 func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
+	s.room.Store(s.roomForInserts())
 	s.metrics = newMetrics(node.Metrics, s.all, s.diskFailed)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
@@ -116,6 +120,7 @@ func (s *Server) handleAskVouch(req transport.Request) {
 func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { s.watchSpace(ctx) })
 	workers.Go(func() { s.watchDisk(ctx) })
 	for followed := uint64(0); ; {
 		c := s.State.Catalog()
@@ -236,7 +241,9 @@ func (s *Server) Ready() bool {
 }
 
 // Problems lists what is wrong with this node's replicas.
-func (s *Server) Problems() []protocol.Problem { return s.diskProblems() }
+func (s *Server) Problems() []protocol.Problem {
+	return append(s.diskProblems(), s.refusalProblems()...)
+}
 
 // LeaderOf names the shards that this node leads.
 func (s *Server) LeaderOf() []string {

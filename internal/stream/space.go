@@ -1,0 +1,92 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/parcelbright/tidewater/internal/disk"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/shardlog"
+)
+
+const (
+	// If the object store is on the log's disk, as with "tidewater up", every other role is
+	// taken to be there too. An inserted byte is then written logCopies times at once, and
+	// sealCopies times more before the log lets go of it: a seal file, a delta and two query nodes.
+	logCopies, sealCopies = 3, 4
+	// exhausted is the free space below which a disk counts as having none.
+	exhausted = 128 << 10
+)
+
+// ballasts are given up when the disk fills in spite of the limit on inserts, because another
+// program has filled it, or because the other replicas still have room.
+type ballasts struct {
+	// writes is for whatever comes next. If most replicas are full, that is deletes and ticks.
+	writes disk.Ballast
+	// trims is only for a checkpoint that lets the whole of an old log be removed.
+	trims disk.Ballast
+}
+
+// watchSpace keeps the room for inserts up to date, and the ballasts allocated, until ctx ends.
+func (s *Server) watchSpace(ctx context.Context) {
+	defer s.ballasts.writes.Release()
+	defer s.ballasts.trims.Release()
+	for supported := true; s.Disk.Wait(ctx) == nil; {
+		space := s.Disk.Space()
+		s.room.Store(s.roomForInserts())
+		if space.Free < exhausted && s.ballasts.writes.Release() {
+			s.Log.Warn("the disk is full, so the space that was kept for deletes is now in use")
+		}
+		if !supported || len(s.all()) == 0 {
+			continue
+		}
+		err := errors.Join(s.ballasts.trims.Acquire(s.Dir, space), s.ballasts.writes.Acquire(s.Dir, space))
+		if errors.Is(err, errors.ErrUnsupported) {
+			supported = false
+			s.Log.Warn("this file system cannot set space aside, so deletes will fail if another program fills it", "error", err)
+		}
+	}
+}
+
+// roomForInserts returns how many more bytes of inserts the disk can take, and then seal.
+func (s *Server) roomForInserts() int64 {
+	space := s.Disk.Space()
+	room := space.ForInserts()
+	if space.Device == 0 || space.Device != s.StoreDisk.Space().Device {
+		return room
+	}
+	for _, r := range s.all() {
+		if segment := r.report().segment; segment != nil {
+			room -= sealCopies * int64(segment.Size())
+		}
+	}
+	return room / (logCopies + sealCopies)
+}
+
+// writeLog does a log's write. If the disk is full, it gives up a ballast and tries again at once.
+func (s *Server) writeLog(w *shardlog.Write) {
+	w.Do()
+	if errors.Is(w.Err(), syscall.ENOSPC) && (s.ballasts.writes.Release() || w.ReplacesLog() && s.ballasts.trims.Release()) {
+		w.Do()
+	}
+}
+
+// refusalProblems lists the shards that this node leads and that refuse inserts.
+func (s *Server) refusalProblems() (problems []protocol.Problem) {
+	for _, r := range s.all() {
+		var why string
+		switch r.report().refusal {
+		case shard.NotRefusing:
+			continue
+		case shard.DisksFull:
+			why = "most of its log replicas are short of disk space"
+		case shard.BacklogFull:
+			why = "it holds too many unsealed writes"
+		}
+		problems = append(problems, protocol.Problem{Kind: "inserts_refused", Detail: fmt.Sprintf("shard %s refuses inserts because %s", r.name, why)})
+	}
+	return problems
+}
