@@ -106,6 +106,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Sealing is not keeping up with {{ $labels.shard }}"}
 
+      - alert: DiskNearlyFull
+        expr: tidewater_disk_free_bytes < 1.25 * tidewater_disk_reserve_bytes
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.disk }} disk of {{ $labels.instance }} has {{ $value }} bytes free"}
+
+      - alert: InsertsRefused
+        expr: max by (shard) (avg_over_time(tidewater_stream_refusing_inserts[2m])) > 0.5
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.shard }} refuses inserts, for lack of disk space or because its backlog is full"}
+
       - alert: StoreFailing
         expr: sum by (instance) (rate(tidewater_blob_requests_total{result="error"}[2m])) > 0.1
         for: 2m

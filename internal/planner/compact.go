@@ -42,6 +42,7 @@ type compactions struct {
 	all       []*compaction
 	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore time.Time
+	backoff   backoff
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 }
 
@@ -84,9 +85,13 @@ func (p *Planner) compact() {
 			running++
 		} else if !c.ready && !c.since.IsZero() && (len(c.loading) == 0 || p.due(c.since.Add(secondLoadWait))) {
 			c.ready, p.sealing.nextPoll = true, p.now
+			s.backoff.reset()
 		}
 	}
 	room := min(p.compactionSlots()-running, (1+waitingPerJob)*jobsPerIndexer*len(p.crew())-len(s.all))
+	if s.backoff.failing() {
+		room = min(room, 1-running)
+	}
 	if room <= 0 || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
 	}
@@ -101,7 +106,9 @@ func (p *Planner) compact() {
 	}
 	room = min(room, p.pace(urgency)-running)
 	for i := 0; i < len(due) && room > 0; i++ {
-		if !p.awaitsLender(due[i]) {
+		if !p.hasRoom(p.compactionBytes(due[i])) {
+			p.due(p.now.Add(roomCheckEvery))
+		} else if !p.awaitsLender(due[i]) {
 			p.beginCompaction(due[i])
 			room--
 		}
@@ -242,5 +249,7 @@ func (p *Planner) dropCompaction(c *compaction, err error) {
 	if !errors.Is(err, failure.Overloaded) {
 		p.log.Warn("compaction failed", "region", c.input.ID, "error", err)
 		p.regions.of(c.input).notBefore = p.now.Add(shunTime) // others get their turn
+		s.notBefore = p.now.Add(s.backoff.next())
+		p.noteOrphans()
 	}
 }

@@ -29,6 +29,8 @@ type sealing struct {
 	leaders  []transport.Addr // of each shard, as last heard
 	polling  bool
 	nextPoll time.Time
+	backoff  backoff
+	retryAt  time.Time     // after a failure; unlike nextPoll, nothing brings it forward
 	since    time.Time     // no write above the last cut is older than this
 	wanted   hlc.Timestamp // by Upkeep
 	written  time.Time     // when a backlog was last seen
@@ -68,7 +70,7 @@ func (p *Planner) cutThrough() hlc.Timestamp {
 // cut asks every shard what it holds above the last cut, when it is time to.
 func (p *Planner) cut() {
 	s := &p.sealing
-	if s.polling || !p.roomToCut() || !p.due(s.nextPoll) {
+	if s.polling || !p.roomToCut() || !p.due(s.nextPoll) || !p.due(s.retryAt) {
 		return
 	}
 	s.polling, s.nextPoll = true, p.now.Add(p.policy.SealAge/2)
@@ -104,7 +106,7 @@ func (p *Planner) roomToCut() bool {
 	if len(cuts) < usualCuts && writing == 0 {
 		return true
 	}
-	return len(cuts) < maxCuts && writing < cutsAtOnce && (cuts[len(cuts)-1].full && !p.overfull() || p.needsCut())
+	return !p.sealing.backoff.failing() && len(cuts) < maxCuts && writing < cutsAtOnce && (cuts[len(cuts)-1].full && !p.overfull() || p.needsCut())
 }
 
 func (p *Planner) shard(i int) catalog.ShardID {
@@ -209,5 +211,7 @@ func (p *Planner) sealAgain(from *cut, why string, err error) {
 		}
 		p.forgetCompactions(c)
 	}
-	s.cuts, s.since, s.nextPoll = s.cuts[:first], time.Time{}, p.now.Add(retryPause)
+	s.cuts, s.since, s.nextPoll = s.cuts[:first], time.Time{}, p.now
+	s.retryAt = p.now.Add(s.backoff.next())
+	p.noteOrphans()
 }

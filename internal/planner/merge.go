@@ -33,7 +33,7 @@ func (p *Planner) merge() {
 		return
 	}
 	deltas, bytes := p.mergeable()
-	if deltas == nil {
+	if deltas == nil || !p.hasRoom(bytes) {
 		return
 	}
 	m.running, m.born = true, p.birth()

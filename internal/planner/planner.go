@@ -13,6 +13,7 @@ package planner
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,6 +46,7 @@ type Planner struct {
 	started, now time.Time
 	drained      []transport.Addr
 	deposed      bool
+	storeRoom    int64 // see SetStoreRoom
 
 	calls       calls
 	sealing     sealing
@@ -63,7 +65,7 @@ type Planner struct {
 func New(now time.Time, c Config) *Planner {
 	return &Planner{
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
-		started: now, now: now,
+		started: now, now: now, storeRoom: math.MaxInt64,
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
 		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},

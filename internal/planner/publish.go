@@ -172,6 +172,7 @@ func (p *Planner) published() {
 	}
 	for cuts := p.sealing.cuts; len(cuts) > 0 && cuts[0].proposed; cuts = cuts[1:] {
 		p.sealing.cuts = cuts[1:]
+		p.sealing.backoff.reset()
 		p.noteSeal(cuts[0])
 		p.forgetCompactions(cuts[0])
 	}

@@ -44,6 +44,8 @@ type world struct {
 	calls    []Call // all that were started
 	// slow returns extra time for a call to take.
 	slow func(Call) time.Duration
+	// fails, unless nil, reports whether a call to a node is to fail.
+	fails func(Call) bool
 	// probes returns how many of a region's cells each owner has scanned so far.
 	probes func(view.Region) uint64
 
@@ -181,7 +183,7 @@ func (w *world) finish(f *flight, late bool) {
 	err := context.DeadlineExceeded
 	if work, ok := f.Request.(StoreWork); ok {
 		err = w.doStoreWork(work)
-	} else if n := w.node(f.To); n.dead {
+	} else if n := w.node(f.To); n.dead || w.fails != nil && w.fails(f.Call) {
 		err = failure.Unavailable
 	} else if !late {
 		reply, err = w.serve(n, f.Call)

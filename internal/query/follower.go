@@ -43,6 +43,9 @@ type follower struct {
 	metDamage   atomic.Bool    // in the store, since the coordinator last asked
 	// crashed says that the follower's work has panicked. It then serves nothing, and closes.
 	crashed atomic.Bool
+	// loadFailures and applyFailures count consecutive failures, to back off.
+	loadFailures  atomic.Int32
+	applyFailures int32 // the goroutine's own
 
 	mu        sync.Mutex // guards the fields below
 	metric    vector.Metric

@@ -72,7 +72,9 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	if err != nil && ctx.Err() == nil {
 		f.log.Warn("cannot load a region", "error", err)
 		f.countFailure("load", err)
-		_ = wait.Sleep(ctx, retryAfter)
+		_ = wait.Sleep(ctx, retryPause(f.loadFailures.Add(1)))
+	} else {
+		f.loadFailures.Store(0)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

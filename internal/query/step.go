@@ -14,10 +14,18 @@ import (
 const (
 	// retryAfter spaces out attempts at what has failed, and looks at what will expire.
 	retryAfter = 500 * time.Millisecond
+	// maxRetryDoublings bounds how often that pause doubles while the failures go on.
+	maxRetryDoublings = 3
 	// applyPatience gives up on an object store that has stopped answering. Regions
 	// keep the deltas that they got, so a long catch-up still ends.
 	applyPatience = 30 * time.Second
 )
+
+// retryPause returns the pause after so many consecutive failures. An attempt may read and encode
+// whole regions before a full disk fails it, so attempts must not follow each other closely.
+func retryPause(failures int32) time.Duration {
+	return retryAfter << min(max(failures-1, 0), maxRetryDoublings)
+}
 
 // run steps whenever there is news, and otherwise only while work is left over. It returns
 // when ctx ends or the follower has crashed.
@@ -30,7 +38,7 @@ func (f *follower) run(ctx context.Context) {
 	for !f.crashed.Load() {
 		var again <-chan time.Time
 		if f.step(ctx) {
-			again = time.After(retryAfter)
+			again = time.After(retryPause(f.applyFailures))
 		}
 		select {
 		case <-f.wake:
@@ -72,6 +80,11 @@ func (f *follower) step(ctx context.Context) (more bool) {
 			more = true
 		}
 		f.announceProgress()
+	}
+	if more {
+		f.applyFailures++
+	} else {
+		f.applyFailures = 0
 	}
 	// A coming region that falls behind only makes its Prepare slower.
 	_ = f.advance(applying, p.coming, p.published, p.published)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 )
@@ -29,6 +30,9 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err
 		return fmt.Errorf("%w: rows for %s do not fit its cells", segment.ErrDamaged, r.file)
 	case int(first)+b.Len() > maxRows:
 		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
+	}
+	if err := disk.CheckRoom(r.originals.file.Name(), 4*len(b.Vectors)); err != nil {
+		return err
 	}
 	next := first
 	for vectors := range slices.Chunk(b.Vectors, floatsPerWrite/dim*dim) {

@@ -1,0 +1,58 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+const (
+	// maxBackoff bounds the pause after repeated failures, and so how long work takes to resume.
+	maxBackoff = 4 * time.Second
+	// roomCheckEvery is the pause before work that did not fit is considered again.
+	roomCheckEvery = time.Second
+)
+
+// backoff spaces out attempts at work that keeps failing. Each attempt may read, encode and
+// write hundreds of megabytes before it fails, so a fixed short pause would keep cores busy.
+type backoff struct{ pause time.Duration }
+
+// next returns the pause after one more failure.
+func (b *backoff) next() time.Duration {
+	b.pause = min(max(retryPause, 2*b.pause), maxBackoff)
+	return b.pause
+}
+
+func (b *backoff) reset() { b.pause = 0 }
+
+func (b *backoff) failing() bool { return b.pause > 0 }
+
+// SetStoreRoom says how many bytes compactions and merges may still write to the object store.
+func (p *Planner) SetStoreRoom(bytes int64) { p.storeRoom = bytes }
+
+// hasRoom reports whether new work may write so many bytes, after what work in progress will
+// write. Seals come first, since the logs are trimmed, and compactions committed, only by them.
+func (p *Planner) hasRoom(bytes int) bool {
+	for _, c := range p.sealing.cuts {
+		bytes += (2 + copies) * c.bytes
+	}
+	for _, c := range p.compactions.all {
+		if !c.ready {
+			bytes += p.compactionBytes(c.input) * 4 / 3 // Up to a quarter of its rows may be evicted.
+		} else {
+			bytes += (1 + copies) * p.remnantBytes(c) // A seal has yet to write these rows again.
+		}
+	}
+	return int64(bytes) <= p.storeRoom
+}
+
+// compactionBytes estimates the space that rewriting r takes until its old files go. It counts
+// the query nodes' copies too, because a store that can be measured often shares their disk.
+func (p *Planner) compactionBytes(r view.Region) int {
+	rowBytes := max(p.bytesOf(1), r.Bytes/max(r.Rows, 1))
+	return (1 + copies) * p.regions.of(r).live * rowBytes
+}
+
+// noteOrphans asks for a view that condemns the files of work that has failed. Otherwise,
+// while nothing succeeds, each attempt would leave the store fuller than the last.
+func (p *Planner) noteOrphans() { p.collecting.orphaned = p.view.Number }
