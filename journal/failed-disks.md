@@ -27,6 +27,9 @@ which the other two replicas see to, and then heals the disk. It never read the 
   its replicas notices when its disk heals, and a spare with a bad disk is found before it is needed. A working
   replica writes five times a second, so a busy node never probes.
 
+In one run on loopback with the leader's syncs hanging, the node reported the fault and had handed over after 5.2 s,
+and the catalog named the spare in its place after 11.5 s.
+
 ## Options that we did not take
 
 These were rejected by reasoning, and not measured.

@@ -71,7 +71,7 @@ These were rejected by reasoning, and not measured.
 
 `TestCompletePlansLoseNothing` cuts the power under load, during changes of members and partitions, in shards of two to five
 replicas, and loses one to three machines. Whenever the plan says that nothing can be lost, the test's ledger of committed
-entries must survive it. Three tests in `test/operations` run the command against real processes. The whole-cluster simulator never runs it.
+entries must survive it. With the test for a missing majority removed from the plan, 2 of its 150 seeds fail. Three tests in `test/operations` run the command against real processes. The whole-cluster simulator never runs it.
 
 A majority of the old replicas that keeps running behind a partition, along with a gateway, is fenced by nothing. The command
 refuses if etcd or any gateway that it can reach shows a sign of them.
