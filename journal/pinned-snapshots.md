@@ -75,4 +75,7 @@ every collection would pay for in memory. `tidewater export` is the way to read 
 `TestALongReadKeepsItsView` holds a read on the query node for eight seconds under churn, and deletes the rows that it will find.
 Before the fix it failed with the very message seen at 90M rows. `TestAnIteratorIsASnapshot` pages through three gateways across many
 seals and a compaction, kills the first gateway, and checks that the snapshot is released at the end. Unit tests cover each limit.
-None of this has been run at 90M rows.
+
+In one run by hand, pymilvus iterated over 300,000 rows of 8 dimensions for 41 s, through a compaction and 2,066,000 upserts, and got
+exactly the original rows. Each gateway held 48 MB for it, by its own estimate. A delete by filter under the same upserts then removed
+all 300,000 in 3.0 s. None of this has been run at 90M rows.
