@@ -54,8 +54,13 @@ type Attempt struct {
 	// Of all the attempts with one ID, one at most applies, and none after Expiry.
 	ID     [16]byte
 	Expiry hlc.Timestamp
-	// Sent, unless zero, is when a stock client says that it sent the call.
-	Sent hlc.Timestamp
+	// ClientExpiry says that a client chose Expiry, so that it is a time on the wall clock.
+	// Otherwise it is a time in the log, which may be ahead of the wall clock.
+	ClientExpiry bool
+	// Sent, unless zero, is when a stock client says that it sent the call, by a clock
+	// that the gateway has not been able to measure.
+	Sent  hlc.Timestamp
+	Guard Guard
 	// Takedown holds back the Outcome until no gateway can answer without this
 	// write and all before it.
 	Takedown  bool
@@ -86,6 +91,8 @@ func (m *Request) Encode(w *codec.Writer) {
 		w.Uint64(uint64(a.Expiry))
 		w.Uint(uint64(a.Sent))
 		w.Bool(a.Takedown)
+		w.Bool(a.ClientExpiry)
+		a.Guard.Encode(w)
 		a.Condition.Encode(w)
 		a.Write.Encode(w)
 	}
@@ -104,6 +111,8 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Number = r.Uint()
 		copy(a.ID[:], r.Take(len(a.ID)))
 		a.Expiry, a.Sent, a.Takedown = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint()), r.Bool()
+		a.ClientExpiry = r.Bool()
+		a.Guard.Decode(r)
 		a.Condition.Decode(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
@@ -165,7 +174,7 @@ const (
 	Dropped                   // the collection is being dropped
 	DiskFull                  // no majority of the replicas has room for the insert
 	Expired                   // Expiry has passed, or is too far ahead to remember
-	Superseded                // a key was deleted well after the insert was sent
+	Superseded                // the write could undo or repeat a later one: see Guard
 )
 
 // Encode implements codec.Encoder.

@@ -6,16 +6,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-const (
-	// maxRetryLife is the longest that a retry ID is remembered.
-	maxRetryLife = 5 * time.Minute
-	// lateMargin is by how much an insert's sending must precede a delete's for it
-	// to count as late. It allows for the skew between two clients that run NTP.
-	lateMargin = 250 * time.Millisecond
-)
+// maxRetryLife is the longest that a retry ID is remembered.
+const maxRetryLife = 5 * time.Minute
 
 // full reports whether gateways should refuse inserts.
 func (l *leader) full() bool { return l.segment.Size() > l.MaxBacklog }
@@ -28,19 +22,23 @@ func (l *leader) overfull() bool { return l.segment.Size() > l.MaxBacklog+l.MaxB
 // Repeats and refusals wait for the entry too, since the original, or the delete
 // that supersedes an insert, may itself be uncommitted.
 func (l *leader) admit(now Now, e *entry, p *proposal) {
-	wall, overfull, checked := l.wall(now), l.overfull(), 0
+	wall, overfull, checked := l.logClock(now), l.overfull(), 0
+	late := lateCheck{leader: l, entry: e}
 	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
 	for s := range l.dequeue(e) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
-			outcome.Verdict = l.judge(s.Attempt, t, overfull)
+			outcome.Verdict = l.judge(s.Attempt, t, overfull, &late)
 			if outcome.Verdict == protocol.Applied {
 				outcome.Verdict = l.takeRoom(now, &s)
 			}
 			if outcome.Verdict == protocol.Applied {
 				outcome.Time, e.time, l.ids[s.ID] = t, t, t
-				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent}
+				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
+				if !s.Guard.Strict || s.Write.Rows.Len()+len(s.Write.Deletes) > 0 {
+					w.fingerprint = s.Guard.Fingerprint
+				}
 				if s.Condition.Set() {
 					checked += l.applyCondition(&w, &s.Condition, e)
 				}
@@ -58,38 +56,33 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 }
 
 // judge says whether a write that has not been seen before may apply at t.
-func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool) protocol.Verdict {
+func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late *lateCheck) protocol.Verdict {
 	if l.dropping() {
 		return protocol.Dropped
 	}
-	if t > a.Expiry || a.Expiry > t.Add(maxRetryLife) {
+	if l.expired(a, t) {
 		return protocol.Expired
 	}
 	if overfull && a.Write.Rows.Len() > 0 {
 		return protocol.Busy
 	}
-	if a.Sent != 0 {
-		for _, key := range a.Write.Rows.Keys {
-			if l.deleted[key] > a.Sent.Add(lateMargin) {
-				return protocol.Superseded
-			}
-		}
+	if late.supersedes(a, t) {
+		return protocol.Superseded
 	}
 	return protocol.Applied
 }
 
-func (l *leader) noteDeletes(keys []schema.Key, sent hlc.Timestamp) {
-	for _, key := range keys {
-		l.deleted[key] = sent
+// expired reports whether an attempt's ID may have been forgotten, or would have to be
+// remembered for too long.
+func (l *leader) expired(a *protocol.Attempt, t hlc.Timestamp) bool {
+	if !a.ClientExpiry {
+		return t > a.Expiry || a.Expiry > t.Add(maxRetryLife)
 	}
-}
-
-func (l *leader) forgetDeletion(d deletion) {
-	for _, key := range d.keys {
-		if l.deleted[key] == d.sent {
-			delete(l.deleted, key)
-		}
-	}
+	wall := hlc.At(l.clock.wall)
+	// The wall clock can go back, so it alone does not show that an ID is still remembered.
+	// A mark beyond every valid expiry was left by clients whose own clocks had jumped.
+	forgotten := a.Expiry <= l.forgottenExpiry && l.forgottenExpiry <= wall.Add(maxRetryLife)
+	return wall > a.Expiry || forgotten || a.Expiry > max(wall, hlc.At(l.clock.median)).Add(maxRetryLife)
 }
 
 func (l *leader) forgetRetry(x retry) {

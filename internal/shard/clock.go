@@ -15,22 +15,63 @@ const (
 	maxSkew = 500 * time.Millisecond
 	// sampleLife is how long the least delayed sample of a peer's clock is preferred.
 	sampleLife = time.Second
+	// stepTimeout is how long the members' clocks must keep to a new time before the log follows.
+	stepTimeout = time.Minute
+	// nearLog is how close to the newest entry a time must be for the log to confirm it.
+	// It covers an election, during which there are no entries.
+	nearLog = 2 * time.Second
 )
 
 // clock checks this node's wall clock against its peers'. Timestamps never fall,
 // so one stamp from a clock that has leapt ahead would stay in every shard.
-type clock struct{ peers []peerClock }
+type clock struct {
+	peers []peerClock
 
-type peerClock struct {
-	addr transport.Addr
-	wall time.Time     // the peer's clock read at least this
-	at   time.Duration // at this elapsed time
+	// median is what the members' clocks said at the last update, and wall is what this
+	// replica believed. They differ while a step forward is in doubt.
+	median, wall time.Time
+	trusted      reading       // the last median that was believed
+	steppedAt    time.Duration // since when the median has disagreed with trusted; 0 if it agrees
 }
 
-func (p *peerClock) read(now Now) time.Time { return p.wall.Add(now.Elapsed - p.at) }
+// reading is what some clock read at an elapsed time.
+type reading struct {
+	wall time.Time
+	at   time.Duration
+}
+
+func (r reading) read(now Now) time.Time { return r.wall.Add(now.Elapsed - r.at) }
+
+func (r reading) atHalfSpeed(now Now) time.Time { return r.wall.Add((now.Elapsed - r.at) / 2) }
+
+// peerClock says that a peer's clock read at least so much.
+type peerClock struct {
+	addr transport.Addr
+	reading
+}
+
+// update sets median and wall. The median outvotes one bad clock, but clocks that share a
+// time server can jump together. So a step is checked against the monotonic clock too, and
+// is trusted only once it has lasted, or if the log is at that time already. Until then
+// the earlier of the two times is used, because only a step forward is irreversible.
+func (c *clock) update(now Now, members []shardlog.Member, newest hlc.Timestamp) {
+	c.median = c.read(now, members)
+	expected := c.trusted.read(now)
+	switch {
+	case c.trusted.wall.IsZero(), c.median.Sub(expected).Abs() <= maxSkew, c.median.Sub(newest.Time()).Abs() <= nearLog,
+		c.steppedAt != 0 && now.Elapsed >= c.steppedAt+stepTimeout:
+		c.trusted, c.steppedAt, expected = reading{c.median, now.Elapsed}, 0, c.median
+	case c.steppedAt == 0:
+		c.steppedAt = now.Elapsed
+	}
+	c.wall = c.median
+	if expected.Before(c.median) {
+		c.wall = expected
+	}
+}
 
 func (c *clock) sample(now Now, from transport.Addr, wall hlc.Timestamp) {
-	sample := peerClock{from, wall.Time(), now.Elapsed}
+	sample := peerClock{from, reading{wall.Time(), now.Elapsed}}
 	i := slices.IndexFunc(c.peers, func(p peerClock) bool { return p.addr == from })
 	if i < 0 {
 		c.peers = append(c.peers, sample)
@@ -39,7 +80,7 @@ func (c *clock) sample(now Now, from transport.Addr, wall hlc.Timestamp) {
 	}
 }
 
-// read returns the time to stamp with: this node's, unless the median of the
+// read returns this node's time, unless the median of the
 // members' clocks is far from it. Of two clocks it believes the slower.
 func (c *clock) read(now Now, members []shardlog.Member) time.Time {
 	clocks := append(make([]time.Time, 0, 8), now.Wall)

@@ -24,6 +24,7 @@ const (
 type entry struct {
 	time         hlc.Timestamp // after the last entry's, and at or after every write's
 	floor        hlc.Timestamp // if not zero, the log may lack sealed writes up to this time; see Force
+	wall         hlc.Timestamp // the leader's wall clock, by which clients' retry IDs expire
 	writes       []write
 	joined, left []protocol.Holder
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
@@ -38,8 +39,10 @@ type write struct {
 	expiry hlc.Timestamp
 	sent   hlc.Timestamp
 	// skipped lists the keys that failed the write's condition. The Change lacks them.
-	skipped []schema.Key
-	staged  bool // the entry has only the time, and the chunks of earlier entries have the rest
+	skipped      []schema.Key
+	clientExpiry bool   // see protocol.Attempt
+	fingerprint  uint64 // see protocol.Guard
+	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest
 }
 
 // follows reports whether the entry's times rise from t.
@@ -64,6 +67,7 @@ func (e *entry) Encode(w *codec.Writer) {
 	}
 	w.Uint64(uint64(e.time))
 	w.Uint(uint64(e.floor))
+	w.Int(int64(e.time - e.wall))
 	w.Count(len(e.writes))
 	for i := range e.writes {
 		x := &e.writes[i]
@@ -75,6 +79,8 @@ func (e *entry) Encode(w *codec.Writer) {
 		if x.staged {
 			w.Uint64(uint64(x.Time))
 		} else {
+			w.Bool(x.clientExpiry)
+			w.Uint(x.fingerprint)
 			x.Change.Encode(w)
 		}
 	}
@@ -88,6 +94,7 @@ func (e *entry) Encode(w *codec.Writer) {
 func (e *entry) Decode(r *codec.Reader) {
 	e.decodeHead(r)
 	e.floor = hlc.Timestamp(r.Uint())
+	e.wall = e.time - hlc.Timestamp(r.Int())
 	e.writes = make([]write, r.Count(34))
 	for i := range e.writes {
 		x := &e.writes[i]
@@ -98,6 +105,7 @@ func (e *entry) Decode(r *codec.Reader) {
 		if x.staged {
 			x.Time = hlc.Timestamp(r.Uint64())
 		} else {
+			x.clientExpiry, x.fingerprint = r.Bool(), r.Uint()
 			x.Change.Decode(r)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 )
 
@@ -39,9 +38,10 @@ type leader struct {
 	reached time.Duration // when some gateway last showed that it hears this leader
 	late    hlc.Timestamp // a gateway that lacks the delete at this time is to lose its lease
 
-	// ids and deleted index the memory, and the entries proposed besides.
-	ids     map[[16]byte]hlc.Timestamp   // to the write's time
-	deleted map[schema.Key]hlc.Timestamp // to when its last delete was sent
+	// ids indexes the memory's retry IDs, and those of the entries proposed besides.
+	ids map[[16]byte]hlc.Timestamp // to the write's time
+	// anchor is a timestamp of the log, and when this leader had it. See logClock.
+	anchor reading
 
 	queue         []submission // for the next rounds
 	queued        queued
@@ -89,19 +89,16 @@ type confirmation struct {
 func newLeader(r *Replica, term uint64, now Now) *leader {
 	l := &leader{
 		Replica: r, term: term, stamped: r.newest, reached: now.Elapsed, pacer: protocol.Pacer{Longest: roundEvery},
-		ids: make(map[[16]byte]hlc.Timestamp, len(r.retries)), deleted: map[schema.Key]hlc.Timestamp{},
+		ids: make(map[[16]byte]hlc.Timestamp, len(r.retries)), anchor: reading{r.newest.Time(), now.Elapsed},
 	}
 	for _, x := range r.retries {
 		l.ids[x.id] = x.time
-	}
-	for _, d := range r.deletions {
-		l.noteDeletes(d.keys, d.sent)
 	}
 	l.proposedEpoch = r.epoch
 	if r.newest == 0 {
 		// The first entry of a new log may be proposed before the first call of tick.
 		// It must bear the wall clock's time, because queries will read at it.
-		l.tickTo = hlc.At(l.wall(now).Truncate(idleTickEvery))
+		l.tickTo = hlc.At(l.logClock(now).Truncate(idleTickEvery))
 	}
 	for _, id := range r.holders {
 		l.gateways = append(l.gateways, &gateway{
@@ -112,16 +109,23 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 	return l
 }
 
-// wall returns the time by which the leader stamps.
-func (l *leader) wall(now Now) time.Time { return l.clock.read(now, l.Log.Status().Members) }
+// logClock returns the time by which the leader stamps. That is the wall clock, unless the
+// log is ahead of it. Timestamps cannot go back, and if they stood still nothing would ever
+// expire, so they then advance at half speed until the wall clock catches up.
+func (l *leader) logClock(now Now) time.Time {
+	slewed := l.anchor.atHalfSpeed(now)
+	if slewed.After(l.clock.wall) {
+		return slewed
+	}
+	return l.clock.wall
+}
 
 // tick does what depends only on the passing of time.
 func (l *leader) tick(now Now) {
 	l.updateBudget(now)
-	wall := l.wall(now)
-	l.tickTo = max(l.tickTo, hlc.At(wall.Truncate(idleTickEvery)))
+	l.tickTo = max(l.tickTo, hlc.At(l.logClock(now).Truncate(idleTickEvery)))
 	switch {
-	case !wall.Before(now.Wall):
+	case !l.clock.median.Before(now.Wall):
 		l.ahead = 0
 	case l.ahead == 0:
 		l.ahead = now.Elapsed
@@ -167,7 +171,7 @@ func (l *leader) round(now Now) {
 // propose puts the next entry in the log. It returns the entry's size, and
 // whether the log took it.
 func (l *leader) propose(now Now) (size int, ok bool) {
-	e, p := entry{time: l.stamped}, proposal{}
+	e, p := entry{time: l.stamped, wall: hlc.At(l.clock.wall)}, proposal{}
 	l.admit(now, &e, &p)
 	p.writes = e.writes
 	e.epoch, p.fences, l.fences = max(l.proposedEpoch, l.publishedEpoch), l.fences, nil
@@ -195,8 +199,8 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	l.proposedBytes += p.size
 	l.stamped, l.proposals = e.time, append(l.proposals, p)
 	l.proposedEpoch = e.epoch
-	for i := range e.writes {
-		l.noteDeletes(e.writes[i].Deletes, e.writes[i].deleteSent())
+	if e.time.Time().After(l.anchor.atHalfSpeed(now)) {
+		l.anchor = reading{e.time.Time(), now.Elapsed}
 	}
 	for _, g := range p.joined {
 		g.standing = joining

@@ -160,7 +160,7 @@ func (l *leader) reply(now Now, leader transport.Addr) {
 	if len(l.replying) == 0 {
 		return
 	}
-	clock := l.stamped.Next(l.wall(now))
+	clock := l.stamped.Next(l.logClock(now))
 	for _, g := range l.replying {
 		l.post(g.addr, protocol.KindReply, &protocol.Reply{
 			Shard: l.ID, Holder: g.id, Leader: leader, Term: l.term, LogEpoch: l.Log.Status().Epoch, Clock: clock, Full: l.full(),

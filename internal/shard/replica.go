@@ -157,7 +157,7 @@ func (r *Replica) TickTo(t hlc.Timestamp) {
 // Cede has the leader of term begin to hand over, and reports whether it has. It does
 // not if the heir is behind, or has a clock for which it might have to step down.
 func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
-	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, r.leader.wall(now)) {
+	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, r.clock.read(now, r.Log.Status().Members)) {
 		return false
 	}
 	r.Log.HandOver(heir)
@@ -167,6 +167,7 @@ func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
 // Step acts on the events so far. It returns disk work for the log's Written, or
 // nil, and the elapsed time at which to call it again.
 func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
+	r.clock.update(now, r.Log.Status().Members, r.newest)
 	if elapsed := now.Elapsed - r.ticked; elapsed >= shardlog.TickEvery {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)

@@ -22,6 +22,8 @@ type state struct {
 	marks    []mark
 	unmarked int    // bytes of the entries after the last mark
 	staged   []byte // the chunks so far of the write that is being staged, or nil
+	// loggedWall is the wall clock of the leader that proposed the last entry.
+	loggedWall hlc.Timestamp
 
 	// revocations are all those after recalled, by rising time. No snapshot has them: a
 	// replica that starts from one vouches only for later leases.
@@ -37,15 +39,17 @@ type mark struct {
 }
 
 // memory is what the log knows besides its writes, and is what a Raft snapshot
-// holds. Only a leader searches it, so followers keep plain lists.
+// holds.
 type memory struct {
 	newest hlc.Timestamp
 	// floor is set in a snapshot: there is no write in (floor, newest].
-	floor     hlc.Timestamp
-	holders   []protocol.Holder
-	retries   []retry    // by rising time
-	deletions []deletion // by rising time
-	epoch     catalog.Epoch
+	floor   hlc.Timestamp
+	holders []protocol.Holder
+	retries []retry // by rising time
+	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
+	forgottenExpiry hlc.Timestamp
+	tombstones      tombstones
+	epoch           catalog.Epoch
 }
 
 // retry says that the write with some ID has been applied.
@@ -53,13 +57,7 @@ type retry struct {
 	id           [16]byte
 	time, expiry hlc.Timestamp
 	skipped      []schema.Key // see write.skipped
-}
-
-// deletion says that some keys were lately deleted.
-type deletion struct {
-	keys []schema.Key
-	time hlc.Timestamp
-	sent hlc.Timestamp // see write.deleteSent
+	clientExpiry bool         // see protocol.Attempt
 }
 
 // deleteSent returns a time at or before the sending of the write's deletes, by
@@ -98,15 +96,14 @@ func (s *state) applyEntry(e *entry) {
 	for i := range e.writes {
 		w := &e.writes[i]
 		s.segment.Append(&w.Change)
-		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped})
-		if len(w.Deletes) > 0 {
-			s.deletions = append(s.deletions, deletion{w.Deletes, w.Time, w.deleteSent()})
-		}
+		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
+		s.tombstones.record(w)
 	}
-	s.newest, s.epoch = e.time, max(s.epoch, e.epoch)
+	s.newest, s.loggedWall, s.epoch = e.time, e.wall, max(s.epoch, e.epoch)
 	s.segment.Advance(e.time)
 	if e.floor != 0 {
 		s.segment.Trim(e.floor)
+		s.tombstones.forgetAll(e.time) // The log may lack deletes too.
 	}
 	for _, h := range e.revoked {
 		s.revocations = append(s.revocations, revocation{h, e.time})
@@ -124,8 +121,9 @@ func (s *state) applyEntry(e *entry) {
 // back to today's, and a replica leads only once it has.
 func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
-	deletions, _ := slices.BinarySearchFunc(m.deletions, t, func(d deletion, t hlc.Timestamp) int { return after(d.time, t) })
-	return &memory{t, min(floor, t), m.holders, m.retries[:retries], m.deletions[:deletions], m.epoch}
+	cut := *m
+	cut.newest, cut.floor, cut.retries, cut.tombstones = t, min(floor, t), m.retries[:retries], m.tombstones.asOf(t)
+	return &cut
 }
 
 // after orders times for a search that finds the first one later than t.
@@ -159,13 +157,10 @@ func (m *memory) Encode(w *codec.Writer) {
 		w.Uint64(uint64(x.time))
 		w.Uint64(uint64(x.expiry))
 		schema.EncodeKeys(w, x.skipped)
+		w.Bool(x.clientExpiry)
 	}
-	w.Count(len(m.deletions))
-	for _, d := range m.deletions {
-		schema.EncodeKeys(w, d.keys)
-		w.Uint64(uint64(d.time))
-		w.Uint(uint64(d.time - d.sent))
-	}
+	w.Uint64(uint64(m.forgottenExpiry))
+	m.tombstones.Encode(w)
 }
 
 // Decode implements codec.Decoder.
@@ -178,12 +173,8 @@ func (m *memory) Decode(r *codec.Reader) {
 		x := &m.retries[i]
 		copy(x.id[:], r.Take(len(x.id)))
 		x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
-		x.skipped = schema.DecodeKeys(r)
+		x.skipped, x.clientExpiry = schema.DecodeKeys(r), r.Bool()
 	}
-	m.deletions = make([]deletion, r.Count(10))
-	for i := range m.deletions {
-		d := &m.deletions[i]
-		d.keys, d.time = schema.DecodeKeys(r), hlc.Timestamp(r.Uint64())
-		d.sent = d.time - hlc.Timestamp(r.Uint())
-	}
+	m.forgottenExpiry = hlc.Timestamp(r.Uint64())
+	m.tombstones.Decode(r)
 }

@@ -20,9 +20,11 @@ func sampleLog() []entry {
 	rows := schema.Write{Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Vectors: []float32{2}, Attrs: [][]byte{{3}}}}
 	return []entry{
 		{time: 10, joined: []protocol.Holder{1, 2}},
-		{time: 20, writes: []write{{growing.Change{Time: 19, Write: rows}, [16]byte{1}, 90, 0, nil, false}}},
+		{time: 20, writes: []write{{Change: growing.Change{Time: 19, Write: rows}, id: [16]byte{1}, expiry: 90, clientExpiry: true}}},
 		{time: 30, left: []protocol.Holder{1}, revoked: []protocol.Holder{2}},
-		{time: 40, writes: []write{{growing.Change{Time: 40, Write: deletes}, [16]byte{2}, 90, 35, []schema.Key{{Int: 7}}, false}}},
+		{time: 40, writes: []write{{
+			Change: growing.Change{Time: 40, Write: deletes}, id: [16]byte{2}, expiry: 90, sent: 35, skipped: []schema.Key{{Int: 7}}, fingerprint: 8,
+		}}},
 		{time: 50, writes: []write{{Change: growing.Change{Time: 49}}, {Change: growing.Change{Time: 50}}}},
 		{time: 60, joined: []protocol.Holder{3}, left: []protocol.Holder{2}},
 	}

@@ -20,9 +20,6 @@ const (
 	largeSnapshot = 1 << 20
 	// keptEntries are never trimmed, so that a follower a moment behind needs no snapshot.
 	keptEntries = 16
-	// deletionLife is how long a delete guards its keys against late retries:
-	// twice the deadline within which the Node SDK repeats a call's send time.
-	deletionLife = 30 * time.Second
 )
 
 // trimmed describes the last snapshot that this replica made.
@@ -60,19 +57,23 @@ func (r *Replica) tidy(now Now) {
 }
 
 func (r *Replica) forget() {
+	if r.loggedWall != 0 && r.forgottenExpiry > r.loggedWall.Add(maxRetryLife) {
+		r.forgottenExpiry = 0 // See leader.expired.
+	}
 	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
 		expired := x.expiry < r.newest
+		if x.clientExpiry {
+			expired = x.expiry < r.loggedWall
+		}
+		if expired && x.clientExpiry {
+			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
+		}
 		if expired && r.leader != nil {
 			r.leader.forgetRetry(x)
 		}
 		return expired
 	})
-	for len(r.deletions) > 0 && r.deletions[0].time.Add(deletionLife) < r.newest {
-		if r.leader != nil {
-			r.leader.forgetDeletion(r.deletions[0])
-		}
-		r.deletions[0], r.deletions = deletion{}, r.deletions[1:]
-	}
+	r.tombstones.expire(r.newest)
 }
 
 // trimLog drops the entries before the first write above the floor, once that

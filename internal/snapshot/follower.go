@@ -205,7 +205,12 @@ func (f *Follower) Check(s Snapshot) error { return s.Check(f.now()) }
 func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.Key, error) {
 	result := make(promise[hlc.Timestamp], 1)
 	var call *Call
-	f.do(func(m *Machine, now time.Duration) { call = m.Write(now, w, result.keep) })
+	f.do(func(m *Machine, now time.Duration) {
+		if !w.Retry.Earliest.IsZero() {
+			w.Age = max(now-w.Retry.Earliest.Sub(f.origin), 1)
+		}
+		call = m.Write(now, w, result.keep)
+	})
 	select {
 	case r := <-result:
 		if call != nil {

@@ -35,6 +35,8 @@ const (
 	// maxUrgentBytes is the most writes that may share a message with a probe.
 	// More take the slower lane, where they hold up no barrier or search.
 	maxUrgentBytes = 256 << 10
+	// keptTakedowns covers over a second of a feed in which every entry has a delete.
+	keptTakedowns = 128
 )
 
 // link is what the gateway knows of one shard.
@@ -68,12 +70,39 @@ type link struct {
 
 	logEpoch       uint64 // of the log that mirror copies
 	mirror         *growing.Segment
-	unacknowledged int // bytes of the feed
+	unacknowledged int        // bytes of the feed
+	takedowns      []feedMark // the last pieces of the feed for which deletes were waiting, oldest first
 
 	parts  map[uint64]*part // started and not ended, by number
 	queued []*part          // to be attempted in the next request
 
 	smallInserts, largeInserts window
+}
+
+// feedMark says that the feed had reached a timestamp by an elapsed time.
+type feedMark struct {
+	have hlc.Timestamp
+	at   time.Duration
+}
+
+func (l *link) noteTakedown(now time.Duration) {
+	if len(l.takedowns) == 2*keptTakedowns {
+		l.takedowns = slices.Delete(l.takedowns, 0, keptTakedowns)
+	}
+	l.takedowns = append(l.takedowns, feedMark{l.have(), now})
+}
+
+// logTimeAt returns a time that the shard's log had reached at an elapsed time. The leader's
+// clock gives one that is early by the latency of its reply. The feed corrects that where it
+// matters: a delete that was acknowledged just before that moment is never after the result.
+func (l *link) logTimeAt(at time.Duration) hlc.Timestamp {
+	t := l.clock.Add(at - l.clockAt)
+	for _, mark := range slices.Backward(l.takedowns) {
+		if mark.at <= at {
+			return max(t, mark.have)
+		}
+	}
+	return t
 }
 
 func (l *link) have() hlc.Timestamp {

@@ -98,6 +98,9 @@ func (m *Machine) Mirrors() []*growing.Segment {
 func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
 	if l := m.link(feed.Shard); l != nil && feed.LogEpoch == l.logEpoch && m.learnEpoch(feed.Epoch) {
 		l.apply(feed)
+		if feed.Urgent {
+			l.noteTakedown(now)
+		}
 		m.advance(now)
 	}
 }

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,18 +33,38 @@ type Write struct {
 	// been deleted by a call that is still waiting for some gateway.
 	Confirm bool
 	Retry   Retry
+	// Age, unless zero, is how long ago Retry.Earliest was. A Follower sets it, since a Machine has no clock.
+	Age time.Duration
 	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
 	Condition protocol.Condition
 }
 
-// Retry is what a client says about a write that it may send more than once.
+// ErrSuperseded is matched by the error of a write that some shard refused because of its
+// protocol.Guard or its send time. Other shards may have applied their parts.
+var ErrSuperseded = errors.New("a delayed or resent write must not undo a delete")
+
+// Retry is what is known about a write that may have been delayed, or sent before.
 type Retry struct {
 	// ID, unless zero, makes every write that bears it apply once at most on each
-	// shard. No attempt applies after Expiry.
+	// shard. No attempt applies after Expiry, a time on the wall clock. Without an
+	// Expiry, the ID is remembered for protocol.SendTimeLife.
 	ID     [16]byte
 	Expiry hlc.Timestamp
 	// Sent, unless zero, is when a stock client says that it first sent the write.
 	Sent hlc.Timestamp
+	// Earliest, unless zero, is the earliest moment on this process's monotonic clock at
+	// which the call may have been sent. With the two fields below it makes a protocol.Guard.
+	Earliest    time.Time
+	Strict      bool
+	Fingerprint uint64
+}
+
+// life returns how long a shard must remember a write that has no Expiry.
+func (r *Retry) life() time.Duration {
+	if r.ID != [16]byte{} {
+		return protocol.SendTimeLife
+	}
+	return retryLife
 }
 
 // Call is a Write in progress.
@@ -51,6 +72,8 @@ type Call struct {
 	parts    []part
 	open     int // parts not yet ended
 	deadline time.Duration
+	guarded  bool
+	earliest time.Duration // when the call may have been sent, if it is guarded
 	time     hlc.Timestamp // the highest that any part was given
 	skipped  []schema.Key
 	err      error // why the first part to fail did
@@ -62,8 +85,8 @@ type part struct {
 	protocol.Attempt
 	call          *Call
 	link          *link
-	named         bool // the client chose the ID and expiry, and may have used them before
-	size          int  // of the write
+	life          time.Duration // how long its ID must be remembered, unless the client chose the expiry
+	size          int           // of the write
 	queued, ended bool
 	inWindow      bool
 	doubts        int // attempts that were sent and not refused
@@ -75,11 +98,11 @@ type part struct {
 // Write starts w and calls done once, with its timestamp or an error. Any error
 // but failure.Unknown means that no part of it was applied, or ever will be.
 func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
-	c := &Call{parts: make([]part, 0, len(w.Parts)), deadline: now + writeWait, done: done}
+	c := &Call{parts: make([]part, 0, len(w.Parts)), deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
 	for i, write := range w.Parts {
 		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
 			c.parts = append(c.parts, part{
-				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], named: w.Retry.ID != [16]byte{},
+				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], life: w.Retry.life(),
 			})
 			c.parts[len(c.parts)-1].Condition = w.Condition
 		}
@@ -100,6 +123,7 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 func (m *Machine) newAttempt(write schema.Write, takedown bool, retry Retry) protocol.Attempt {
 	m.numbered++
 	a := protocol.Attempt{Number: m.numbered, ID: retry.ID, Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
+	a.ClientExpiry, a.Guard = retry.Expiry != 0, protocol.Guard{Strict: retry.Strict, Fingerprint: retry.Fingerprint}
 	if a.ID == [16]byte{} {
 		binary.LittleEndian.PutUint64(a.ID[:], uint64(m.holder))
 		binary.LittleEndian.PutUint64(a.ID[8:], a.Number)
@@ -165,8 +189,11 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 			continue
 		}
 		p.queued = false
-		if !p.named && p.doubts == 0 {
-			p.Expiry = l.clock.Add(now - l.clockAt + retryLife)
+		if !p.ClientExpiry && p.doubts == 0 {
+			p.Expiry = l.clock.Add(now - l.clockAt + p.life)
+		}
+		if p.call.guarded && p.attempts == 0 {
+			p.Guard.Since = l.logTimeAt(p.call.earliest)
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3) + protocol.TransferTime(p.size)
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
@@ -189,12 +216,13 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.call.skipped = append(p.call.skipped, outcome.Skipped...)
 		p.end(nil)
 	case protocol.Superseded:
-		p.end(failure.Invalid.Errorf("shard %s deleted one of these rows after the insert was sent, and will not let a "+
-			"late retry bring it back; if the insert is new, check the client's clock", p.link.name))
+		p.end(failure.Invalid.Errorf("%w: since this call may first have been sent, shard %s has deleted one of its rows, "+
+			"applied the same call, or deleted more than it can remember; if the write is still wanted, make a new call",
+			ErrSuperseded, p.link.name))
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
 	case protocol.Expired:
-		if p.named || p.doubts > 0 {
+		if p.ClientExpiry || p.doubts > 0 {
 			p.doubts++ // The shard has forgotten whether an earlier attempt applied.
 			p.end(failure.Invalid.Errorf("the write's expiry %v has passed or is too far ahead for shard %s, "+
 				"whose clock reads %v", p.Expiry, p.link.name, p.link.clock))
@@ -223,11 +251,17 @@ func (p *part) end(err error) {
 	case c.err == nil:
 		c.done(c.time, nil)
 	case slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
-		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %v", c.err))
+		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %w", cause{c.err}))
 	default:
 		c.done(0, c.err)
 	}
 }
+
+// cause hides the code of the error behind an unknown outcome, which would otherwise match
+// as a refusal, and still lets callers see ErrSuperseded.
+type cause struct{ error }
+
+func (c cause) Is(target error) bool { return target == ErrSuperseded && errors.Is(c.error, target) }
 
 // resend queues the parts whose last attempts have gone unanswered, or were
 // refused for the moment. Any order will do, so long as it is always the same.
