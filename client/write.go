@@ -60,11 +60,13 @@ func (c *Collection[K]) write(ctx context.Context, method string, effect effect,
 }
 
 // identified gives all attempts at one write the same ID, so that a late one
-// cannot undo whatever came after the first.
+// cannot undo whatever came after the first. The send time lets a gateway
+// tell a delayed write from a new one.
 func identified(ctx context.Context) context.Context {
 	var id [16]byte
 	rand.Read(id[:])
 	return metadata.AppendToOutgoingContext(ctx,
+		"client-request-unixmsec", strconv.FormatInt(time.Now().UnixMilli(), 10),
 		"tidewater-retry-id", hex.EncodeToString(id[:]),
 		"tidewater-retry-expiry", strconv.FormatInt(time.Now().Add(writeLife).UnixMilli(), 10))
 }

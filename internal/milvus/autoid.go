@@ -55,17 +55,27 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 	if retry.Expiry != 0 {
 		return unsupported("a retry ID with auto IDs, which would differ on each attempt,")
 	}
-	first, ok := s.autoIDs.take(c.ID, int64(len(keys)))
-	for ; !ok; first, ok = s.autoIDs.take(c.ID, int64(len(keys))) {
-		if err := s.reserveBlock(ctx, c); err != nil {
-			return failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
+	// All the keys fall on one shard, which the request decides. So every attempt at a call
+	// goes to the shard that knows whether an earlier one was applied.
+	shards := max(len(c.Shards), 1)
+	shard := int(retry.Fingerprint % uint64(shards))
+	for len(keys) > 0 {
+		n := int64(len(keys))
+		first, ok := s.autoIDs.take(c.ID, n)
+		if !ok {
+			if err := s.reserveBlock(ctx, c); err != nil {
+				return failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
+			}
+			continue
 		}
-	}
-	for i := range keys {
-		if id := first + int64(i); c.key.Type == schema.String {
-			keys[i].Str = strconv.FormatInt(id, 10)
-		} else {
-			keys[i].Int = id
+		for id := first; id < first+n; id++ {
+			key := schema.Key{Int: id}
+			if c.key.Type == schema.String {
+				key = schema.Key{Str: strconv.FormatInt(id, 10)}
+			}
+			if key.Shard(shards) == shard {
+				keys[0], keys = key, keys[1:]
+			}
 		}
 	}
 	return nil

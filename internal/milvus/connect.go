@@ -3,8 +3,8 @@ package milvus
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"runtime"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -49,9 +49,10 @@ func checkScope(namespace string, partitions ...string) error {
 	return nil
 }
 
-func connect(context.Context, *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+	identifier := s.clients.connect(ctx, millis(header(ctx, "client-request-unixmsec")), r.GetClientInfo().GetLocalTime(), time.Now())
 	return &milvuspb.ConnectResponse{
-		Status: success, Identifier: rand.Int64N(1 << 53),
+		Status: success, Identifier: identifier,
 		ServerInfo: &commonpb.ServerInfo{BuildTags: version, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
 	}, nil
 }

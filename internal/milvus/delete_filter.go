@@ -3,6 +3,7 @@ package milvus
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
@@ -42,15 +43,23 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	if err := callOf(ctx).moveTo(&s.filterDeletes); err != nil {
 		return nil, err
 	}
-	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: retry}
+	if retry.Strict || !retry.Earliest.IsZero() && time.Since(retry.Earliest) > minPause {
+		// The call may be an old one, so ask the shards whether it has been applied already.
+		retry.Strict = true
+		_, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: retry})
+		if err != nil {
+			return nil, err
+		}
+	}
+	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: snapshot.Retry{Sent: retry.Sent}}
 	err := d.deletePages(ctx)
 	result := &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: d.deleted}
 	if err == nil {
 		// A row may have been missed only because somebody else's delete, not yet
 		// acknowledged, got there first. This write waits until every gateway
-		// knows of that one too.
+		// knows of that one too. It also records that this call has run to its end.
 		var t hlc.Timestamp
-		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true})
+		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: snapshot.Retry{Fingerprint: retry.Fingerprint}})
 		result.Timestamp = uint64(t)
 	}
 	if err != nil && result.DeleteCnt > 0 {

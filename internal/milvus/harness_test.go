@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -89,6 +90,7 @@ func (g *stub) Write(_ context.Context, _ catalog.ID, m gateway.Mutation) (hlc.T
 	if g.onWrite != nil {
 		return snapshotTime, g.onWrite(m)
 	}
+	m.Retry.Earliest = time.Time{} // so that two calls' mutations can be compared
 	g.mutation = &m
 	return snapshotTime, nil
 }

@@ -61,7 +61,7 @@ func (s *server) handlers() map[string]handler {
 		"GetPersistentSegmentInfo":    asks(&s.others, s.persistentSegments),
 		"GetQuerySegmentInfo":         asks(&s.others, s.querySegments),
 
-		"Connect":        asks(&s.others, connect),
+		"Connect":        asks(&s.others, s.connect),
 		"GetVersion":     asks(&s.others, getVersion),
 		"AllocTimestamp": asks(&s.others, allocTimestamp),
 		"ListDatabases":  asks(&s.others, listDatabases),

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -134,7 +135,9 @@ func (s *server) serveREST(listener *port) {
 	web := &http.Server{
 		Handler: s.restHandler(), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: connlimit.MaxHeaderBytes,
-		ConnContext: listener.listener.ConnContext,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return withConn(listener.listener.ConnContext(ctx, conn), conn)
+		},
 	}
 	defer web.Close()
 	web.Serve(listener)
@@ -191,6 +194,9 @@ func (restTransfer) orphaned() bool { return false }
 
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
+	if e.changes {
+		r = e.server.pauses.withArrival(r, start)
+	}
 	text, err := e.answer(w, r)
 	if err != nil {
 		e.server.countFailure(e.rpc, err)

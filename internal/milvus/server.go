@@ -67,6 +67,11 @@ type server struct {
 	params      memo[string, []param]
 	autoIDs     autoIDs
 
+	// These tell how long ago a write may have been sent. See retry.go.
+	clients  clientTable
+	backoffs backoffTable
+	pauses   pauseDetector
+
 	latency  *prometheus.HistogramVec
 	failures *prometheus.CounterVec
 }
@@ -116,6 +121,11 @@ func (a *API) Problems() []protocol.Problem { return a.s.problems() }
 // Serve answers clients on listener until ctx ends, and then returns nil.
 func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	s, shared := a.s, newPort(ctx, listener, a.s.guard.Public())
+	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // Calls go on while the server drains.
+	var detector sync.WaitGroup
+	detector.Go(func() { s.pauses.run(running) })
+	defer detector.Wait()
+	defer stop()
 	var rest sync.WaitGroup
 	rest.Go(func() { s.serveREST(shared) })
 	rest.Go(func() { s.expireStalled(shared.open) })

@@ -2,17 +2,19 @@ package milvus
 
 import (
 	"context"
-	"encoding/hex"
-	"strconv"
-	"strings"
+	"errors"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -45,7 +47,7 @@ func (s *server) upsert(ctx context.Context, r *milvuspb.UpsertRequest) (*milvus
 // put writes rows, each replacing any with its key. An upsert differs only in
 // bringing its own keys to a collection with auto IDs.
 func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
-	c, retry, err := s.writable(ctx, r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName())
+	c, call, err := s.writable(ctx, r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName())
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +59,15 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	keyed := upsert || !c.Schema.AutoID
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+	kind := keyedInsert
+	if !keyed {
+		kind = unkeyedWrite
+	}
+	if err == nil {
+		err = call.identify(kind, func() uint64 { return hashRows(c, &rows) })
+	}
 	if err == nil && !keyed {
-		err = s.chooseKeys(ctx, c, rows.Keys, retry)
+		err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
 	}
 	if err != nil {
 		return nil, err
@@ -71,61 +80,33 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	for i := range result.SuccIndex {
 		result.SuccIndex[i] = uint32(i)
 	}
-	t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
+	t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: call.Retry})
+	if errors.Is(err, snapshot.ErrSuperseded) && s.merelySlow(ctx, &call) {
+		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: snapshot.Retry{Fingerprint: call.Fingerprint}})
+	}
 	result.Timestamp = uint64(t)
-	return result, err
+	return result, call.finish(err)
 }
 
 func itself(key schema.Key) schema.Key { return key }
 
-func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, snapshot.Retry, error) {
-	retry, err := retryOf(ctx)
+func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
+	call, err := s.beginWrite(ctx)
 	if err == nil {
 		err = checkScope(namespace, partition)
 	}
 	if err != nil {
-		return nil, retry, err
+		return nil, call, err
 	}
 	c, err := s.collection(ctx, name)
 	if err != nil && failure.CodeOf(err) == failure.Internal {
 		err = failure.Unavailable.Errorf("%v", err) // nothing has been sent yet
 	}
-	return c, retry, err
-}
-
-// retryOf reads what a client says about a write that it may have sent before.
-func retryOf(ctx context.Context) (retry snapshot.Retry, err error) {
-	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
-	// This is the only metadata that pymilvus lets a call set.
-	if both, ok := strings.CutPrefix(header(ctx, "client-request-id"), "tidewater-retry:"); ok {
-		id, expiry, _ = strings.Cut(both, ":")
-	} else if id == "" {
-		retry.Sent = millis(header(ctx, "client-request-unixmsec"))
-		return retry, nil
-	}
-	retry.Expiry = millis(expiry)
-	if len(id) == hex.EncodedLen(len(retry.ID)) && retry.Expiry != 0 {
-		if _, err := hex.Decode(retry.ID[:], []byte(id)); err == nil {
-			return retry, nil
-		}
-	}
-	return retry, invalid("a retry ID must be 32 hex digits, and have an expiry in Unix milliseconds")
-}
-
-// millis reads a time in Unix milliseconds, or returns 0.
-func millis(text string) hlc.Timestamp {
-	if text == "" {
-		return 0
-	}
-	ms, err := strconv.ParseUint(text, 10, 45) // what a timestamp holds
-	if err != nil {
-		return 0
-	}
-	return hlc.At(time.UnixMilli(int64(ms)))
+	return c, call, err
 }
 
 func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
-	c, retry, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
+	c, call, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
 	if err != nil {
 		return nil, err
 	}
@@ -137,12 +118,36 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
 	}
 	keys, _, sufficient := which.Keys()
+	kind, hash := keyedDelete, func() uint64 { return hashKeys(c, keys) }
 	if !sufficient {
-		if retry.Expiry != 0 {
+		if call.Expiry != 0 {
 			return nil, unsupported("a retry ID on a delete that does not simply list its keys")
 		}
-		return s.deleteMatching(ctx, c, which, retry)
+		kind, hash = unkeyedWrite, func() uint64 { return hashKeys(c, nil) ^ xxhash.Sum64(codec.Marshal(which)) }
 	}
-	t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
-	return &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}, err
+	err = call.identify(kind, hash)
+	if err != nil {
+		return nil, err
+	}
+	apply := func(retry snapshot.Retry) (*milvuspb.MutationResult, error) {
+		if !sufficient {
+			return s.deleteMatching(ctx, c, which, retry)
+		}
+		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
+		return &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}, err
+	}
+	result, err := apply(call.Retry)
+	if errors.Is(err, snapshot.ErrSuperseded) && (s.merelySlow(ctx, &call) || !s.anyMatch(ctx, c, which)) {
+		// The same delete has been applied before. Either this one is new, or none of its rows
+		// has been written since, so that repeating it does no harm.
+		result, err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
+	}
+	return result, call.finish(err)
+}
+
+// anyMatch reports whether some live row is known to pass a filter. If the read fails it
+// reports false, since a takedown must not depend on the query nodes.
+func (s *server) anyMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: which}}})
+	return err == nil && len(answer.Results[0].Hits) > 0
 }

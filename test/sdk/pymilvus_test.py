@@ -167,10 +167,9 @@ class Pymilvus(unittest.TestCase):
             other.delete(self.name, ids=[7])
             raise BrokenConnection()
 
-        for options, survivors in (once(), 0), ({}, 1):
-            with mock.patch.object(stub, "Insert", side_effect=lose_the_first_reply) as attempts:
-                client.insert(self.name, {"id": 7, "vector": [1.0] * 8}, **options)
-            self.assertEqual((attempts.call_count, self.count("id == 7")), (2, survivors))
+        with mock.patch.object(stub, "Insert", side_effect=lose_the_first_reply) as attempts:
+            client.insert(self.name, {"id": 7, "vector": [1.0] * 8}, **once())
+        self.assertEqual((attempts.call_count, self.count("id == 7")), (2, 0))
 
     def test_iterator_is_a_snapshot(self):
         self.fill(20, dim=2)

@@ -1,0 +1,200 @@
+package milvus
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/peer"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+)
+
+const (
+	// newConnectionFor is how long a client's connection counts as new. pymilvus resends a
+	// write at most 3 s after it reconnects, plus the time that it takes to encode the rows.
+	newConnectionFor = 10 * time.Second
+	// transitJitter is the variation in a request's transit time that is not counted as delay.
+	transitJitter = 20 * time.Millisecond
+	// Requests that are all late by the same time, to within stepTolerance, for stepAfter, show
+	// that the client's clock has been set back. Requests that were held up arrive together.
+	stepTolerance, stepAfter = 100 * time.Millisecond, 2 * time.Second
+	// Every time zone differs from UTC by a multiple of zoneUnit.
+	zoneUnit = 15 * time.Minute
+)
+
+// clientTable remembers each gRPC client's connection, and the offset of its clock. With the
+// offset, a request's send time shows how long it was delayed, however wrong that clock is.
+// A client that has been forgotten is treated as a new one, which is the cautious choice.
+type clientTable struct {
+	mu      sync.Mutex // guards clients
+	clients boundedMap[uint64, clientState]
+}
+
+type clientState struct {
+	peer      net.Addr
+	connected time.Time // when it was first seen at peer
+	clock     clientClock
+}
+
+// clientClock relates a client's wall clock to this process's monotonic clock.
+type clientClock struct {
+	// The fastest request so far was sent at sent, by the client's clock, and arrived at arrived.
+	sent, arrived time.Time
+	// measured is false until sent can be relied on. It may be set before that, in an unknown time zone.
+	measured bool
+	// Every request since lateSince has been late by about lateBy.
+	lateSince time.Time
+	lateBy    time.Duration
+}
+
+// clientFacts is what the table can say about one request.
+type clientFacts struct {
+	key           uint64
+	newConnection bool
+	clockMeasured bool
+	delay         time.Duration // if clockMeasured
+	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
+}
+
+// A client repeats its identifier to every gateway, so the identifier carries the offset of its
+// clock, in milliseconds and modulo zoneUnit. From the top, its 53 bits (as many as a JavaScript
+// number holds) are a tag that says so, 24 random bits, and 20 for the offset.
+const (
+	offsetTag, offsetTagShift = 0x1d5, 44
+	offsetBits                = 20
+	// maxClockLead is how far ahead of this gateway's clock a corrected send time may be.
+	// The rest of zoneUnit is left for delays.
+	maxClockLead = time.Minute
+)
+
+// connect records a Connect call, and returns the client's identifier. Node and Go give a
+// send time, and pymilvus its local time.
+func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime string, now time.Time) int64 {
+	state, identifier := clientState{peer: peerOf(ctx), connected: now}, rand.Int64N(1<<offsetTagShift)
+	if sent != 0 {
+		state.clock = clientClock{sent: sent.Time(), arrived: now, measured: true}
+	} else if local, err := time.Parse(time.DateTime, localTime); err == nil {
+		state.clock = clientClock{sent: local, arrived: now}
+	}
+	if !state.clock.sent.IsZero() {
+		offset := withinZoneUnit(now.UnixMilli() - state.clock.sent.UnixMilli())
+		identifier = offsetTag<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clients.put(xxhash.Sum64String(strconv.FormatInt(identifier, 10)), state)
+	return identifier
+}
+
+// correctSendTime moves a send time onto the clock of the gateway that issued an identifier.
+func correctSendTime(identifier string, sent hlc.Timestamp, now time.Time) hlc.Timestamp {
+	n, _ := strconv.ParseInt(identifier, 10, 64)
+	if sent == 0 || n>>offsetTagShift != offsetTag {
+		return sent
+	}
+	latest, offset := now.Add(maxClockLead).UnixMilli(), n&(1<<offsetBits-1)
+	return hlc.At(time.UnixMilli(latest - withinZoneUnit(latest-sent.Time().UnixMilli()-offset)))
+}
+
+// withinZoneUnit returns some milliseconds modulo zoneUnit. The result is not negative.
+func withinZoneUnit(ms int64) int64 {
+	unit := zoneUnit.Milliseconds()
+	return (ms%unit + unit) % unit
+}
+
+// observe records a write. A client that has no identifier is known by its address.
+func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.Timestamp, now time.Time) clientFacts {
+	from := peerOf(ctx)
+	if from == nil || identifier == "" && sent == 0 {
+		return clientFacts{sent: sent}
+	}
+	if identifier == "" {
+		identifier = from.String()
+	}
+	facts := clientFacts{key: xxhash.Sum64String(identifier), sent: correctSendTime(identifier, sent, now)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state, _ := t.clients.take(facts.key)
+	if state.peer != from { // Each connection has one address value.
+		state.peer, state.connected = from, now
+	}
+	facts.newConnection = now.Sub(state.connected) < newConnectionFor
+	if sent != 0 {
+		facts.delay = state.clock.observe(sent.Time(), facts.sent.Time(), now)
+		facts.clockMeasured = state.clock.measured
+	}
+	t.clients.put(facts.key, state)
+	return facts
+}
+
+func peerOf(ctx context.Context) net.Addr {
+	if p, ok := peer.FromContext(ctx); ok {
+		return p.Addr
+	}
+	return nil
+}
+
+// observe takes a request's send time, as given and as corrected, and its arrival. It returns
+// by how much the request was delayed, which is zero while the clock has not been measured.
+func (c *clientClock) observe(sent, corrected, arrived time.Time) time.Duration {
+	if !c.measured && !c.sent.IsZero() {
+		c.sent, c.measured = c.sent.Add(-c.delay(sent, arrived).Round(zoneUnit)), true
+	}
+	delay := arrived.Sub(corrected) // by wall clocks, which may disagree
+	if c.measured {
+		delay = c.delay(sent, arrived)
+	}
+	switch {
+	case c.measured && delay <= 0, !c.measured && delay.Abs() <= transitJitter:
+	case c.measured && delay <= transitJitter:
+		c.lateSince = time.Time{}
+		return 0
+	case c.lateSince.IsZero() || (delay-c.lateBy).Abs() > stepTolerance:
+		c.lateSince, c.lateBy = arrived, delay
+		return c.known(delay)
+	case arrived.Sub(c.lateSince) < stepAfter:
+		return c.known(delay)
+	}
+	*c = clientClock{sent: sent, arrived: arrived, measured: true}
+	return 0
+}
+
+func (c *clientClock) delay(sent, arrived time.Time) time.Duration {
+	return arrived.Sub(c.arrived) - sent.Sub(c.sent)
+}
+
+// known returns the part of a delay that is certain. Send times are rounded to milliseconds.
+func (c *clientClock) known(delay time.Duration) time.Duration {
+	if !c.measured {
+		return 0
+	}
+	return delay - 2*time.Millisecond
+}
+
+// boundedMap keeps at least the boundedMapSize entries that were put last, and at most twice as many.
+type boundedMap[K comparable, V any] struct{ newer, older map[K]V }
+
+const boundedMapSize = 1 << 14
+
+func (m *boundedMap[K, V]) put(key K, value V) {
+	if m.newer == nil || len(m.newer) == boundedMapSize {
+		m.newer, m.older = map[K]V{}, m.newer
+	}
+	m.newer[key] = value
+}
+
+// take removes an entry and returns it.
+func (m *boundedMap[K, V]) take(key K) (V, bool) {
+	value, ok := m.newer[key]
+	if !ok {
+		value, ok = m.older[key]
+	}
+	delete(m.newer, key)
+	delete(m.older, key)
+	return value, ok
+}

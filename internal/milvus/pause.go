@@ -1,0 +1,109 @@
+package milvus
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// beatEvery is how often the process notes that it is running.
+	beatEvery = 25 * time.Millisecond
+	// minPause is the shortest gap between beats that counts as a pause. A delete waits
+	// longer than that for a gateway that has stopped, so none is acknowledged in a shorter one.
+	minPause = 125 * time.Millisecond
+	// drainBeats is how long the process must run, after a pause, to have read the requests
+	// that reached its sockets meanwhile. It counts beats so that a second pause does not use it up.
+	drainBeats = int(time.Second / beatEvery)
+)
+
+// pauseDetector notices when the process has not been running, as after SIGSTOP or heavy
+// swapping. A request that is read just after a pause may be as old as the pause, and its
+// client may long since have given up and sent it elsewhere.
+type pauseDetector struct {
+	mu       sync.Mutex // guards the fields below
+	lastBeat time.Time  // zero unless run is running
+	beats    int
+	pauses   []pause // those of the last drainBeats beats, oldest first
+}
+
+type pause struct {
+	began, ended time.Time
+	beat         int // the one that ended it
+}
+
+func (d *pauseDetector) run(ctx context.Context) {
+	ticker := time.NewTicker(beatEvery)
+	defer ticker.Stop()
+	for {
+		d.beat(time.Now())
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *pauseDetector) beat(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.beats++
+	if d.pausedUntil(now) {
+		d.pauses = append(d.pauses, pause{d.lastBeat, now, d.beats})
+	}
+	d.lastBeat = now
+	if len(d.pauses) > 0 && d.beats >= d.pauses[0].beat+drainBeats {
+		d.pauses = d.pauses[1:]
+	}
+}
+
+func (d *pauseDetector) pausedUntil(now time.Time) bool {
+	return !d.lastBeat.IsZero() && now.Sub(d.lastBeat) >= minPause
+}
+
+// recent returns the span of the pauses whose requests may still be arriving, or zero times.
+func (d *pauseDetector) recent(now time.Time) (began, ended time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.pausedUntil(now) { // A request can be read before the first beat after the pause.
+		began, ended = d.lastBeat, now
+	}
+	if len(d.pauses) > 0 {
+		began, ended = d.pauses[0].began, later(ended, d.pauses[len(d.pauses)-1].ended)
+	}
+	return began, ended
+}
+
+// restArrival is what the connection of a REST request shows about when it was sent.
+type restArrival struct {
+	started time.Time // when its header had been read
+	// notBefore, unless zero, is when the connection was opened or last carried a reply.
+	// HTTP/1 clients send a request only after that. It is looked up only after a pause.
+	notBefore time.Time
+}
+
+type (
+	restArrivalKey struct{}
+	restConnKey    struct{}
+)
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return context.WithValue(ctx, restConnKey{}, conn)
+}
+
+// withArrival records a REST request's arrival. It must be called before the body is read.
+func (d *pauseDetector) withArrival(r *http.Request, started time.Time) *http.Request {
+	arrival := restArrival{started: started}
+	began, _ := d.recent(started)
+	if conn, ok := r.Context().Value(restConnKey{}).(net.Conn); ok && !began.IsZero() {
+		arrival.notBefore = lastSent(conn)
+	}
+	return r.WithContext(context.WithValue(r.Context(), restArrivalKey{}, arrival))
+}
