@@ -18,6 +18,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [Handoff, and what may be deleted](handoff.md)
 - [Deletes and compaction](deletes-and-compaction.md)
+- [Mending a damaged region when its owners disagree](damaged-and-disputed.md)
 - [The files in the object store](segment-files.md)
 - [Bulk load](bulk-load.md)
 - [Backups, takedowns and erasure](backups-and-erasure.md)

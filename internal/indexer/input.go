@@ -3,9 +3,11 @@ package indexer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -20,54 +22,82 @@ type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Pa
 
 // holding returns what a region holds in a job's view: by asking its owners, who have
 // applied the deltas already, if that is much cheaper or a file is damaged.
+//
+// One node's mistake, which loading again would cure, must not become a base file. So owners
+// are never believed if they differ, or have differed, even when the job must fail instead.
 func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Region) (*segment.Holding, error) {
 	v, dim := job.View, job.Dim
 	if w.Lender != nil && !job.Disputed && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
-		if h := w.borrow(ctx, r.Owners[:2], v, r, dim); h != nil {
+		h, err := w.borrow(ctx, r.Owners[:2], 2, v, r, dim)
+		if err == nil {
 			return h, nil
 		}
 	}
 	holdings, err := segment.Replay(ctx, w.store, []view.Region{r}, v.Deltas)
-	if errors.Is(err, segment.ErrDamaged) && w.Lender != nil {
-		for owner := range slices.Chunk(r.Owners, 1) { // One may have the only copy left.
-			if h := w.borrow(ctx, owner, v, r, dim); h != nil {
-				return h, nil
+	if err == nil {
+		return holdings[0], nil
+	}
+	if !errors.Is(err, segment.ErrDamaged) || w.Lender == nil {
+		return nil, err
+	}
+	if job.Disputed {
+		return nil, fmt.Errorf("%w, and the region cannot be mended from owners that have disagreed", err)
+	}
+	// One owner may have the only copy left, since the others cannot load it again.
+	h, borrowErr := w.borrow(ctx, r.Owners, 1, v, r, dim)
+	if borrowErr != nil {
+		return nil, fmt.Errorf("%w, and the region cannot be mended: %v", err, borrowErr)
+	}
+	return h, nil
+}
+
+// borrow returns a region's rows if at least the needed number of owners lend them, and all
+// that do give the very same rows. It leaves every row in cell zero, since compaction draws
+// the cells again.
+func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
+	ask := protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}
+	var rows segment.Block
+	var agreed []uint64
+	var failures error
+	// Only the first owner's rows are kept. If it fails, the next one takes its place.
+	for ; len(owners) >= needed && agreed == nil; owners = owners[1:] {
+		rows = newBlock(r.Rows+r.Added, dim)
+		digests, errs := make([]uint64, len(owners)), make([]error, len(owners))
+		var reads panics.Group
+		for i, owner := range owners {
+			reads.Go(func() error {
+				digests[i], errs[i] = w.readPages(ctx, owner, ask, func(row schema.Row) {
+					if i == 0 {
+						rows.Add(row, 0)
+					}
+				})
+				return nil
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		failures = errors.Join(failures, errors.Join(errs...))
+		for i, digest := range digests {
+			if errs[0] == nil && errs[i] == nil {
+				agreed = append(agreed, digest)
 			}
 		}
 	}
-	if err != nil {
-		return nil, err
+	if len(agreed) < needed {
+		return nil, errors.Join(errors.New("too few owners lent its rows"), failures)
 	}
-	return holdings[0], nil
-}
-
-// borrow returns nil unless the owners give the very same rows: one node's mistake,
-// which loading again would cure, must not become a base file. It leaves every row
-// in cell zero, since compaction draws the cells again.
-func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, v *view.View, r view.Region, dim int) *segment.Holding {
-	rows, ask := newBlock(r.Rows+r.Added, dim), protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}
-	digests := make([]uint64, len(owners))
-	var group panics.Group
-	for i, owner := range owners {
-		group.Go(func() (err error) {
-			digests[i], err = w.readPages(ctx, owner, ask, func(row schema.Row) {
-				if i == 0 {
-					rows.Add(row, 0)
-				}
-			})
-			return err
-		})
-	}
-	if group.Wait() != nil || len(slices.Compact(digests)) > 1 {
-		return nil
+	if len(slices.Compact(agreed)) > 1 {
+		return nil, errors.New("its owners hold different rows")
 	}
 	h := &segment.Holding{Region: segment.Region{Block: rows}, Dropped: max(0, r.Rows+r.Added-rows.Len())}
-	if base, err := segment.OpenBase(ctx, w.store, r.File); err == nil {
+	base, err := segment.OpenBase(ctx, w.store, r.File)
+	if err == nil {
 		h.Centres = base.Centres
 	} else if !errors.Is(err, segment.ErrDamaged) { // Cells can be drawn from nothing.
-		return nil
+		return nil, err
 	}
-	return h
+	return h, nil
 }
 
 // readPages passes an owner's rows to take, and returns a digest that ignores their order.

@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -167,5 +168,41 @@ func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndTwoOwnersAgree(t *testing.T
 	for _, wrong := range []transport.Addr{"lacking", "stale", "flaky"} {
 		expect(replayed, wrong, "sound")
 		expect(replayed, "sound", wrong)
+	}
+}
+
+func TestADamagedRegionIsMendedOnlyFromOwnersThatAgree(t *testing.T) {
+	f, _, _ := newFixture(t, vector.L2)
+	region := f.view.Regions[0]
+	data, err := f.store.Get(t.Context(), region.File)
+	f.check(err)
+	data[len(data)/2] ^= 1
+	f.check(errors.Join(f.store.Delete(t.Context(), region.File), f.store.Put(t.Context(), region.File, data)))
+	sound := f.near(east, 30, nil).Rows
+	copies := map[transport.Addr]schema.Rows{"sound": sound, "also sound": sound, "wrong": f.near(east, 31, nil).Rows}
+	f.Lender = func(_ context.Context, owner transport.Addr, _ protocol.AskPage) (protocol.Page, error) {
+		rows, loaded := copies[owner]
+		if !loaded {
+			return protocol.Page{}, failure.NotServed
+		}
+		return protocol.Page{Rows: rows}, nil
+	}
+	for _, c := range []struct {
+		owners           []transport.Addr
+		disputed, mended bool
+	}{
+		{[]transport.Addr{"sound", "also sound"}, false, true},
+		{[]transport.Addr{"restarted", "sound"}, false, true},
+		{[]transport.Addr{"sound", "restarted"}, false, true},
+		{[]transport.Addr{"restarted"}, false, false},
+		{[]transport.Addr{"wrong", "sound"}, false, false},
+		{[]transport.Addr{"restarted", "sound", "wrong"}, false, false},
+		{[]transport.Addr{"wrong", "restarted"}, true, false},
+	} {
+		region.Owners = c.owners
+		h, err := f.holding(t.Context(), protocol.CompactJob{Job: f.job(), View: &f.view, Disputed: c.disputed}, region)
+		if c.mended && (err != nil || h.Len() != sound.Len()) || !c.mended && !errors.Is(err, segment.ErrDamaged) {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }
