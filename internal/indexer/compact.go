@@ -40,7 +40,7 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 	remnant := &segment.Region{Block: evicted}
 
 	result.Dropped = holding.Dropped
-	result.Remnant = view.Region{ID: input.ID, File: job.Prefix + ".remnant", Base: v.Frontier, Rows: remnant.Len()}
+	result.Remnant = view.Region{ID: input.ID, File: job.Prefix + ".remnant", Base: v.Frontier, Rows: remnant.Len(), Bytes: remnant.Size()}
 	if err := segment.WriteBase(ctx, w.store, result.Remnant.File, remnant); err != nil {
 		return result, err
 	}
@@ -53,10 +53,10 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 // redraw returns the regions that take the place of one, and the rows left over.
 func redraw(job protocol.Job, region *segment.Region, neighbours *atlas.Atlas) (parts []*segment.Region, evicted segment.Block) {
 	alone := neighbours.Table.Cells() == 0
-	if !alone && region.Len()*thinFactor < job.RegionRows {
+	if !alone && totalWeight(job, region)*thinFactor < float64(job.RegionRows) {
 		return nil, region.Block
 	}
-	drawCells(job, region)
+	job.CellRows = drawCells(job, region)
 	if parts = split(job, region); alone {
 		return parts, evicted
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -24,6 +25,8 @@ import (
 
 // east and north are far apart under every metric.
 var east, north = []float32{10, 0}, []float32{0, 10}
+
+const regionBytes = 1 << 20
 
 type fixture struct {
 	*testing.T
@@ -50,7 +53,7 @@ func newFixture(t *testing.T, metric vector.Metric) (f *fixture, eastern, northe
 
 func (f *fixture) job() protocol.Job {
 	f.files++
-	return protocol.Job{Dim: 2, Metric: f.metric, CellRows: 10, RegionRows: 160, Prefix: fmt.Sprint("file-", f.files)}
+	return protocol.Job{Dim: 2, Metric: f.metric, CellRows: 10, RegionRows: 160, RegionBytes: regionBytes, Prefix: fmt.Sprint("file-", f.files)}
 }
 
 func (f *fixture) check(err error) {
@@ -204,5 +207,46 @@ func TestADamagedRegionIsMendedOnlyFromOwnersThatAgree(t *testing.T) {
 		if c.mended && (err != nil || h.Len() != sound.Len()) || !c.mended && !errors.Is(err, segment.ErrDamaged) {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+func TestRegionsAreBoundedInBytes(t *testing.T) {
+	for name, c := range map[string]struct {
+		rows, width int
+		identical   bool
+	}{"wide rows": {60, 64 << 10, false}, "one cell would fill several regions": {20, 256 << 10, false}, "identical vectors": {60, 64 << 10, true}} {
+		f, eastern, _ := newFixture(t, vector.L2)
+		w := f.near([]float32{12, 0}, c.rows, nil)
+		for i := range w.Rows.Attrs {
+			w.Rows.Attrs[i] = make([]byte, c.width)
+			if c.identical {
+				copy(w.Rows.Row(i).Vector, east)
+			}
+		}
+		if got := f.seal(w).Sections[0].Bytes; got < c.rows*c.width {
+			t.Errorf("%s: the section has %d bytes", name, got)
+		}
+		result := f.compact(eastern)
+		f.view.Regions = nil // so that the next seal makes the collection's first regions
+		for _, r := range slices.Concat(result.Regions, f.seal(w).Regions, []view.Region{result.Remnant}) {
+			if r.Bytes > regionBytes*3/2 {
+				t.Errorf("%s: %s has %d rows and %d bytes", name, r.File, r.Rows, r.Bytes)
+			}
+		}
+	}
+}
+
+func TestARegionOfAFewWideRowsIsNotDissolved(t *testing.T) {
+	f, _, _ := newFixture(t, vector.L2)
+	w, others := f.near([]float32{-10, -10}, 12, nil), f.view.Regions
+	for i := range w.Rows.Attrs {
+		w.Rows.Attrs[i] = make([]byte, 64<<10)
+	}
+	f.view.Regions = nil
+	wide := f.seal(w).Regions[0]
+	wide.ID = 3
+	f.view.Regions = append(others, wide)
+	if got := f.compact(wide.ID); len(got.Regions) != 1 {
+		t.Errorf("%+v", got)
 	}
 }

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,11 +26,54 @@ func newBlock(rows, dim int) segment.Block {
 	}
 }
 
-// drawCells clusters a region's rows, starting from the centres it has, if any.
-func drawCells(job protocol.Job, region *segment.Region) {
-	region.Centres, region.Cells = router.Partition(region.Vectors, job.Dim, router.Options{
-		Metric: job.Metric, RowsPerCell: job.CellRows, Seed: xxhash.Sum64String(job.Prefix), Warm: region.Centres,
-	})
+// minCellsPerRegion keeps every cell well below a region's limit in bytes, since a split moves whole cells.
+const minCellsPerRegion = 4
+
+// drawCells clusters a region's rows, starting from the centroids it has, if any. It returns the
+// mean number of rows that it aimed for in a cell, which is below the job's if the rows are very wide.
+func drawCells(job protocol.Job, region *segment.Region) (cellRows int) {
+	for cellRows = job.CellRows; ; cellRows /= 2 {
+		region.Centres, region.Cells = router.Partition(region.Vectors, job.Dim, router.Options{
+			Metric: job.Metric, RowsPerCell: cellRows, Seed: xxhash.Sum64String(job.Prefix), Warm: region.Centres,
+		})
+		if cellRows <= 1 || !hasOversizedCell(job, region) {
+			return cellRows
+		}
+	}
+}
+
+// hasOversizedCell reports whether a cell of several rows is too large in bytes.
+func hasOversizedCell(job protocol.Job, region *segment.Region) bool {
+	bytes := make([]int, len(region.Centres)/job.Dim)
+	for i, cell := range region.Cells {
+		size := region.Row(i).Size()
+		if bytes[cell] > 0 && bytes[cell]+size > job.RegionBytes/minCellsPerRegion {
+			return true
+		}
+		bytes[cell] += size
+	}
+	return false
+}
+
+// weight returns how many of a region's RegionRows a row uses up: one, or more if it is so
+// wide that the region would reach RegionBytes first.
+func weight(job protocol.Job, row schema.Row) float64 {
+	return max(1, float64(row.Size())*float64(job.RegionRows)/float64(job.RegionBytes))
+}
+
+func totalWeight(job protocol.Job, region *segment.Region) (total float64) {
+	for i := range region.Len() {
+		total += weight(job, region.Row(i))
+	}
+	return total
+}
+
+func cellWeights(job protocol.Job, region *segment.Region) []float64 {
+	weights := make([]float64, len(region.Centres)/job.Dim)
+	for i, cell := range region.Cells {
+		weights[cell] += weight(job, region.Row(i))
+	}
+	return weights
 }
 
 // basesAtOnce files are written together, each from a copy of its rows.
@@ -52,14 +96,14 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 
 // split divides cells into the fewest groups of neighbours that each fit a region.
 func split(job protocol.Job, whole *segment.Region) []*segment.Region {
-	parts := make([]*segment.Region, (whole.Len()+job.RegionRows-1)/job.RegionRows)
+	parts := make([]*segment.Region, int(math.Ceil(totalWeight(job, whole)/float64(job.RegionRows))))
 	if len(parts) <= 1 {
 		return []*segment.Region{whole}[:len(parts)]
 	}
 	for i := range parts {
 		parts[i] = &segment.Region{Block: newBlock(whole.Len()/len(parts)*6/5, job.Dim)}
 	}
-	groups := router.Group(whole.Centres, job.Dim, cellSizes(whole, job.Dim), len(parts))
+	groups := router.Group(whole.Centres, job.Dim, cellWeights(job, whole), len(parts))
 	numbers := make([]uint32, len(groups))
 	for cell, group := range groups {
 		part := parts[group]

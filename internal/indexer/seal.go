@@ -155,7 +155,7 @@ func describe(sections []segment.Section) (described []protocol.Section) {
 		if s.Len() == 0 {
 			continue
 		}
-		d, counts := protocol.Section{Region: s.Region, Rows: s.Len()}, make([]int, slices.Max(s.Cells)+1)
+		d, counts := protocol.Section{Region: s.Region, Rows: s.Len(), Bytes: s.Size()}, make([]int, slices.Max(s.Cells)+1)
 		for _, cell := range s.Cells {
 			if counts[cell]++; counts[cell] > d.Crowd {
 				d.Busiest, d.Crowd = cell, counts[cell]

@@ -147,7 +147,7 @@ func (p *Planner) beginCompaction(input view.Region) {
 	p.compactions.all = append(p.compactions.all, c)
 	p.send(&errand{
 		nodes: p.idlest(), kind: protocol.KindCompactJob,
-		patience: allow(10*time.Second, 4*p.bytesOf(input.Rows+input.Added)),
+		patience: allow(10*time.Second, 4*input.Size()),
 		request: func() any {
 			return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID, Disputed: disputed}
 		},
@@ -194,7 +194,7 @@ func (p *Planner) loadOutputs(c *compaction) {
 	for i := range c.outputs {
 		r := &c.outputs[i]
 		r.Owners = p.view.Region(c.input.ID).Owners
-		r.Owners = layout.Place(placeable(*r, max(copies, wanted/len(c.outputs))))
+		r.Owners = layout.Place(p.placeable(*r, max(copies, wanted/len(c.outputs))))
 	}
 	shares := view.Shares(c.outputs)
 	c.loading = slices.Sorted(maps.Keys(shares))

@@ -104,11 +104,13 @@ func (p *Planner) indexWave(cuts []*cut, next *view.View, carriers int) {
 
 // remnantBytes counts the rows that a compaction evicted, and those that came too late for it.
 func (p *Planner) remnantBytes(c *compaction) int {
-	return p.bytesOf(c.remnant.Rows + p.gained(c))
+	return c.remnant.Bytes + p.gained(c)
 }
 
-// gained returns how many rows a compaction's input has been given since it began.
-func (p *Planner) gained(c *compaction) int { return p.view.Region(c.input.ID).Added - c.input.Added }
+// gained returns how many bytes a compaction's input has been given since it began.
+func (p *Planner) gained(c *compaction) int {
+	return p.view.Region(c.input.ID).AddedBytes - c.input.AddedBytes
+}
 
 func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 	job.After, job.Through, job.Seals = c.after, c.through, c.seals
@@ -176,7 +178,7 @@ func (p *Planner) applySeal(next *view.View) {
 		c.commit(next)
 		admit(next, c.sealed.Regions)
 		for _, section := range c.sealed.Sections {
-			next.Region(section.Region).Added += section.Rows
+			next.Region(section.Region).Add(section.Rows, section.Bytes)
 		}
 	}
 }

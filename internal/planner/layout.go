@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/placement"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -85,7 +86,7 @@ func (p *Planner) placeables(regions []view.Region) []placement.Region {
 	busy, heat := p.compactions.inputs(), p.regions.totalHeat(p.view)
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
-		placed[i] = placeable(r, p.copiesFor(r, heat))
+		placed[i] = p.placeable(r, p.copiesFor(r, heat))
 		if wanted := p.moving.wanted[r.ID]; wanted != nil {
 			placed[i].Owners = wanted
 		}
@@ -95,8 +96,11 @@ func (p *Planner) placeables(regions []view.Region) []placement.Region {
 	return placed
 }
 
-func placeable(r view.Region, copies int) placement.Region {
-	return placement.Region{Rows: r.Rows + r.Added, Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
+// placeable weighs a region by its bytes, expressed as a number of rows that have only a vector
+// and a key. Query nodes hold fields in memory, so wide rows must be spread as evenly as many narrow ones.
+func (p *Planner) placeable(r view.Region, copies int) placement.Region {
+	narrowest := schema.Row{}.Size() + 4*p.collection.Schema.Dim
+	return placement.Region{Rows: max(r.Rows+r.Added, r.Size()/narrowest), Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
 }
 
 // findOwners drops owners that are down, and places the regions that then have
@@ -113,7 +117,7 @@ func (p *Planner) findOwners(next *view.View) {
 	if len(homeless) > 0 {
 		layout := p.layout(next.Regions)
 		for _, r := range homeless {
-			r.Owners = layout.Place(placeable(*r, copies))
+			r.Owners = layout.Place(p.placeable(*r, copies))
 		}
 	}
 }

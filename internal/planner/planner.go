@@ -143,16 +143,13 @@ func (p *Planner) due(t time.Time) bool {
 	return false
 }
 
-// bytesOf returns the weight of so many rows' vectors.
-func (p *Planner) bytesOf(rows int) int { return rows * 4 * p.collection.Schema.Dim }
-
 func (p *Planner) sealBytes() int { return p.policy.sealBytes(p.collection.Schema.Dim) }
 
 // job returns the common part of a new attempt at a job that began under view born.
 func (p *Planner) job(born view.Number) protocol.Job {
 	return protocol.Job{
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
-		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRowsOf(p.collection.Schema.Dim),
+		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(), RegionBytes: p.policy.regionBytes(),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
 		Offer:  p.rushing(),
 	}

@@ -51,8 +51,14 @@ func (p Policy) regionRows() int { return max(16, p.SealRows*64/100) }
 // it is compacted, and the job then takes most of a gigabyte, on each core of an index node.
 const maxRegionBytes = 200 << 20
 
-// regionRowsOf is regionRows, or fewer if the vectors are very wide.
-func (p Policy) regionRowsOf(dim int) int { return min(p.regionRows(), maxRegionBytes/(4*dim)) }
+// minRegionBytes keeps a policy of tiny seals from giving each wide row a region of its own.
+const minRegionBytes = 8 << 20
+
+// regionBytes is the most that compaction puts in one region, counting keys, vectors and fields.
+// Like regionRows, it shrinks with the seals.
+func (p Policy) regionBytes() int {
+	return min(max(minRegionBytes, maxRegionBytes*p.regionRows()/DefaultPolicy.regionRows()), maxRegionBytes)
+}
 
 // cellRows shrinks only when regions would otherwise have too few cells.
 func (p Policy) cellRows() int { return min(max(4, p.regionRows()/8), router.RowsPerCell) }

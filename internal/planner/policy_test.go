@@ -1,11 +1,24 @@
 package planner
 
-import "testing"
+import (
+	"testing"
 
-func TestOnlyVeryWideVectorsShrinkRegions(t *testing.T) {
-	for dim, want := range map[int]int{1: 64_000, 128: 64_000, 768: 64_000, 4096: 12_800} {
-		if got := DefaultPolicy.regionRowsOf(dim); got != want {
-			t.Errorf("%d dimensions: regions of %d rows, want %d", dim, got, want)
+	"github.com/parcelbright/tidewater/internal/view"
+)
+
+func TestOnlyVeryWideRowsShrinkRegions(t *testing.T) {
+	for width, want := range map[int]int{4: 64_000, 4 * 128: 64_000, 4*768 + 100: 64_000, 4 * 4096: 12_800, 64 << 10: 3200} {
+		if got := min(DefaultPolicy.regionRows(), DefaultPolicy.regionBytes()/width); got != want {
+			t.Errorf("rows of %d bytes: regions of %d rows, want %d", width, got, want)
 		}
+	}
+}
+
+func TestPlacementWeighsRegionsByTheirBytes(t *testing.T) {
+	p := newWorld(t, 1).planner()
+	many, wide := view.Region{Rows: 64_000, Bytes: 4 << 20}, view.Region{Rows: 100, Bytes: 8 << 10}
+	wide.Add(100, 8<<20)
+	if p.placeable(wide, copies).Rows <= p.placeable(many, copies).Rows {
+		t.Error("the region with more bytes weighs less")
 	}
 }

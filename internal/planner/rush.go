@@ -39,7 +39,7 @@ func (p *Planner) rushing() bool {
 // overfull reports whether some region is getting too large for a job to hold. A bulk
 // load then gets only the usual cuts, which slows it until compaction has caught up.
 func (p *Planner) overfull() bool {
-	return slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return p.bytesOf(r.Added) > maxOverfill })
+	return slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return r.AddedBytes > maxOverfill })
 }
 
 // outrunsCompaction reports whether the next wave should wait until it can commit
@@ -53,13 +53,13 @@ func (p *Planner) outrunsCompaction() bool {
 			return false
 		}
 	}
-	return p.bytesOf(gained) > maxRerouted
+	return gained > maxRerouted
 }
 
 // patience returns by how much a bulk load stretches the share of added rows at which r
-// is due. A region of wide vectors must still come due well before it is overfull.
+// is due. A region of wide rows must still come due well before it is overfull.
 func (p *Planner) patience(r view.Region, share float64) float64 {
-	most := maxOverfill / 2 / (share * float64(p.bytesOf(max(r.Rows, 1))))
+	most := maxOverfill / 2 / (share * float64(max(r.Bytes, 1)))
 	return max(1, min(patienceWhenLoading, most))
 }
 

@@ -133,11 +133,11 @@ func TestSealsWaitForACompactionThatTheyHaveOutrun(t *testing.T) {
 	w.delete(0, 30)
 	w.untilSealed(2 * time.Second)
 	running := w.planner().compactions.all[0]
-	running.input.Added -= maxRerouted // as if the region had since gained that much
+	running.input.AddedBytes -= maxRerouted + 1 // as if the region had since gained too much
 	w.insert(100, 110)
 	w.run(4 * time.Second)
 	w.expect(w.view().Frontier < w.clock, "the seal should wait")
-	running.input.Added += maxRerouted
+	running.input.AddedBytes += maxRerouted + 1
 	w.untilSealed(6 * time.Second)
 }
 
@@ -196,7 +196,10 @@ func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
 	p.policy, p.sealing.flooded = DefaultPolicy, w.now
 	for _, dim := range []int{128, 768, 4096} {
 		w.collection.Schema.Dim = dim
-		r := view.Region{File: "f", Rows: p.policy.regionRowsOf(dim), Added: maxOverfill / (4 * dim)}
+		rows := min(p.policy.regionRows(), p.policy.regionBytes()/(4*dim))
+		r := view.Region{File: "f", Rows: rows, Bytes: rows * 4 * dim, Added: maxOverfill / (4 * dim), AddedBytes: maxOverfill}
 		w.expect(p.urgency(r, 0) >= 1, "at %d dimensions it is overfull but not due", dim)
+		r.Added = 100
+		w.expect(p.urgency(r, 0) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
 	}
 }

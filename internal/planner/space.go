@@ -49,7 +49,7 @@ func (p *Planner) hasRoom(bytes int) bool {
 // compactionBytes estimates the space that rewriting r takes until its old files go. It counts
 // the query nodes' copies too, because a store that can be measured often shares their disk.
 func (p *Planner) compactionBytes(r view.Region) int {
-	rowBytes := max(p.bytesOf(1), r.Bytes/max(r.Rows, 1))
+	rowBytes := r.Size() / max(r.Rows+r.Added, 1)
 	return (1 + copies) * p.regions.of(r).live * rowBytes
 }
 

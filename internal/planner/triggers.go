@@ -23,6 +23,9 @@ const (
 	// Rows added for each in the base. Growth is geometric, so however large a
 	// collection gets, each row is rewritten about twice on the way.
 	addedLow, addedHigh = 0.6, 1.2
+	// The same shares apply to bytes, since a few wide rows can outweigh a base of narrow ones.
+	// They count once the added bytes are minAddedShare of a full region.
+	minAddedShare = 0.125
 	// addedWhenQuiet is the share at which cells are redrawn once writes have
 	// stopped for quietSeals, as after a bulk load.
 	addedWhenQuiet, quietSeals = 0.3, 3
@@ -81,6 +84,7 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 	urgency := max(
 		known.deadShare()/(deadLow+draw*(deadHigh-deadLow)),
 		float64(r.Added)/max(added*float64(r.Rows), float64(p.policy.cellRows())),
+		float64(r.AddedBytes)/max(added*float64(r.Bytes), minAddedShare*float64(p.policy.regionBytes())),
 	)
 	if r.Base < oldestBase || known.damaged {
 		return max(urgency, 1)

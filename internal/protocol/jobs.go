@@ -9,10 +9,11 @@ import (
 // Job is what every job for an index node states. A job writes only to
 // the object store, and changes nothing until a view names its files.
 type Job struct {
-	Dim        int
-	Metric     vector.Metric
-	CellRows   int // the mean size of a new cell
-	RegionRows int // the greatest size of a new region
+	Dim      int
+	Metric   vector.Metric
+	CellRows int // the mean size of a new cell
+	// A new region has at most about RegionRows rows, and RegionBytes bytes of keys, vectors and fields.
+	RegionRows, RegionBytes int
 	// Prefix begins the name of each file that this attempt writes.
 	Prefix string
 	// Offer asks the node to serve those files from its memory for a while.
@@ -50,6 +51,7 @@ type Sealed struct {
 type Section struct {
 	Region view.RegionID
 	Rows   int
+	Bytes  int
 	// Busiest is the cell that got the most of them, and Crowd is how many.
 	Busiest uint32
 	Crowd   int

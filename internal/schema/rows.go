@@ -38,6 +38,9 @@ func (b *Rows) Append(row Row) {
 // keyBytes is about the most that an integer key takes when encoded.
 const keyBytes = 10
 
+// Size returns roughly how many bytes the row takes when encoded.
+func (r Row) Size() int { return 4*len(r.Vector) + keyBytes + len(r.Key.Str) + len(r.Attrs) }
+
 // Size returns roughly how many bytes the rows take when encoded.
 func (b *Rows) Size() int {
 	size := 4*len(b.Vectors) + keyBytes*b.Len()

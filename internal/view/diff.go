@@ -57,17 +57,21 @@ type item[T any] interface {
 	compare(*T) int
 	// grewFrom reports whether the item differs from an old one only as it usually
 	// does, and by how much. grow is its inverse.
-	grewFrom(*T) (int, bool)
-	grow(int)
+	grewFrom(*T) (growth, bool)
+	grow(growth)
 	encode(*codec.Writer)
 	decode(*codec.Reader)
 }
 
+// growth is what a region gained: rows, and the bytes by which those exceed rows of its usual width.
+type growth struct{ rows, extraBytes int }
+
 // Each step through the old list is one varint: one of these, or else keep plus the
-// growth of an item that stays.
+// rows gained by an item that stays.
 const (
-	add  = iota // followed by the item
-	skip        // followed by how many
+	add    = iota // followed by the item
+	skip          // followed by how many
+	resize        // followed by the extra bytes of the next item that stays
 	keep
 )
 
@@ -84,8 +88,12 @@ func writeList[T any, P item[T]](w *codec.Writer, from, to []T) {
 			from = from[at:]
 		}
 		if len(from) > 0 {
-			if growth, ok := next.grewFrom(&from[0]); ok {
-				w.Uint(keep + uint64(growth))
+			if gained, ok := next.grewFrom(&from[0]); ok {
+				if gained.extraBytes != 0 {
+					w.Uint(resize)
+					w.Int(int64(gained.extraBytes))
+				}
+				w.Uint(keep + uint64(gained.rows))
 				from = from[1:]
 				continue
 			}
@@ -100,7 +108,7 @@ func readList[T any, P item[T]](r *codec.Reader, from []T) []T {
 	if n == 0 {
 		return nil
 	}
-	to := make([]T, n)
+	to, extraBytes := make([]T, n), 0
 	for i := 0; i < n && r.Err() == nil; {
 		switch step := r.Uint(); {
 		case step == add:
@@ -110,9 +118,12 @@ func readList[T any, P item[T]](r *codec.Reader, from []T) []T {
 			r.Fail("the old list is used up")
 		case step == skip:
 			from = from[min(r.Uint(), uint64(len(from))):]
+		case step == resize:
+			extraBytes = int(r.Int())
 		default:
 			to[i], from = from[0], from[1:]
-			P(&to[i]).grow(int(step - keep))
+			P(&to[i]).grow(growth{int(step - keep), extraBytes})
+			extraBytes = 0
 			i++
 		}
 	}
@@ -120,11 +131,16 @@ func readList[T any, P item[T]](r *codec.Reader, from []T) []T {
 }
 
 func (r *Region) compare(o *Region) int { return cmp.Compare(r.ID, o.ID) }
-func (r *Region) grow(rows int)         { r.Added += rows }
 
-func (r *Region) grewFrom(o *Region) (int, bool) {
+func (r *Region) grow(g growth) {
+	r.Added += g.rows
+	r.AddedBytes += g.rows*r.usualWidth() + g.extraBytes
+}
+
+func (r *Region) grewFrom(o *Region) (growth, bool) {
 	rows := r.Added - o.Added
-	return rows, rows >= 0 && r.ID == o.ID && r.File == o.File && r.Base == o.Base && r.Rows == o.Rows && r.Bytes == o.Bytes &&
+	g := growth{rows, r.AddedBytes - o.AddedBytes - rows*r.usualWidth()}
+	return g, rows >= 0 && r.ID == o.ID && r.File == o.File && r.Base == o.Base && r.Rows == o.Rows && r.Bytes == o.Bytes &&
 		r.Normalized == o.Normalized && bytes.Equal(r.Sketch, o.Sketch) && slices.Equal(r.Owners, o.Owners)
 }
 
@@ -135,6 +151,7 @@ func (r *Region) encode(w *codec.Writer) {
 	w.Int(int64(r.Rows))
 	w.Int(int64(r.Bytes))
 	w.Int(int64(r.Added))
+	w.Int(int64(r.AddedBytes))
 	w.Bool(r.Normalized)
 	w.Bytes(r.Sketch)
 	w.Count(len(r.Owners))
@@ -146,16 +163,16 @@ func (r *Region) encode(w *codec.Writer) {
 func (r *Region) decode(in *codec.Reader) {
 	*r = Region{
 		ID: RegionID(in.Uint()), File: in.Text(), Base: hlc.Timestamp(in.Uint64()), Rows: int(in.Int()), Bytes: int(in.Int()),
-		Added: int(in.Int()), Normalized: in.Bool(), Sketch: append([]byte(nil), in.Bytes()...),
+		Added: int(in.Int()), AddedBytes: int(in.Int()), Normalized: in.Bool(), Sketch: append([]byte(nil), in.Bytes()...),
 	}
 	for range in.Count(1) {
 		r.Owners = append(r.Owners, transport.Addr(in.Text()))
 	}
 }
 
-func (d *Delta) compare(o *Delta) int          { return cmp.Compare(d.Through, o.Through) }
-func (d *Delta) grow(int)                      {}
-func (d *Delta) grewFrom(o *Delta) (int, bool) { return 0, *d == *o }
+func (d *Delta) compare(o *Delta) int             { return cmp.Compare(d.Through, o.Through) }
+func (d *Delta) grow(growth)                      {}
+func (d *Delta) grewFrom(o *Delta) (growth, bool) { return growth{}, *d == *o }
 
 func (d *Delta) encode(w *codec.Writer) {
 	w.Text(d.File)

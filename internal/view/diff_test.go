@@ -97,7 +97,11 @@ func successor(v *View) *View {
 		next.admit()
 	}
 	for i := range next.Regions {
-		next.Regions[i].Added += rand.Intn(30)
+		rows, width := rand.Intn(30), 520+rand.Intn(80)
+		if rand.Intn(100) == 0 {
+			width *= 100
+		}
+		next.Regions[i].Add(rows, rows*width)
 	}
 	return &next
 }

@@ -17,7 +17,7 @@ import (
 //	step:  the Diff from the view before
 //	whole: the Diff from view 0
 const (
-	formatVersion = 2 // the first was JSON, and is still read
+	formatVersion = 3 // the first was JSON, and is still read
 	headBytes     = 9
 	// maxStep keeps a damaged length from being believed. A longer step saves nothing.
 	maxStep = 16 << 20
@@ -61,8 +61,8 @@ func (l *Ledger) decode(n Number, data []byte) (*View, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: view %d of collection %d: %w", ErrInvalid, n, l.collection, err)
-	case version < 1 || version > formatVersion:
-		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1 to %d", n, l.collection, version, formatVersion)
+	case version != 1 && version != formatVersion:
+		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1 and %d", n, l.collection, version, formatVersion)
 	case v == nil || v.Number != n || v.Collection != l.collection:
 		return nil, fmt.Errorf("%w: the record is not view %d of collection %d", ErrInvalid, n, l.collection)
 	}

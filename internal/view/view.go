@@ -58,6 +58,8 @@ type Region struct {
 	Rows  int           // in File
 	Bytes int           // of File, roughly
 	Added int           // rows that deltas have added since, live or not
+	// AddedBytes is roughly the size of those rows: their keys, vectors and fields. See Add.
+	AddedBytes int
 	// Normalized says that the cells were drawn around unit vectors, for COSINE.
 	Normalized bool
 	// Sketch is roughly where the region lies. Only placement reads it.
@@ -75,6 +77,23 @@ type Delta struct {
 	Bytes          int           // roughly
 	Tier           int           // how many merges deep it is
 }
+
+// Size returns roughly how many bytes the region's rows take, live or not.
+func (r *Region) Size() int { return r.Bytes + r.AddedBytes }
+
+// Add counts the rows that a delta adds to the region. If their size is within an eighth of what
+// the base file's rows predict, it counts the prediction, which a Diff need not spell out.
+func (r *Region) Add(rows, bytes int) {
+	predicted := rows * r.usualWidth()
+	if max(bytes-predicted, predicted-bytes) <= predicted/8 {
+		bytes = predicted
+	}
+	r.Added += rows
+	r.AddedBytes += bytes
+}
+
+// usualWidth returns the mean size of a row in the base file.
+func (r *Region) usualWidth() int { return r.Bytes / max(r.Rows, 1) }
 
 // Suits reports whether the region's cells were drawn for a metric.
 func (r *Region) Suits(metric vector.Metric) bool { return r.Normalized == (metric == vector.Cosine) }
@@ -112,7 +131,7 @@ const borrowAbove = 32
 // WorthBorrowing reports whether it is much cheaper to ask an owner for a region's
 // rows than to replay its files.
 func (v *View) WorthBorrowing(r *Region, dim int) bool {
-	allowance := borrowAbove * vector.Breadth(dim) * (r.Bytes + 4*dim*r.Added)
+	allowance := borrowAbove * vector.Breadth(dim) * r.Size()
 	for _, d := range v.DeltasAfter(r.Base) {
 		if allowance -= d.Bytes; allowance < 0 {
 			return true
