@@ -12,7 +12,7 @@ and printed no warning.
 Our own tests missed these because each of them stopped its writers before restoring, deleted only under the first name,
 and damaged only the backup's files. They tested the cases that [the first design](backups-and-erasure.md) had thought of.
 
-The alternatives below were weighed on paper. None was measured.
+The alternatives below were weighed on paper, and not measured.
 
 ## Proving that the record is complete
 
@@ -56,4 +56,8 @@ The command must now keep each row's key and not only its digest, which is 24 mo
 
 - A delete acknowledged in the source between the last replay and the opening reaches the copy just after it opens, so the copy can show
   that row for the length of one catalog change and one delete. If the gateway dies in that moment, the command fails and says to drop the copy.
+- The restore ends at its last look at the source's logs, and the command exits a little later. I ran four restores of 100,000 rows while
+  four clients deleted from the source without pause. Each restore met 209 to 247 deletes, and missed 7 to 14, all acknowledged in the
+  last 32 ms before the exit. The command now prints its cut-off for each live relative. I considered having the gateway go on replaying after its
+  reply, but then a script that restores a copy and at once deletes from the source would lose those rows in the copy too.
 - A copy in another cluster is known only through its backups.

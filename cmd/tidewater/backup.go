@@ -81,7 +81,10 @@ func restoreCommand() *cobra.Command {
 		if err := job.Restore(cmd.Context(), plan); err != nil {
 			return err
 		}
-		say(cmd, "Restored %s. Deletes in other collections no longer reach it.", job.Collection)
+		say(cmd, "Restored %s.", job.Collection)
+		for _, name := range slices.Sorted(maps.Keys(plan.ReplayedThrough)) {
+			say(cmd, "Deletes in %s after %s do not reach it.", name, when(plan.ReplayedThrough[name]))
+		}
 		return nil
 	})
 	return cmd

@@ -37,14 +37,22 @@ type Finish struct {
 	Replayed map[catalog.GlobalID]hlc.Timestamp
 }
 
+// Finished is the answer to Finish.
+type Finished struct {
+	// Done is false if the positions were too old for the gateway's mirrors. The caller must
+	// then catch up through Takedowns and call again.
+	Done bool
+	// Positions are those of the request, as the gateway has advanced them.
+	Positions map[catalog.GlobalID]hlc.Timestamp
+}
+
 // FinishRestore replays the last deletes of the related collections, and opens the target. The
 // gateway does both, so that pausing or killing the caller cannot come between them.
 //
-// It reports false if the positions are too old for the gateway's mirrors. The caller must then
-// catch up through Takedowns and call again. The call may be repeated after an error too.
-func (c Client) FinishRestore(ctx context.Context, f Finish) (done bool, err error) {
-	err = c.call(ctx, "finish-restore", f, &done, nil)
-	return done, err
+// The call may be repeated after an error.
+func (c Client) FinishRestore(ctx context.Context, f Finish) (finished Finished, err error) {
+	err = c.call(ctx, "finish-restore", f, &finished, nil)
+	return finished, err
 }
 
 func (s *Server) finishRestore(ctx context.Context, f Finish, out reply) error {
@@ -61,7 +69,7 @@ func (s *Server) finishRestore(ctx context.Context, f Finish, out reply) error {
 	if err != nil && !errors.Is(err, errBehind) {
 		return err
 	}
-	return out.answer(err == nil)
+	return out.answer(Finished{err == nil, f.Positions})
 }
 
 // replayRecent applies to the target the relatives' deletes since their positions, which it

@@ -36,6 +36,9 @@ type Plan struct {
 	TakenDown map[string]int64
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []Gap
+	// ReplayedThrough is set by a restore that succeeds. It says, for each related collection that is
+	// still live, up to when its deletes were applied.
+	ReplayedThrough map[string]hlc.Timestamp
 
 	store   blob.Store
 	target  string

@@ -104,5 +104,15 @@ func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) 
 			f.Positions[id] = hlc.Max
 		}
 	}
-	return j.Gateway.FinishRestore(ctx, f)
+	finished, err := j.Gateway.FinishRestore(ctx, f)
+	if err != nil || !finished.Done {
+		return false, err
+	}
+	p.ReplayedThrough = map[string]hlc.Timestamp{}
+	for id, s := range p.sources {
+		if position := finished.Positions[id]; s.Cluster == p.cluster && position < p.Until {
+			p.ReplayedThrough[s.Name] = position
+		}
+	}
+	return true, nil
 }

@@ -174,13 +174,16 @@ func TestDeletesDuringARestoreHold(t *testing.T) {
 	s.delete("a", 3)
 
 	// What a restore replays is not a new delete, so it must not touch this later backup.
-	_, err = s.open("a").Insert(t.Context(), row(1, 0))
+	written, err := s.open("a").Insert(t.Context(), row(1, 0))
 	s.check(err)
 	s.run("backup", "a", place)
 
 	close(resume)
 	s.check(<-done)
 	s.expect("b", want.less(1, 2, 3))
+	if through := plan.ReplayedThrough; len(through) != 1 || through["a"] < hlc.Timestamp(written) {
+		t.Fatalf("the restore should have followed a, and only a, past %d: %v", written, through)
+	}
 	s.restoreAs("a", place, "d", want.less(3))
 }
 
