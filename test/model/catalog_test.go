@@ -299,7 +299,7 @@ func TestGatewaysOutliveANewMetricAndAnEmptiedCollection(t *testing.T) {
 	}
 	_, err = collection.Insert(t.Context(), someRows(0, 10_000)...)
 	must(t, err)
-	must(t, collection.Flush(t.Context()))
+	must(t, collection.Compact(t.Context())) // which draws the cells
 
 	running, stop := context.WithCancel(t.Context())
 	var load sync.WaitGroup
@@ -309,14 +309,15 @@ func TestGatewaysOutliveANewMetricAndAnEmptiedCollection(t *testing.T) {
 		for running.Err() == nil && !t.Failed() {
 			_, insertErr := collection.Insert(t.Context(), someRows(-1, 1)...)
 			_, searchErr := first.scores("c", commonpb.ConsistencyLevel_Strong)
+			_, routedErr := collection.Search(t.Context(), []float32{1, 1}, 1, client.Options{Recall: 0.5}) // A low recall probes few cells.
 			_, deleteErr := collection.Delete(t.Context(), -1)
-			if err := errors.Join(insertErr, searchErr, deleteErr); err != nil {
+			if err := errors.Join(insertErr, searchErr, routedErr, deleteErr); err != nil {
 				t.Error(err)
 			}
 		}
 	})
-	for _, metric := range []string{"COSINE", "L2"} {
-		must(t, first.setMetric("c", metric))
+	for _, name := range []string{"COSINE", "L2", "COSINE", "IP"} {
+		must(t, first.setMetric("c", name))
 		must(t, collection.Compact(t.Context()))
 	}
 	_, err = collection.DeleteWhere(t.Context(), "id >= 0")
