@@ -15,7 +15,9 @@ path did not. Such a view is searched without cells, so the fix is to file nothi
 it holds unsealed rows at the moment of the new view, and the new view has no cells. The tests set the metric
 before they wrote any rows, and none emptied a sealed collection under load. On the old code the outside
 tests crashed both gateways for the two changes of metric. Their case of deleting every row passed in our one
-run of it, since it needs an unsealed row at the right moment. A unit test covers both kinds of view.
+run of it, since it needs an unsealed row at the right moment. A unit test covers both kinds of view. Our first test on
+real processes passed without the fix, because its searches were never routed by cell. With a low recall and four changes of
+metric it failed 9 times in 12 without the fix, and never in 12 with it.
 
 ## Why one bug took down everything
 
@@ -49,6 +51,8 @@ Some details mattered:
 - A gateway stays ready while it restarts a collection. If it did not, a load balancer would drop every
   gateway, and the other collections would be down after all.
 - Recovery would hide bugs from our own tests, which fail when a node exits. They set `TIDEWATER_EXIT_ON_PANIC=1`.
+  Our first version of that simply panicked again, and the gateway hung instead of exiting, because a deferred call waited for
+  goroutines that were still running. We noticed because putting the crash back made a test fail with stale views and no exit.
 
 We considered failing only the request on a gateway, without a restart. We rejected it because searches update shared
 indexes of the unsealed rows as they go, and an index left half built could give a wrong answer later.

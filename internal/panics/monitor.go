@@ -61,8 +61,14 @@ func NewMonitor(log *slog.Logger, metrics prometheus.Registerer) *Monitor {
 // It must be called from the deferred function, while the stack still shows the panic.
 func (m *Monitor) Report(collection, work string, recovered any) error {
 	p := capture(recovered)
-	if m == nil || m.Fatal {
+	if m == nil {
 		panic(p)
+	}
+	if m.Fatal {
+		// On this goroutine the panic would first run the deferred calls, and some of those
+		// wait for goroutines that nothing has told to stop. The process would hang instead.
+		go panic(p)
+		select {}
 	}
 	m.total.Inc()
 	m.mu.Lock()

@@ -35,16 +35,6 @@ func TestAGroupPassesAPanicToItsOwnerOnceAllHaveEnded(t *testing.T) {
 
 func faultyWork() error { panic("broken") }
 
-func TestAFatalMonitorContainsNothing(t *testing.T) {
-	for _, m := range []*Monitor{nil, {Fatal: true}} {
-		func() {
-			defer func() { _ = recover() }()
-			_ = m.Catch("listings", "a search", func() { _ = faultyWork() })
-			t.Error("the panic was contained")
-		}()
-	}
-}
-
 func TestBackoffGrowsOnlyWhileTheWorkKeepsFailing(t *testing.T) {
 	var b Backoff
 	now, pause := time.Unix(1_800_000_000, 0), time.Duration(0)

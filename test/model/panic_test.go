@@ -105,3 +105,13 @@ func TestAGatewayThatPanickedHonoursTakedowns(t *testing.T) {
 	must(t, well.drop("c"))
 	sick.requireNoAnswer("c")
 }
+
+// The other tests rely on this, or a node that panicked would go unnoticed.
+func TestAPanicEndsTheNodeInOtherTests(t *testing.T) {
+	t.Parallel()
+	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_FAILPOINTS=1"}})
+	gateway := nodes.WithRole(meta.GatewayRole)[0]
+	setFailpoint(t, gateway, "gateway/view", "panic c")
+	_ = dialAPI(t, nodes.Gateways[0]).create("c") // The gateway may exit before it replies.
+	waittest.Until(t, "the gateway to exit", func() bool { return !gateway.Running() })
+}
