@@ -197,7 +197,8 @@ func TestASharedDiskThatIsFullCanBeEmptied(t *testing.T) {
 		return
 	}
 	dir := t.TempDir()
-	mountDisk(t, dir, "400m")
+	mountDisk(t, dir, "100m")
+	mountDisk(t, filepath.Join(dir, "nodes", "meta-1"), "256m") // etcd allocates 128 MB as it starts.
 	l := startLoader(t, dir)
 	fill := func() {
 		l.eventually(l.insert)
