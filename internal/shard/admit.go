@@ -25,7 +25,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 	wall, overfull, checked := l.logClock(now), l.overfull(), 0
 	late := lateCheck{leader: l, entry: e}
 	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
-	for s := range l.dequeue(e) {
+	for s := range l.dequeue(e, l.stamped.Next(wall)) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -59,9 +60,9 @@ func (l *leader) hasWrites() bool {
 	return l.queued.deletes > 0 || l.queued.inserts > 0 && l.proposedBytes < maxUncommittedInserts
 }
 
-// dequeue removes and yields the submissions that are to be judged for e. It then adds to e
+// dequeue removes and yields the submissions that are to be judged for e at about t. It then adds to e
 // the next chunk of the insert that is being staged, even if the caller stopped early.
-func (l *leader) dequeue(e *entry) iter.Seq[submission] {
+func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {
 	return func(yield func(submission) bool) {
 		open := l.proposedBytes < maxUncommittedInserts
 		mayStage, more := open, true
@@ -74,7 +75,7 @@ func (l *leader) dequeue(e *entry) iter.Seq[submission] {
 				// The next insert waits for the next entry, so that the log can be trimmed after this one.
 				s.staged, mayStage = true, false
 				l.staging = staging{}
-			case l.needsStaging(&s):
+			case l.needsStaging(&s, t):
 				if mayStage && l.staging.attempt == nil && l.fits(s.size) {
 					l.staging = staging{attempt: s.Attempt}
 				}

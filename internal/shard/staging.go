@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -72,11 +73,11 @@ func (s *staging) next(room bool) chunk {
 	return c
 }
 
-// needsStaging reports whether s is a large insert that is likely to apply. A write that deletes
+// needsStaging reports whether s is a large insert that is likely to apply at about t. A write that deletes
 // is never staged, so each delete can be read from a single entry.
-func (l *leader) needsStaging(s *submission) bool {
+func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
 	return len(s.Encoded) > maxEntryBytes && s.inserts() && len(s.Write.Deletes) == 0 &&
-		l.ids[s.ID] == 0 && s.Expiry > l.stamped && !l.overfull() && s.size <= l.budget.reported
+		l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) && !l.overfull() && s.size <= l.budget.reported
 }
 
 // unstage fills in the write of e that earlier entries hold, if any, and then keeps e's chunk.
