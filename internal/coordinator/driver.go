@@ -88,7 +88,7 @@ func (d *driver) drive(p *planner.Planner) {
 	defer d.metrics.misplaced.DeleteLabelValues(d.collection.Name)
 	for members := d.inform(p); !p.Deposed(); {
 		failpoint.Panic("coordinator/plan", d.collection.Name)
-		p.SetStoreRoom(d.node.StoreDisk.Space().ForCompaction())
+		p.SetStoreSpace(d.node.StoreDisk.Space())
 		actions := p.Step(time.Now())
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		misplaced.Set(float64(p.Misplaced()))

@@ -13,12 +13,12 @@ package planner
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -46,7 +46,7 @@ type Planner struct {
 	started, now time.Time
 	drained      []transport.Addr
 	deposed      bool
-	storeRoom    int64 // see SetStoreRoom
+	store        disk.Space // see SetStoreSpace
 
 	calls       calls
 	sealing     sealing
@@ -65,7 +65,7 @@ type Planner struct {
 func New(now time.Time, c Config) *Planner {
 	return &Planner{
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
-		started: now, now: now, storeRoom: math.MaxInt64,
+		started: now, now: now, store: disk.Unlimited,
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
 		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
@@ -149,7 +149,7 @@ func (p *Planner) sealBytes() int { return p.policy.sealBytes(p.collection.Schem
 func (p *Planner) job(born view.Number) protocol.Job {
 	return protocol.Job{
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
-		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(), RegionBytes: p.policy.regionBytes(),
+		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(), RegionBytes: p.regionBytes(),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
 		Offer:  p.rushing(),
 	}

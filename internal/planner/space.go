@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -27,8 +28,13 @@ func (b *backoff) reset() { b.pause = 0 }
 
 func (b *backoff) failing() bool { return b.pause > 0 }
 
-// SetStoreRoom says how many bytes compactions and merges may still write to the object store.
-func (p *Planner) SetStoreRoom(bytes int64) { p.storeRoom = bytes }
+// SetStoreSpace describes the disk under the object store, if that is a folder.
+func (p *Planner) SetStoreSpace(s disk.Space) { p.store = s }
+
+// regionBytes is the greatest size of a new region. On a small disk it is less than the policy's,
+// so that a region that has doubled can still be rewritten once inserts have been refused.
+// Otherwise deleting its rows would never free their space.
+func (p *Planner) regionBytes() int { return min(p.policy.regionBytes(), int(p.store.Reserve()/8)) }
 
 // hasRoom reports whether new work may write so many bytes, after what work in progress will
 // write. Seals come first, since the logs are trimmed, and compactions committed, only by them.
@@ -43,7 +49,7 @@ func (p *Planner) hasRoom(bytes int) bool {
 			bytes += (1 + copies) * p.remnantBytes(c) // A seal has yet to write these rows again.
 		}
 	}
-	return int64(bytes) <= p.storeRoom
+	return int64(bytes) <= p.store.ForCompaction()
 }
 
 // compactionBytes estimates the space that rewriting r takes until its old files go. It counts

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -11,14 +12,27 @@ func TestCompactionWaitsForRoomInTheStore(t *testing.T) {
 	w := newWorld(t, 1)
 	w.fill(300)
 	w.run(time.Minute)
-	w.planner().SetStoreRoom(0)
+	w.planner().SetStoreSpace(disk.Space{Total: 1 << 30})
 	before := len(w.started(protocol.KindCompactJob))
 	w.delete(0, 100)
 	w.untilSealed(time.Minute)
 	w.run(time.Minute)
 	w.expect(len(w.started(protocol.KindCompactJob)) == before, "a compaction began with no room for its output")
-	w.planner().SetStoreRoom(1 << 30)
+	w.planner().SetStoreSpace(disk.Unlimited)
 	w.until("compaction begins", time.Minute, func() bool { return len(w.started(protocol.KindCompactJob)) > before })
+}
+
+func TestARegionCanBeRewrittenOnADiskThatRefusesInserts(t *testing.T) {
+	p := newWorld(t, 1).planner()
+	p.policy = DefaultPolicy
+	for _, total := range []int64{100 << 20, 1 << 30, 1 << 40} {
+		full := disk.Space{Total: total}
+		full.Free = full.Reserve()
+		p.SetStoreSpace(full)
+		if size := p.job(1).RegionBytes; !p.hasRoom((1 + copies) * 2 * size) {
+			t.Errorf("a disk of %d bytes has no room to rewrite a region of twice %d", total, size)
+		}
+	}
 }
 
 func TestSealsThatKeepFailingBackOff(t *testing.T) {

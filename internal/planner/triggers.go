@@ -84,7 +84,7 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 	urgency := max(
 		known.deadShare()/(deadLow+draw*(deadHigh-deadLow)),
 		float64(r.Added)/max(added*float64(r.Rows), float64(p.policy.cellRows())),
-		float64(r.AddedBytes)/max(added*float64(r.Bytes), minAddedShare*float64(p.policy.regionBytes())),
+		float64(r.AddedBytes)/max(added*float64(r.Bytes), minAddedShare*float64(p.regionBytes())),
 	)
 	if r.Base < oldestBase || known.damaged {
 		return max(urgency, 1)
