@@ -7,6 +7,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [The log](log.md)
 - [Old, empty and damaged disks](old-disks.md)
+- [Full disks](full-disks.md)
+- [Large inserts, and capacity for deletes](large-inserts.md)
 - [Recovering a shard whose replicas will not return](force-recover.md)
 - [A log disk that has failed](failed-disks.md)
 - [Snapshots and ticks](snapshots-and-ticks.md)
