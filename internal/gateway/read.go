@@ -167,22 +167,22 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	shared := newMask(v, at)
 	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
 	searches, target := make([]search, len(q.Requests)), q.target()
-	var size atomic.Int64
+	size := &resultSize{reserve: q.Reserve}
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
-		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located}
+		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
 		if head != nil && head.view == v {
 			s.head = head
 		}
 		answer.Results[i], err = s.answerAbove(ctx, target)
-		total := size.Add(answer.Results[i].Size())
-		if total > read.MaxBytes {
+		size.replies.Add(-s.received)
+		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
 			return read.ErrTooLarge
 		}
-		if err == nil && q.Reserve != nil {
-			return q.Reserve(total)
+		if err != nil {
+			return err
 		}
-		return err
+		return size.report()
 	}
 	if err := each(ctx, len(searches), run); err != nil {
 		return Answer{}, err
@@ -191,6 +191,36 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 		answer.Token = max(answer.Token, searches[i].mask.token)
 	}
 	return answer, shared.intact()
+}
+
+// resultSize adds up the memory that the searches of one Query hold.
+type resultSize struct {
+	reserve func(total int64) error // as in Query
+	results atomic.Int64            // of the searches that have finished
+	replies atomic.Int64            // from query nodes, to those that have not
+}
+
+func (r *resultSize) report() error {
+	if r.reserve == nil {
+		return nil
+	}
+	return r.reserve(r.results.Load() + r.replies.Load())
+}
+
+// receive accounts for replies that a search keeps while it waits for the other nodes.
+// Each node sends up to the whole limit, so together they can far exceed the result.
+func (s *search) receive(replies [][]byte) error {
+	const uncounted = 64 << 10
+	var bytes int64
+	for _, reply := range replies {
+		bytes += int64(len(reply))
+	}
+	if s.size == nil || bytes <= max(s.received, uncounted) {
+		return nil
+	}
+	s.size.replies.Add(bytes - s.received)
+	s.received = bytes
+	return s.size.report()
 }
 
 // answer runs the search for a recall, when the gate lets it.

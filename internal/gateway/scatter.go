@@ -47,7 +47,7 @@ type scatter struct {
 	pace    pace
 	encode  func(*codec.Writer, []part)
 	thrifty bool    // leaves out the nodes that are not worth a visit, stand-ins too
-	search  *search // that is asking, or nil
+	asker   *search // or nil
 }
 
 // leg is the progress of one share.
@@ -117,6 +117,9 @@ func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][
 		return nil, nil
 	}
 	f := flight{scatter: s, avoid: avoid, start: elapsed(), inbox: newInbox(len(shares))}
+	if avoid == nil { // Otherwise it is a hedge, which runs on another goroutine.
+		f.search = s.asker
+	}
 	defer f.abandon()
 	f.send(shares)
 	return f.gather(ctx)
@@ -125,11 +128,12 @@ func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][
 // flight is one ask under way.
 type flight struct {
 	*scatter
-	avoid []*peer
-	start int64
-	legs  []leg
-	inbox *inbox
-	stops []context.CancelFunc
+	search *search // on whose goroutine it runs, or nil
+	avoid  []*peer
+	start  int64
+	legs   []leg
+	inbox  *inbox
+	stops  []context.CancelFunc
 }
 
 func (f *flight) send(shares []share) {
@@ -182,12 +186,16 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 				left--
 			}
 		}
+		if f.search != nil {
+			if err := f.search.receive(replies); err != nil {
+				return nil, err
+			}
+		}
 		if left == 0 {
 			return replies, nil
 		}
 		if late {
-			// Only the first flight runs on the search's own goroutine. The others are hedges.
-			if f.search != nil && f.avoid == nil && time.Duration(elapsed()-f.start) > longestTurn {
+			if f.search != nil && time.Duration(elapsed()-f.start) > longestTurn {
 				f.search.leaveGate()
 			}
 			if err := f.chase(ctx, left); err != nil {

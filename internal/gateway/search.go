@@ -31,6 +31,8 @@ type search struct {
 	head      *headStart    // until the first ask takes it, if there is one
 	located   []part        // as in Query
 	gated     bool          // it holds a turn at the gate
+	size      *resultSize   // of its Query, or nil
+	received  int64         // the bytes that it has added to size.replies
 }
 
 // firstAsk returns how many rows each side is first asked for.
@@ -129,7 +131,7 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 		s.leaveGate()
 	}
 	scatter := s.g.scatter(s.view, request, pace)
-	scatter.search = s
+	scatter.asker = s
 	return scatter
 }
 
