@@ -23,6 +23,7 @@ const maxDepth = 128
 type Expr struct {
 	root   node
 	keys   keySet
+	weight int
 	costly bool
 }
 
@@ -78,7 +79,8 @@ func (n *node) wellFormed() bool {
 }
 
 func newExpr(root node) *Expr {
-	return &Expr{root: root, keys: root.keys(), costly: root.weight() > costlyWeight || root.size() > costlyBytes}
+	weight := root.weight()
+	return &Expr{root: root, keys: root.keys(), weight: weight, costly: weight > costlyWeight || root.size() > costlyBytes}
 }
 
 // Match reports whether a row passes. It does not allocate. Nothing limits its work,

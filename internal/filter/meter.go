@@ -106,12 +106,17 @@ func (m *Meter) Match(e *Expr, key schema.Key, attrs []byte) bool {
 const (
 	// scanWeight is the weight of a node that scans text or JSON. Other nodes weigh one.
 	scanWeight = 8
+	// A filter is complex above complexWeight, which is about five like or JSON terms.
+	complexWeight = 48
 	// A filter is costly above costlyWeight, which is several microseconds a row.
 	costlyWeight = 512
 	// A filter is also costly if its values take more than costlyBytes, since it is
 	// encoded and decoded again for each vector and each query node.
 	costlyBytes = 1 << 20
 )
+
+// Complex reports whether e takes several times as long on a row as a usual filter.
+func (e *Expr) Complex() bool { return e != nil && e.weight > complexWeight }
 
 // Costly reports whether e is so large that a read with it should not share a queue
 // with ordinary searches. A filter over long values may prove costly only as it runs.

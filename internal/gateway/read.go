@@ -171,6 +171,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
 		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
+		s.request.Batch = len(searches) > 1
 		if head != nil && head.view == v {
 			s.head = head
 		}

@@ -49,7 +49,7 @@ type task struct {
 
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
 	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*runtime.GOMAXPROCS(0))}
-	r.slow, r.long = newClass("slow", m), newClass("long", m)
+	r.slow, r.heavy, r.long = newClass("slow"), newClass("heavy"), newClass("long")
 	return r
 }
 
@@ -142,9 +142,13 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 // passOn hands the read in hand to slowReads. A filter that is costly for each row
 // goes straight to the long class, but a long list of keys is soon looked up.
 func (w *worker) passOn(t task) {
-	class, which := w.slow, w.message.Request.Filter
-	if _, _, onlyKeys := which.Keys(); which.Costly() && !onlyKeys {
+	class, q := w.slow, &w.message.Request
+	_, _, onlyKeys := q.Filter.Keys()
+	switch {
+	case q.Filter.Costly() && !onlyKeys:
 		class = w.long
+	case q.Filter.Complex() || q.Batch:
+		class = w.heavy
 	}
 	w.running.Go(func() { w.serveSlowly(t, class) })
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -38,16 +40,15 @@ var errBecameLong = errors.New("the read must wait for a long slot")
 type class struct {
 	name  string
 	slots *semaphore.Weighted
-	meter meter
 
 	mu      sync.Mutex // guards the fields below
 	waiting map[*task]time.Time
 	bytes   int // of the waiting requests
 }
 
-func newClass(name string, m *metrics) *class {
+func newClass(name string) *class {
 	slots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
-	return &class{name: name, slots: slots, meter: m.meter(name), waiting: map[*task]time.Time{}}
+	return &class{name: name, slots: slots, waiting: map[*task]time.Time{}}
 }
 
 // acquire waits for a slot, which the caller must release.
@@ -99,15 +100,32 @@ func (c *class) backlog() (reads int, longest time.Duration) {
 // that they cannot take.
 type slowReads struct {
 	slow, long *class
-	running    sync.WaitGroup
-	stopping   atomic.Bool
-	workers    sync.Pool // of *worker, for their memory
+	// heavy is for reads from batches and with complex filters. It does not run them, but
+	// lets a few at a time into slow's queue, so that hundreds cannot delay a plain read.
+	heavy    *class
+	running  sync.WaitGroup
+	stopping atomic.Bool
+	workers  sync.Pool // of *worker, for their memory
+}
+
+func (s *slowReads) classes() []*class { return []*class{s.slow, s.heavy, s.long} }
+
+func (s *slowReads) register(metrics prometheus.Registerer) {
+	for _, c := range s.classes() {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "tidewater_query_longest_wait_seconds", Help: "How long the oldest read in a queue has waited.",
+			ConstLabels: prometheus.Labels{"queue": c.name},
+		}, func() float64 {
+			_, longest := c.backlog()
+			return longest.Seconds()
+		})
+	}
 }
 
 // Problems reports the classes of reads that have a standing queue.
 func (s *Server) Problems() []protocol.Problem {
 	var problems []protocol.Problem
-	for _, c := range []*class{s.reads.slow, s.reads.long} {
+	for _, c := range s.reads.classes() {
 		if reads, longest := c.backlog(); longest > backedUpAfter {
 			problems = append(problems, protocol.Problem{
 				Kind:   "reads_backed_up",
@@ -142,6 +160,14 @@ func (r *reads) attempt(ctx context.Context, t *task, c *class) error {
 	if err := c.acquire(ctx, t); err != nil {
 		return err
 	}
+	if c == r.heavy {
+		c = r.slow
+		err := c.acquire(ctx, t)
+		r.heavy.slots.Release(1)
+		if err != nil {
+			return err
+		}
+	}
 	defer func() { c.slots.Release(1) }()
 	if r.stopping.Load() {
 		return errStopping
@@ -171,6 +197,6 @@ func (r *reads) attempt(ctx context.Context, t *task, c *class) error {
 	if err := w.answer(ctx, t, start); err != nil {
 		return err
 	}
-	w.send(t, c.meter, start)
+	w.send(t, r.metrics.meter(c.name), start)
 	return nil
 }

@@ -55,6 +55,9 @@ type Request struct {
 	Exclude []schema.Key
 	// WantAttrs and WantVector say what a Hit carries beside its key.
 	WantAttrs, WantVector bool
+	// Batch says that the request is one of many in a client's call. If it proves slow, it
+	// gives way to those of other calls.
+	Batch bool
 	// Meter, if set, limits and can interrupt a read of growing rows. It is not encoded.
 	Meter *filter.Meter
 }
@@ -119,6 +122,7 @@ func (q *Request) Encode(w *codec.Writer) {
 	w.Float32(q.Floor.Distance)
 	w.Bool(q.Rival.Set)
 	w.Float32(q.Rival.Distance)
+	w.Bool(q.Batch)
 }
 
 // Decode implements codec.Decoder.
@@ -126,7 +130,7 @@ func (q *Request) Decode(r *codec.Reader) {
 	*q = Request{
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
-		Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()},
+		Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()}, Batch: r.Bool(),
 	}
 	most := MaxLimit // and a gateway asks for up to twice that, since it may hide some
 	if q.Mode == Scan {

@@ -224,7 +224,8 @@ func (s stall) Read([]byte) (int, error) {
 }
 
 func (a *abused) testStalls(t *testing.T) {
-	for _, sent := range []int{0, maxRequest - 1024} {
+	const announced = maxRequest - 16<<10 // so that four of them would fill a budget exactly
+	for _, sent := range []int{0, announced - 1024} {
 		if sent > 0 && testing.Short() {
 			continue
 		}
@@ -238,7 +239,7 @@ func (a *abused) testStalls(t *testing.T) {
 				settle := sync.OnceFunc(func() { close(settled) })
 				go func() {
 					defer settle()
-					a.post(ctx, path, maxRequest-1, io.MultiReader(bytes.NewReader(body), stall{ctx, settle}))
+					a.post(ctx, path, announced, io.MultiReader(bytes.NewReader(body), stall{ctx, settle}))
 				}()
 				<-settled
 			}
@@ -281,10 +282,28 @@ func (a *abused) testCostlyFilters(t *testing.T) {
 		return metric(a.gateway, `tidewater_api_budget_bytes{budget="scans"}`) > callers*10e6
 	})
 	a.requireService(t, 1)
-	counted, err := a.rows.Count(t.Context(), client.Options{Filter: `title like "%bicycle%"`})
-	if err != nil || counted.Count != int64(len(rows)) {
-		t.Errorf("a scan beside them counted %d: %v", counted.Count, err)
+	requireScan := func() {
+		counted, err := a.rows.Count(t.Context(), client.Options{Filter: `title like "%bicycle%"`})
+		if err != nil || counted.Count != int64(len(rows)) {
+			t.Errorf("a scan beside them counted %d: %v", counted.Count, err)
+		}
 	}
+	requireScan()
+	// These are more than any queue holds, and each is too small to count as costly.
+	moderate := client.Options{Filter: strings.Repeat(`title like "%z%" or `, 25) + "id < -9"}
+	for range 700 {
+		go func() {
+			for ctx.Err() == nil {
+				a.rows.Count(ctx, moderate)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}()
+	}
+	eventually(t, "the query node refuses some", func() bool {
+		return metric(query, `tidewater_query_refused_total{reason="overloaded"}`) > 0
+	})
+	requireScan()
+	a.requireService(t, 1)
 
 	leave()
 	eventually(t, "the query node has dropped them", func() bool {
