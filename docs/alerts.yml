@@ -117,6 +117,30 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.shard }} refuses inserts, for lack of disk space or because its backlog is full"}
 
+      - alert: CallsEvicted
+        expr: sum by (instance, budget) (increase(tidewater_api_evicted_calls_total[5m])) > 10 or tidewater_api_stalled_calls > 10
+        for: 1m
+        labels: {severity: warning, promise: "13"}
+        annotations: {summary: "Clients of {{ $labels.instance }} are not sending their requests, or not reading the replies"}
+
+      - alert: CallMemoryFull
+        expr: rate(tidewater_api_budget_refusals_total[2m]) > 0.1
+        for: 2m
+        labels: {severity: warning, promise: "13"}
+        annotations: {summary: "{{ $labels.instance }} has no memory for more {{ $labels.budget }}"}
+
+      - alert: TooManyConnections
+        expr: rate(tidewater_evicted_connections_total[2m]) > 0.1
+        for: 2m
+        labels: {severity: warning, promise: "13"}
+        annotations: {summary: "The {{ $labels.port }} port of {{ $labels.instance }} is closing connections to make room"}
+
+      - alert: ReadsBackedUp
+        expr: tidewater_query_longest_wait_seconds > 5
+        for: 1m
+        labels: {severity: warning, promise: "13"}
+        annotations: {summary: "{{ $labels.queue }} reads are waiting on {{ $labels.instance }}"}
+
       - alert: StoreFailing
         expr: sum by (instance) (rate(tidewater_blob_requests_total{result="error"}[2m])) > 0.1
         for: 2m

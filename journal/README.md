@@ -59,6 +59,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [The choice of API](api.md)
 - [REST on the gRPC port, and what stock clients found](rest-and-clients.md)
+- [Costly reads: cancellation, a meter and classes](costly-reads.md)
+- [Stalled and oversized requests, and strangers](stalled-requests.md)
 - [Conditional writes, and delete by filter](conditional-writes.md)
 - [Long reads and iterators keep their snapshots](pinned-snapshots.md)
 
