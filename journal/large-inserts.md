@@ -8,8 +8,8 @@ and 12 in another. Deletes also shared every queue with inserts, so a client tha
 ## The cause
 
 There were four suspects: work on the Raft goroutine, heartbeats queued behind the entry on the link, the sync, and the
-feed. We logged every step of the Raft goroutine over 40 ms, and every sync over 100 ms. Twelve of the leaders' steps took
-from 0.48 to 1.08 s, and a follower campaigns after 0.5 s. Syncs took at most 0.28 s, and run on another goroutine.
+feed. We logged every step of the Raft goroutine over 40 ms, and every sync over 100 ms. Fourteen of the leaders' steps took
+from 0.48 to 1.08 s, and a follower campaigns after 0.5 s. Syncs took at most 0.33 s, and run on another goroutine.
 
 The insert was one entry. In one step the leader encoded it into a buffer that grew as it filled, cloned it, and then copied
 it three more times for each follower. In a later step it encoded it again for the feed, and copied that for each gateway.
