@@ -75,7 +75,7 @@ func (t *backoffTable) put(key throttledKey, call throttledCall) {
 type backoffTest struct {
 	table   *backoffTable
 	client  uint64
-	suspect bool          // it came on a new connection
+	suspect bool          // it came on a new connection, or after a refusal
 	window  time.Duration // how long ago its call may have begun, if it is a retry
 
 	key  throttledKey
@@ -130,6 +130,6 @@ func (b *backoffTest) throttle() error {
 	if failure.CodeOf(b.call.conflict) == failure.Unknown {
 		kind = failure.Unknown
 	}
-	err := kind.Errorf("this write came on a new connection and may be a retry that would undo a recent change; send it again at once")
+	err := kind.Errorf("this write may be a retry that would undo a recent change; send it again at once")
 	return coded{err, milvusCodes[failure.Overloaded]}
 }

@@ -39,6 +39,8 @@ type clientState struct {
 	peer      net.Addr
 	connected time.Time // when it was first seen at peer
 	clock     clientClock
+	// The first and last of a run of writes that were refused unread, for overload.
+	firstRefused, lastRefused time.Time
 }
 
 // clientClock relates a client's wall clock to this process's monotonic clock.
@@ -56,6 +58,7 @@ type clientClock struct {
 type clientFacts struct {
 	key           uint64
 	newConnection bool
+	refusedSince  time.Time // unless zero, the request may repeat one that was refused unread since then
 	clockMeasured bool
 	delay         time.Duration // if clockMeasured
 	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
@@ -91,6 +94,24 @@ func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime
 	return identifier
 }
 
+// measureConnection measures a client's clock by a call that it makes before it has an identifier,
+// and files the result under the connection's address. The Node SDK does not wait for Connect to
+// return, so its first write may bear no identifier either.
+func (t *clientTable) measureConnection(ctx context.Context, now time.Time) {
+	from, sent := peerOf(ctx), millis(header(ctx, "client-request-unixmsec"))
+	if from == nil || sent == 0 || header(ctx, "identifier") != "" {
+		return
+	}
+	key := xxhash.Sum64String(from.String())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state, _ := t.clients.take(key)
+	if state.peer != from || !state.clock.measured {
+		state = clientState{peer: from, connected: now, clock: clientClock{sent: sent.Time(), arrived: now, measured: true}}
+	}
+	t.clients.put(key, state)
+}
+
 // correctSendTime moves a send time onto the clock of the gateway that issued an identifier.
 func correctSendTime(identifier string, sent hlc.Timestamp, now time.Time) hlc.Timestamp {
 	n, _ := strconv.ParseInt(identifier, 10, 64)
@@ -113,7 +134,8 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	if from == nil || identifier == "" && sent == 0 {
 		return clientFacts{sent: sent}
 	}
-	if identifier == "" {
+	byAddress := identifier == ""
+	if byAddress {
 		identifier = from.String()
 	}
 	facts := clientFacts{key: xxhash.Sum64String(identifier), sent: correctSendTime(identifier, sent, now)}
@@ -121,15 +143,38 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	defer t.mu.Unlock()
 	state, _ := t.clients.take(facts.key)
 	if state.peer != from { // Each connection has one address value.
+		if byAddress {
+			state = clientState{} // A proxy may have given the port to another client.
+		}
 		state.peer, state.connected = from, now
 	}
 	facts.newConnection = now.Sub(state.connected) < newConnectionFor
+	if now.Sub(state.lastRefused) < throttledLife {
+		facts.refusedSince = state.firstRefused
+	}
 	if sent != 0 {
 		facts.delay = state.clock.observe(sent.Time(), facts.sent.Time(), now)
 		facts.clockMeasured = state.clock.measured
 	}
 	t.clients.put(facts.key, state)
 	return facts
+}
+
+// refusedUnread records that a write was refused for overload before its request was read.
+// pymilvus will send it again, and the gateway cannot know which of its next writes that is.
+func (t *clientTable) refusedUnread(identifier string, now time.Time) {
+	if identifier == "" {
+		return
+	}
+	key := xxhash.Sum64String(identifier)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state, _ := t.clients.take(key)
+	if now.Sub(state.lastRefused) >= throttledLife {
+		state.firstRefused = now
+	}
+	state.lastRefused = now
+	t.clients.put(key, state)
 }
 
 func peerOf(ctx context.Context) net.Addr {

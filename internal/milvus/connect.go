@@ -50,6 +50,7 @@ func checkScope(namespace string, partitions ...string) error {
 }
 
 func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+	s.clients.measureConnection(ctx, time.Now())
 	identifier := s.clients.connect(ctx, millis(header(ctx, "client-request-unixmsec")), r.GetClientInfo().GetLocalTime(), time.Now())
 	return &milvuspb.ConnectResponse{
 		Status: success, Identifier: identifier,

@@ -60,6 +60,9 @@ func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ pr
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
 	body, err := e.server.valve.admit(e.flow, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
 	if err != nil {
+		if e.changes && failure.CodeOf(err) == failure.Overloaded {
+			e.server.clients.refusedUnread(header(ctx, "identifier"), now)
+		}
 		return nil, err
 	}
 	defer e.server.valve.leave(e.flow)

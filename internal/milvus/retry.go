@@ -35,7 +35,7 @@ const (
 	goRetryWindow = 2 * time.Minute
 	// pythonRetryWindow covers the 75 retries (210 s) that pymilvus makes if it has no timeout.
 	pythonRetryWindow = 5 * time.Minute
-	// pythonOverrun is how long after its timeout pymilvus can still reconnect and resend.
+	// pythonOverrun is how long after its timeout pymilvus can still resend: a sleep of 3 s, and time to encode the rows.
 	pythonOverrun = 15 * time.Second
 	// clockError is allowed for when a send time is used to find an earlier attempt.
 	clockError = time.Second
@@ -75,12 +75,23 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	case strings.HasPrefix(agent, "grpc-node") && sent != 0:
 		call.nodeCall = xxhash.Sum64String(identifier + " " + sendTime)
 	case strings.HasPrefix(agent, "grpc-python") && identifier != "":
-		call.python = &backoffTest{table: &s.backoffs, client: client.key, suspect: client.newConnection, window: pythonRetryWindow}
-		if deadline, ok := ctx.Deadline(); ok {
-			call.python.window = max(pythonRetryWindow, time.Until(deadline)+pythonOverrun)
+		call.python = &backoffTest{table: &s.backoffs, client: client.key, suspect: client.newConnection, window: pythonWindow(ctx)}
+		if !client.newConnection && !client.refusedSince.IsZero() {
+			call.python.suspect, call.python.window = true, min(call.python.window, call.arrived.Sub(client.refusedSince))
 		}
 	}
 	return call, nil
+}
+
+// pythonWindow returns for how long pymilvus may have been retrying a call. It gives every
+// attempt the call's whole timeout, and stops retrying once that has passed.
+func pythonWindow(ctx context.Context) time.Duration {
+	deadline, ok := ctx.Deadline()
+	timeout := time.Until(deadline)
+	if !ok || timeout > maxCallTime-time.Minute { // That is the gateway's own limit.
+		return pythonRetryWindow
+	}
+	return timeout + pythonOverrun
 }
 
 // allowForPause accounts for the time that a call may have spent in a socket's buffer while

@@ -1,0 +1,127 @@
+package milvus
+
+import (
+	"context"
+	"net"
+	"strconv"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+)
+
+// The client here is pymilvus on a new connection, whose write conflicts with a recent delete.
+func TestBackoffTellsARetryFromANewCall(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost    int           // attempts that the gateway never saw
+		delay   time.Duration // added to each sleep
+		applied bool
+	}{
+		"a new call":            {0, 0, true},
+		"a new call, very slow": {0, time.Second, true},
+		"a retry":               {1, 0, false},
+		"a retry, slow":         {1, 100 * time.Millisecond, false},
+		"a tenth retry":         {10, 0, false},
+	} {
+		var table backoffTable
+		var err error
+		var absence time.Duration
+		for failures := c.lost + 1; ; failures++ {
+			call := writeCall{arrived: time.Now().Add(absence), python: &backoffTest{table: &table, suspect: true, window: time.Minute}}
+			err = call.identify(keyedInsert, func() uint64 { return 1 })
+			if err == nil && call.resent {
+				err = call.finish(failure.Invalid.Errorf("%w", snapshot.ErrSuperseded))
+			}
+			if err == nil || statusOf(err, true).Code != milvusCodes[failure.Overloaded].code {
+				break
+			}
+			absence = pythonBackoff(failures) + c.delay
+		}
+		if c.applied && err != nil || !c.applied && failure.CodeOf(err) != failure.Unknown {
+			t.Errorf("%s ended with %v", name, err)
+		}
+	}
+}
+
+func TestAWriteMayRepeatOneThatWasRefusedUnread(t *testing.T) {
+	_, s := newStub(t)
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("identifier", "7", "user-agent", "grpc-python/1"))
+	ctx = peer.NewContext(ctx, &peer.Peer{Addr: &net.TCPAddr{}})
+	s.clients.observe(ctx, "7", 0, time.Now().Add(-time.Hour))
+	begin := func() writeCall {
+		call, _ := s.beginWrite(ctx)
+		call.identify(keyedInsert, func() uint64 { return 1 })
+		return call
+	}
+	if call := begin(); call.Strict {
+		t.Errorf("a write on an old connection is suspected: %+v", call)
+	}
+	refused := time.Now().Add(-time.Second)
+	s.clients.refusedUnread("7", refused)
+	if call := begin(); !call.Strict || !call.Earliest.Equal(refused) {
+		t.Errorf("after a refusal at %v, a write is guarded as %+v", refused, call)
+	}
+}
+
+func TestDelayIsMeasuredByAWrongClock(t *testing.T) {
+	start := time.Now()
+	for _, skew := range []time.Duration{0, 7 * time.Second, -3 * time.Hour, 50 * 365 * 24 * time.Hour} {
+		// pymilvus connects with its local time, in a zone that it does not name.
+		clock := clientClock{sent: start.Add(skew + 5*time.Hour + 45*time.Minute), arrived: start}
+		delay := func(sent, arrived time.Duration) time.Duration {
+			return clock.observe(start.Add(skew+sent), start.Add(skew+sent), start.Add(arrived)).Round(100 * time.Millisecond)
+		}
+		for i, c := range []struct{ sent, arrived, want time.Duration }{
+			{1, 31, 30}, {2, 31, 29}, // Two requests were held up, and arrive together.
+			{40, 40, 0},
+			{-50, 50, 100}, {-49, 51, 100}, {-48, 52, 0}, // The clock has been set back.
+			{-47, 58, 5},
+		} {
+			if got := delay(c.sent*time.Second, c.arrived*time.Second); got != c.want*time.Second {
+				t.Errorf("skew %v, request %d: the delay is %v, want %d s", skew, i, got, c.want)
+			}
+		}
+
+		var table clientTable
+		identifier := table.connect(context.Background(), hlc.At(start.Add(skew)), "", start)
+		got := correctSendTime(strconv.FormatInt(identifier, 10), hlc.At(start.Add(skew+time.Hour)), start.Add(time.Hour+time.Minute))
+		if want := hlc.At(start.Add(time.Hour)); got != want || identifier >= 1<<53 {
+			t.Errorf("skew %v: identifier %d corrects a send time to %v, want %v", skew, identifier, got, want)
+		}
+	}
+}
+
+func TestAPauseCountsUntilTheProcessHasRun(t *testing.T) {
+	var d pauseDetector
+	now := time.Now()
+	run := func(beats int) {
+		for range beats {
+			now = now.Add(beatEvery)
+			d.beat(now)
+		}
+	}
+	expect := func(when string, want time.Time) {
+		if began, _ := d.recent(now); !began.Equal(want) {
+			t.Errorf("%s, requests may date from %v, want %v", when, began, want)
+		}
+	}
+	run(3)
+	expect("with no pause", time.Time{})
+	first := now
+	now = now.Add(time.Hour)
+	expect("before the first beat", first)
+	run(2)
+	second := now
+	now = now.Add(time.Hour)
+	run(2)
+	expect("after a second pause", first)
+	run(drainBeats - 3)
+	expect("once the first has been drained", second)
+	run(2)
+	expect("once both have", time.Time{})
+}
