@@ -141,6 +141,11 @@ groups:
         labels: {severity: warning, promise: "13"}
         annotations: {summary: "{{ $labels.queue }} reads are waiting on {{ $labels.instance }}"}
 
+      - alert: ClockJumped
+        expr: max by (shard) (abs(tidewater_stream_clock_offset_seconds)) > 2
+        labels: {severity: warning}
+        annotations: {summary: "The timestamps of {{ $labels.shard }} are {{ $value }} s from the wall clock"}
+
       - alert: StoreFailing
         expr: sum by (instance) (rate(tidewater_blob_requests_total{result="error"}[2m])) > 0.1
         for: 2m

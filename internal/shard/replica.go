@@ -154,6 +154,15 @@ func (r *Replica) TickTo(t hlc.Timestamp) {
 	}
 }
 
+// ClockOffset returns how far a leader's timestamps are ahead of its members' wall clocks. It is
+// negative while a step forward of those clocks is in doubt, and zero unless the replica leads.
+func (r *Replica) ClockOffset(now Now) time.Duration {
+	if r.leader == nil {
+		return 0
+	}
+	return r.leader.logClock(now).Sub(r.clock.median)
+}
+
 // Cede has the leader of term begin to hand over, and reports whether it has. It does
 // not if the heir is behind, or has a clock for which it might have to step down.
 func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {

@@ -62,6 +62,9 @@ func newGauge(name, help string, value func(report) float64) gauge {
 var gauges = []gauge{
 	newGauge("backlog_bytes", "Writes in the growing segment.", func(r report) float64 { return float64(r.segment.Size()) }),
 	newGauge("log_bytes", "Log entries held in memory.", func(r report) float64 { return float64(r.logBytes) }),
+	newGauge("clock_offset_seconds", "How far a leader's timestamps are ahead of the wall clocks of its replicas.", func(r report) float64 {
+		return r.clockOffset.Seconds()
+	}),
 	newGauge("refusing_inserts", "1 if this replica leads, and refuses inserts for lack of disk space or a full backlog.", func(r report) float64 {
 		if r.refusal == shard.NotRefusing {
 			return 0

@@ -78,6 +78,7 @@ type report struct {
 	members                 []shardlog.Member
 	openError               error // why the log is not open, if an attempt has failed
 	refusal                 shard.Refusal
+	clockOffset             time.Duration
 	holders, logBytes       int
 }
 
@@ -257,6 +258,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
+		clockOffset: replica.ClockOffset(now),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

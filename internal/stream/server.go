@@ -242,7 +242,22 @@ func (s *Server) Ready() bool {
 
 // Problems lists what is wrong with this node's replicas.
 func (s *Server) Problems() []protocol.Problem {
-	return append(s.diskProblems(), s.refusalProblems()...)
+	return slices.Concat(s.diskProblems(), s.refusalProblems(), s.clockProblems())
+}
+
+// maxClockOffset is several times the skew that a shard's replicas tolerate among themselves.
+const maxClockOffset = 2 * time.Second
+
+// clockProblems lists the shards that this node leads and whose timestamps are far from the wall clock.
+func (s *Server) clockProblems() (problems []protocol.Problem) {
+	for _, r := range s.all() {
+		offset := r.report().clockOffset.Round(time.Second)
+		if offset.Abs() > maxClockOffset {
+			detail := fmt.Sprintf("the timestamps of shard %s differ from its replicas' wall clocks by %v, because those clocks have jumped", r.name, offset)
+			problems = append(problems, protocol.Problem{Kind: "clock_jumped", Detail: detail})
+		}
+	}
+	return problems
 }
 
 // LeaderOf names the shards that this node leads.
