@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// A replica keeps at most maxGenerations maps of generationSize tombstones, about 20 MB.
+	// A replica keeps at most maxGenerations maps of generationSize tombstones, about 25 MB.
 	// At 15,000 deletes a second over 8 shards, that is over five minutes of them. The
 	// size is just under what a Go map of 65,536 slots holds.
 	generationSize, maxGenerations = 56_000, 12
 	// tombstoneLife is how long a tombstone is kept if there is room. It is twice
 	// the time for which pymilvus retries by default.
 	tombstoneLife = 10 * time.Minute
-	// snapshotTombstones is how many of the newest tombstones a Raft snapshot holds, in about 60 KB.
+	// snapshotTombstones is how many of the newest tombstones a Raft snapshot holds, in under 64 KB.
 	snapshotTombstones = 4096
 	// maxKeysPerWrite is the largest delete whose keys are recorded. A larger one
 	// only raises the low-water mark, so that applying it does not stall the Raft goroutine.

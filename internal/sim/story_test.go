@@ -25,6 +25,7 @@ import (
 // heard meanwhile. Only "run" lets time pass.
 //
 //	insert|delete GATEWAY KEY [id=N] [expiry=D] [sent=D]   times count from the story's start
+//	insert GATEWAY KEY age=D                              the call may have been sent that long ago
 //	confirm GATEWAY                                       a delete that matched nothing
 //	query GATEWAY LEVEL [bound=D] [token=D]
 //	kill|pause|isolate|stop|blind NODE, and undo NODE for its oldest fault
@@ -136,6 +137,9 @@ func (s *story) newWrite(verb string, args []string) (x *write) {
 		x = s.model.newWrite(nil, []schema.Key{{Int: int64(s.number(args[0]))}})
 	}
 	x.Retry = snapshot.Retry{Sent: s.moment(args, "sent"), Expiry: s.moment(args, "expiry")}
+	if age := option(args, "age"); age != "" {
+		x.Age = s.duration(age)
+	}
 	if id != "" {
 		x.Retry.ID[0], s.named[id] = byte(s.number(id)), x
 	}

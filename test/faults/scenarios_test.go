@@ -59,6 +59,7 @@ func scenarios() []scenario {
 		{name: "idle", play: idle},
 		{name: "stranded-gateway", play: strandedGateway},
 		{name: "stalled-paths", play: stalledPaths},
+		{name: "failover-after-bulk-delete", shards: 1, play: failoverAfterBulkDelete},
 		{name: "lost-relays", shards: 1, play: lostRelays},
 		{name: "flickering-paths", play: flickeringPaths},
 		{name: "interrupted-revocations", shards: 1, play: interruptedRevocations},

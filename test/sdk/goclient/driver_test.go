@@ -1,0 +1,46 @@
+package goclient
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	milvus "github.com/milvus-io/milvus/client/v2/milvusclient"
+)
+
+var drive = flag.Bool("drive", false, "run TestRetryDriver")
+
+// TestRetryDriver makes the writes that ../retry_test.go asks for, one a line.
+func TestRetryDriver(t *testing.T) {
+	if !*drive {
+		t.Skip("it takes its orders from another test")
+	}
+	ctx := t.Context()
+	client, _ := connect(t)
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		words := strings.SplitN(lines.Text(), " ", 3)
+		verb, name, argument := words[0], words[1], words[2]
+		key, _ := strconv.ParseInt(argument, 10, 64)
+		row := milvus.NewColumnBasedInsertOption(name).WithFloatVectorColumn("vector", 2, [][]float32{{1, 1}}).WithInt64Column("tag", []int64{key})
+		var err error
+		switch verb {
+		case "delete":
+			_, err = client.Delete(ctx, milvus.NewDeleteOption(name).WithExpr(argument))
+		case "auto":
+			_, err = client.Insert(ctx, row)
+		case "insert":
+			_, err = client.Insert(ctx, row.WithInt64Column("id", []int64{key}))
+		case "upsert":
+			_, err = client.Upsert(ctx, row.WithInt64Column("id", []int64{key}))
+		}
+		if err == nil {
+			fmt.Println("result: ok")
+		} else {
+			fmt.Printf("result: %q\n", err)
+		}
+	}
+}
