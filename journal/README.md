@@ -14,6 +14,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Snapshots and ticks](snapshots-and-ticks.md)
 - [A leader that no gateway can reach](hidden-leader.md)
 - [Takedown leases](takedown-leases.md)
+- [Retries, delayed requests and takedowns](retries.md)
 - [Where the growing rows are searched](growing-rows.md)
 
 ## From growing to sealed

@@ -31,7 +31,7 @@ random numbers need no write, but an insert of an existing key replaces it, so a
 row without a trace.
 
 **A pymilvus call can opt in to applying once.** By default its retry is, byte for byte and but for a new send time,
-a fresh insert of the same rows, so the server cannot tell it from a seller who lists an item again. Refusing by content would
+a fresh insert of the same rows, so the request does not tell it from a seller who lists an item again (its [timing](retries.md) does). Refusing by content would
 refuse that seller. Its `client_request_id` does survive retries, but is meant for tracing and may be shared by many calls, so it counts
 as a retry ID only under a prefix of ours. `retry_times=0` is no answer: it is ignored when the call has a timeout.
 

@@ -61,14 +61,13 @@ goes exactly to T. Idle ticks bear whole multiples of 200 ms, so idle shards agr
 must be the state *at* its index. If applying an entry consulted retry IDs, a replica restored without an
 ID that had since expired would apply a duplicate that the others had skipped. So the leader decides
 everything first, and entries hold only facts. A snapshot is then today's lists cut at the older timestamp.
-Followers keep lists and no maps; a leader builds its maps when elected.
+Followers keep a list of retry IDs, which a leader indexes when elected.
 
 **Stepping down is not enough for a bad clock.** A leader needs time to be sure, since a stale message
 looks like a slow peer, and one stamp from an hour ahead stays in every shard for an hour. Each log message
 carries the sender's wall clock. A leader more than 500 ms from the median stamps by the median at once, and
 steps down if it is still ahead a second later. That also covers a clock that falls behind. Two clocks that
-are ahead together still win; that costs accuracy in `session_ts` and the expiry of clients' retry IDs, but
-no promise.
+jumped together used to win at once; see [retries.md](retries.md#clocks).
 
 **A gateway's clock must not matter.** With an expiry from its own wall clock, a gateway ten seconds slow
 would have every write refused. Expiries count from the leader's clock, which every reply carries.
@@ -78,11 +77,8 @@ which is the worst answer to give during overload. So inserts wait at the gatewa
 have leaders, and are refused there if any says that it is full. The shard's own limit is a quarter higher,
 for calls on their way. Deletes wait for no other shard.
 
-**Late retries by stock clients** are judged against the *earlier* of a delete's timestamp and its own send
-time, with a margin of 250 ms, for 30 s. A client whose clock is slow can therefore always put back what it
-has just deleted. What is left: pymilvus renews its send time on each attempt, so its retries are not
-recognised unless the call [opts in](api.md#what-stock-clients-forced); nor is a retry of an insert sent within 250 ms of the delete; and a client more than 250 ms slow
-is refused for a while after *another* client's delete of the same key.
+**Late retries by stock clients** were at first judged by their send time alone, for 30 s. That left several holes, and
+[retries.md](retries.md) tells what replaced it.
 
 **After `force-recover`**, a gateway [fills its mirror again](force-recover.md), since it may hold writes that the survivor lacks.
 
