@@ -14,6 +14,11 @@ const (
 	forRow
 	forQuery
 	forTopic
+	forFields
+	forSearch
+	forCopy
+	forProduct
+	forProductSchedule
 )
 
 // random is a SplitMix64 generator. Every row starts several, so unlike

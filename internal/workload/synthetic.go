@@ -96,9 +96,13 @@ func (s *Synthetic) Query(n uint64) []float32 { return s.AppendQuery(nil, n, 0) 
 
 // AppendRow implements Source.
 func (s *Synthetic) AppendRow(dst []float32, n uint64) []float32 {
+	return s.appendItem(dst, newRandom(s.config.Seed, forRow, n), n)
+}
+
+// appendItem appends the vector that r draws, from the categories as of row n.
+func (s *Synthetic) appendItem(dst []float32, r random, n uint64) []float32 {
 	var buffer [hardLatent]float32
 	point := buffer[:s.latent]
-	r := newRandom(s.config.Seed, forRow, n)
 	deviation := s.centre(point, r.uniform(), n)
 	r.addNormal(point, deviation)
 	return s.appendEmbedding(dst, point, &r)
@@ -123,10 +127,16 @@ func (s *Synthetic) topic(query *random) random {
 	return newRandom(s.config.Seed, forTopic, uint64(Zipf(query.uniform(), topics)))
 }
 
+// category turns u, uniform in [0, 1), into a category.
+func (s *Synthetic) category(u float64) int {
+	category, _ := slices.BinarySearch(s.cumulative, u*s.cumulative[categories-1])
+	return category
+}
+
 // centre picks a category by u, adds to point its centre as of row n, and
 // returns its spread.
 func (s *Synthetic) centre(point []float32, u float64, n uint64) float32 {
-	category, _ := slices.BinarySearch(s.cumulative, u*s.cumulative[categories-1])
+	category := s.category(u)
 	traits := newRandom(s.config.Seed, forCategory, uint64(category))
 	deviation := s.spread * (1 + spreadRange*(2*traits.uniform()-1))
 	var generation uint64

@@ -1,6 +1,6 @@
 // Package workload makes the vectors that tests and benchmarks insert and
 // search for: a synthetic catalogue as hard as real embeddings, or a data set
-// read from a file.
+// read from a file. A Market adds scalar fields, and filtered searches of several kinds.
 //
 // Invariant: a vector is a pure function of the seed and its number, so nobody
 // stores a catalogue in order to check answers against it. (Processors with
