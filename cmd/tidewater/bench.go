@@ -39,6 +39,7 @@ type benchOptions struct {
 	pids       []int
 	metricURLs []string
 	metric     string
+	workload   string
 	search     bool
 	sweep      []float64
 	filters    []string
@@ -60,6 +61,7 @@ missed. With --state it can be stopped at any moment, and carries on from there.
 Ctrl-C ends the window early and still reports; a second gives up.`,
 		Example: `  tidewater bench --cluster /tmp/tidewater --rows 1000000 --rate 2000
   tidewater bench --cluster /tmp/tidewater --rate 2000 --search --json
+  tidewater bench --cluster /tmp/tidewater --workload marketplace --rate 500 --search-param recall=0.99
   tidewater bench --discover meta-1:7531 --parts 4 --part 2 --meet load-1:7600 --rows 50000000 --rate 20000
   tidewater bench --address localhost:19530 --pid 1234 --index-param index_type=HNSW,M=16,efConstruction=100 --search-param ef=64`,
 		Args: cobra.NoArgs,
@@ -91,11 +93,12 @@ func (o *benchOptions) register(command *cobra.Command) {
 
 	catalogue := &o.config.Catalogue
 	flags.StringVar(&o.config.Collection, "collection", "bench", "the collection to replace and measure")
+	flags.StringVar(&o.workload, "workload", "standard", "standard, or marketplace for a mix of filtered searches with a report on each kind")
 	flags.IntVar(&catalogue.Rows, "rows", 1_000_000, "rows to load")
 	flags.IntVar(&catalogue.Dim, "dim", 128, "dimension of the synthetic vectors")
 	flags.StringVar(&o.metric, "metric", "L2", "L2, IP or COSINE")
 	flags.BoolVar(&catalogue.Hard, "hard", false, "use harder synthetic data")
-	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped")
+	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped; for a marketplace, a folder from scripts/embed-listings.py")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
 	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
 	flags.BoolVar(&o.config.Replace, "replace", false, "drop a collection of the same name even if it is large, or its state is missing")
@@ -104,7 +107,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.BoolVar(&o.config.SkipCompaction, "skip-compaction", false, "do not ask for a full compaction after loading")
 	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
 	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
-	flags.StringToStringVar(&o.config.SearchParams, "search-param", nil, "search parameters")
+	flags.StringToStringVar(&o.config.SearchParams, "search-param", nil, "search parameters, such as recall=0.99")
 
 	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
 	flags.BoolVar(&o.search, "search", false, "find the highest rate that passes, starting from --rate")
@@ -116,7 +119,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.DurationVar(&o.load.WarmUp, "warm-up", 15*time.Second, "load before the measured window")
 	flags.DurationVar(&o.load.Duration, "duration", time.Minute, "the measured window, or 0 only to load")
 	flags.DurationVar(&o.load.Interval, "interval", 5*time.Second, "step of the time series")
-	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force, or 0 for none")
+	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force (in a marketplace, of each kind), or 0 for none")
 	flags.IntVar(&o.load.Audit, "audit", 0, "afterwards count the rows, and read back about this many written `keys`")
 	flags.BoolVar(&o.config.Failover, "failover", false, "move a call to another gateway if its own dies, as the Go client does")
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
@@ -128,7 +131,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 }
 
 func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) {
-	if err := errors.Join(o.resolveTarget(ctx), o.resolveMetric()); err != nil {
+	if err := errors.Join(o.resolveTarget(ctx), o.resolveMetric(), o.resolveWorkload()); err != nil {
 		return err
 	}
 	filters := make([]bench.Filter, max(1, len(o.filters)))
@@ -279,6 +282,17 @@ func (o *benchOptions) resolveTarget(ctx context.Context) error {
 			return fmt.Errorf("--metrics wants role=URL, not %q", pair)
 		}
 		target.Processes = append(target.Processes, bench.Process{Role: role, MetricsURL: url})
+	}
+	return nil
+}
+
+func (o *benchOptions) resolveWorkload() error {
+	o.config.Catalogue.Marketplace = o.workload == "marketplace"
+	if !o.config.Catalogue.Marketplace && o.workload != "standard" {
+		return fmt.Errorf("--workload must be standard or marketplace, not %q", o.workload)
+	}
+	if o.config.Catalogue.Marketplace && len(o.filters) > 0 {
+		return errors.New("--filter is for the standard workload; the marketplace has filters of its own")
 	}
 	return nil
 }

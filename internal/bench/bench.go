@@ -49,18 +49,27 @@ type Catalogue struct {
 	Hard bool `json:"hard,omitempty"`
 	// Attributes gives each row the fields that a Filter tests.
 	Attributes bool `json:"attributes,omitempty"`
-	// File, if set, holds the vectors, and decides Dim.
+	// Marketplace chooses the marketplace workload, which has its own fields, filters and k.
+	Marketplace bool `json:"marketplace,omitempty"`
+	// File, if set, holds the vectors, and decides Dim. A marketplace's is a folder.
 	File string `json:"file,omitempty"`
 }
 
 func (c Catalogue) source() (workload.Source, error) {
+	if c.File != "" && c.Marketplace {
+		return workload.OpenMarket(c.File, c.Seed)
+	}
 	if c.File != "" {
 		return workload.Open(c.File, c.Seed)
 	}
 	if c.Dim < 1 {
 		return nil, fmt.Errorf("the dimension must be positive, not %d", c.Dim)
 	}
-	return workload.New(workload.Config{Seed: c.Seed, Dim: c.Dim, Hard: c.Hard, Drift: uint64(c.Rows)}), nil
+	config := workload.Config{Seed: c.Seed, Dim: c.Dim, Hard: c.Hard, Drift: uint64(c.Rows)}
+	if c.Marketplace {
+		return workload.NewMarket(config), nil
+	}
+	return workload.New(config), nil
 }
 
 // Config says which server to measure, and with what data.
@@ -129,7 +138,8 @@ type Bench struct {
 	part     Part
 	meeting  *meeting.Meeting
 	source   workload.Source
-	attrs    *attributes // nil if the rows have none
+	market   *workload.Market // nil in the standard workload
+	attrs    *attributes      // nil if the rows have none
 	driver   *driver
 	restored bool     // from a state file
 	loaded   int      // how many of the part's first rows the server has
@@ -175,6 +185,7 @@ func (b *Bench) open(ctx context.Context) error {
 		return err
 	}
 	b.source, b.config.Catalogue.Dim = partSource{source, b.part}, source.Dim()
+	b.market, _ = source.(*workload.Market)
 	if b.attrs, err = newAttributes(b.config.Catalogue, source, b.part); err != nil {
 		return err
 	}

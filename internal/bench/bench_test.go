@@ -155,10 +155,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// The fake pays no heed to filters.
 func TestAnIgnoredFilterIsCaught(t *testing.T) {
 	t.Parallel()
-	config, load := smallConfig(t, vector.L2, bugs{}), shortLoad
+	config, load := smallConfig(t, vector.L2, bugs{ignoresFilters: true}), shortLoad
 	config.Catalogue.Attributes, load.Filter = true, Filter{"price", 0.5}
 	if report := runOnce(t, config, load); report.Findings[filteredRow].Count == 0 || verdictOf(report, "answers") != Missed {
 		t.Errorf("want %q found and the answers missed:\n%v", filteredRow, report)

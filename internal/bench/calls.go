@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/workload"
 )
 
 // visibilityEvery is how often an insert is followed until it shows. Those
@@ -66,7 +67,7 @@ func (r *run) findsItself() bool { return r.config.Catalogue.Metric != vector.IP
 func (r *run) awaitVisible(ctx context.Context, n uint32, acked time.Duration) {
 	query := r.source.AppendRow(nil, uint64(n))
 	for r.ledger.end(n) == neverSent {
-		a, _ := r.driver.search(ctx, query, band{}, r.load.K, boundedQuery, 0) // a failure finds nothing
+		a, _ := r.driver.search(ctx, query, nil, r.load.K, boundedQuery, 0) // a failure finds nothing
 		waited := r.now() - acked
 		if slices.Contains(a.ids, r.part.key(n)) {
 			r.tally.visibility.record(waited)
@@ -84,28 +85,35 @@ type exchange struct {
 	answer
 	level   kind
 	query   []float32
-	filter  band
+	filter  workload.Predicate
+	k       int
 	sent    time.Duration
 	horizon horizon
 	// floor is the oldest snapshot that the level allows.
 	floor hlc.Timestamp
+	use   use
 }
 
 func (r *run) query(ctx context.Context, c call) {
-	e := &exchange{level: c.kind}
+	e := &exchange{level: c.kind, k: r.load.K}
 	sought := r.takeSought(c.aim)
 	if sought != nil {
 		c.session = sought.session
 		e.query = r.source.AppendRow(nil, uint64(sought.rows[0]))
 		e.filter = r.attrs.around(r.load.Filter, sought.rows[0], e.query)
+	} else if r.market != nil {
+		r.drawSearch(e, c)
 	} else {
 		e.query = r.source.AppendQuery(nil, c.query, uint64(r.ledger.rowCount.Load()))
 		e.filter = r.attrs.forQuery(r.load.Filter, c.query, e.query)
 	}
 	token := r.expect(e, c.session)
 	var err error
-	e.answer, err = r.driver.search(ctx, e.query, e.filter, r.load.K, c.kind, token)
+	e.answer, err = r.driver.search(ctx, e.query, e.filter, e.k, c.kind, token)
 	r.record(c, err)
+	if r.market != nil && sought == nil {
+		r.recordSearch(e, c.due, err)
+	}
 	if err != nil {
 		return
 	}
@@ -114,15 +122,15 @@ func (r *run) query(ctx context.Context, c call) {
 		r.tokens[c.session].raise(e.token)
 	}
 	r.check(e, c.query%scoreCheckEvery == 0)
+	e.use.Overall = sought == nil && r.inWindow(c.due) && c.query%r.sampleEvery(1) == 0
+	r.keep(e)
 	if !r.inWindow(c.due) {
 		return
 	}
 	if e.snapshot != 0 {
 		r.tally.snapshotAge.record(r.began.Add(e.sent).Sub(e.snapshot.Time()))
 	}
-	if sought == nil {
-		r.keep(e, c.query)
-	} else if c.aim == lastInsert {
+	if sought != nil && c.aim == lastInsert {
 		r.checkFreshness(e, sought.rows[0])
 	}
 }

@@ -80,7 +80,7 @@ func (r *run) check(e *exchange, withScores bool) {
 	if e.snapshot != 0 && e.snapshot < e.floor {
 		r.found(staleSnapshot, e, "it was owed %v", e.floor)
 	}
-	if len(e.ids) != r.load.K {
+	if len(e.ids) != e.k && !r.mayBeShort(e) {
 		r.found(wrongCount, e, "%d rows", len(e.ids))
 	}
 	if len(slices.Compact(slices.Sorted(slices.Values(e.ids)))) < len(e.ids) {
@@ -94,6 +94,12 @@ func (r *run) check(e *exchange, withScores bool) {
 		}
 	}
 	r.checkRows(e, withScores)
+}
+
+// mayBeShort reports whether an answer has fewer than k rows, and that may be right.
+// Few rows pass some of a marketplace's filters, so only the brute force can tell.
+func (r *run) mayBeShort(e *exchange) bool {
+	return r.market != nil && len(e.filter) > 0 && len(e.ids) < e.k
 }
 
 // checkRows checks those of an answer's rows that this part knows about.
@@ -132,8 +138,8 @@ func (r *run) checkID(e *exchange, id int64) string {
 func (r *run) checkScore(e *exchange, i int) {
 	metric := r.config.Catalogue.Metric
 	n, distance, _ := r.identify(e, i)
-	if e.filter != (band{}) && !r.attrs.pass(e.filter, n, r.source.AppendRow(nil, uint64(n))) {
-		r.found(filteredRow, e, "ID %d is outside %s", e.ids[i], e.filter.expression())
+	if len(e.filter) > 0 && !e.filter.Match(r.attrs.fields(n, r.source.AppendRow(nil, uint64(n)))) {
+		r.found(filteredRow, e, "ID %d is outside %s", e.ids[i], r.config.Catalogue.expression(e.filter))
 	}
 	want := float64(metric.Score(distance))
 	// A score near zero is the difference of much larger sums, and float32 rounds those.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/workload"
 )
 
 const (
@@ -123,7 +124,7 @@ type answer struct {
 }
 
 // search asks for the k rows nearest to query. Only a Session query uses token.
-func (d *driver) search(ctx context.Context, query []float32, filter band, k int, level kind, token hlc.Timestamp) (answer, error) {
+func (d *driver) search(ctx context.Context, query []float32, filter workload.Predicate, k int, level kind, token hlc.Timestamp) (answer, error) {
 	// A guarantee of 0 is Milvus's word for Strong, 1 for any snapshot, and 2 for Bounded.
 	consistency, guarantee, params := commonpb.ConsistencyLevel_Strong, hlc.Timestamp(0), d.plainParams
 	switch level {
@@ -139,7 +140,7 @@ func (d *driver) search(ctx context.Context, query []float32, filter band, k int
 	reply, err := d.stub().Search(ctx, &milvuspb.SearchRequest{
 		CollectionName:     d.config.Collection,
 		SearchInput:        &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
-		Dsl:                filter.expression(),
+		Dsl:                d.config.Catalogue.expression(filter),
 		DslType:            commonpb.DslType_BoolExprV1,
 		Nq:                 1,
 		ConsistencyLevel:   consistency,

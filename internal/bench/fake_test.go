@@ -25,7 +25,7 @@ import (
 
 // bugs are faults to plant in a fake server.
 type bugs struct {
-	keepsDeleted, keepsReplaced, losesInserts bool
+	keepsDeleted, keepsReplaced, losesInserts, ignoresFilters bool
 	// forgets every n'th write altogether, once it is serving.
 	forgets int
 	// refusesEvery n'th write, having applied it all the same.
@@ -49,6 +49,7 @@ type fake struct {
 
 	mu      sync.Mutex // guards the rest
 	rows    map[int64][]float32
+	fields  map[int64]map[string]int64
 	now     hlc.Timestamp
 	writes  int
 	serving bool
@@ -60,7 +61,7 @@ func startFake(t *testing.T, metric vector.Metric, planted bugs) Target {
 		t.Fatal(err)
 	}
 	server := grpc.NewServer()
-	pb.RegisterMilvusServiceServer(server, &fake{bugs: planted, metric: metric, rows: make(map[int64][]float32)})
+	pb.RegisterMilvusServiceServer(server, &fake{bugs: planted, metric: metric, rows: make(map[int64][]float32), fields: make(map[int64]map[string]int64)})
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return Target{Addresses: []string{listener.Addr().String()}}
@@ -87,6 +88,10 @@ func (f *fake) put(columns []*schemapb.FieldData) (*pb.MutationResult, error) {
 				continue
 			}
 			f.rows[id] = vectors.GetFloatVector().GetData()[int64(i)*vectors.Dim:][:vectors.Dim]
+			f.fields[id] = make(map[string]int64)
+			for _, column := range columns[2:] {
+				f.fields[id][column.FieldName] = column.GetScalars().GetLongData().GetData()[i]
+			}
 		}
 	})
 }
@@ -123,7 +128,7 @@ func (f *fake) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchResults
 	if _, err := binary.Decode(raw, binary.LittleEndian, query); err != nil {
 		return nil, err
 	}
-	hits, snapshot := f.scan(query)
+	hits, snapshot := f.scan(query, parseTerms(r.Dsl))
 	if f.spoil != nil {
 		hits = f.spoil(hits)
 	}
@@ -139,11 +144,40 @@ func (f *fake) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchResults
 	return &pb.SearchResults{Results: results, SessionTs: uint64(snapshot)}, err
 }
 
-func (f *fake) scan(query []float32) (hits []hit, snapshot hlc.Timestamp) {
+// A term is one comparison in a filter, which is all of its terms joined by "and".
+type term struct {
+	field, operator string
+	values          []int64
+}
+
+func parseTerms(expression string) (terms []term) {
+	for words := range slices.Chunk(strings.Fields(expression), 4) {
+		t := term{field: words[0], operator: words[1]}
+		_ = json.Unmarshal([]byte("["+strings.Trim(words[2], "[]")+"]"), &t.values) // without values, the search panics
+		terms = append(terms, t)
+	}
+	return terms
+}
+
+func (t term) passes(fields map[string]int64) bool {
+	switch t.operator {
+	case "!=":
+		return fields[t.field] != t.values[0]
+	case ">=":
+		return fields[t.field] >= t.values[0]
+	case "<":
+		return fields[t.field] < t.values[0]
+	}
+	return slices.Contains(t.values, fields[t.field])
+}
+
+func (f *fake) scan(query []float32, terms []term) (hits []hit, snapshot hlc.Timestamp) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for id, v := range f.rows {
-		hits = append(hits, hit{id, f.metric.Distance(query, v)})
+		if f.ignoresFilters || !slices.ContainsFunc(terms, func(t term) bool { return !t.passes(f.fields[id]) }) {
+			hits = append(hits, hit{id, f.metric.Distance(query, v)})
+		}
 	}
 	slices.SortFunc(hits, func(a, b hit) int { return cmp.Compare(a.distance, b.distance) })
 	return hits, f.now

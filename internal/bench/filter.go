@@ -24,7 +24,21 @@ const (
 	styleSample = 100_000
 )
 
-var attributeNames = [...]string{"price", "category", "style"}
+var (
+	standardAttributes = []string{price: "price", category: "category", style: "style"}
+	marketAttributes   = []string{workload.Price: "price", workload.Category: "category", workload.Seller: "seller", workload.Product: "product"}
+)
+
+// attributeNames returns the names of the rows' attributes, in the order of workload.Fields.
+func (c Catalogue) attributeNames() []string {
+	switch {
+	case c.Marketplace:
+		return marketAttributes
+	case c.Attributes:
+		return standardAttributes
+	}
+	return nil
+}
 
 // filterKinds gives the attribute that each kind of Filter tests.
 var filterKinds = map[string]int{"price": price, "own": category, "other": category, "opposite": style}
@@ -52,22 +66,11 @@ func ParseFilter(text string) (Filter, error) {
 	return Filter{kind, share}, nil
 }
 
-// A band is one query's filter: Low <= attribute < High. The zero value is none.
-type band struct {
-	Attribute int
-	Low, High int64
-}
-
-func (b band) expression() string {
-	if b.High == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%s >= %d and %[1]s < %[3]d", attributeNames[b.Attribute], b.Low, b.High)
-}
-
 // attributes works out a part's attributes, which like its vectors are never stored.
 type attributes struct {
 	part       Part
+	names      []string
+	market     *workload.Market // if set, it decides the attributes, and the rest is unused
 	seed       uint64
 	categories workload.Categorised
 	direction  []float32
@@ -76,6 +79,10 @@ type attributes struct {
 
 // newAttributes returns nil for a catalogue that has none.
 func newAttributes(c Catalogue, source workload.Source, part Part) (*attributes, error) {
+	market, ok := source.(*workload.Market)
+	if ok {
+		return &attributes{part: part, names: c.attributeNames(), market: market}, nil
+	}
 	if !c.Attributes {
 		return nil, nil
 	}
@@ -83,7 +90,7 @@ func newAttributes(c Catalogue, source workload.Source, part Part) (*attributes,
 	if !ok {
 		return nil, fmt.Errorf("filters need the synthetic data, not %s", c.File)
 	}
-	a := &attributes{part: part, seed: c.Seed, categories: categories, direction: source.AppendRow(nil, 0)}
+	a := &attributes{part: part, names: c.attributeNames(), seed: c.Seed, categories: categories, direction: source.AppendRow(nil, 0)}
 	for i, x := range source.AppendRow(nil, 1) {
 		a.direction[i] -= x
 	}
@@ -108,18 +115,21 @@ func (a *attributes) of(attribute int, n uint32, v []float32) int64 {
 	return int64(rank) * attributeRange / int64(len(a.styles)+1)
 }
 
-func (a *attributes) pass(b band, n uint32, v []float32) bool {
-	if b.High == 0 {
-		return true
+// fields returns all the attributes of row n, whose vector is v.
+func (a *attributes) fields(n uint32, v []float32) workload.Fields {
+	switch {
+	case a == nil:
+		return workload.Fields{}
+	case a.market != nil:
+		return a.market.Fields(a.part.global(uint64(n)))
 	}
-	value := a.of(b.Attribute, n, v)
-	return b.Low <= value && value < b.High
+	return workload.Fields{price: a.of(price, n, v), category: a.of(category, n, v), style: a.of(style, n, v)}
 }
 
 // forQuery draws the filter of query n, whose vector is v.
-func (a *attributes) forQuery(f Filter, n uint64, v []float32) band {
+func (a *attributes) forQuery(f Filter, n uint64, v []float32) workload.Predicate {
 	if f.Kind == "" {
-		return band{}
+		return nil
 	}
 	global := a.part.global(n)
 	u, own := rand.New(rand.NewPCG(^a.seed, global)).Float64(), a.categories.QueryCategory(global)
@@ -140,18 +150,22 @@ func (a *attributes) forQuery(f Filter, n uint64, v []float32) band {
 }
 
 // around returns a filter that row n passes.
-func (a *attributes) around(f Filter, n uint32, v []float32) band {
+func (a *attributes) around(f Filter, n uint32, v []float32) workload.Predicate {
+	// A marketplace looks for half of its rows with a filter, and half without.
+	if a != nil && a.market != nil && n%2 == 0 {
+		return workload.Where(workload.Category, workload.Equal, a.fields(n, v)[workload.Category])
+	}
 	if f.Kind == "" {
-		return band{}
+		return nil
 	}
 	return f.from(a.of(filterKinds[f.Kind], n, v))
 }
 
-// from returns the band that begins at low, or as near to it as fits.
-func (f Filter) from(low int64) band {
+// from returns the range that begins at low, or as near to it as fits.
+func (f Filter) from(low int64) workload.Predicate {
 	width := max(1, int64(f.Share*attributeRange))
 	low = max(0, min(low, attributeRange-width))
-	return band{filterKinds[f.Kind], low, low + width}
+	return workload.Between(filterKinds[f.Kind], low, low+width)
 }
 
 // columns returns the attributes of some rows, whose vectors lie end to end.
@@ -159,10 +173,14 @@ func (a *attributes) columns(rows []uint32, vectors []float32) (columns []*schem
 	if a == nil {
 		return nil
 	}
-	for attribute, name := range attributeNames {
+	fields, dim := make([]workload.Fields, len(rows)), len(vectors)/len(rows)
+	for i, n := range rows {
+		fields[i] = a.fields(n, vectors[i*dim:][:dim])
+	}
+	for attribute, name := range a.names {
 		values := make([]int64, len(rows))
-		for i, n := range rows {
-			values[i] = a.of(attribute, n, vectors[i*len(a.direction):][:len(a.direction)])
+		for i := range rows {
+			values[i] = fields[i][attribute]
 		}
 		columns = append(columns, integers(name, values))
 	}
@@ -176,10 +194,8 @@ func integers(name string, values []int64) *schemapb.FieldData {
 }
 
 func (c Catalogue) attributeFields() (fields []*schemapb.FieldSchema) {
-	if c.Attributes {
-		for _, name := range attributeNames {
-			fields = append(fields, &schemapb.FieldSchema{Name: name, DataType: schemapb.DataType_Int64})
-		}
+	for _, name := range c.attributeNames() {
+		fields = append(fields, &schemapb.FieldSchema{Name: name, DataType: schemapb.DataType_Int64})
 	}
 	return fields
 }

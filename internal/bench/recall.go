@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/meeting"
+	"github.com/parcelbright/tidewater/internal/workload"
 )
 
 // A sample is an exchange in the form that every part can judge.
@@ -18,7 +19,9 @@ type sample struct {
 	Keys                       []int64
 	Sent, AckedBefore, Replied time.Duration
 	Snapshot                   hlc.Timestamp
-	Filter                     band
+	Filter                     workload.Predicate
+	K                          int
+	Use                        use
 }
 
 // exchange returns the sample as a part sees it whose run began up to skew
@@ -26,27 +29,47 @@ type sample struct {
 func (s sample) exchange(skew time.Duration) *exchange {
 	return &exchange{
 		answer: answer{ids: s.Keys, scores: s.Scores, snapshot: s.Snapshot},
-		level:  s.Level, query: s.Query, filter: s.Filter, sent: s.Sent - skew,
+		level:  s.Level, query: s.Query, filter: s.Filter, k: s.K, sent: s.Sent - skew,
 		horizon: horizon{ackedBefore: s.AckedBefore - skew, snapshot: s.Snapshot, replied: s.Replied + skew},
 	}
 }
 
-// keep sets aside evenly spaced queries for scoring after the run.
-func (r *run) keep(e *exchange, number uint64) {
-	if r.load.RecallSamples == 0 {
+// A use says which of the report's figures a query's recall counts towards.
+type use struct {
+	// Overall is set for evenly spaced queries of the window.
+	Overall bool
+	// InWindow and InFirst choose the figures of a marketplace's Kind.
+	InWindow, InFirst bool
+	Kind              int
+}
+
+// sampleEvery returns the spacing of the samples of a share of the window's queries.
+func (r *run) sampleEvery(share float64) uint64 {
+	return max(1, uint64(share*r.load.Rate*r.load.Duration.Seconds())/uint64(max(1, r.load.RecallSamples)))
+}
+
+// keep sets a query aside for the brute force after the run, if a figure needs its
+// recall. It also keeps up to RecallSamples short answers, to see if they were complete.
+func (r *run) keep(e *exchange) {
+	scored := e.use.Overall || e.use.InWindow || e.use.InFirst
+	if r.load.RecallSamples == 0 || !scored && !r.mayBeShort(e) {
 		return
 	}
-	every := max(1, uint64(r.load.Rate*r.load.Duration.Seconds())/uint64(r.load.RecallSamples))
-	if number%every == 0 {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		h := e.horizon
-		r.kept = append(r.kept, sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !scored {
+		if r.keptShort >= r.part.share(r.load.RecallSamples) {
+			return
+		}
+		r.keptShort++
 	}
+	h := e.horizon
+	r.kept = append(r.kept, sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter, e.k, e.use})
 }
 
 // A score is a sample's recall, and when it was sent.
 type score struct {
+	use
 	sent   time.Duration
 	recall float64
 }
@@ -71,7 +94,7 @@ func (r *run) scoreRecall(ctx context.Context) error {
 	var samples []*exchange
 	for part := range kept {
 		for _, s := range kept[part] {
-			r.scores = append(r.scores, score{sent: s.Sent})
+			r.scores = append(r.scores, score{use: s.Use, sent: s.Sent})
 			if part == r.part.Index {
 				samples = append(samples, s.exchange(0))
 				continue
@@ -85,13 +108,16 @@ func (r *run) scoreRecall(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for i := range samples {
+	for i, e := range samples {
 		var all evidence
 		for _, part := range parts {
-			all.Nearest.merge(part[i].Nearest, r.load.K)
+			all.Nearest.merge(part[i].Nearest, e.k)
 			all.Returned = append(all.Returned, part[i].Returned...)
 		}
 		r.scores[i].recall = all.recall()
+		if r.part.first() && r.mayBeShort(e) && len(all.Nearest) > len(e.ids) {
+			r.found(wrongCount, e, "%d rows, but at least %d pass %s", len(e.ids), len(all.Nearest), r.config.Catalogue.expression(e.filter))
+		}
 	}
 	return nil
 }
@@ -109,7 +135,7 @@ func (r *run) returned(e *exchange) (found evidence) {
 	for n, distance := range distances {
 		found.Returned = append(found.Returned, distance)
 		if !r.ledger.surelyLive(e.horizon, n) {
-			found.Nearest.offer(distance, r.load.K)
+			found.Nearest.offer(distance, e.k)
 		}
 	}
 	return found

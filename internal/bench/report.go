@@ -34,6 +34,8 @@ type Report struct {
 
 	Window Period    `json:"window"`
 	Thirds [3]Period `json:"thirds"`
+	// Kinds has a line for each kind of search in the marketplace workload.
+	Kinds []KindReport `json:"kinds,omitempty"`
 	// Spells are the runs of intervals in which a call failed or a p99 was over its
 	// limit, and Calm is the rest. The conditions are judged on the whole window.
 	Spells []Stretch `json:"spells"`
@@ -85,7 +87,7 @@ type Recall struct {
 	StandardError float64 `json:"standard_error"`
 }
 
-func (r *run) summarise(series []Interval, all totals, audit *Audit) *Report {
+func (r *run) summarise(series []Interval, all totals, audit *Audit, byKind []KindReport) *Report {
 	for i := range series {
 		series[i].Recall = r.recallBetween(series[i].End-series[i].Seconds, series[i].End)
 	}
@@ -93,7 +95,7 @@ func (r *run) summarise(series []Interval, all totals, audit *Audit) *Report {
 	report := &Report{
 		Catalogue: r.config.Catalogue, Metric: r.config.Catalogue.Metric.String(), K: r.load.K,
 		Filter: r.load.Filter, OfferedRate: r.load.Rate,
-		Failover: r.config.Failover, Stopped: r.stopped, Audit: audit,
+		Failover: r.config.Failover, Stopped: r.stopped, Audit: audit, Kinds: byKind,
 		Machines:           r.watcher.target.machines(),
 		CoresGiven:         r.config.Target.cores() + series[len(series)-1].CoresJoined,
 		WriteAmplification: r.written / r.insertedBytes(),
@@ -159,9 +161,16 @@ func (p *Period) add(i Interval, weight float64) {
 }
 
 func (r *run) recallBetween(start, end float64) Recall {
+	return r.recallOf(func(s score) bool {
+		at := (s.sent - r.load.WarmUp).Seconds()
+		return s.Overall && start <= at && at < end
+	})
+}
+
+func (r *run) recallOf(chosen func(score) bool) Recall {
 	var n, sum, squares float64
 	for _, e := range r.scores {
-		if at := (e.sent - r.load.WarmUp).Seconds(); start <= at && at < end {
+		if chosen(e) {
 			n, sum, squares = n+1, sum+e.recall, squares+e.recall*e.recall
 		}
 	}

@@ -28,7 +28,7 @@ var errTooManyInFlight = errors.New("not sent: too many calls await replies")
 type Load struct {
 	// Rate is in queries a second, over all the parts. The writes follow from it.
 	Rate float64
-	// K is how many rows a query asks for.
+	// K is how many rows a query asks for. Each kind of marketplace search has its own.
 	K int
 	// Filter is what the queries filter by. It needs a Catalogue with Attributes.
 	Filter Filter
@@ -37,6 +37,7 @@ type Load struct {
 	// Interval is the step of the time series and of progress reports.
 	Interval time.Duration
 	// RecallSamples is about how many queries are scored by brute force, if any.
+	// A marketplace scores as many again of each kind.
 	RecallSamples int
 	// Audit, unless zero, is about how many written keys are read back afterwards.
 	// The rows are then counted too.
@@ -75,6 +76,7 @@ type run struct {
 	lastFailure atomic.Pointer[string] // in this interval
 
 	tally    *tally
+	kinds    []kindTally // nil in the standard workload
 	findings findings
 	acked    watermarks
 	tokens   [sessions]maxTimestamp
@@ -82,12 +84,13 @@ type run struct {
 	lastInsert, lastDelete atomic.Pointer[call]
 	nextVisibilityProbe    atomic.Int64 // a time.Duration
 
-	mu     sync.Mutex // guards kept
-	kept   []sample
-	scores []score // of every part's samples, once the run is over
+	mu        sync.Mutex // guards kept and keptShort
+	kept      []sample
+	keptShort int     // how many were kept only for having fewer than k rows
+	scores    []score // of every part's samples, once the run is over
 }
 
-// Run puts the standard workload on the collection and reports what happened.
+// Run puts the workload on the collection and reports what happened.
 // Failed calls and wrong answers are part of the report, not errors.
 func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if err := load.validate(); err != nil {
@@ -95,6 +98,9 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	}
 	if load.Filter.Kind != "" && b.attrs == nil {
 		return nil, errors.New("the collection was loaded without the attributes that filters test")
+	}
+	if load.Filter.Kind != "" && b.market != nil {
+		return nil, errors.New("the marketplace workload has filters of its own")
 	}
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
@@ -104,6 +110,9 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 		return nil, err
 	}
 	r := &run{Bench: b, load: load, watcher: watcher{target: b.watched()}, tally: newTally(), findings: findings{byProblem: map[string]Finding{}}}
+	if b.market != nil {
+		r.kinds = newKindTallies()
+	}
 	r.ends.Store(int64(load.WarmUp + load.Duration))
 	series, err := r.drive(ctx, schedule)
 	if err != nil {
@@ -115,6 +124,10 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 
 // conclude does what would have disturbed the window, and pools the parts' results.
 func (r *run) conclude(ctx context.Context, series []Interval) (*Report, error) {
+	var estimates []gauge
+	if r.market != nil {
+		estimates = r.watcher.target.readEstimates(ctx)
+	}
 	parts, err := meeting.Pool(ctx, r.meeting, r.tally.totals())
 	if err != nil {
 		return nil, err
@@ -141,7 +154,14 @@ func (r *run) conclude(ctx context.Context, series []Interval) (*Report, error) 
 	for _, part := range found {
 		r.findings.merge(part)
 	}
-	return r.summarise(series, all, audit), nil
+	var byKind []KindReport
+	if r.market != nil {
+		byKind, err = r.reportKinds(ctx, estimates)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.summarise(series, all, audit, byKind), nil
 }
 
 // watched returns the processes that this part reads. One part does for all.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/workload"
 )
 
 // The sketches of scanBlock rows fit the first-level cache, where they stay
@@ -46,7 +47,7 @@ func (r *run) bruteForce(ctx context.Context, samples []*exchange) []evidence {
 	for i, e := range samples {
 		found[i] = r.returned(e)
 		for _, s := range scans {
-			found[i].Nearest.merge(s.nearest[i], r.load.K)
+			found[i].Nearest.merge(s.nearest[i], e.k)
 		}
 	}
 	return found
@@ -62,6 +63,7 @@ type scan struct {
 
 	numbers  []uint32 // of the block's rows
 	vectors  []float32
+	fields   [scanBlock]workload.Fields
 	sketches [sketchSize * scanBlock]float32 // a column for each row
 }
 
@@ -75,7 +77,7 @@ func (s *scan) block(first uint32) bool {
 	)
 	for i := range s.samples {
 		b, limit := &s.bounds[i], float32(math.Inf(1))
-		if n := s.nearest[i]; len(n) == s.load.K {
+		if n := s.nearest[i]; len(n) == s.samples[i].k {
 			limit = n[len(n)-1] - b.base
 		}
 		kernel.Combine(least[:], s.sketches[:], s.sketcher.every[:sketchSize], b.weights[:])
@@ -100,6 +102,7 @@ func (s *scan) generate(first, end uint32) {
 		for i, x := range s.sketcher.ofRow(s.vectors[start:]) {
 			s.sketches[i*scanBlock+len(s.numbers)] = x
 		}
+		s.fields[len(s.numbers)] = s.attrs.fields(n, s.vectors[start:])
 		s.numbers = append(s.numbers, n)
 	}
 }
@@ -107,9 +110,12 @@ func (s *scan) generate(first, end uint32) {
 // measure offers the block's row j to sample i.
 func (s *scan) measure(i, j int) {
 	e, n := s.samples[i], s.numbers[j]
+	if !e.filter.Match(s.fields[j]) {
+		return
+	}
 	v := s.vectors[j*len(e.query):][:len(e.query)]
 	distance := s.config.Catalogue.Metric.Distance(e.query, v)
-	if s.nearest[i].admits(distance, s.load.K) && s.attrs.pass(e.filter, n, v) && s.ledger.surelyLive(e.horizon, n) {
-		s.nearest[i].offer(distance, s.load.K)
+	if s.nearest[i].admits(distance, e.k) && s.ledger.surelyLive(e.horizon, n) {
+		s.nearest[i].offer(distance, e.k)
 	}
 }

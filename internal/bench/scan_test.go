@@ -13,7 +13,7 @@ func runToScan(metric vector.Metric, dim, rows, queries int) (r *run, samples []
 	b.config.Catalogue.Metric = metric
 	b.ledger.begin(0)
 	for n := range uint64(queries) {
-		samples = append(samples, &exchange{query: b.source.AppendQuery(nil, n, 0)})
+		samples = append(samples, &exchange{query: b.source.AppendQuery(nil, n, 0), k: 10})
 	}
 	samples[0].query = b.source.AppendRow(nil, 7)
 	return &run{Bench: b, load: Load{K: 10}}, samples

@@ -13,9 +13,11 @@ import (
 func (r *Report) String() string {
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	for _, section := range []func(*tabwriter.Writer){
-		r.writeSeries, r.writeRoles, r.writeSpells, r.writeLatencies, r.writeCosts, r.writeConditions,
-	} {
+	sections := []func(*tabwriter.Writer){r.writeSeries, r.writeRoles, r.writeSpells, r.writeLatencies, r.writeCosts}
+	if len(r.Kinds) > 0 {
+		sections = append(sections, r.writeKinds)
+	}
+	for _, section := range append(sections, r.writeConditions) {
 		section(w)
 		fmt.Fprintln(w)
 	}
@@ -44,6 +46,9 @@ func (r *Report) Headline() string {
 	recall := "recall not measured"
 	if r.Window.Recall.Samples > 0 {
 		recall = fmt.Sprintf("recall@%d %.4f", r.K, r.Window.Recall.Mean)
+		if len(r.Kinds) > 0 {
+			recall = fmt.Sprintf("marketplace recall %.4f", r.Window.Recall.Mean)
+		}
 	}
 	cost := ""
 	if r.CoresGiven > 0 {

@@ -49,6 +49,7 @@ var conditions = []struct {
 	{"inserts", func(t trial) (Verdict, string) { return within(t.Window.Latencies.Inserts, milliseconds(writeLimit)) }},
 	{"deletes", func(t trial) (Verdict, string) { return within(t.Window.Latencies.Deletes, milliseconds(writeLimit)) }},
 	{"recall", trial.recall},
+	{"kinds", trial.kindRecall},
 	{"promises", func(t trial) (Verdict, string) { return t.none(duplicateID, unknownID, deletedRow, staleSnapshot) }},
 	{"takedowns", func(t trial) (Verdict, string) { return t.none(deletedRow, lateTakedown) }},
 	{"durability", trial.durability},
