@@ -6,10 +6,12 @@
 Each filter starts from its guess and moves by a tenth until one rate has passed and
 the next has not, or it has had its steps. That takes fewer runs than `bench --search`,
 and so grows the collection less. A guess that ends in ! is the only rate tried.
+So is a fraction, such as price:0.01=1/2, of the highest rate at which none has passed.
 """
 import json
 import subprocess
 import sys
+from fractions import Fraction
 
 FACTOR, STEPS = 1.1, 5
 
@@ -34,12 +36,19 @@ def run(bench, name, rate):
 
 split = sys.argv.index("--")
 print("filter,offered,rows_m,p99_strong,p99_bounded,p99_delete,recall,cpu,cpu_gateway,cpu_query,retired,outcome")
+unfiltered = 0
 for argument in sys.argv[1:split]:
     name, guess = argument.split("=")
+    if "/" in guess:
+        if not unfiltered:
+            sys.exit(f"{argument} needs an earlier rate at which none passed")
+        guess = f"{round(unfiltered * Fraction(guess))}!"
     rate, outcomes = int(guess.rstrip("!")), set()
     for _ in range(1 if guess.endswith("!") else STEPS):
         passed = run(sys.argv[split + 1:], name, rate)
         outcomes.add(passed)
+        if passed and name == "none":
+            unfiltered = max(unfiltered, rate)
         if len(outcomes) == 2:
             break
         rate = int(round(rate * FACTOR if passed else rate / FACTOR, -1))
