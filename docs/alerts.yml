@@ -94,11 +94,11 @@ groups:
         labels: {severity: warning, promise: "9"}
         annotations: {summary: "{{ $value }} regions of {{ $labels.collection }} have one copy"}
 
-      - alert: RecallLow # the gauge is 0 until a search has been sampled
-        expr: 0 < tidewater_search_recall < 0.95
+      - alert: RecallLow # the gauge has a sampling error of about 0.01
+        expr: tidewater_search_recall{target="0.95"} < 0.94
         for: 10m
-        labels: {severity: warning, promise: "8"}
-        annotations: {summary: "Recall at {{ $labels.instance }} may be as low as {{ $value }}"}
+        labels: {severity: warning, promise: "12"}
+        annotations: {summary: "Recall in {{ $labels.collection }} is {{ $value }} at {{ $labels.instance }}, for the filter '{{ $labels.filter }}' and a limit of about {{ $labels.limit }}"}
 
       - alert: BacklogGrowing # inserts are refused at 256 MiB to 1 GiB
         expr: max by (shard) (tidewater_stream_backlog_bytes) > 128 * 2^20

@@ -48,6 +48,13 @@ func (a *Atlas) Find(tag schema.Tag) (router.Probe, bool) {
 	return router.Probe{Region: int(p.position), Cell: tag.Cell}, tag.Cell < p.cells
 }
 
+// Locate returns a region's position in the table and its number of cells, which is 0 if the
+// region is not in the table.
+func (a *Atlas) Locate(id view.RegionID) (position, cells int) {
+	p := a.places[id]
+	return int(p.position), int(p.cells)
+}
+
 // Middle returns the mean of a region's centres, which lie end to end. The table
 // looks for a vector's cells only in the regions whose middles are nearest to it.
 func Middle(centres []float32, dim int) []float32 {

@@ -29,8 +29,8 @@ func TestSearchSeesEveryRowAddedBeforeIt(t *testing.T) {
 					copy(dst, rows[row])
 					return nil
 				})
-				if want := []Hit{{Row: uint32(n - 1)}}; !slices.Equal(hits, want) {
-					t.Errorf("got %v, want %v", hits, want)
+				if len(hits) != 1 || hits[0].Row != uint32(n-1) || hits[0].Distance != 0 {
+					t.Errorf("got %v, want row %d at distance 0", hits, n-1)
 					return
 				}
 			}

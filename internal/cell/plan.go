@@ -39,7 +39,8 @@ func (s *Searcher) makePlan() {
 		if probe.rows > 0 {
 			kernel.Prefetch(probe.runs)
 		}
-		p.distances = append(p.distances, s.centreDistance(probe))
+		probe.distance = s.centreDistance(probe)
+		p.distances = append(p.distances, probe.distance)
 	}
 	p.distances = kernel.PadLanes(p.distances)
 	p.order = kernel.Order(p.order, p.distances, len(s.probes))

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
@@ -48,10 +49,19 @@ func (s *Searcher) rerankWaiting() {
 			c.distance, c.sigma = s.fineDistance(w.probe, w.record)
 		}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
+			c.centroidDistance, c.residual = w.probe.distance, s.residual(w)
 			s.best.add(c)
 		}
 	}
 	s.scanner.waiting = s.scanner.waiting[:0]
+}
+
+// residual returns the length of a row's residual, which is stored with its short code.
+// It is never zero, so that a caller can use zero for a row that was found without codes.
+func (s *Searcher) residual(w suspect) float32 {
+	place := int(w.place)
+	block := s.block(runAt(w.probe.runs, place), place)
+	return max(kernel.LaneNorm(unsafe.Slice(block, s.blockBytes), place%kernel.Lanes), math.SmallestNonzeroFloat32)
 }
 
 // fineDistance returns a row's distance by its fine code, and the standard
@@ -93,7 +103,7 @@ func (s *Searcher) settle(read ReadOriginal) error {
 		if !s.best.wants(c) || s.metric != vector.IP && s.best.limit == 0 {
 			continue
 		}
-		if c.sigma > 0 && (c.distance+rankSigmas*c.sigma >= closeCall || !s.precise(c)) {
+		if c.sigma > 0 && (c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
 			if s.wide {
 				s.foretell(contenders, i)
 			}
@@ -112,7 +122,7 @@ func (s *Searcher) settle(read ReadOriginal) error {
 // closeCall returns the distance from which a contender's place in the result
 // is in enough doubt to be settled by its original.
 func (s *Searcher) closeCall(contenders []candidate) float32 {
-	if s.wide {
+	if s.wide || s.precise {
 		return -infinity
 	}
 	k := s.best.k
@@ -129,7 +139,7 @@ func (s *Searcher) closeCall(contenders []candidate) float32 {
 	return from
 }
 
-func (s *Searcher) precise(c candidate) bool {
+func (s *Searcher) accurate(c candidate) bool {
 	size := max(c.distance, -c.distance)
 	if s.metric == vector.Cosine {
 		size = min(size, max(rightAngle-size, size-rightAngle))

@@ -13,6 +13,9 @@ type Hit struct {
 	Source   int // which call to Scan found it, counting from 0 since Reset
 	Row      uint32
 	Distance float32 // as Metric.Distance, to within 1%
+	// CentroidDistance is the same distance to the centroid of the row's cell, and Residual is
+	// the Euclidean distance between that centroid and the row.
+	CentroidDistance, Residual float32
 }
 
 // ReadOriginal fills dst with the original vector of a row.
@@ -43,6 +46,7 @@ type Searcher struct {
 
 	probed, cells int // cells named, out of those that the sources have
 	insisted      bool
+	precise       bool
 
 	sources []source
 	rotated []float32 // the query in the coordinates of each source
@@ -67,14 +71,15 @@ type source struct {
 
 // probe is a cell to scan.
 type probe struct {
-	source int
-	cell   *cell
-	centre []float32
-	rows   int // with runs, the cell as it stood when the scan was planned
-	runs   []run
-	picked []uint32 // the set of the places to search; nil means all
-	picks  int      // how many those are
-	noise  float32  // the error that float32 adds to a fine code's, in the same units
+	source   int
+	cell     *cell
+	centre   []float32
+	rows     int // with runs, the cell as it stood when the scan was planned
+	runs     []run
+	picked   []uint32 // the set of the places to search; nil means all
+	picks    int      // how many those are
+	distance float32  // from the query to the centroid
+	noise    float32  // the error that float32 adds to a fine code's, in the same units
 }
 
 // Reset begins a search for the k rows nearest to query.
@@ -86,7 +91,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.length = sqrt(kernel.Dot(s.placed, s.placed))
 	clear(s.sources)
 	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
-	s.probed, s.cells, s.insisted, s.picked = 0, 0, false, s.picked[:0]
+	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
 	s.best.reset(k, infinity)
 }
 
@@ -106,15 +111,19 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 	s.sources = append(s.sources, source{index: x, accept: accept})
 }
 
-// Beat lets the search leave out the rows that are farther than a distance. It must
+// SetMaxDistance lets the search leave out the rows that are farther than a distance. It must
 // come before any scanning.
-func (s *Searcher) Beat(distance float32) {
+func (s *Searcher) SetMaxDistance(distance float32) {
 	s.best.ceiling = distance * s.stretch()
 	s.best.limit = s.best.ceiling
 }
 
 // Insist makes the search as careful as one that probes every cell.
 func (s *Searcher) Insist() { s.insisted = true }
+
+// SetPrecise makes the search prune less by short codes, and score every row of its result
+// from the original vector.
+func (s *Searcher) SetPrecise() { s.precise = true }
 
 // Flush does the scanning that has been put off.
 func (s *Searcher) Flush() {
@@ -152,7 +161,7 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	}
 	s.hits = s.hits[:0]
 	for _, c := range s.best.top() {
-		s.hits = append(s.hits, Hit{int(c.source), c.row, c.distance / s.stretch()})
+		s.hits = append(s.hits, Hit{int(c.source), c.row, c.distance / s.stretch(), c.centroidDistance / s.stretch(), c.residual})
 	}
 	return s.hits, nil
 }
@@ -162,7 +171,7 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 // up to 0.7%. Such a search takes no chances on short codes, and settles every
 // close call. An ordinary one probes about 100 cells, 4% of its indexes'.
 func (s *Searcher) thorough() bool {
-	return s.insisted || s.probed == s.cells || s.probed > 300 && 5*s.probed > s.cells
+	return s.precise || s.insisted || s.probed == s.cells || s.probed > 300 && 5*s.probed > s.cells
 }
 
 // Work returns the work done since Reset.

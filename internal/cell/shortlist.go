@@ -11,9 +11,10 @@ const maxTies = 16384
 
 // candidate is an accepted row, whose distance is known to within a Gaussian error.
 type candidate struct {
-	distance, sigma float32
-	source          int32
-	row             uint32
+	distance, sigma            float32
+	source                     int32
+	row                        uint32
+	centroidDistance, residual float32 // as in Hit
 }
 
 // shortlist keeps the candidates that may yet be among the k nearest.

@@ -43,6 +43,12 @@ func vitals(status protocol.Status, metrics prometheus.Gatherer) (Vitals, error)
 			if len(m.Label) == 1 { // Series with more labels are added up.
 				name += ":" + m.Label[0].GetValue()
 			}
+			if name == "search_recall" { // The page shows the worst kind of search.
+				if least, seen := v.Values[name]; !seen || m.GetGauge().GetValue() < least {
+					v.Values[name] = m.GetGauge().GetValue()
+				}
+				continue
+			}
 			if m.Histogram == nil {
 				v.Values[name] += m.GetCounter().GetValue() + m.GetGauge().GetValue()
 				continue

@@ -10,6 +10,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -36,15 +38,14 @@ type collection struct {
 	lastKeyed atomic.Int64                // when it was last read by key
 	// supersededAt is when the logs were first seen to have a later epoch than def, or nil if they do not.
 	supersededAt atomic.Pointer[time.Time]
-	// gauges measure recall, for each metric and for limits of 1, 2 to 3, 4 to 7 and so on.
-	gauges [vector.Cosine + 1][16]gauge
-	habits [64]habit // by the operands of a filter
+	calibrator   recall.Calibrator
 }
 
 // heldView is a view with what a gateway derives from it.
 type heldView struct {
 	*view.View
 	metric vector.Metric
+	schema *schema.Schema
 	atlas  *atlas.Atlas
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
@@ -104,7 +105,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 }
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *atlas.Atlas) *heldView {
-	h := &heldView{View: v, metric: def.Metric, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
+	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
 	var last []part
 	if held := c.views(); len(held) > 0 {
 		last = held[0].regions

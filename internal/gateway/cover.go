@@ -10,11 +10,11 @@ import (
 // part is a region's piece of a read, which any one of its owners can answer. In a
 // question for the directory it is a partition instead.
 type part struct {
-	id     view.RegionID
-	owners []*peer
-	cells  []uint32 // to search; none means all
-	worth  float32  // of those cells; see cellWorth
-	rank   int32    // of the nearest of them, among all that are probed
+	id      view.RegionID
+	owners  []*peer
+	cells   []uint32 // to search; none means all
+	worth   float32  // of those cells; see cellWorth
+	ifCheap bool     // see protocol.RegionCells
 }
 
 // share is the parts that one node is asked about, in one call.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -102,7 +103,7 @@ func TestASwampedNodeIsAskedForItsNearerCells(t *testing.T) {
 	for _, c := range []struct {
 		small, thrifty bool
 		cells, want    int
-	}{{true, true, 40, 20}, {true, true, leastEffort + 1, leastEffort}, {true, true, 0, 0}, {true, false, 40, 40}, {false, true, 40, 40}} {
+	}{{true, true, 40, 20}, {true, true, recall.MinNProbe + 1, recall.MinNProbe}, {true, true, 0, 0}, {true, false, 40, 40}, {false, true, 40, 40}} {
 		parts := []part{{owners: []*peer{suspectedPeer(c.small)}, cells: make([]uint32, c.cells), worth: certain}}
 		if shares, _ := cover(parts, nil, c.thrifty); len(shares[0].parts[0].cells) != c.want || len(parts[0].cells) != c.cells {
 			t.Errorf("%+v: it was asked for %d", c, len(shares[0].parts[0].cells))

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
@@ -12,11 +12,12 @@ import (
 // search waited for its barrier. What a view holds does not depend on the
 // snapshot, so it is what the search would have been told afterwards.
 type headStart struct {
-	view   *heldView
-	effort float64
-	sealed []read.Result
-	cells  []schema.Tag
-	err    error
+	view        *heldView
+	nprobe      float64
+	calibration recall.Search
+	precise     bool
+	sealed      sealedAnswer
+	err         error
 }
 
 // acquire returns a snapshot for q, and a head start if one was worth taking.
@@ -49,21 +50,23 @@ func (q Query) startsEarly() bool {
 		return false
 	}
 	r := &q.Requests[0]
-	return r.Mode == read.Nearest && r.Filter == nil && !r.Floor.Set
+	return r.Mode == read.Nearest && !byKey(r.Filter) && !r.Floor.Set
 }
 
 // startEarly returns nil for a search that is too slow to gain by it.
 func (s *search) startEarly(ctx context.Context, target float64) *headStart {
-	if s.tune(target); s.pace() != quick {
+	s.plan(target)
+	if s.pace() != quick {
 		return nil
 	}
-	head := &headStart{view: s.view, effort: s.effort}
+	head := &headStart{view: s.view}
 	if head.err = s.g.gate.enter(ctx); head.err == nil {
 		s.gated = true
 		defer s.leaveGate()
 		request := s.request
 		request.Limit = firstAsk(request.Limit)
-		head.sealed, head.cells, head.err = s.askSealed(ctx, request)
+		head.sealed, head.err = s.askSealed(ctx, request)
 	}
+	head.nprobe, head.calibration, head.precise = s.nprobe, s.calibration, s.request.Precise
 	return head
 }

@@ -13,12 +13,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
-func TestOnlyOnePlainStrongSearchStartsEarly(t *testing.T) {
+func TestOnlyOneApproximateStrongSearchStartsEarly(t *testing.T) {
 	where, err := filter.Parse("id > 0", shopSchema, nil)
 	must(t, err)
 	for name, c := range map[string]struct {
@@ -30,7 +29,7 @@ func TestOnlyOnePlainStrongSearchStartsEarly(t *testing.T) {
 		"bounded":       {snapshot.Bounded, []read.Request{{}}, false},
 		"two vectors":   {snapshot.Strong, []read.Request{{}, {}}, false},
 		"exact":         {snapshot.Strong, []read.Request{{Mode: read.Exact}}, false},
-		"filtered":      {snapshot.Strong, []read.Request{{Filter: where}}, false},
+		"filtered":      {snapshot.Strong, []read.Request{{Filter: where}}, true},
 		"above a floor": {snapshot.Strong, []read.Request{{Floor: read.Bound{Set: true}}}, false},
 	} {
 		q := Query{Freshness: snapshot.Freshness{Level: c.level}, Requests: c.requests}
@@ -40,7 +39,7 @@ func TestOnlyOnePlainStrongSearchStartsEarly(t *testing.T) {
 	}
 }
 
-// earlyShop is one search of the shop, through a gateway that has learnt its effort.
+// earlyShop is one search of the shop.
 type earlyShop struct {
 	*collection
 	view  *heldView
@@ -54,18 +53,14 @@ func newEarlyShop(t *testing.T) *earlyShop {
 	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, vector.L2)
 	must(t, err)
 	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}}
-	g := c.gauge(vector.L2, recall.UsualLimit)
-	for range recall.Rehearsals {
-		g.curve.Store(g.tuner.Add(recall.Sample{Cells: cells.Table.Cells(), Missed: []float64{0.9, 0.8, 0.7, 0.5, 0.3, 0.1}}))
-	}
 	return &earlyShop{c, c.hold(v, &catalog.Collection{}, cells), Query{
-		Requests: []read.Request{{Vector: shopData.Query(0), Limit: recall.UsualLimit}}, patience: slow.patience,
+		Requests: []read.Request{{Vector: shopData.Query(0), Limit: 10}}, patience: slow.patience,
 	}}
 }
 
 func (s *earlyShop) start(t *testing.T, v *heldView) *headStart {
 	early := search{collection: s.collection, view: v, request: s.query.Requests[0], patience: s.query.patience}
-	return early.startEarly(t.Context(), recall.Default)
+	return early.startEarly(t.Context(), s.query.target())
 }
 
 // finish answers at the view's frontier, less the rows that have been taken down since.
@@ -85,14 +80,15 @@ func (s *earlyShop) finish(t *testing.T, head *headStart, takenDown ...read.Hit)
 
 func TestAHeadStart(t *testing.T) {
 	s := newEarlyShop(t)
+	s.query.Recall = 0.999 // so that no search misses a row, as the calibration changes between them
 	want, err := s.finish(t, nil)
 	must(t, err)
 
 	t.Run("changes no answer, and keeps no turn at the gate", func(t *testing.T) {
 		head := s.start(t, s.view)
 		got, err := s.finish(t, head)
-		if must(t, err); head.effort == 0 || len(got) != recall.UsualLimit || !reflect.DeepEqual(got, want) || s.g.gate.inside != 0 {
-			t.Errorf("at effort %v, with %d inside the gate: got %v, want %v", head.effort, s.g.gate.inside, got, want)
+		if must(t, err); head.nprobe == 0 || len(got) != 10 || !reflect.DeepEqual(got, want) || s.g.gate.inside != 0 {
+			t.Errorf("at nprobe %v, with %d inside the gate: got %v, want %v", head.nprobe, s.g.gate.inside, got, want)
 		}
 	})
 	t.Run("passes through the mask, and is not used again", func(t *testing.T) {
@@ -100,7 +96,7 @@ func TestAHeadStart(t *testing.T) {
 		gone := func(hit read.Hit) bool {
 			return slices.ContainsFunc(want, func(w read.Hit) bool { return w.Key == hit.Key })
 		}
-		if must(t, err); len(got) != recall.UsualLimit || slices.ContainsFunc(got, gone) {
+		if must(t, err); len(got) != 10 || slices.ContainsFunc(got, gone) {
 			t.Errorf("got %v, after %v were taken down", got, want)
 		}
 	})

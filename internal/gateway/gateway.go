@@ -45,7 +45,8 @@ type Gateway struct {
 	hub         *snapshot.Hub
 	atlases     *atlas.Cache
 	wake        wait.Signal // tells Run that the catalog or a view has changed
-	samples     chan func(context.Context)
+	samples     chan sample // has room for the one that may be sent once samplerIdle has been taken
+	samplerIdle atomic.Bool
 	slowReads   *semaphore.Weighted
 	bulkyReads  *semaphore.Weighted
 	gate        gate
@@ -64,13 +65,14 @@ type Gateway struct {
 func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
-		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan func(context.Context)),
+		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, 1),
 		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), keeper: directory.NewKeeper(node),
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
 	g.open.Store(&map[catalog.ID]*collection{})
+	node.Metrics.MustRegister(recallCollector{g})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	protocol.Answer(node.Net, protocol.KindPinSnapshot, maxPinCalls, g.servePin)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)

@@ -60,12 +60,13 @@ func (m *mask) intact() error {
 
 // findings are the results of one round of asking both sides.
 type findings struct {
-	sealed, grown []read.Result
-	asked         int // the limit that each result was given
+	sealed sealedAnswer
+	grown  []read.Result
+	asked  int // the limit that each result was given
 }
 
 func (f *findings) count() (n int64) {
-	for _, result := range slices.Concat(f.sealed, f.grown) {
+	for _, result := range slices.Concat(f.sealed.results, f.grown) {
 		n += result.Count
 	}
 	return n
@@ -75,7 +76,7 @@ func (f *findings) count() (n int64) {
 // sealed result was cut short there.
 func (f *findings) reach() float32 {
 	reach := float32(math.Inf(1))
-	for _, result := range f.sealed {
+	for _, result := range f.sealed.results {
 		if n := len(result.Hits); n > 0 && n == f.asked {
 			reach = min(reach, result.Hits[n-1].Distance)
 		}
@@ -97,7 +98,7 @@ type merged struct {
 // the rows that it would otherwise return.
 func (f *findings) merge(limit int, m *mask) merged {
 	lists := make([][]read.Hit, 0, 16)
-	for _, result := range f.sealed {
+	for _, result := range f.sealed.results {
 		lists = append(lists, result.Hits)
 	}
 	for _, result := range f.grown {
@@ -122,7 +123,7 @@ func (f *findings) merge(limit int, m *mask) merged {
 		}
 		hit := lists[best][next[best]]
 		next[best]++
-		if m.hides(hit.Key, best < len(f.sealed)) {
+		if m.hides(hit.Key, best < len(f.sealed.results)) {
 			continue
 		}
 		if _, twice := seen[hit.Key]; twice {

@@ -43,12 +43,12 @@ func TestMerge(t *testing.T) {
 		duplicates int
 		token      hlc.Timestamp
 	}{
-		"a replaced row comes from the growing side alone": {findings{result(1, 2, 5), result(2), 5}, []int64{2, 5}, true, 0, 20},
-		"a later replacement is not seen":                  {findings{result(4, 5), nil, 5}, []int64{4, 5}, true, 0, 20},
-		"a later delete hides a sealed row":                {findings{result(3, 5), nil, 5}, []int64{5}, true, 0, 21},
-		"a later delete hides a growing row":               {findings{nil, result(3, 5), 5}, []int64{5}, true, 0, 21},
-		"a full list that the mask used up is asked again": {findings{result(1, 2, 5), result(8, 9), 3}, []int64{5}, false, 0, 20},
-		"a row found twice is dropped and counted":         {findings{result(5, 6), result(5), 5}, []int64{5, 6}, true, 1, 20},
+		"a replaced row comes from the growing side alone": {findings{sealedAnswer{results: result(1, 2, 5)}, result(2), 5}, []int64{2, 5}, true, 0, 20},
+		"a later replacement is not seen":                  {findings{sealedAnswer{results: result(4, 5)}, nil, 5}, []int64{4, 5}, true, 0, 20},
+		"a later delete hides a sealed row":                {findings{sealedAnswer{results: result(3, 5)}, nil, 5}, []int64{5}, true, 0, 21},
+		"a later delete hides a growing row":               {findings{sealedAnswer{results: nil}, result(3, 5), 5}, []int64{5}, true, 0, 21},
+		"a full list that the mask used up is asked again": {findings{sealedAnswer{results: result(1, 2, 5)}, result(8, 9), 3}, []int64{5}, false, 0, 20},
+		"a row found twice is dropped and counted":         {findings{sealedAnswer{results: result(5, 6)}, result(5), 5}, []int64{5, 6}, true, 1, 20},
 	} {
 		m := testMask()
 		got := c.found.merge(2, m)

@@ -9,9 +9,8 @@ import (
 
 type metrics struct {
 	calls, hedges, reasks, restarts, duplicates       prometheus.Counter
-	widenings, surveys                                prometheus.Counter
+	rounds                                            prometheus.Counter
 	located, unlocated, keyedToQuery, keyedToGateways prometheus.Counter
-	effort, recall                                    prometheus.Gauge
 	pins, pinnedBytes                                 prometheus.Gauge
 	evictedViews                                      prometheus.Counter
 	snapshotAge                                       prometheus.Histogram
@@ -39,12 +38,9 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		calls:      counter("tidewater_read_calls_total", "Calls made to other nodes to answer reads."),
 		hedges:     counter("tidewater_read_hedges_total", "Calls repeated to other replicas because the first was slow or failed."),
 		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),
-		widenings:  counter("tidewater_read_widenings_total", "Filtered searches widened because too few rows passed."),
-		surveys:    counter("tidewater_read_surveys_total", "Rounds in which a filtered search asked which cells have rows that pass."),
+		rounds:     counter("tidewater_search_extra_rounds_total", "Rounds of probing that searches needed after their first."),
 		restarts:   counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
 		duplicates: counter("tidewater_merge_duplicates_total", "Rows that a merge found twice. Anything but zero is a bug."),
-		effort:     auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_search_effort", Help: "Cells probed by a search like the last one sampled."}),
-		recall:     auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_search_recall", Help: "A lower bound on the recall of such searches."}),
 		snapshotAge: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_snapshot_age_seconds", Help: "Age of each read's snapshot when the read arrived.",
 			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},

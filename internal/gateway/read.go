@@ -226,12 +226,12 @@ func (s *search) receive(replies [][]byte) error {
 
 // answer runs the search for a recall, when the gate lets it.
 func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
-	if s.head != nil { // it has been tuned, and through the gate
-		s.effort = s.head.effort
+	if s.head != nil { // it has been planned, and through the gate
+		s.nprobe, s.calibration, s.request.Precise = s.head.nprobe, s.head.calibration, s.head.precise
 		return s.run(ctx)
 	}
-	s.effort = 0
-	if s.tune(target); s.pace() == quick {
+	s.plan(target)
+	if s.pace() == quick {
 		if err := s.g.gate.enter(ctx); err != nil {
 			return read.Result{}, err
 		}

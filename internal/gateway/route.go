@@ -6,31 +6,44 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/panics"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
+// exhaustiveCells is so few that searching them all costs no more than the call to a query node.
+const exhaustiveCells = 64
+
 // smallCollection is the most cells that a node searches whole in a few milliseconds.
 const smallCollection = 2048
 
-// setEffort says how many cells to probe. There is no point in naming them all.
-func (s *search) setEffort(effort float64) {
-	if s.effort = max(effort, 1); s.effort >= float64(s.view.atlas.Table.Cells()) {
-		s.effort = 0
+// plan decides whether the search can be approximate, and if so the size of its first round.
+func (s *search) plan(target float64) {
+	s.nprobe = 0
+	q, cells := &s.request, s.view.atlas.Table.Cells()
+	if q.Mode != read.Nearest || byKey(q.Filter) || q.Metric != s.view.metric {
+		return
+	}
+	q.Precise = target >= preciseTarget
+	if target < 1 && cells > exhaustiveCells {
+		kind := recall.Kind{Metric: q.Metric.String(), Filter: q.Filter.Shape(s.view.schema), Limit: q.Limit, Target: float32(target)}
+		s.calibration = s.calibrator.Begin(kind, cells)
+		s.nprobe = s.calibration.NProbe
 	}
 }
 
-// route returns what the search visits on the sealed side and on the growing
-// side, where nil means everything.
-func (s *search) route() ([]part, []schema.Tag) {
-	if s.located != nil {
-		return s.located, nil
+// cellsIn returns about how many cells a query node must search for some parts.
+func (v *heldView) cellsIn(parts []part) (cells int) {
+	for i := range parts {
+		if p := &parts[i]; p.cells == nil && !p.ifCheap {
+			_, whole := v.atlas.Locate(p.id)
+			cells += whole
+		} else {
+			cells += len(p.cells)
+		}
 	}
-	if s.effort == 0 {
-		return s.view.regions, nil
-	}
-	probes := s.view.atlas.Table.Route(s.request.Vector, s.effort, make([]router.Probe, 0, 256))
-	return s.view.parts(probes), s.view.tags(probes)
+	return cells
 }
 
 func (v *heldView) tags(probes []router.Probe) []schema.Tag {
@@ -98,7 +111,7 @@ func (v *heldView) fileAhead(last *heldView) {
 	_ = shards.Wait()
 }
 
-// parts groups probes by region, and adds the regions that no probe can name.
+// parts groups probes by region.
 func (v *heldView) parts(probes []router.Probe) []part {
 	type group struct{ region, cells int32 }
 	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
@@ -124,10 +137,7 @@ func (v *heldView) parts(probes []router.Probe) []part {
 	}
 	for i, probe := range probes {
 		p := &parts[which[i]]
-		if len(p.cells) == 0 {
-			p.rank = int32(i)
-		}
 		p.cells, p.worth = append(p.cells, probe.Cell), p.worth+cellWorth(i, len(probes))
 	}
-	return append(parts, v.strays...)
+	return parts
 }

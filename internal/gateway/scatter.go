@@ -48,6 +48,8 @@ type scatter struct {
 	encode  func(*codec.Writer, []part)
 	thrifty bool    // leaves out the nodes that are not worth a visit, stand-ins too
 	asker   *search // or nil
+	// shares is set by ask, to what was first asked of each node. It lacks any part that was left out.
+	shares []share
 }
 
 // leg is the progress of one share.
@@ -112,6 +114,9 @@ func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][
 	shares, ok := cover(parts, avoid, s.thrifty)
 	if !ok {
 		return nil, errNoOwner
+	}
+	if avoid == nil {
+		s.shares = shares
 	}
 	if len(shares) == 0 {
 		return nil, nil

@@ -62,7 +62,7 @@ func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(
 		if err != nil {
 			return err
 		}
-		if sum := (&findings{sealed: results}).count(); sum != 0x111 {
+		if sum := (&findings{sealed: sealedAnswer{results: results}}).count(); sum != 0x111 {
 			t.Fatalf("the parts were counted %03x times", sum)
 		}
 	}

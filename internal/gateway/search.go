@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -18,21 +19,19 @@ type search struct {
 	view    *heldView
 	mask    mask
 	request read.Request
-	// effort is about how many cells to probe. Zero means every region, whole.
-	effort float64
-	// thorough says that no owner of those cells may be left out.
-	thorough bool
-	// sampling says that only the owners of the nearest cells need send vectors.
-	sampling bool
-	// exhausted says that the last ask, under a filter, saw every row that passes.
-	exhausted bool
-	bulky     bool          // its replies may be of any length
-	patience  time.Duration // as in Query
-	head      *headStart    // until the first ask takes it, if there is one
-	located   []part        // as in Query
-	gated     bool          // it holds a turn at the gate
-	size      *resultSize   // of its Query, or nil
-	received  int64         // the bytes that it has added to size.replies
+	// nprobe is about how many cells the first round probes. Zero means every region, whole.
+	nprobe      float64
+	calibration recall.Search // if nprobe is not zero
+	// referenceCells, unless zero, makes this the reference search of a sample, which probes that many.
+	referenceCells int
+
+	bulky    bool          // its replies may be of any length
+	patience time.Duration // as in Query
+	head     *headStart    // until the first ask takes it, if there is one
+	located  []part        // as in Query
+	gated    bool          // it holds a turn at the gate
+	size     *resultSize   // of its Query, or nil
+	received int64         // the bytes that it has added to size.replies
 }
 
 // firstAsk returns how many rows each side is first asked for.
@@ -76,14 +75,15 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 			s.g.metrics.duplicates.Add(float64(best.duplicates))
 			s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", s.mask.snapshot)
 		}
-		if best.complete && (len(best.hits) == limit || s.effort == 0 || s.exhausted) {
+		if best.complete {
+			if s.nprobe > 0 {
+				s.finish(&found.sealed, best.hits)
+			}
 			return read.Result{Hits: best.hits}, nil
 		}
 		s.g.metrics.reasks.Inc()
-		if best.complete { // The cells probed hold too few rows.
-			s.setEffort(8 * s.effort)
-			s.thorough = true
-		} else if ask = min(4*ask, 2*max(limit, read.MaxLimit)); round > 0 {
+		ask = min(4*ask, 2*max(limit, read.MaxLimit))
+		if round > 0 {
 			sealed, grown = s.mask.all()
 		}
 	}
@@ -93,34 +93,38 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (found findings, err error) {
 	request, pace := s.request, s.pace()
 	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
-	var cells []schema.Tag
-	if s.exhausted = false; s.sifted() {
-		cells, err = s.askSifted(ctx, request, &found)
-	} else if head := s.head; head != nil {
-		found.sealed, cells, err, s.head = head.sealed, head.cells, head.err, nil
+	if head := s.head; head != nil {
+		found.sealed, err, s.head = head.sealed, head.err, nil
 	} else {
-		found.sealed, cells, err = s.askSealed(ctx, request)
+		found.sealed, err = s.askSealed(ctx, request)
 	}
 	if err != nil {
 		return found, err
 	}
 	request.Exclude = excludeGrown
-	found.grown, err = s.askGrowing(ctx, &request, cells, found.reach(), pace)
+	found.grown, err = s.askGrowing(ctx, &request, found.sealed.cells, found.reach(), pace)
 	return found, err
 }
 
-// askSealed is for a search that is not sifted. It also returns the cells that the
-// growing side should search.
-func (s *search) askSealed(ctx context.Context, request read.Request) ([]read.Result, []schema.Tag, error) {
-	parts, cells := s.route()
-	sealed := s.scatter(request, s.pace())
-	sealed.thrifty = !s.thorough && !inBurst(len(cells), s.effort)
-	if s.sampling {
-		s.spareVectors(sealed, request)
+// askSealed asks the query nodes. An approximate search gets fewer rows than it asks for
+// only if it has searched every cell.
+func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAnswer, error) {
+	switch {
+	case s.referenceCells > 0:
+		return s.askReference(ctx, request)
+	case s.nprobe > 0:
+		return s.probe(ctx, request)
 	}
-	results, err := sealed.ask(ctx, parts)
-	return results, cells, err
+	parts := s.view.regions
+	if s.located != nil {
+		parts = s.located
+	}
+	results, err := s.scatter(request, s.pace()).ask(ctx, parts)
+	return sealedAnswer{results: results}, err
 }
+
+// approximate reports whether the search probes cells, and not every region.
+func (s *search) approximate() bool { return s.nprobe > 0 || s.referenceCells > 0 }
 
 func (s *search) scatter(request read.Request, pace pace) *scatter {
 	if s.bulky {
@@ -141,7 +145,7 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request, Room: pace.room}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {
-			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells}
+			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells, IfCheap: p.ifCheap}
 		}
 		m.Encode(w)
 	}}
@@ -153,7 +157,7 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 
 // pace says whether the search reads a few rows or all of them.
 func (s *search) pace() pace {
-	few := s.effort > 0 || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
+	few := s.approximate() || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
 	if !s.request.Filter.Costly() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
 		return quick
 	}
@@ -184,7 +188,7 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 		switch {
 		case cells != nil:
 			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, reach, request)
-		case s.sifted():
+		case s.approximate() && request.Filter != nil:
 			results[i], err = s.view.filed(i, shard).Passing(s.mask.snapshot, reach, request)
 		default:
 			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)

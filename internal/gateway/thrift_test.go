@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -29,7 +30,7 @@ func TestOnlyAShareOfUnlikelyCellsIsWeak(t *testing.T) {
 	if !weak(200, 250, 299) {
 		t.Error("three of the last cells are worth a visit")
 	}
-	if weak(leastEffort-1) || weak(0, 1, 299) {
+	if weak(recall.MinNProbe-1) || weak(0, 1, 299) {
 		t.Error("one of the nearest cells is left out")
 	}
 	if weak() {

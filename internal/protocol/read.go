@@ -21,11 +21,14 @@ type ReadSealed struct {
 }
 
 // RegionCells names a region, and the cells of it that a read.Nearest is to search,
-// without repeats. No cells means all of them. The answer has only what those cells
-// hold, so it is for the asker to widen a search that finds too little.
+// without repeats. No cells means all of them. Under a filter the node may search the
+// whole region instead, if so few rows pass that this is cheaper, and then says so in
+// read.Result.Complete. Otherwise it is for the asker to widen a search that finds too little.
 type RegionCells struct {
 	ID    view.RegionID
 	Cells []uint32
+	// IfCheap, with no cells, asks for the whole region if few of its rows pass, and otherwise for nothing.
+	IfCheap bool
 }
 
 // Encode implements codec.Encoder.
@@ -35,6 +38,7 @@ func (m *ReadSealed) Encode(w *codec.Writer) {
 	w.Count(len(m.Regions))
 	for _, region := range m.Regions {
 		w.Uint(uint64(region.ID))
+		w.Bool(region.IfCheap)
 		w.Count(len(region.Cells))
 		for _, cell := range region.Cells {
 			w.Uint(uint64(cell))
@@ -51,7 +55,7 @@ func (m *ReadSealed) Decode(r *codec.Reader) {
 	m.Regions = slices.Grow(m.Regions[:0], n)[:n]
 	for i := range m.Regions {
 		region := &m.Regions[i]
-		region.ID, region.Cells = view.RegionID(r.Uint()), region.Cells[:0]
+		region.ID, region.IfCheap, region.Cells = view.RegionID(r.Uint()), r.Bool(), region.Cells[:0]
 		for range r.Count(1) {
 			region.Cells = append(region.Cells, uint32(r.Uint()))
 		}

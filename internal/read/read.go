@@ -21,7 +21,6 @@ const (
 	Exact               // the same, from every row's original vector
 	Scan                // the Limit rows with the lowest keys
 	Count               // how many rows there are
-	Survey              // about how many rows pass in each sealed cell
 )
 
 // MaxLimit is the most rows that a client may ask for, as in Milvus.
@@ -47,8 +46,10 @@ type Request struct {
 	Vector []float32
 	Limit  int
 	Filter *filter.Expr
-	// Rival lets a filtered Nearest leave out the rows that are farther.
-	Rival Bound
+	// MaxDistance lets a Nearest leave out the rows that are farther.
+	MaxDistance Bound
+	// Precise has a Nearest rank its rows by their raw vectors, and prune less by their codes.
+	Precise bool
 	// Floor leaves the nearest rows out of an Exact.
 	Floor Bound
 	// Exclude lists, without repeats, keys whose rows the asker knows to be stale.
@@ -78,6 +79,10 @@ func (b Bound) Admits(distance float32) bool { return !b.Set || distance >= b.Di
 type Hit struct {
 	schema.Row
 	Distance float32 // as vector.Metric.Distance gives it; zero in a Scan
+	// A sealed row that a Nearest found through its codes also has the distance to its cell's
+	// centroid, and the length of its residual from that centroid. The stopping rule uses them.
+	// Residual is zero in any other hit, and only then.
+	CentroidDistance, Residual float32
 }
 
 // Compare orders hits by distance and then by key.
@@ -88,12 +93,12 @@ func Compare(a, b Hit) int {
 	return a.Key.Compare(b.Key)
 }
 
-// Result is an answer: a Count, Regions, or Hits in the order of Compare.
+// Result is an answer: a Count, or Hits in the order of Compare.
 type Result struct {
-	Hits    []Hit
-	Count   int64
-	Yield   Yield      // of the cells that were sifted
-	Regions []Surveyed // of a Survey, but for those in which no row passes
+	Hits  []Hit
+	Count int64
+	// Complete lists the regions that a Nearest searched whole, though it was not asked to.
+	Complete []uint32
 }
 
 // Size returns about how much memory a takes, which is more than its encoding does.
@@ -102,10 +107,7 @@ func (a *Result) Size() (size int64) {
 		hit := &a.Hits[i]
 		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs))
 	}
-	for _, region := range a.Regions {
-		size += int64(len(region.Counts))
-	}
-	return size
+	return size + int64(4*len(a.Complete))
 }
 
 // Encode implements codec.Encoder.
@@ -120,8 +122,9 @@ func (q *Request) Encode(w *codec.Writer) {
 	w.Bool(q.WantVector)
 	w.Bool(q.Floor.Set)
 	w.Float32(q.Floor.Distance)
-	w.Bool(q.Rival.Set)
-	w.Float32(q.Rival.Distance)
+	w.Bool(q.MaxDistance.Set)
+	w.Float32(q.MaxDistance.Distance)
+	w.Bool(q.Precise)
 	w.Bool(q.Batch)
 }
 
@@ -130,13 +133,13 @@ func (q *Request) Decode(r *codec.Reader) {
 	*q = Request{
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
-		Floor: Bound{r.Bool(), r.Float32()}, Rival: Bound{r.Bool(), r.Float32()}, Batch: r.Bool(),
+		Floor: Bound{r.Bool(), r.Float32()}, MaxDistance: Bound{r.Bool(), r.Float32()}, Precise: r.Bool(), Batch: r.Bool(),
 	}
 	most := MaxLimit // and a gateway asks for up to twice that, since it may hide some
 	if q.Mode == Scan {
 		most = maxScan
 	}
-	if q.Mode > Survey || q.Mode == Survey && q.Filter == nil || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most {
+	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most {
 		r.Fail("mode, metric or limit out of range")
 	}
 }
@@ -144,16 +147,17 @@ func (q *Request) Decode(r *codec.Reader) {
 // Encode implements codec.Encoder.
 func (a *Result) Encode(w *codec.Writer) {
 	w.Int(a.Count)
-	w.Uint(uint64(a.Yield.Cells))
-	w.Uint(uint64(a.Yield.Occupied))
-	w.Float32(a.Yield.Shares)
-	w.Float32(a.Yield.Worth)
-	encodeSurveyed(w, a.Regions)
+	w.Count(len(a.Complete))
+	for _, id := range a.Complete {
+		w.Uint(uint64(id))
+	}
 	w.Count(len(a.Hits))
 	for i := range a.Hits {
 		hit := &a.Hits[i]
 		hit.Key.Encode(w)
 		w.Float32(hit.Distance)
+		w.Float32(hit.CentroidDistance)
+		w.Float32(hit.Residual)
 		w.Floats(hit.Vector)
 		w.Bytes(hit.Attrs)
 	}
@@ -161,12 +165,15 @@ func (a *Result) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (a *Result) Decode(r *codec.Reader) {
-	a.Count, a.Yield = r.Int(), Yield{int(r.Uint()), int(r.Uint()), r.Float32(), r.Float32()}
-	a.Regions = decodeSurveyed(r)
+	a.Count, a.Complete = r.Int(), nil
+	for range r.Count(1) {
+		a.Complete = append(a.Complete, uint32(r.Uint()))
+	}
 	a.Hits = make([]Hit, r.Count(8))
 	for i := range a.Hits {
 		hit := &a.Hits[i]
 		hit.Key.Decode(r)
-		hit.Distance, hit.Vector, hit.Attrs = r.Float32(), r.Floats(), r.Bytes()
+		hit.Distance, hit.CentroidDistance, hit.Residual = r.Float32(), r.Float32(), r.Float32()
+		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
 	}
 }

@@ -43,15 +43,13 @@ type descent struct {
 	byProduct bool      // scores are distances less |c|²
 	scale     float32   // by which the query was multiplied, if byProduct
 
-	regions    []float32 // each region's score, or infinity once it is opened
-	blocks     []*byte   // of the opened regions
-	firsts     []place   // the first cell in each of blocks
-	bounds     []float32 // on the score of each cell in blocks, or infinity once it is reranked
-	found      []Probe   // the cells reranked
-	scores     []float32 // theirs, in whole lanes
-	tied       []Probe   // see homes
-	walked     []Probe   // room for the cells that a Walk takes
-	scarcities []float32 // of the cells in blocks, in a weighted Walk
+	regions []float32 // each region's score, or infinity once it is opened
+	blocks  []*byte   // of the opened regions
+	firsts  []place   // the first cell in each of blocks
+	bounds  []float32 // on the score of each cell in blocks, or infinity once it is reranked
+	found   []Probe   // the cells reranked
+	scores  []float32 // theirs, in whole lanes
+	tied    []Probe   // see homes
 
 	likely []float32 // the least of bounds, in spread
 	nearby []float32 // the scores of the regions in queue
@@ -125,9 +123,8 @@ func (d *descent) gather(n int) (limit float32) {
 	return limit
 }
 
-// appendProbes appends about n cells.
-func (d *descent) appendProbes(buf []Probe, n int) []Probe {
-	limit := d.gather(n)
+// appendProbes appends the cells whose scores are below limit, nearest first.
+func (d *descent) appendProbes(buf []Probe, limit float32) []Probe {
 	// The chosen go to the front, to be put in order.
 	chosen := d.below(d.scores, limit)
 	for to, from := range chosen {
@@ -220,15 +217,14 @@ func (d *descent) below(v []float32, limit float32) []uint32 {
 	return d.chosen[:kernel.Below(d.chosen, v, limit)]
 }
 
-// probe returns the ith cell found, with its score as a squared distance under L2,
-// and otherwise as the negated product or cosine.
+// probe returns the ith cell found, with its score in the units of Metric.Distance.
 func (d *descent) probe(i int) Probe {
 	p := d.found[i]
 	switch p.Distance = d.scores[i]; {
 	case d.byProduct:
 		p.Distance = (p.Distance - d.table.length*d.table.length) / (2 * d.scale)
 	case d.table.metric == vector.Cosine:
-		p.Distance = p.Distance/2 - 1
+		p.Distance = p.Distance / 2
 	}
 	return p
 }

@@ -99,7 +99,7 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	d := t.beginDescent(query)
 	defer d.end()
 	homes, start := d.homes(), len(buf)
-	buf = d.appendProbes(buf, t.wholeEffort(effort))
+	buf = d.appendProbes(buf, d.gather(t.wholeEffort(effort)))
 	for _, home := range homes {
 		if !includes(buf[start:], home) {
 			if len(buf) > start {
@@ -110,6 +110,38 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	}
 	promote(buf[start:], homes[0])
 	return buf
+}
+
+// linearBreadth is the number of cells up to which the centroids that RouteWide scans grow in
+// proportion. Beyond it, the regions that hold the nearest cells grow as about the square root.
+const linearBreadth = 256
+
+// RouteWide appends to buf about the n cells nearest to query, nearest first. It is for a
+// search that has found the cells of Route too few. It leaves out the regions whose positions
+// are set in skip, which may be nil. The table must have a cell.
+func (t *Table) RouteWide(query []float32, n int, skip []bool, buf []Probe) []Probe {
+	d := t.beginDescent(query)
+	defer d.end()
+	if t.metric == vector.IP {
+		d.turnToProducts()
+	} else {
+		d.scoreRegions()
+	}
+	for region, skipped := range skip {
+		if skipped {
+			d.regions[region] = infinity
+		}
+	}
+	breadth := homeBreadth + 2*n + int(float64(t.breadth)*math.Sqrt(float64(min(n, linearBreadth))*float64(n)))
+	d.open(t.regionsHolding(breadth))
+	if len(d.bounds) == 0 {
+		return buf
+	}
+	d.rerank(kernel.Cutoff(d.bounds, n+n/2, n/8))
+	if len(d.scores) == 0 {
+		return buf
+	}
+	return d.appendProbes(buf, kernel.Cutoff(d.scores, n, n/32))
 }
 
 // promote moves one of the probes to the front, as if it were as near as the nearest.

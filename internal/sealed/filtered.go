@@ -1,11 +1,9 @@
 package sealed
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/filter"
-	"github.com/parcelbright/tidewater/internal/read"
 )
 
 const (
@@ -20,13 +18,10 @@ const (
 
 // sifting is the working memory of a read that uses the scalar indexes.
 type sifting struct {
-	stops    []stop
-	cells    []uint32
-	indexes  []*filter.Column
-	counts   []byte // of surveyed
-	surveyed []read.Surveyed
+	stops   []stop
+	cells   []uint32
+	indexes []*filter.Column
 
-	yield   read.Yield
 	matches int
 	coded   int // rows added to scalar indexes
 }
@@ -34,32 +29,10 @@ type sifting struct {
 // stop is a cell of one of Reader.scanned.
 type stop struct{ source, cell uint32 }
 
-// survey counts the rows that may pass in each cell.
-func (r *Reader) survey() error {
-	if err := r.index(); err != nil {
-		return err
-	}
-	w := &r.sifting
-	w.counts = w.counts[:0]
-	for i, s := range r.sources[:r.asked] {
-		if i+1 < r.asked {
-			r.sources[i+1].sifter.PrefetchCounts()
-		}
-		if counts := s.sifter.Counts(s.codes.Cells()); bytes.Count(counts, []byte{0}) < len(counts) {
-			w.counts = append(w.counts, counts...)
-			w.surveyed = append(w.surveyed, read.Surveyed{ID: uint32(s.id), Counts: w.counts[len(w.counts)-len(counts):]})
-		}
-	}
-	return nil
-}
-
 // filtered searches the rows that pass, in the cells that the read names.
 func (r *Reader) filtered() error {
 	if err := r.index(); err != nil {
 		return err
-	}
-	if r.q.Rival.Set {
-		r.searcher.Beat(r.q.Rival.Distance)
 	}
 	r.sifting.stops = r.sifting.stops[:0]
 	for _, s := range r.sources[:r.asked] {
@@ -81,18 +54,18 @@ func (r *Reader) filtered() error {
 // plan adds a source's cells to the stops.
 func (r *Reader) plan(s *source) (err error) {
 	w := &r.sifting
+	if s.ifCheap {
+		return nil
+	}
+	if s.region.metric != r.q.Metric {
+		return r.scanWhole(s)
+	}
 	var cells []uint32
 	if len(s.cells) == 0 {
 		r.searcher.Insist()
 		cells, _ = r.candidates(s)
 	} else if cells, err = r.cellsOf(s); err != nil {
 		return err
-	}
-	if s.region.metric != r.q.Metric { // so its codes are of no use
-		if err := r.narrow(s, cells); err != nil {
-			return err
-		}
-		return r.scan(s)
 	}
 	for _, cell := range cells {
 		s.codes.PrefetchCell(int(cell))
@@ -149,7 +122,6 @@ func (r *Reader) sift(s *source, cell int) (places []uint32, passing int) {
 		row := s.codes.Row(cell, place)
 		return s.shows(row) && r.passes(s, row)
 	})
-	r.sifting.yield.Count(passing, rows)
 	return places, passing
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/read"
 )
 
 // sliceCells is how many cells make about a slice of work.
@@ -15,14 +16,20 @@ func (r *Reader) nearest() error {
 		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
 	}
 	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
+	if r.q.MaxDistance.Set {
+		r.searcher.SetMaxDistance(r.q.MaxDistance.Distance)
+	}
+	if r.q.Precise {
+		r.searcher.SetPrecise()
+	}
 	r.scanned = r.scanned[:0]
 	if r.q.Filter != nil {
 		return r.filtered()
 	}
 	pending := 0
 	for _, s := range r.sources[:r.asked] {
-		if s.region.metric != r.q.Metric { // so its codes are of no use
-			if err := r.scan(s); err != nil {
+		if s.region.metric != r.q.Metric {
+			if err := r.scanWhole(s); err != nil {
 				return err
 			}
 			continue
@@ -45,6 +52,12 @@ func (r *Reader) nearest() error {
 	return r.collect()
 }
 
+// scanWhole compares the query with every row of a region whose codes were made for another metric.
+func (r *Reader) scanWhole(s *source) error {
+	r.complete = append(r.complete, uint32(s.id))
+	return r.scan(s)
+}
+
 // collect offers the rows that the searcher finds.
 func (r *Reader) collect() error {
 	hits, err := r.searcher.Finish(r.original)
@@ -53,7 +66,7 @@ func (r *Reader) collect() error {
 	}
 	for _, hit := range hits {
 		if s := r.scanned[hit.Source]; r.passes(s, hit.Row) { // whatever its marks said
-			r.offer(s, hit.Row, hit.Distance)
+			r.offer(s, hit.Row, read.Hit{Distance: hit.Distance, CentroidDistance: hit.CentroidDistance, Residual: hit.Residual})
 		}
 	}
 	return err

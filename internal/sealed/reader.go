@@ -40,17 +40,18 @@ type Reader struct {
 	// returns an error, the read ends with it.
 	Interrupt func() error
 
-	ctx     context.Context // of the read in hand
-	meter   filter.Meter
-	shelf   *Shelf
-	q       *read.Request
-	pacer   pacer
-	sources []*source // the first asked of them are the regions of the read in hand
-	asked   int
-	bySlot  []*source
-	top     read.Top
-	count   int64
-	fetches int
+	ctx      context.Context // of the read in hand
+	meter    filter.Meter
+	shelf    *Shelf
+	q        *read.Request
+	pacer    pacer
+	sources  []*source // the first asked of them are the regions of the read in hand
+	asked    int
+	bySlot   []*source
+	top      read.Top
+	count    int64
+	fetches  int
+	complete []uint32 // see read.Result
 
 	searcher cell.Searcher
 	scanned  []*source // in the order that the searcher was given them
@@ -67,6 +68,7 @@ type Reader struct {
 type source struct {
 	*part
 	cells   []uint32 // to search; none means all
+	ifCheap bool     // see protocol.RegionCells
 	codes   *codes   // pinned, if the read has needed them
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
@@ -79,7 +81,7 @@ type source struct {
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
 	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
-	r.sifting.yield, r.sifting.matches, r.sifting.coded, r.sifting.surveyed = read.Yield{}, 0, 0, r.sifting.surveyed[:0]
+	r.sifting.matches, r.sifting.coded, r.complete = 0, 0, r.complete[:0]
 	r.top.Reset(max(q.Limit, 1))
 	r.ctx = ctx
 	if r.meter.Pause == nil {
@@ -98,7 +100,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	switch {
 	case r.q.Ranked() && len(q.Vector) != r.shelf.schema.Dim:
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
-	case q.Mode != read.Count && q.Mode != read.Survey && q.Limit == 0:
+	case q.Mode != read.Count && q.Limit == 0:
 		return read.Result{}, nil
 	case !r.Patient && (len(q.Exclude) > quickKeys || q.Filter.Costly()):
 		return read.Result{}, ErrSlow
@@ -110,7 +112,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	if err := r.fillVectors(hits); err != nil {
 		return read.Result{}, err
 	}
-	return read.Result{Hits: hits, Count: r.count, Yield: r.sifting.yield, Regions: r.sifting.surveyed}, nil
+	return read.Result{Hits: hits, Count: r.count, Complete: r.complete}, nil
 }
 
 // Fetches returns how many times the last Read went to the local disk.
@@ -132,7 +134,7 @@ func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 			r.sources = append(r.sources, s)
 		}
 		s := r.sources[r.asked]
-		s.part, s.cells, s.visible, s.private = p, asked.Cells, p.live, false
+		s.part, s.cells, s.ifCheap, s.visible, s.private = p, asked.Cells, asked.IfCheap, p.live, false
 		r.bySlot = setSlot(r.bySlot, p.region.slot, s)
 		r.asked++
 	}
@@ -182,9 +184,6 @@ func (r *Reader) gather() error {
 	if r.q.Mode == read.Count && r.q.Filter == nil {
 		r.countAll()
 		return nil
-	}
-	if r.q.Mode == read.Survey {
-		return r.survey()
 	}
 	r.exclude()
 	if keys, limited, _ := r.q.Filter.Keys(); limited {
@@ -247,12 +246,11 @@ func (r *Reader) passes(s *source, row uint32) bool {
 	return r.meter.Match(r.q.Filter, key, attrs)
 }
 
-// offer takes a row that is visible and passes the filter.
-func (r *Reader) offer(s *source, row uint32, distance float32) {
+// offer takes a row that is visible and passes the filter, and a hit that has its distances.
+func (r *Reader) offer(s *source, row uint32, hit read.Hit) {
 	if r.q.Mode == read.Count {
 		r.count++
-	} else if r.top.Admits(distance) && r.q.Floor.Admits(distance) {
-		hit := read.Hit{Distance: distance}
+	} else if r.top.Admits(hit.Distance) && r.q.Floor.Admits(hit.Distance) {
 		if r.q.WantAttrs {
 			hit.Key, hit.Attrs = s.columns.row(row)
 		} else {

@@ -32,7 +32,7 @@ func TestNoSearchWaitsForADeclaredFieldAndOthersAreDroppedWhenIdle(t *testing.T)
 	coded := func(source string) int {
 		e, err := filter.Parse(source, def, nil)
 		must(t, err)
-		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Mode: read.Survey, Filter: e}}
+		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: rows(0, 1).Vectors, Limit: 1, Filter: e}}
 		var r Reader
 		_, err = r.Read(t.Context(), shelf.Snapshot([]*Region{region}, &v), m)
 		must(t, err)

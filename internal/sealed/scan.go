@@ -28,7 +28,7 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 		}
 		if s, row := r.locate(key); s != nil && r.passes(s, row) {
 			if r.rows = append(r.rows[:0], row); !r.q.Ranked() {
-				r.offer(s, row, 0)
+				r.offer(s, row, read.Hit{})
 			} else if err := r.score(s, r.rows); err != nil {
 				return err
 			}
@@ -76,7 +76,7 @@ func (r *Reader) scan(s *source) error {
 			continue
 		}
 		if !r.q.Ranked() {
-			r.offer(s, row, 0)
+			r.offer(s, row, read.Hit{})
 			continue
 		}
 		if len(run) > 0 && (int(row-run[0])*stride >= runFloats || int(row-run[len(run)-1]-1)*stride > gapFloats) {
@@ -105,7 +105,7 @@ func (r *Reader) score(s *source, run []uint32) error {
 		if err != nil {
 			return s.region.damage(err)
 		}
-		r.offer(s, row, r.q.Metric.Distance(r.q.Vector, vec))
+		r.offer(s, row, read.Hit{Distance: r.q.Metric.Distance(r.q.Vector, vec)})
 	}
 	return nil
 }

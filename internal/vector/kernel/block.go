@@ -52,6 +52,11 @@ func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
 	}
 }
 
+// LaneNorm returns the norm that SetBlock stored in one lane of a block.
+func LaneNorm(block []byte, lane int) float32 {
+	return math.Float32frombits(binary.NativeEndian.Uint32(block[4*lane:]) << 16)
+}
+
 // CopyLane copies one vector from a lane of one block to a lane of another.
 func CopyLane(dst []byte, to int, src []byte, from int) {
 	copy(dst[4*to:][:4], src[4*from:][:4])

@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
@@ -13,8 +13,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/sealed"
@@ -70,8 +72,7 @@ func writeShop(t *testing.T, store blob.Store) *view.View {
 }
 
 // serveShop has two nodes serve half the regions each, with codes made for a metric.
-func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric) (surveys *atomic.Int64) {
-	surveys = new(atomic.Int64)
+func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric) {
 	shelf := sealed.NewHost(store, t.TempDir()).NewShelf(shopSchema)
 	var regions []*sealed.Region
 	for i := range v.Regions {
@@ -94,7 +95,6 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 				} else if result, err := reader.Read(t.Context(), snapshot, &m); err != nil {
 					r.Fail(err)
 				} else {
-					surveys.Add(int64(len(result.Regions)))
 					r.Reply(codec.Marshal(&result))
 				}
 			}()
@@ -103,55 +103,103 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 	for i := range v.Regions {
 		v.Regions[i].Owners = []transport.Addr{nodes[i%2].Self()}
 	}
-	return surveys
 }
 
-func TestFilteredSearchesWidenUntilTheyHaveTheNearestRows(t *testing.T) {
-	const queries, limit, effort = 12, 10, leastHabitEffort
+// shopper searches the shop through a gateway that has seen no search before.
+type shopper struct {
+	*collection
+	t    *testing.T
+	view *heldView
+}
+
+func newShopper(t *testing.T, store blob.Store, v *view.View, metric, codes vector.Metric) *shopper {
+	serveShop(t, store, v, codes)
+	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, metric)
+	must(t, err)
+	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}}
+	return &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *shopSchema, Metric: metric}, cells)}
+}
+
+// keys runs a search, and its sample if one is due.
+func (s *shopper) keys(request read.Request, target float64) []int64 {
+	frontier := s.view.Frontier
+	search := search{
+		collection: s.collection, view: s.view, request: request, patience: slow.patience,
+		mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
+	}
+	s.g.samplerIdle.Store(true)
+	result, err := search.answer(s.t.Context(), target)
+	must(s.t, err)
+	if len(s.g.samples) > 0 {
+		(<-s.g.samples).take(s.t.Context())
+	}
+	var keys []int64
+	for _, hit := range result.Hits {
+		keys = append(keys, hit.Key.Int)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(keys)))
+}
+
+// recall returns the true recall of so many searches, which must each have all the rows due.
+func (s *shopper) recall(queries uint64, where string, limit int, target float64) float64 {
+	e, err := filter.Parse(where, shopSchema, nil)
+	must(s.t, err)
+	sought, found := 0, 0
+	for query := range queries {
+		request := read.Request{Metric: s.view.metric, Vector: shopData.Query(query), Filter: e, Limit: limit}
+		got := s.keys(request, target)
+		request.Mode = read.Exact
+		want := s.keys(request, target)
+		if len(got) != len(want) {
+			s.t.Errorf("%q: query %d found %d different rows, want %d", where, query, len(got), len(want))
+		}
+		sought += len(want)
+		found += len(slices.DeleteFunc(got, func(key int64) bool { return !slices.Contains(want, key) }))
+	}
+	if sought == 0 {
+		return 1
+	}
+	return float64(found) / float64(sought)
+}
+
+func TestFilteredSearchesGoOnUntilTheyHaveTheNearestRows(t *testing.T) {
 	store := blob.NewMemory()
 	v := writeShop(t, store)
-	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, vector.L2)
-	must(t, err)
 	for _, codes := range []vector.Metric{vector.L2, vector.IP} { // as just after the metric has changed
-		surveys := serveShop(t, store, v, codes)
-		c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}}
-		held := c.hold(v, &catalog.Collection{}, cells)
-		ask := func(mode read.Mode, effort float64, query uint64, e *filter.Expr) (keys []int64) {
-			request := read.Request{Mode: mode, Vector: shopData.Query(query), Filter: e}
-			s := search{collection: c, view: held, request: request, effort: effort, patience: slow.patience}
-			found, err := s.ask(t.Context(), limit, nil, nil)
-			must(t, err)
-			found.gain(nil)
-			for _, hit := range found.sealed[0].Hits {
-				keys = append(keys, hit.Key.Int)
-			}
-			if len(keys) < limit && mode == read.Nearest && !s.exhausted {
-				t.Errorf("query %d found %d rows, and has not seen all", query, len(keys))
-			}
-			return slices.Compact(slices.Sorted(slices.Values(keys)))
-		}
-		for _, source := range []string{
+		s := newShopper(t, store, v, vector.L2, codes)
+		for _, where := range []string{
 			"id % 2 == 0", "id % 20 == 0", "id % 500 == 0", "id % 10000 == 0", "id < 0",
 			"lean > 0", "lean > 1", "lean > 1.5 and id % 3 == 0", "lean > 1 + id % 2", "id % 400 < id % 3 - 1",
 		} {
-			e, err := filter.Parse(source, shopSchema, nil)
-			must(t, err)
-			sought, found := 0, 0
-			for query := range uint64(queries) {
-				c.habitOf(e).strength.Store(int32(query % 2 * habitMost))
-				got, want := ask(read.Nearest, effort, query, e), ask(read.Exact, 0, query, e)
-				if len(got) != len(want) {
-					t.Errorf("%s: query %d found %d different rows, want %d", source, query, len(got), len(want))
-				}
-				sought += len(want)
-				found += len(slices.DeleteFunc(got, func(key int64) bool { return !slices.Contains(want, key) }))
-			}
-			if 10*found < 9*sought {
-				t.Errorf("%s, with %v codes: found %d of %d rows", source, codes, found, sought)
+			if got := s.recall(12, where, 10, recall.Default); got < 0.9 {
+				t.Errorf("%s, with %v codes: the recall is %.3f", where, codes, got)
 			}
 		}
-		if surveys.Load() == 0 {
-			t.Error("no search needed a survey")
+	}
+}
+
+func TestEachKindHasItsRecallFromItsFirstHundredSearches(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compares a thousand searches with exact ones")
+	}
+	store := blob.NewMemory()
+	v := writeShop(t, store)
+	for _, kind := range []struct {
+		metric vector.Metric
+		where  string
+		limit  int
+		target float64
+	}{
+		{vector.L2, "", 1, 0.95}, {vector.L2, "", 10, 0.95}, {vector.L2, "", 10, 0.99}, {vector.L2, "", 1000, 0.95},
+		{vector.L2, "id % 10 == 0", 10, 0.95}, {vector.L2, "id % 100 == 0", 10, 0.95}, {vector.L2, "lean > 1", 10, 0.95},
+		{vector.IP, "", 10, 0.95}, {vector.IP, "lean > 1", 100, 0.95},
+	} {
+		s := newShopper(t, store, v, kind.metric, kind.metric)
+		got := s.recall(100, kind.where, kind.limit, kind.target)
+		estimate := s.calibrator.Estimates()[0]
+		t.Logf("%+v: recall %.3f, estimated at %.3f, from %.0f cells", kind, got, estimate.Recall, estimate.NProbe)
+		if got < kind.target || math.Abs(got-estimate.Recall) > 0.02 {
+			t.Errorf("%+v: the recall is %.3f, and is estimated at %.3f", kind, got, estimate.Recall)
 		}
 	}
 }

@@ -1,0 +1,225 @@
+package recall
+
+import (
+	"math"
+	"math/bits"
+	"sync"
+	"time"
+)
+
+// Kind is what is known of a search before it begins. Each kind is calibrated and reported apart.
+type Kind struct {
+	Metric string
+	Filter string  // the shape of the filter, without its values; empty if there is none
+	Limit  int     // Begin rounds it down to a power of two
+	Target float32 // the recall asked for
+}
+
+const (
+	// maxKinds bounds the memory and the metrics of one collection. The kind that has gone
+	// unused for longest makes way, and starts again from the prior if it returns.
+	maxKinds = 128
+	// trafficWindow is how many searches of a kind pass before its counts are halved.
+	trafficWindow = 4096
+
+	// A class plans to use only part of the misses that its target allows, so that somebody
+	// else's sample of queries also finds the target met. A rare class uses less than a common
+	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
+	// keywords among whole listings, falls mostly in the rare classes.
+	commonBudget, rareBudget = 0.85, 0.45
+	// commonShare is the fraction of its kind's searches from which a class counts as common.
+	commonShare = 0.15
+	// youngKind is added to a kind's searches in working out that fraction, so that no class of
+	// a new kind counts as common during the first hundred searches or so.
+	youngKind = 500
+
+	// The first round's size is adjusted until this fraction of the searches needs another.
+	// A filter's selectivity varies from one search to the next, so a first round that suited
+	// nearly all would be far too large for most.
+	unfilteredReprobes, filteredReprobes = 0.12, 0.3
+	// firstRoundStep is the step of that adjustment, which settles in a few hundred searches.
+	firstRoundStep = 0.02
+	// The first round stays within these multiples of usualNProbe.
+	minFirstRound, maxFirstRound = 1.0 / 16, 6
+
+	// MinNProbe finds a row by its own vector even if its cell is no longer quite the nearest.
+	MinNProbe = 8
+)
+
+// Calibrator holds what a gateway has learnt about the searches of one collection. The zero
+// value is ready for use, by any number of goroutines.
+type Calibrator struct {
+	mu    sync.Mutex // guards the fields below, and everything that they point to
+	kinds map[Kind]*kind
+	begun uint64 // counts searches, and so orders the kinds by their last use
+}
+
+type kind struct {
+	Kind
+	lastUsed   uint64
+	firstRound float64 // as a multiple of usualNProbe
+	classes    map[classKey]*class
+	pooled     class   // has the samples of all the classes
+	searches   float64 // recent ones, in all classes
+	probed     float64 // cells that those searches probed
+}
+
+// usualNProbe is about what data as hard as SIFT needs for the default recall. It only sets
+// the scale of the first round, so that this keeps up as a collection grows.
+func usualNProbe(cells, limit int) float64 {
+	return 4 * math.Cbrt(float64(cells)*float64(limit)/10)
+}
+
+// Search follows one search through its rounds. It is for one goroutine at a time.
+type Search struct {
+	// NProbe is about how many cells the first round should probe.
+	NProbe float64
+
+	calibrator *Calibrator
+	kind       *kind
+	class      *class  // as of the last call of Growth
+	budget     float64 // the fraction of the neighbours that the class plans to miss
+	allowed    float64 // the prediction at which it stops, in order to miss that much
+}
+
+// Begin starts a search of a collection that has so many cells.
+func (c *Calibrator) Begin(of Kind, cells int) Search {
+	usual := usualNProbe(cells, of.Limit)
+	of.Limit = 1 << bits.Len(uint(of.Limit)) / 2
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.kinds[of]
+	if k == nil {
+		k = c.addKind(of)
+	}
+	c.begun++
+	k.lastUsed = c.begun
+	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k}
+}
+
+func (c *Calibrator) addKind(of Kind) *kind {
+	if c.kinds == nil {
+		c.kinds = map[Kind]*kind{}
+	}
+	if len(c.kinds) == maxKinds {
+		var oldest *kind
+		for _, k := range c.kinds {
+			if oldest == nil || k.lastUsed < oldest.lastUsed {
+				oldest = k
+			}
+		}
+		delete(c.kinds, oldest.Kind)
+	}
+	c.kinds[of] = &kind{Kind: of, firstRound: 1, classes: map[classKey]*class{}}
+	return c.kinds[of]
+}
+
+// Growth returns 1 if the search may stop. Otherwise it returns by how much the next round
+// should multiply the number of cells probed.
+func (s *Search) Growth(p *Progress) float64 {
+	key, missed := p.class(), p.missed()
+	s.calibrator.mu.Lock()
+	s.enter(key)
+	s.calibrator.mu.Unlock()
+	if missed <= s.allowed {
+		return 1
+	}
+	return p.growth(missed / s.allowed)
+}
+
+// enter puts the search in a class. The calibrator must be locked.
+func (s *Search) enter(key classKey) {
+	k := s.kind
+	if k.classes[key] == nil {
+		k.classes[key] = &class{}
+	}
+	s.class = k.classes[key]
+	commonness := min(1, s.class.searches/(k.searches+youngKind)/commonShare)
+	s.budget = (1 - float64(k.Target)) * (rareBudget + (commonBudget-rareBudget)*commonness)
+	prior := max(priorCorrection, unlikeKind*k.pooled.correction(priorCorrection))
+	s.allowed = s.budget / s.class.correction(prior)
+}
+
+// Finish counts a search that probed so many cells in all, and reports whether it should be
+// sampled. firstRoundShort says that a larger first round might have saved it another.
+func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sample bool) {
+	s.calibrator.mu.Lock()
+	defer s.calibrator.mu.Unlock()
+	if s.class == nil {
+		s.enter(classKey{})
+	}
+	s.kind.adjustFirstRound(firstRoundShort)
+	s.kind.count(s.class, probed)
+	return s.class.sampleDue(now)
+}
+
+// adjustFirstRound tracks a quantile of the cells that searches need, by stochastic approximation.
+func (k *kind) adjustFirstRound(short bool) {
+	reprobes := unfilteredReprobes
+	if k.Filter != "" {
+		reprobes = filteredReprobes
+	}
+	step := -reprobes
+	if short {
+		step = 1 - reprobes
+	}
+	k.firstRound = min(max(k.firstRound*(1+firstRoundStep*step), minFirstRound), maxFirstRound)
+}
+
+func (k *kind) count(c *class, probed int) {
+	c.searches++
+	c.unsampled++
+	k.searches++
+	k.probed += float64(probed)
+	if k.searches < trafficWindow {
+		return
+	}
+	k.searches /= 2
+	k.probed /= 2
+	for _, c := range k.classes {
+		c.searches /= 2
+	}
+}
+
+// BeginSample notes that the search is being sampled, so that its class is not due again at once.
+func (s *Search) BeginSample(now time.Duration) {
+	s.calibrator.mu.Lock()
+	defer s.calibrator.mu.Unlock()
+	s.class.unsampled, s.class.sampledAt = 0, now
+}
+
+// AddSample records the fraction of the true neighbours that the search's answer lacked.
+func (s *Search) AddSample(missed float64) {
+	s.calibrator.mu.Lock()
+	defer s.calibrator.mu.Unlock()
+	s.class.add(missed, s.allowed, s.budget)
+	s.kind.pooled.add(missed, s.allowed, s.budget)
+}
+
+// Estimate describes the recent searches of one kind.
+type Estimate struct {
+	Kind
+	Recall float64 // of the answers that were sampled, weighted by the traffic of their classes
+	NProbe float64 // the mean
+}
+
+// Estimates returns an estimate for each kind that has been sampled, in no order.
+func (c *Calibrator) Estimates() []Estimate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var estimates []Estimate
+	for _, k := range c.kinds {
+		var searches, missed float64
+		for _, class := range k.classes {
+			if class.samples > 0 {
+				searches += class.searches
+				missed += class.searches * class.recentMissed
+			}
+		}
+		if searches > 0 {
+			estimates = append(estimates, Estimate{k.Kind, 1 - missed/searches, k.probed / k.searches})
+		}
+	}
+	return estimates
+}

@@ -1,0 +1,122 @@
+package recall
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// traffic imitates searches whose real misses are some multiple of the rule's prediction.
+type traffic struct {
+	Calibrator
+	random *rand.Rand
+	now    time.Duration
+}
+
+func newTraffic() *traffic { return &traffic{random: rand.New(rand.NewPCG(1, 2))} }
+
+// search runs one search whose kth row lies at some depth, and returns the fraction of ten
+// neighbours that it missed and the cells that it probed.
+func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64) {
+	s := tr.Begin(kind, 40_000)
+	slope := 0.08 + 0.04*tr.random.Float64()
+	var p Progress
+	rounds := 0
+	for growth, n := s.NProbe, 1.0; growth != 1; growth = s.Growth(&p) {
+		n *= growth
+		rounds++
+		p = Progress{
+			Probed: int(n), Unprobed: 1, Novel: 1, Farthest: slope * math.Log(n/4), Slope: slope, Kth: depth, HitRank: 8, Spread: 1,
+		}
+	}
+	for range 10 {
+		if tr.random.Float64() < bias*p.missed() {
+			missed += 0.1
+		}
+	}
+	tr.now += time.Millisecond
+	if s.Finish(p.Probed, rounds > 1, tr.now) {
+		s.BeginSample(tr.now)
+		s.AddSample(missed)
+	}
+	return missed, float64(p.Probed)
+}
+
+func (tr *traffic) run(searches int, kind Kind, depth, bias float64) (recall, cells float64) {
+	for range searches {
+		missed, probed := tr.search(kind, depth, bias)
+		recall += (1 - missed) / float64(searches)
+		cells += probed / float64(searches)
+	}
+	return recall, cells
+}
+
+var usual = Kind{Limit: 10, Target: Default}
+
+func TestRecallIsMetAtOnceAndThenWithLittleToSpare(t *testing.T) {
+	for _, target := range []float32{0.9, Default, 0.99} {
+		for _, bias := range []float64{0.5, 1, 3, 6} {
+			tr, kind, allowed := newTraffic(), Kind{Limit: 10, Target: target}, 1-float64(target)
+			first, _ := tr.run(100, kind, 0.3, bias)
+			tr.run(100_000, kind, 0.3, bias)
+			later, _ := tr.run(100_000, kind, 0.3, bias)
+			if 1-first > allowed || 1-later > allowed || 1-later < allowed/2 {
+				t.Errorf("with a bias of %v, a target of %v gave %.3f at first and %.3f later", bias, target, first, later)
+			}
+			if estimate := tr.Estimates()[0].Recall; math.Abs(estimate-later) > 0.02 {
+				t.Errorf("a recall of %.3f is estimated at %.3f", later, estimate)
+			}
+		}
+	}
+}
+
+func TestARareClassIsNotJudgedByTheCommonOne(t *testing.T) {
+	tr := newTraffic()
+	tr.run(100_000, usual, 0.1, 0.5)
+	rare := 0.0
+	for range 100 {
+		tr.run(49, usual, 0.1, 0.5)
+		missed, _ := tr.search(usual, 0.8, 4)
+		rare += (1 - missed) / 100
+	}
+	if rare < Default {
+		t.Errorf("the first hundred rare searches had a recall of %.3f", rare)
+	}
+}
+
+func TestAClassThatBecomesHarderForgetsItsSamples(t *testing.T) {
+	tr := newTraffic()
+	tr.run(500_000, usual, 0.3, 0.5)
+	tr.run(20_000, usual, 0.3, 4)
+	if got, _ := tr.run(10_000, usual, 0.3, 4); got < Default {
+		t.Errorf("the recall is still %.3f", got)
+	}
+}
+
+func TestTheKindsAreBoundedAndABusyOneStays(t *testing.T) {
+	tr := newTraffic()
+	tr.run(1, usual, 0.3, 1)
+	busy := tr.Begin(usual, 1).kind
+	for i := range 3 * maxKinds {
+		tr.run(1, Kind{Limit: 10, Target: Default, Filter: strconv.Itoa(i)}, 0.3, 1)
+		tr.run(1, usual, 0.3, 1)
+	}
+	if len(tr.kinds) != maxKinds || tr.Begin(usual, 1).kind != busy {
+		t.Errorf("there are %d kinds, or the busy one was replaced", len(tr.kinds))
+	}
+}
+
+func TestDegenerateDistancesNeverStopASearchEarly(t *testing.T) {
+	nan, inf := math.NaN(), math.Inf(1)
+	for _, p := range []Progress{
+		{}, {Spread: nan}, {Spread: inf, Farthest: 1}, {Farthest: inf, Nearest: inf, Kth: inf, Slope: nan, Spread: 1},
+	} {
+		p.Probed, p.HitRank, p.Unprobed, p.Novel = 100, 50, 0.9, 1
+		s := new(Calibrator).Begin(usual, 1000)
+		if growth := s.Growth(&p); !(growth > 1 && growth <= MaxGrowth) {
+			t.Errorf("%+v grows by %v", p, growth)
+		}
+	}
+}

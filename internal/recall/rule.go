@@ -1,0 +1,119 @@
+// Package recall decides how many cells an approximate search probes (its nprobe), and
+// measures the recall that results.
+//
+// A search probes cells in rounds, in order of their centroids' distance from the query.
+// After each round the stopping rule in this file predicts, from what that search has seen,
+// the fraction of the true neighbours that lie in cells not yet probed. The search goes on
+// until the prediction is low enough. So a filter, a large limit or a query that resembles
+// no stored row needs no special case: each shows up in what the search sees.
+//
+// The prediction is good to within a factor of two or three. The Calibrator corrects it by
+// comparing some answers with those of a much deeper search. It does so separately for each
+// Kind of query, and within a kind for each class of similar searches, so that a rare class
+// is not judged by the average of the common ones.
+//
+// Invariant: uncertainty costs time, not recall. A class with few samples probes more cells.
+//
+// journal/stopping-rule.md has the measurements behind every constant here.
+package recall
+
+import "math"
+
+// Default is the recall aimed for when a query names none.
+const Default = 0.95
+
+// Progress is what a search has seen once it has found as many rows as it asked for.
+// Distances are those of vector.Metric.Distance, so under IP they are negated products.
+type Progress struct {
+	// Probed is how many cells have been probed, and Unprobed is the fraction of the
+	// collection's cells that has not been searched.
+	Probed   int
+	Unprobed float64
+	// Novel estimates the fraction of the next cells that would add anything. It is below 1
+	// when query nodes have searched whole regions, as they do under a selective filter.
+	Novel float64
+
+	// Nearest is the mean distance to the few nearest centroids, and Farthest is the distance
+	// to the farthest that was probed.
+	Nearest, Farthest float64
+	// Slope is by how much the distance to a centroid grows when its rank is multiplied by e.
+	Slope float64
+
+	// Kth is the distance to the last of the rows found.
+	Kth float64
+	// HitRank is the geometric mean, over the rows found, of the rank of the row's cell.
+	HitRank float64
+	// Spread is the scale on which the distances to a cell's rows differ from the distance
+	// to its centroid. It is the length of a row's residual times the gradient of the metric.
+	Spread float64
+}
+
+// These were fitted by logistic regression on seven data sets, synthetic and real.
+const (
+	missScale     = 3.5
+	marginWeight  = 9
+	unprobedPower = 0.65
+)
+
+// missed predicts the fraction of the true neighbours that the search has not found:
+//
+//	missScale × (HitRank / Probed) × exp(-marginWeight × margin) × Unprobed^unprobedPower × Novel
+//
+// The first factor is direct evidence: if the rows came from cells as late as the last ones,
+// later cells have more. The margin is geometric. It is how far the farthest centroid lies
+// beyond the midpoint of the nearest centroids and the kth row, in units of Spread.
+func (p *Progress) missed() float64 {
+	margin := p.inSpreads(p.Farthest - (p.Nearest+p.Kth)/2)
+	evidence := p.HitRank / float64(p.Probed)
+	return missScale * evidence * math.Exp(-marginWeight*margin) * math.Pow(p.Unprobed, unprobedPower) * p.Novel
+}
+
+// maxSpreads bounds a difference of distances, so that the arithmetic stays finite.
+const maxSpreads = 4
+
+// inSpreads divides a difference of distances by Spread. It returns 0 where that is undefined,
+// as when all the rows are equal or the distances have overflowed.
+func (p *Progress) inSpreads(difference float64) float64 {
+	ratio := difference / p.Spread
+	if math.IsNaN(ratio) {
+		return 0
+	}
+	return min(max(ratio, -maxSpreads), maxSpreads)
+}
+
+const (
+	// A further round aims at missing overshoot times less than is allowed, so that it is
+	// usually the last.
+	overshoot = 1.3
+	// MaxGrowth is the most by which one round multiplies the number of cells probed.
+	MaxGrowth = 8
+	// minGrowth keeps a round from costing a message for the sake of a few cells.
+	minGrowth = 1.3
+)
+
+// growth returns by how much to multiply the cells probed, in order to divide the predicted
+// misses by a ratio. It extrapolates missed, in which misses fall as a power of Probed.
+func (p *Progress) growth(ratio float64) float64 {
+	power := 1 + marginWeight*max(0, p.inSpreads(p.Slope))
+	return min(max(math.Pow(overshoot*ratio, 1/power), minGrowth), MaxGrowth)
+}
+
+// classKey tells apart searches of one Kind for which the prediction errs differently.
+// The zero value is for searches that probed every cell without finding enough rows.
+type classKey struct {
+	ranked bool
+	// depth is how far the kth row lies beyond the nearest centroids. It is low for a
+	// near-duplicate, and high when a filter rejects the rows around the query.
+	depth int8
+	// slope is low when many centroids are about equally near, as for a vague query.
+	slope int8
+}
+
+func (p *Progress) class() classKey {
+	const depthsPerSpread, flattest = 6, 1.0 / 256
+	return classKey{
+		ranked: true,
+		depth:  int8(math.Floor(depthsPerSpread * p.inSpreads(p.Kth-p.Nearest))),
+		slope:  int8(math.Floor(math.Log2(max(flattest, p.inSpreads(p.Slope))))),
+	}
+}
