@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,7 +29,9 @@ var allActions = []action{
 	{"delete", 25, 8, (*caller).deleteKeys},
 	{"bulk delete", 4, 0, (*caller).bulkDelete},
 	{"delete by filter", 8, 0, (*caller).deleteByFilter},
-	{"empty", 4, 0, (*caller).empty},
+	{"repeat writes", 4, 0, (*caller).repeatWrites},
+	{"empty", 2, 0, (*caller).empty},
+	{"grow and shrink", 3, 0, (*caller).growAndShrink},
 
 	{"get", 25, 5, (*caller).get},
 	{"query", 35, 5, (*caller).query},
@@ -62,6 +65,8 @@ type caller struct {
 	model *model // of the collection in use
 	token uint64 // the highest timestamp that this client has seen
 
+	background bool
+
 	// Only a worker has these.
 	weights        []int // for each action
 	stopBackground func()
@@ -76,7 +81,7 @@ func (r *round) work(name string, random *rand.Rand) {
 		c := &caller{Rand: fork(random), round: r, name: name, log: log, stopBackground: func() {}}
 		err := c.live()
 		if err != nil {
-			r.fail(fmt.Errorf("%w\n\nthe collection: %v\n\nthe last calls, of all in %s:\n%s", err, c.model.spec, log.path, log.tail()))
+			r.fail(fmt.Errorf("%w\n\nthe collection: %v\n\nthe calls that led there, from %s:\n%s", err, c.model.spec, log.path, log.leadingTo(err)))
 		}
 		c.stopBackground()
 	}
@@ -98,7 +103,8 @@ func (c *caller) live() error {
 	}
 	c.round.count("collections", 1)
 	c.startBackground()
-	if err := c.steps(pick(c.Rand, 10, 100, 300, 300, 800)); err != nil {
+	// A check takes time in proportion to the rows, so large collections get fewer steps.
+	if err := c.steps(min(pick(c.Rand, 10, 100, 300, 300, 800), 1_500_000/c.model.spec.keyspace)); err != nil {
 		return err
 	}
 	return c.drop()
@@ -141,7 +147,7 @@ func (c *caller) whileProbing(name string, do func() error) error {
 
 // repeat has another client call do until stop is called.
 func (c *caller) repeat(pause time.Duration, do func(other *caller) error) (stop func()) {
-	other := &caller{Rand: fork(c.Rand), round: c.round, name: c.name + "-background", log: c.log, model: c.model}
+	other := &caller{Rand: fork(c.Rand), round: c.round, name: c.name + "-background", log: c.log, model: c.model, background: true}
 	ctx, cancel := context.WithCancel(c.round.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -171,10 +177,19 @@ func (l *callLog) add(line string) {
 	l.lines = append(l.lines, line)
 }
 
-func (l *callLog) tail() string {
+// leadingTo returns the calls up to the last one that err quotes. Answers are checked
+// some time after they arrive, so the log may go on beyond it.
+func (l *callLog) leadingTo(err error) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return strings.Join(l.lines[max(0, len(l.lines)-40):], "\n")
+	end, message := len(l.lines), err.Error()
+	for i, line := range slices.Backward(l.lines) {
+		if strings.Contains(message, line) {
+			end = i + 1
+			break
+		}
+	}
+	return strings.Join(l.lines[max(0, end-40):end], "\n")
 }
 
 func fork(r *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(r.Uint64(), r.Uint64())) }

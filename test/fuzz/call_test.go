@@ -77,6 +77,12 @@ func isBusy(err error) bool {
 	return code == codeOverloaded || code == codeUnavailable && strings.Contains(err.Error(), "max_staleness_ms")
 }
 
+// isDelayed reports whether a write was stopped because it may have been sent before a
+// delete that it would undo. That can happen to any write on a machine that is slow enough.
+func isDelayed(err error) bool {
+	return codeOf(err) != 0 && strings.Contains(err.Error(), "must not undo a delete")
+}
+
 // send makes a call through a random gateway and protocol. Like a stock client, it
 // repeats a call that was refused only because the machine is busy.
 func (c *caller) send(k call) *outcome {
@@ -198,16 +204,28 @@ func pairs(values object) (list []*commonpb.KeyValuePair) {
 // the settings that the collection may have had, and must accept one.
 func (c *caller) read(k call, check func(*outcome, settings) error) *outcome {
 	o, m := c.send(k), c.model
+	if c.background && m.backlogged() {
+		// In a large collection a check takes longer than a read. The reads go on, so
+		// that they race the worker's calls, but only their status is checked.
+		check = func(*outcome, settings) error { return nil }
+		c.round.count("reads checked by status alone", 1)
+	}
 	m.expect(func() error { return m.explain(o, true, check) })
 	return o
 }
 
-// write makes a write, and has apply called later to enter it in the model.
+// write makes a write, and has apply called later to enter it in the model, unless it
+// was refused. Apply must allow for a call whose outcome is unknown.
 func (c *caller) write(k call, kind writeKind, apply func(*outcome) error) *outcome {
 	m := c.model
 	m.writing.RLock()
 	defer m.writing.RUnlock()
 	o := c.send(k)
+	if isDelayed(o.err) && o.ended-o.sent < 100*time.Millisecond {
+		c.round.count(promptYetDelayed, 1)
+	} else if isDelayed(o.err) {
+		c.round.count("slow writes stopped as delayed", 1)
+	}
 	m.enqueue(o, kind, apply)
 	m.expect(func() error { return m.explain(o, false, func(*outcome, settings) error { return nil }) })
 	return o

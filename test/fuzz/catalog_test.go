@@ -266,12 +266,17 @@ func (c *caller) flush() error {
 
 // compact usually waits for the compaction. Otherwise the next calls race it.
 func (c *caller) compact() error {
+	return c.compactWhile(func() (await bool) { return !oneIn(c.Rand, 3) })
+}
+
+// compactWhile starts a compaction and calls meanwhile, which says whether to wait for it.
+func (c *caller) compactWhile(meanwhile func() (await bool)) error {
 	var started *milvuspb.ManualCompactionResponse
 	err := c.require(call{text: "compact", grpc: func(ctx context.Context, api stub) (_ any, err error) {
 		started, err = api.ManualCompaction(ctx, &milvuspb.ManualCompactionRequest{CollectionName: c.model.name})
 		return started, err
 	}})
-	if err != nil || oneIn(c.Rand, 3) {
+	if err != nil || !meanwhile() {
 		return err
 	}
 	var state *milvuspb.GetCompactionStateResponse
@@ -284,20 +289,20 @@ func (c *caller) compact() error {
 	}}))
 }
 
-// segments also counts how often a collection has several regions, to show that the
-// fuzzer reaches that state.
 func (c *caller) segments() error {
-	return errors.Join(
-		c.require(call{text: "persistent segments", grpc: func(ctx context.Context, api stub) (any, error) {
-			return api.GetPersistentSegmentInfo(ctx, &milvuspb.GetPersistentSegmentInfoRequest{CollectionName: c.model.name})
-		}}),
-		c.require(call{text: "query segments", grpc: func(ctx context.Context, api stub) (any, error) {
-			result, err := api.GetQuerySegmentInfo(ctx, &milvuspb.GetQuerySegmentInfoRequest{CollectionName: c.model.name})
-			if len(result.GetInfos()) > 2 {
-				c.round.count("segments: over two", 1)
-			}
-			return result, err
-		}}))
+	_, err := c.regions()
+	return errors.Join(err, c.require(call{text: "persistent segments", grpc: func(ctx context.Context, api stub) (any, error) {
+		return api.GetPersistentSegmentInfo(ctx, &milvuspb.GetPersistentSegmentInfoRequest{CollectionName: c.model.name})
+	}}))
+}
+
+func (c *caller) regions() (n int, err error) {
+	err = c.require(call{text: "query segments", grpc: func(ctx context.Context, api stub) (any, error) {
+		result, err := api.GetQuerySegmentInfo(ctx, &milvuspb.GetQuerySegmentInfoRequest{CollectionName: c.model.name})
+		n = len(result.GetInfos())
+		return result, err
+	}})
+	return n, err
 }
 
 // serverInformation makes the calls whose answers depend on nothing in the model.

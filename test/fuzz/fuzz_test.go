@@ -39,6 +39,11 @@ const (
 	roundLength = 2 * time.Minute
 	// callTimeout tells a hang from a busy machine. It is not a limit on latency.
 	callTimeout = 2 * time.Minute
+
+	// A prompt write is taken for a delayed one only just after its gateway has paused,
+	// so many in one round mean that real writes are being mistaken for retries.
+	promptYetDelayed    = "prompt writes stopped as delayed"
+	maxPromptYetDelayed = 20
 )
 
 // sealPolicies are values of TIDEWATER_SEAL. Most are small, so that a few thousand
@@ -121,6 +126,9 @@ func runRound(t *testing.T, actions []action, seed uint64, length time.Duration)
 	monitor.Wait()
 
 	t.Log(r.summary())
+	if r.counts[promptYetDelayed] > maxPromptYetDelayed {
+		failure = errors.Join(failure, fmt.Errorf("%d %s", r.counts[promptYetDelayed], promptYetDelayed))
+	}
 	// A crash often shows first as a broken connection, so the nodes are checked again.
 	if err := errors.Join(r.checkNodes(), failure); err != nil {
 		r.saveStacks()

@@ -25,8 +25,8 @@ type model struct {
 	// Only the worker uses these.
 	rows    map[any][]*version // by key
 	changes []settingsChange
-	// doubtful is when the first write with an unknown outcome was sent. Only a drop
-	// excuses one, and the few answers after it cannot be judged.
+	// doubtful is when the first insert was sent that has auto IDs and an unknown outcome.
+	// Its keys are not known, so later answers cannot be judged.
 	doubtful time.Duration
 
 	writing sync.RWMutex // shared by the writes in flight
@@ -102,6 +102,13 @@ func (m *model) expect(check func() error) {
 	m.checks = append(m.checks, check)
 }
 
+// backlogged reports whether the queued checks will take a good part of a second.
+func (m *model) backlogged() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.checks)*m.spec.keyspace > 100_000
+}
+
 // verify applies the queued writes, and then runs the queued checks.
 func (m *model) verify() error {
 	m.writing.Lock()
@@ -113,11 +120,8 @@ func (m *model) verify() error {
 
 	slices.SortStableFunc(writes, func(a, b queuedWrite) int { return cmp.Compare(a.kind, b.kind) })
 	for _, w := range writes {
-		if codeOf(w.call.err) == codeUnknown {
-			m.doubtful = min(m.doubtful, w.call.sent)
-		}
-		if w.call.err != nil {
-			continue
+		if w.call.err != nil && codeOf(w.call.err) != codeUnknown {
+			continue // A refused write must have changed nothing.
 		}
 		if err := w.apply(w.call); err != nil {
 			return fmt.Errorf("%v\n%w", w.call, err)
@@ -149,6 +153,7 @@ func (m *model) explain(o *outcome, needsLoad bool, check func(*outcome, setting
 		switch {
 		case s.dropped && codeOf(o.err) == codeUnknown && !needsLoad && o.sent < s.call.ended:
 			// A write that races a drop may have been applied on some shards.
+		case !s.dropped && !needsLoad && isDelayed(o.err):
 		case want != 0 && codeOf(o.err) != want:
 			err = fmt.Errorf("the call should have failed with code %d", want)
 		case want == 0 && o.err != nil:
@@ -180,7 +185,7 @@ func strong(o *outcome) window {
 }
 
 func (w window) mustSee(o *outcome) bool {
-	return o.ended < w.from || o.timestamp != 0 && o.timestamp <= w.snapshot
+	return o.err == nil && (o.ended < w.from || o.timestamp != 0 && o.timestamp <= w.snapshot)
 }
 
 // visible returns the versions of a row that a read may see, and whether it may see none.
@@ -245,24 +250,23 @@ func markDeleted(o *outcome, versions []*version, certain bool) {
 	for _, v := range versions {
 		gone := slices.ContainsFunc(v.deletions, func(d deletion) bool { return d.certain && d.call.ended < o.sent })
 		if !gone && v.call.sent <= o.ended {
-			v.deletions = append(v.deletions, deletion{o, certain && v.call.ended < o.sent})
+			v.deletions = append(v.deletions, deletion{o, certain && o.err == nil && v.call.ended < o.sent})
 		}
 	}
 }
 
 // deleteMatching records a delete by filter, and returns the least and the most rows
-// that it can have removed. A row that is written meanwhile may be spared, and must be
-// if its new version does not match.
+// that it can have removed. A row must go if every version that the call could meet
+// matches, and must stay if none does.
 func (m *model) deleteMatching(o *outcome, f filter) (least, most int) {
 	for _, c := range m.candidates(strong(o), f) {
 		versions := m.rows[c.key]
 		possible, _ := strong(o).visible(versions)
-		raced := slices.ContainsFunc(possible, func(v *version) bool { return v.call.ended >= o.sent })
-		certain := !raced && len(possible) == len(c.versions)
+		certain := len(possible) == len(c.versions)
 		newest := slices.Index(versions, c.versions[len(c.versions)-1])
 		markDeleted(o, versions[:newest+1], certain)
 		most++
-		if certain && c.certain {
+		if c.certain {
 			least++
 		}
 	}

@@ -51,6 +51,9 @@ func (c *caller) randomSearch() search {
 	if s.limit+s.offset > 1000 || spec.keyspace*spec.dim > 200_000 {
 		n = min(n, 2) // which bounds the reply, and the cost of checking it
 	}
+	if (s.limit+s.offset)*spec.dim > 20_000_000 {
+		n = 1 // more could exceed the limit on the size of a result
+	}
 	for range n {
 		s.vectors = append(s.vectors, spec.randomVector(c.Rand))
 	}
@@ -79,9 +82,8 @@ func (c *caller) rangeSearch() error {
 		return distance(metric, float64(float32(localtest.Score(metric, s.vectors[0], c.model.spec.randomVector(c.Rand)))))
 	}
 	a, b := bound(), bound()
-	// Under COSINE, bounds that are very close may be taken for the same.
 	sides := pick(c.Rand, "near", "far", "both")
-	if sides == "both" && math.Abs(a-b) < 1e-6 {
+	if sides == "both" && a == b {
 		sides = "far"
 	}
 	if sides != "far" {

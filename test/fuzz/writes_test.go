@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 )
@@ -58,15 +59,43 @@ func (c *caller) bulkInsert() error {
 
 // put writes a random row for each key. An insert with auto IDs ignores the keys.
 func (c *caller) put(verb string, keys []any) error {
-	m, s := c.model, c.model.spec
-	chosenByServer := s.autoID && verb == "insert"
-	rows := convert(keys, func(key any) object {
+	c.putRows(verb, c.randomRows(verb, keys))
+	return nil
+}
+
+func (c *caller) randomRows(verb string, keys []any) []object {
+	s := c.model.spec
+	return convert(keys, func(key any) object {
 		row := s.randomRow(c.Rand)
-		if !chosenByServer {
+		if !s.autoID || verb == "upsert" {
 			row[keyField] = key
 		}
 		return row
 	})
+}
+
+// repeatWrites sends the same insert and the same delete several times over. Each was
+// acknowledged before the next was sent, so none may be mistaken for a retry.
+func (c *caller) repeatWrites() error {
+	keys, verb := c.randomKeys(10), pick(c.Rand, "insert", "upsert")
+	rows, which := c.randomRows(verb, keys), c.keyFilter(keys)
+	check := selection{filter: which, fields: []string{"*"}}
+	for range 5 {
+		if oneIn(c.Rand, 2) {
+			c.putRows(verb, rows)
+		} else {
+			c.deleteListed(keys, which)
+		}
+		k, result := c.queryCall(check)
+		c.readRows(k, check, result, check.window)
+	}
+	return nil
+}
+
+func (c *caller) putRows(verb string, rows []object) {
+	m, s := c.model, c.model.spec
+	keys := convert(rows, func(row object) any { return row[keyField] })
+	chosenByServer := keys[0] == nil
 	text := fmt.Sprintf("%s %d rows %.200s", verb, len(rows), encodeJSON(keys[:min(len(keys), 60)]))
 	if chosenByServer {
 		text = fmt.Sprintf("insert %d rows with auto IDs", len(rows))
@@ -88,10 +117,18 @@ func (c *caller) put(verb string, keys []any) error {
 		if o.rest {
 			ids, _ = decodeJSON(reply.Data[verb+"Ids"]).([]any)
 		}
+		if o.err != nil && chosenByServer {
+			m.doubtful = min(m.doubtful, o.sent)
+			return nil
+		}
+		if o.err != nil {
+			ids = keys
+		}
 		if len(ids) != len(rows) || !chosenByServer && !slices.Equal(ids, keys) {
 			return fmt.Errorf("the reply lists the keys %.300s", encodeJSON(ids))
 		}
-		for i, row := range rows {
+		stored := convert(rows, maps.Clone)
+		for i, row := range stored {
 			row[keyField] = ids[i]
 			s.fillDefaults(row)
 		}
@@ -100,10 +137,9 @@ func (c *caller) put(verb string, keys []any) error {
 				return err
 			}
 		}
-		m.put(o, rows)
+		m.put(o, stored)
 		return nil
 	})
-	return nil
 }
 
 // addAutoIDs requires that no row has had any of the keys.
@@ -120,37 +156,48 @@ func (m *model) addAutoIDs(ids []any) error {
 	return nil
 }
 
-func (c *caller) deleteKeys() error { return c.deleteListed(c.randomKeys(pick(c.Rand, 1, 10, 60))) }
-
-func (c *caller) bulkDelete() error {
-	return c.deleteListed(c.keyRun(max(1, c.model.spec.keyspace/pick(c.Rand, 1, 2, 5))))
+func (c *caller) deleteKeys() error {
+	keys := c.randomKeys(pick(c.Rand, 1, 10, 60))
+	c.deleteListed(keys, c.keyFilter(keys))
+	return nil
 }
 
-func (c *caller) deleteListed(keys []any) error {
+func (c *caller) bulkDelete() error {
+	keys := c.keyRun(max(1, c.model.spec.keyspace/pick(c.Rand, 1, 2, 5)))
+	c.deleteListed(keys, c.keyFilter(keys))
+	return nil
+}
+
+func (c *caller) deleteListed(keys []any, which filter) {
 	m := c.model
-	c.delete(c.keyFilter(keys), deleteKeys, func(o *outcome, deleted int) error {
+	c.delete(which, deleteKeys, func(o *outcome, deleted int) error {
 		distinct := map[any]bool{}
 		for _, key := range keys {
 			markDeleted(o, m.rows[key], true)
 			distinct[key] = true
 		}
+		if o.err != nil {
+			return nil
+		}
 		return checkCount(deleted, len(distinct), len(distinct))
 	})
+}
+
+func (c *caller) deleteByFilter() error {
+	c.deleteWhere(c.randomFilter())
 	return nil
 }
 
-func (c *caller) deleteByFilter() error { return c.deleteWhere(c.randomFilter()) }
-
-func (c *caller) deleteWhere(f filter) error {
+func (c *caller) deleteWhere(f filter) {
 	m := c.model
 	c.delete(f, deleteMatching, func(o *outcome, deleted int) error {
 		least, most := m.deleteMatching(o, f)
-		if f.usesKey {
-			return nil // it may amount to a list of keys, which are counted even if absent
+		// A filter on the key may amount to a list of keys, which are counted even if absent.
+		if f.usesKey || o.err != nil || m.doubtful < o.ended {
+			return nil
 		}
 		return checkCount(deleted, least, most)
 	})
-	return nil
 }
 
 func (c *caller) delete(f filter, kind writeKind, apply func(o *outcome, deleted int) error) {
@@ -165,27 +212,45 @@ func (c *caller) delete(f filter, kind writeKind, apply func(o *outcome, deleted
 	}, kind, func(o *outcome) error { return apply(o, reply.Data.DeleteCount+int(result.GetDeleteCnt())) })
 }
 
-// empty deletes every row. Half the time it also stops the background writes and
-// compacts, so that the collection is left with no sealed rows at all.
+// empty deletes every row, but for any that the background caller adds meanwhile.
 func (c *caller) empty() error {
-	thorough := oneIn(c.Rand, 2)
-	if thorough {
-		c.stopBackground()
-		defer c.startBackground()
-	}
 	if err := c.model.verify(); err != nil {
 		return err
 	}
-	var err error
-	if keys := slices.SortedFunc(maps.Keys(c.model.rows), compareKeys); oneIn(c.Rand, 2) {
-		err = c.deleteListed(keys)
+	if oneIn(c.Rand, 2) {
+		keys := slices.SortedFunc(maps.Keys(c.model.rows), compareKeys)
+		c.deleteListed(keys, c.keyFilter(keys))
 	} else {
-		err = c.deleteWhere(filter{text: keyField + " >= " + spell(c.model.spec.nthKey(0)), usesKey: true})
+		c.deleteWhere(filter{text: keyField + " >= " + spell(c.model.spec.nthKey(0)), usesKey: true})
 	}
-	if err != nil || !thorough {
+	return nil
+}
+
+// growAndShrink fills the collection and seals it, shrinks it until it has no sealed
+// rows at all, and fills it again. The background caller only reads meanwhile, since
+// any row that it wrote would keep a region alive.
+func (c *caller) growAndShrink() error {
+	c.stopBackground()
+	defer c.startBackground()
+	defer c.repeat(5*time.Millisecond, (*caller).search)()
+	countRegions := func() error {
+		regions, err := c.regions()
+		c.round.count(fmt.Sprintf("regions before shrinking: %s", []string{"0", "1", "2 or more"}[min(regions, 2)]), 1)
 		return err
 	}
-	for _, step := range []func() error{c.search, c.compact, c.search, c.count} {
+	// A row that arrives after the last seal is still growing when the last region goes.
+	removeRegions := func() error {
+		return c.compactWhile(func() bool {
+			if !oneIn(c.Rand, 3) {
+				c.putRows("insert", c.randomRows("insert", c.randomKeys(10)))
+			}
+			return true
+		})
+	}
+	for _, step := range []func() error{
+		c.bulkInsert, c.bulkInsert, c.compact, countRegions, c.insert, c.search, c.empty, c.search, removeRegions, c.search, c.count,
+		c.insert, c.search, c.bulkInsert, c.search,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
