@@ -61,10 +61,15 @@ in it and the oldest would starve until they timed out. We rejected ordering by 
 batch would starve an older one. The heavy class is only a second queue in front of the slow one, for reads from
 batches and with complex filters, and it lets them through a few at a time.
 
+A second wrong guess was that only evaluation is costly. A list of 90,000 values is cheap for each row, but is encoded and
+decoded again for every vector and every node. During 30 calls of 2,000 searches with such a list, another client took 1.39 s to connect, search
+without a filter and delete a row. Now a quick worker passes on any request over 64 KiB without decoding it, and the gateway treats a filter
+of that kind as slow. The same steps took 0.02 s. In that run the five floods above gave 0.11, 0.65, 0.44, 0.11 and 0.41 s.
+
 **On the gateway,** slow reads of growing rows share their slots round robin, every 10 ms. A search gives up its turn at
 the gate as soon as it is known to be slow, or has waited half a second for a node.
 
-One second after the callers of each flood had left, the whole cluster used 0.1 to 0.4 cores.
+One second after the callers of each flood had left, the whole cluster used 0.1 to 0.6 cores.
 
 ## What is left
 

@@ -112,7 +112,7 @@ const (
 	costlyWeight = 512
 	// A filter is also costly if its values take more than costlyBytes, since it is
 	// encoded and decoded again for each vector and each query node.
-	costlyBytes = 1 << 20
+	costlyBytes = 128 << 10
 )
 
 // Complex reports whether e takes several times as long on a row as a usual filter.

@@ -55,6 +55,19 @@ func TestOnlyCostlyFiltersRunOutOfWork(t *testing.T) {
 	}
 }
 
+func TestALongListIsCostly(t *testing.T) {
+	for n, want := range map[int]bool{1000: false, 50_000: true} {
+		values := make([]schema.Value, n)
+		for i := range values {
+			values[i] = integer(int64(i))
+		}
+		e, err := Parse("id not in {a}", meteredSchema, map[string]Template{"a": {Values: values, List: true}})
+		if err != nil || e.Costly() != want {
+			t.Errorf("%d values: Costly is %v: %v", n, e.Costly(), err)
+		}
+	}
+}
+
 func TestCostlyOperandsAreNotIndexed(t *testing.T) {
 	for source, want := range map[string]int{
 		`doc[0] + 1 > 2`: 1, `(title like "%a%") == true`: 0, strings.Repeat("doc[0] + ", 50) + "1 > 2": 0,

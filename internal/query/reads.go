@@ -23,6 +23,9 @@ const (
 	// refused unread, because its gateway has turned elsewhere by then.
 	quickQueuePerCore = 512
 	quickPatience     = 500 * time.Millisecond
+	// A quick worker does not even decode a request of over quickRequestBytes. A filter
+	// that lists a million values would take it tens of milliseconds.
+	quickRequestBytes = 64 << 10
 	// keptReplyBytes is the most that a worker holds on to after a large reply.
 	keptReplyBytes = 1 << 20
 	// yieldEvery is how long a worker may keep its core while reads wait. Go would leave it
@@ -126,12 +129,16 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 		w.fail(t, errCancelled)
 		return
 	}
+	if len(t.request.Body) > quickRequestBytes {
+		w.passOn(t, w.heavy)
+		return
+	}
 	defer w.reset()
 	switch err := w.answer(ctx, &t, start); {
 	case err == nil:
 		w.send(&t, m, start)
 	case errors.Is(err, sealed.ErrSlow):
-		w.passOn(t)
+		w.passOn(t, w.classOf(&w.message.Request))
 	case ctx.Err() != nil:
 		w.fail(t, errStopping)
 	default:
@@ -139,18 +146,8 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 	}
 }
 
-// passOn hands the read in hand to slowReads. A filter that is costly for each row
-// goes straight to the long class, but a long list of keys is soon looked up.
-func (w *worker) passOn(t task) {
-	class, q := w.slow, &w.message.Request
-	_, _, onlyKeys := q.Filter.Keys()
-	switch {
-	case q.Filter.Costly() && !onlyKeys:
-		class = w.long
-	case q.Filter.Complex() || q.Batch:
-		class = w.heavy
-	}
-	w.running.Go(func() { w.serveSlowly(t, class) })
+func (w *worker) passOn(t task, c *class) {
+	w.running.Go(func() { w.serveSlowly(t, c) })
 }
 
 // send replies with what answer has encoded.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/sealed"
 )
 
@@ -100,12 +101,25 @@ func (c *class) backlog() (reads int, longest time.Duration) {
 // that they cannot take.
 type slowReads struct {
 	slow, long *class
-	// heavy is for reads from batches and with complex filters. It does not run them, but
+	// heavy is for batches, complex filters and large requests. It does not run them, but
 	// lets a few at a time into slow's queue, so that hundreds cannot delay a plain read.
 	heavy    *class
 	running  sync.WaitGroup
 	stopping atomic.Bool
 	workers  sync.Pool // of *worker, for their memory
+}
+
+// classOf returns the class in which a slow read begins. A filter that is costly for each
+// row goes straight to the long class, but a long list of keys is soon looked up.
+func (s *slowReads) classOf(q *read.Request) *class {
+	_, _, onlyKeys := q.Filter.Keys()
+	switch {
+	case q.Filter.Costly() && !onlyKeys:
+		return s.long
+	case q.Filter.Complex() || q.Batch:
+		return s.heavy
+	}
+	return s.slow
 }
 
 func (s *slowReads) classes() []*class { return []*class{s.slow, s.heavy, s.long} }
