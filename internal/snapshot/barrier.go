@@ -12,6 +12,10 @@ import (
 const (
 	// queryWait is how long a query waits for a snapshot: two failovers.
 	queryWait = 3 * time.Second
+	// maxTokenLead is how far a query's token may be ahead of the logs and still be waited
+	// for. An idle log lags the wall clock by up to 200 ms, so a token in that gap can be
+	// honest: from a clock, or from a dropped collection that had the same name.
+	maxTokenLead = time.Second
 	// maxBarriers bounds the barriers that wait for a slow feed.
 	maxBarriers = 64
 )
@@ -111,9 +115,9 @@ func (q *query) answer(h *horizon, now time.Duration) bool {
 		q.done(s, nil)
 		return true
 	}
-	if h.began > q.arrived {
-		// No shard ever issued the token. Ticking up to it would let a client
-		// drag the logs' clocks into the future.
+	if h.began > q.arrived && q.want.Token > h.time.Add(maxTokenLead) {
+		// No shard ever issued the token, and idle ticks will not reach it soon. Ticking
+		// up to it would let a client drag the logs' clocks into the future.
 		q.done(Snapshot{}, failure.Invalid.Errorf("guarantee timestamp %v is later than any that this "+
 			"collection has issued (%v)", q.want.Token, h.time))
 		return true

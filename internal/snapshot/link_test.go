@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -76,5 +77,24 @@ func TestTheFirstSnapshotWaitsForAnEntry(t *testing.T) {
 	m.Step(4)
 	if len(got) != 1 || got[0].Time != 100 {
 		t.Errorf("the query got the snapshots %+v, want one at 100", got)
+	}
+}
+
+// A token may come from a clock, or from an earlier collection of the same name.
+func TestATokenAheadOfTheLog(t *testing.T) {
+	newest := hlc.At(time.UnixMilli(1e12))
+	for ahead, served := range map[time.Duration]bool{150 * time.Millisecond: true, time.Hour: false} {
+		c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
+		m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
+		var got []error
+		m.Acquire(1, Freshness{Level: Session, Token: newest.Add(ahead)}, func(_ Snapshot, err error) { got = append(got, err) })
+		m.Feed(3, &protocol.Feed{Through: newest})
+		m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 2, Newest: newest}})
+		m.Step(3)
+		m.Feed(4, &protocol.Feed{After: newest, Through: newest.Add(200 * time.Millisecond)})
+		m.Step(4)
+		if len(got) != 1 || (got[0] == nil) != served {
+			t.Errorf("a query whose token is %v ahead got %v", ahead, got)
+		}
 	}
 }

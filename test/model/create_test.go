@@ -30,3 +30,20 @@ func TestFirstSnapshotOfANewCollection(t *testing.T) {
 		must(t, collection.Compact(t.Context()))
 	}
 }
+
+// An idle log's time lags the wall clock by a fraction of a second. A session token from
+// that gap, such as one from a dropped collection of the same name, must be waited for.
+func TestASessionTokenFromAnotherCollection(t *testing.T) {
+	nodes := localtest.Start(t, local.Options{Meta: 1, Query: 1, Index: 1, Gateways: 1})
+	busy, idle := open[int64](t, nodes, client.Spec{Name: "busy", Dim: 2}), open[int64](t, nodes, client.Spec{Name: "idle", Dim: 2})
+	for i := range 10 {
+		token, err := busy.Insert(t.Context(), line(i, 1, nil)...)
+		must(t, err)
+		idle.Observe(token)
+		result, err := idle.Count(t.Context(), client.Options{Level: client.Session})
+		must(t, err)
+		if result.Snapshot < token {
+			t.Fatalf("a session with the token %d read at %d", token, result.Snapshot)
+		}
+	}
+}
