@@ -3,6 +3,7 @@ package milvus
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -63,7 +64,11 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 		n := int64(len(keys))
 		first, ok := s.autoIDs.take(c.ID, n)
 		if !ok {
-			if err := s.reserveBlock(ctx, c); err != nil {
+			err := s.reserveBlock(ctx, c)
+			if errors.Is(err, failure.NotFound) {
+				return err
+			}
+			if err != nil { // Whatever became of the reservation, no row has been written.
 				return failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
 			}
 			continue
