@@ -87,7 +87,7 @@ func TestAKindMissesOnlyBeyondSamplingError(t *testing.T) {
 func TestEstimatesAreMatchedByTheirLabels(t *testing.T) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		const line = `tidewater_search_recall{collection="c",filter=%q,limit="%d",metric="L2",target="%v"} %v` + "\n"
-		fmt.Fprintf(w, line, "eq(category,?)", 8, 0.99, 0.97)
+		fmt.Fprintf(w, line, "in(category)", 8, 0.99, 0.97)
 		fmt.Fprintf(w, line, "and(le(?,price),lt(price,?))", 64, 0.99, 0.96)
 		fmt.Fprintf(w, line, "", 8, 0.95, 0.5)
 	}))

@@ -1,43 +1,44 @@
 package bench
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/workload"
 )
 
-// operators gives each operator's format in an expression, and in a shape.
-var operators = [...]struct{ expression, shape string }{
-	workload.Equal:    {"%s == %d", "eq(%s,?)"},
-	workload.NotEqual: {"%s != %d", "not(eq(%s,?))"},
-	workload.AtLeast:  {"%s >= %d", "le(?,%s)"},
-	workload.Below:    {"%s < %d", "lt(%s,?)"},
-	workload.In:       {"%s in %s", "in(%s)"},
+var operatorSymbols = [...]string{
+	workload.Equal: "==", workload.NotEqual: "!=", workload.AtLeast: ">=", workload.Below: "<", workload.In: "in",
 }
 
 // expression writes a filter in Milvus's syntax.
-func (c Catalogue) expression(filter workload.Predicate) string {
+func (c Catalogue) expression(predicate workload.Predicate) string {
 	var terms []string
-	for _, condition := range filter {
-		var operand any = condition.Values[0]
+	for _, condition := range predicate {
+		operand := strconv.FormatInt(condition.Values[0], 10)
 		if condition.Operator == workload.In {
 			operand = jsonText(condition.Values)
 		}
-		terms = append(terms, fmt.Sprintf(operators[condition.Operator].expression, c.attributeNames()[condition.Field], operand))
+		terms = append(terms, c.attributeNames()[condition.Field]+" "+operatorSymbols[condition.Operator]+" "+operand)
 	}
 	return strings.Join(terms, " and ")
 }
 
-// shape writes a filter without its values, as Tidewater labels its recall metric.
-func (c Catalogue) shape(filter workload.Predicate) string {
-	var terms []string
-	for _, condition := range filter {
-		terms = append(terms, fmt.Sprintf(operators[condition.Operator].shape, c.attributeNames()[condition.Field]))
+// shape returns a filter without its values, as Tidewater labels its recall metric.
+// It uses the server's own parser, because that rewrites some operators.
+func (c Catalogue) shape(predicate workload.Predicate) string {
+	if len(predicate) == 0 {
+		return ""
 	}
-	shape := strings.Join(terms, ",")
-	if len(terms) > 1 {
-		return "and(" + shape + ")"
+	s := &schema.Schema{}
+	for _, name := range c.attributeNames() {
+		s.Attrs = append(s.Attrs, schema.Field{Name: name, Type: schema.Int64})
 	}
-	return shape
+	parsed, err := filter.Parse(c.expression(predicate), s, nil)
+	if err != nil {
+		panic(err) // only the workload's own filters come here
+	}
+	return parsed.Shape(s)
 }
