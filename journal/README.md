@@ -68,6 +68,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## How fast it is
 
 - [The benchmark](benchmark.md)
+- [The marketplace workload, and real embeddings](marketplace-workload.md)
 - [The baseline](baseline.md)
 - [The sealed search against Faiss](against-faiss.md)
 - [Milvus under the same workload](peers.md)
