@@ -78,5 +78,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The simulator](simulator.md)
 - [The fault suite and its checker](fault-suite.md)
 - [Planted bugs: do the checks work?](planted-bugs.md)
+- [The API fuzzer](api-fuzzer.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [What a fresh pair of eyes found](review.md)
