@@ -36,7 +36,7 @@ const (
 	// The first round's size is adjusted until this fraction of the searches needs another.
 	// A filter's selectivity varies from one search to the next, so a first round that suited
 	// nearly all would be far too large for most.
-	unfilteredReprobes, filteredReprobes = 0.12, 0.3
+	unfilteredReprobes, filteredReprobes = 0.08, 0.3
 	// firstRoundStep is the step of that adjustment, which settles in a few hundred searches.
 	firstRoundStep = 0.02
 	// The first round stays within these multiples of usualNProbe.
