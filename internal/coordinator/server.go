@@ -14,7 +14,9 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -66,7 +68,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	s.metrics.eraseWithin.Set(policy.EraseWithin.Seconds())
 	var warming sync.WaitGroup
-	defer warming.Wait()
+	defer panics.WaitOrExit(&warming)
 	// A successor must not find hundreds of links cold, and take their nodes for dead.
 	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) })
 	s.node.Meta.Campaign(ctx, func(ctx context.Context) { s.coordinate(ctx, policy) })
@@ -79,7 +81,7 @@ func (s *Server) Ready() bool { return s.node.Meta.Coordinator() != "" }
 // coordinate runs a driver for each collection, for one term of office.
 func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer panics.WaitOrExit(&running)
 	defer s.follow(ctx, &catalog.Catalog{}, policy, &running)
 	repair, sweep := wait.NewSignal(), wait.NewSignal()
 	surveys := make(chan map[transport.Addr]protocol.Standings)
@@ -89,6 +91,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
 	running.Go(func() { s.pruneTakedowns(ctx) })
 	for version := uint64(0); ; {
+		failpoint.Panic("meta/run", "")
 		c := s.node.State.Catalog()
 		if s.follow(ctx, c, policy, &running); c.Version != version {
 			version = c.Version

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -139,7 +140,7 @@ func (k *Keeper) want(id catalog.ID) []*follower {
 // Run makes and drops directories until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer panics.WaitOrExit(&running)
 	start := func(id catalog.ID, s shape) *follower {
 		ctx, stop := context.WithCancel(ctx)
 		f := &follower{newDirectory(s), wait.NewSignal(), stop}

@@ -26,7 +26,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/directory"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -83,7 +85,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 // Run serves until ctx ends, and then gives up the gateway's leases.
 func (g *Gateway) Run(ctx context.Context) error {
 	var helpers sync.WaitGroup
-	defer helpers.Wait()
+	defer panics.WaitOrExit(&helpers)
 	helpers.Go(func() { g.keepSampling(ctx) })
 	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
 	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
@@ -101,6 +103,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			}
 			return nil
 		}
+		failpoint.Panic("gateway/run", "")
 		budget := maxLongReadBytes
 		for id, c := range *g.open.Load() {
 			if c.dueForRestart() {

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/recent"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -84,9 +85,10 @@ func lender(net *transport.Network) Lender {
 // Run tidies up until ctx ends. The jobs run on the network's goroutines.
 func (s *Server) Run(ctx context.Context) error {
 	var warming sync.WaitGroup
-	defer warming.Wait()
+	defer panics.WaitOrExit(&warming)
 	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) }) // a compaction that cannot borrow must replay
 	for wait.Sleep(ctx, tidyEvery) == nil {
+		failpoint.Panic("index/run", "")
 		s.shelf.Expire(time.Now())
 		s.courier.expire(time.Now())
 	}

@@ -65,10 +65,7 @@ func (m *Monitor) Report(collection, work string, recovered any) error {
 		panic(p)
 	}
 	if m.Fatal {
-		// On this goroutine the panic would first run the deferred calls, and some of those
-		// wait for goroutines that nothing has told to stop. The process would hang instead.
-		go panic(p)
-		select {}
+		exit(p)
 	}
 	m.total.Inc()
 	m.mu.Lock()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -67,10 +68,11 @@ func (s *Server) Run(ctx context.Context) error {
 		s.node.Log.Warn("cannot empty the query node's folder", "error", err)
 	}
 	var group sync.WaitGroup
-	defer group.Wait()
+	defer panics.WaitOrExit(&group)
 	group.Go(func() { s.reads.run(ctx) })
 	running := map[catalog.ID]context.CancelFunc{}
 	for {
+		failpoint.Panic("query/run", "")
 		current := s.allFollowers()
 		for id, f := range current {
 			if running[id] == nil {

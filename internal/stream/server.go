@@ -19,6 +19,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -119,10 +121,11 @@ func (s *Server) handleAskVouch(req transport.Request) {
 // Run keeps the replicas that the catalog gives this node, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
-	defer workers.Wait()
+	defer panics.WaitOrExit(&workers)
 	workers.Go(func() { s.watchSpace(ctx) })
 	workers.Go(func() { s.watchDisk(ctx) })
 	for followed := uint64(0); ; {
+		failpoint.Panic("stream/run", "")
 		c := s.State.Catalog()
 		if c.Version != followed {
 			s.follow(ctx, c, &workers)

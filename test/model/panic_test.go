@@ -115,3 +115,21 @@ func TestAPanicEndsTheNodeInOtherTests(t *testing.T) {
 	_ = dialAPI(t, nodes.Gateways[0]).create("c") // The gateway may exit before it replies.
 	waittest.Until(t, "the gateway to exit", func() bool { return !gateway.Running() })
 }
+
+// A role's main loop belongs to no one collection. If it panics, the node must exit and not hang.
+func TestAPanicInARolesMainLoopEndsTheNode(t *testing.T) {
+	t.Parallel()
+	binary := localtest.Build(t)
+	for _, role := range []string{meta.GatewayRole, meta.StreamRole, meta.QueryRole, meta.IndexRole, meta.MetaRole} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			nodes := localtest.Start(t, local.Options{Binary: binary, Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{
+				"TIDEWATER_FAILPOINTS=1", "TIDEWATER_EXIT_ON_PANIC=0",
+			}})
+			victim := nodes.WithRole(role)[0]
+			setFailpoint(t, victim, role+"/run", "panic")
+			_ = dialAPI(t, nodes.Gateways[0]).create("c") // A change to the catalog wakes the loops.
+			waittest.Until(t, victim.Name+" to exit", func() bool { return !victim.Running() })
+		})
+	}
+}
