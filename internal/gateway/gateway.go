@@ -35,10 +35,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// settling is how long a new collection may take to elect its leaders, a matter of
-// milliseconds as a rule, before a gateway that cannot read it counts as unready.
-const settling = 10 * time.Second
-
 // Gateway serves every collection. Its errors carry a failure.Code.
 type Gateway struct {
 	cluster.Node
@@ -58,6 +54,7 @@ type Gateway struct {
 	keeper      *directory.Keeper
 	hedges      hedgeBudget
 	metrics     *metrics
+	readiness   readiness
 	following   sync.Mutex // serialises follow
 	// open is replaced, never modified, and only by follow.
 	open atomic.Pointer[map[catalog.ID]*collection]
@@ -77,6 +74,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	node.Metrics.MustRegister(recallCollector{g})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	protocol.Answer(node.Net, protocol.KindPinSnapshot, maxPinCalls, g.servePin)
+	protocol.Answer(node.Net, protocol.KindAvailable, maxAvailableCalls, g.serveAvailable)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
 	node.State.Subscribe(g.follow)
 	return g
@@ -91,6 +89,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	helpers.Go(func() { g.keepViews(ctx) })
+	helpers.Go(func() { g.watchOutages(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -115,31 +114,13 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 }
 
-// Ready reports whether the gateway could answer a bounded read of every collection.
-// One that is being created, dropped or restarted after a panic does not count: every gateway
-// would be unready at once, and a load balancer would have none left for the other collections.
-func (g *Gateway) Ready() bool {
-	open := *g.open.Load()
-	for _, def := range g.State.Catalog().Collections {
-		c := open[def.ID]
-		if c != nil && len(c.views()) > 0 && c.logs.Ready() {
-			continue
-		}
-		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
-		dropping := g.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
-		panicked := c != nil && (c.crashed.Load() != nil || c.justRestarted())
-		if !creating && !dropping && !panicked {
-			return false
-		}
-	}
-	return true
-}
-
 // staleDefinitionAfter is several times what it takes to read the catalog once the logs have told of a change.
 const staleDefinitionAfter = 2 * time.Second
 
-// Problems lists the collections that this gateway refuses to serve because it cannot read their new definitions.
-func (g *Gateway) Problems() (problems []protocol.Problem) {
+// Problems lists the collections that this gateway cannot read, and those that it refuses to serve
+// because it cannot read their new definitions.
+func (g *Gateway) Problems() []protocol.Problem {
+	problems := g.outageProblems()
 	for _, c := range *g.open.Load() {
 		since := c.supersededAt.Load()
 		if since != nil && time.Since(*since) > staleDefinitionAfter {

@@ -82,6 +82,8 @@ const (
 	KindNews transport.Kind = 61
 	// KindMembers is a call from a query node to a meta node: nothing, []meta.Member.
 	KindMembers transport.Kind = 62
+	// KindAvailable is a call between gateways: []catalog.ID, and those of them that the receiver can read.
+	KindAvailable transport.Kind = 68
 	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
 	KindGreeting transport.Kind = 63
 

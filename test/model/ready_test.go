@@ -1,8 +1,12 @@
 package model_test
 
 import (
+	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -20,6 +24,51 @@ func TestAGatewayStaysReadyWhileACollectionIsCreated(t *testing.T) {
 		t.Fatal("a collection that is being created made the gateway unready")
 	}
 	waittest.Until(t, "a collection that never comes up to make it unready", func() bool { return !saysReady(t, gateway) })
+}
+
+// With six stream nodes, the two collections' logs have none in common.
+func TestAGatewayIsUnreadyOnlyIfAnotherWouldDoBetter(t *testing.T) {
+	t.Parallel()
+	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 6, Query: 1, Index: 1, Gateways: 2, Env: []string{"TIDEWATER_FAILPOINTS=1"}})
+	gateways, streams := nodes.WithRole(meta.GatewayRole), nodes.WithRole(meta.StreamRole)
+	open[int64](t, nodes, client.Spec{Name: "sick", Dim: 2, Shards: 1})
+	var sick []*local.Node
+	waittest.Until(t, "three nodes to have its log", func() bool {
+		sick = slices.DeleteFunc(slices.Clone(streams), func(n *local.Node) bool { return !hasReplica(t, n) })
+		return len(sick) == 3
+	})
+	open[int64](t, nodes, client.Spec{Name: "healthy", Dim: 2, Shards: 1})
+	awaitReadiness := func(want bool, gateways ...*local.Node) {
+		t.Helper()
+		for _, g := range gateways {
+			waittest.Until(t, fmt.Sprintf("%s's readiness to be %v", g.Name, want), func() bool { return saysReady(t, g) == want })
+		}
+	}
+
+	setFailpoint(t, gateways[0], "detour", "fail")
+	for _, n := range sick {
+		setFailpoint(t, gateways[0], "link/to/"+n.Addr, "fail")
+	}
+	awaitProblem(t, gateways[0], "collection_unavailable", true)
+	awaitReadiness(false, gateways[0])
+	awaitReadiness(true, gateways[1])
+
+	for _, n := range sick {
+		n.Kill()
+	}
+	awaitProblem(t, gateways[1], "collection_unavailable", true)
+	awaitReadiness(true, gateways...)
+
+	for _, n := range streams {
+		n.Kill()
+	}
+	awaitReadiness(false, gateways...)
+}
+
+func hasReplica(t *testing.T, n *local.Node) bool {
+	logs, err := filepath.Glob(filepath.Join(n.Dir, meta.StreamRole, "*", "*"))
+	must(t, err)
+	return len(logs) > 0
 }
 
 func saysReady(t *testing.T, n *local.Node) (ready bool) {
