@@ -7,8 +7,11 @@ import (
 )
 
 func TestOnlyVeryWideRowsShrinkRegions(t *testing.T) {
+	p := newWorld(t, 1).planner()
+	p.policy = DefaultPolicy
+	job := p.job(0)
 	for width, want := range map[int]int{4: 64_000, 4 * 128: 64_000, 4*768 + 100: 64_000, 4 * 4096: 12_800, 64 << 10: 3200} {
-		if got := min(DefaultPolicy.regionRows(), DefaultPolicy.regionBytes()/width); got != want {
+		if got := min(job.RegionRows, job.RegionBytes/width); got != want {
 			t.Errorf("rows of %d bytes: regions of %d rows, want %d", width, got, want)
 		}
 	}

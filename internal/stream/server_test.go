@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/stream"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -216,6 +217,13 @@ func TestLostMajorityRefusesUntilForced(t *testing.T) {
 		t.Fatalf("an insert got %v, %v; want a time after %v", at, err, order.After)
 	}
 	r.expect(survivor, 1, 3)
+	forced, err := protocol.Ask[protocol.Inspection](t.Context(), r.net, survivor.Net.Self(), protocol.KindInspect, r.shard)
+	r.check(err)
+	before, after := inspected.Log.Committed.Members, forced.Log.Committed.Members
+	fenced := slices.DeleteFunc(slices.Clone(before), func(m shardlog.Member) bool { return slices.Contains(after, m) })
+	if len(fenced) != 2 || forced.Log.Epoch != order.LogEpoch {
+		t.Fatalf("the members went from %v to %v, in epoch %d; the other two should have been fenced", before, after, forced.Log.Epoch)
+	}
 }
 
 func TestShardMovesAndIsDropped(t *testing.T) {

@@ -1,7 +1,6 @@
 package takedown
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -21,8 +20,7 @@ func scan(t *testing.T, r Record, wanted Interval, shards int) (got []Entry, gap
 		return nil
 	})
 	check(t, err)
-	slices.SortFunc(got, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
-	return slices.Compact(got), gaps
+	return got, gaps
 }
 
 func check(t *testing.T, err error) {

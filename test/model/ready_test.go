@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -19,7 +21,18 @@ func TestAGatewayStaysReadyWhileACollectionIsCreated(t *testing.T) {
 	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_FAILPOINTS=1"}})
 	gateway, link := nodes.WithRole(meta.GatewayRole)[0], "link/to/"+nodes.WithRole(meta.StreamRole)[0].Addr
 	setFailpoint(t, gateway, link, "fail")
-	must(t, dialAPI(t, nodes.Gateways[0]).create("new")) // An index would wait for the logs.
+	store, err := blob.Open(gateway.Argv[slices.Index(gateway.Argv, "--store")+1])
+	must(t, err)
+	session, err := client.Dial(nodes.Gateways...)
+	must(t, err)
+	defer session.Close()
+	// The call does not return, since its index waits for the logs, so the test watches the catalog.
+	go client.Create[int64](t.Context(), session, client.Spec{Name: "new", Dim: 1})
+	waittest.Until(t, "the collection and its index to be in the catalog", func() bool {
+		latest, err := catalog.NewLedger(store).Latest(t.Context())
+		must(t, err)
+		return latest.Named("new") != nil && latest.Named("new").Epoch > 0
+	})
 	if !saysReady(t, gateway) {
 		t.Fatal("a collection that is being created made the gateway unready")
 	}

@@ -141,6 +141,9 @@ func TestARestoreKnowsOfEveryDeleteBeforeADrop(t *testing.T) {
 	if err := s.client.Drop(t.Context(), "listings"); !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("a drop with no log to commit it should be refused, but gave: %v", err)
 	}
+	if out := s.run("restore", "listings", place, "--as", "copy", "--dry-run"); !strings.Contains(out, "bring back its stream nodes") {
+		t.Fatal("it should warn")
+	}
 	for _, n := range streams {
 		s.check(s.Launch(n))
 	}
