@@ -188,11 +188,15 @@ func (g *Gateway) awaitCollection(ctx context.Context, id catalog.ID) (*collecti
 	}
 }
 
+// ErrDropped refuses a call whose collection has been dropped since the caller looked up its name.
+// The name may belong to a new collection by now.
+var ErrDropped = failure.NotFound.Errorf("the collection has been dropped")
+
 // explain replaces an error with the real cause if the collection was dropped
 // under the request. A write that may have applied before the drop must not be called refused.
 func (g *Gateway) explain(id catalog.ID, err error) error {
 	if err != nil && !errors.Is(err, failure.Unknown) && g.State.Catalog().Closed(id) {
-		return failure.NotFound.Errorf("collection %d has been dropped", id)
+		return ErrDropped
 	}
 	return err
 }

@@ -142,11 +142,28 @@ const maxRedefinitions = 4
 func withCurrentDefinition[Reply any](read func() (Reply, error)) (Reply, error) {
 	for attempt := 0; ; attempt++ {
 		reply, err := read()
-		stale := errors.Is(err, errRedefined) || errors.Is(err, snapshot.ErrDropped)
+		stale := errors.Is(err, errRedefined) || errors.Is(err, snapshot.ErrDropped) || errors.Is(err, gateway.ErrDropped)
 		if !stale || attempt == maxRedefinitions {
 			return reply, err
 		}
 	}
+}
+
+// explainDrop keeps a write to c from being refused as "not found" when a new collection has c's name,
+// since the sender of a delete would conclude that its rows are gone. Unlike a read, the write is not
+// run again, because it may have been meant for the old collection.
+func (s *server) explainDrop(ctx context.Context, c *collection, err error) error {
+	if !errors.Is(err, gateway.ErrDropped) {
+		return err
+	}
+	current, lookupErr := s.collection(ctx, c.Name)
+	if lookupErr != nil {
+		return lookupErr
+	}
+	if current.ID != c.ID {
+		return failure.Unavailable.Errorf("collection %q has been dropped and created again; repeat the call if it is meant for the new one", c.Name)
+	}
+	return err
 }
 
 func newCollection(def *catalog.Collection) (*collection, error) {

@@ -85,7 +85,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: snapshot.Retry{Fingerprint: call.Fingerprint}})
 	}
 	result.Timestamp = uint64(t)
-	return result, call.finish(err)
+	return result, call.finish(s.explainDrop(ctx, c, err))
 }
 
 func itself(key schema.Key) schema.Key { return key }
@@ -142,7 +142,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		// has been written since, so that repeating it does no harm.
 		result, err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
 	}
-	return result, call.finish(err)
+	return result, call.finish(s.explainDrop(ctx, c, err))
 }
 
 // anyMatch reports whether some live row is known to pass a filter. If the read fails it

@@ -329,3 +329,31 @@ func TestGatewaysOutliveANewMetricAndAnEmptiedCollection(t *testing.T) {
 		}
 	}
 }
+
+// The second gateway hears of neither the drop nor the new collection until its calls have begun.
+func TestACollectionThatWasCreatedAgainIsNotReportedMissing(t *testing.T) {
+	t.Parallel()
+	nodes, first, second := startWithRow(t, 1)
+	stale, link := nodes.WithRole(meta.GatewayRole)[1], "link/to/"+nodes.WithRole(meta.StreamRole)[0].Addr
+	setFailpoint(t, stale, "blob/read", "fail")
+	setFailpoint(t, stale, strings.Replace(link, "to", "from", 1), "fail")
+	setFailpoint(t, stale, link, "fail")
+	must(t, first.drop("c"))
+	must(t, first.create("c"))
+	must(t, first.insert("c", 2))
+
+	var calls sync.WaitGroup
+	errs := make([]error, 2)
+	calls.Go(func() { _, errs[0] = second.scores("c", commonpb.ConsistencyLevel_Strong) })
+	calls.Go(func() {
+		reply, err := second.rpc.Delete(t.Context(), &milvuspb.DeleteRequest{CollectionName: "c", Expr: "id > 0"})
+		errs[1] = errorOf(reply.GetStatus(), err)
+	})
+	setFailpoint(t, stale, "blob/read", "")
+	calls.Wait()
+	for _, err := range errs {
+		if err != nil && strings.Contains(err.Error(), "not found") {
+			t.Errorf("a call for a collection that exists gave: %v", err)
+		}
+	}
+}
