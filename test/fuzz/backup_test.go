@@ -46,10 +46,9 @@ func (c *caller) copyCollection(save, load string) error {
 	}
 	name, beside := source.name, oneIn(c.Rand, 2)
 	if beside {
-		name = c.name + "_copy"
-		if name == source.name {
-			name = c.name + "_a"
-		}
+		// The name is new, because a restore also replays the deletes of any related
+		// collection that has had it, and the model does not follow those.
+		name = fmt.Sprintf("%s_copy%d", c.name, c.Uint32())
 	} else if err == nil {
 		err = c.drop()
 	}
