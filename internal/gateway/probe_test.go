@@ -122,17 +122,23 @@ func newShopper(t *testing.T, store blob.Store, v *view.View, metric, codes vect
 
 // keys runs a search, and its sample if one is due.
 func (s *shopper) keys(request read.Request, target float64) []int64 {
+	s.g.samplerIdle.Store(true)
+	keys := s.search(request, target)
+	if len(s.g.samples) > 0 {
+		(<-s.g.samples).take(s.t.Context())
+	}
+	return keys
+}
+
+// search returns the keys that a search finds, in order.
+func (s *shopper) search(request read.Request, target float64) []int64 {
 	frontier := s.view.Frontier
 	search := search{
 		collection: s.collection, view: s.view, request: request, patience: slow.patience,
 		mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
 	}
-	s.g.samplerIdle.Store(true)
 	result, err := search.answer(s.t.Context(), target)
 	must(s.t, err)
-	if len(s.g.samples) > 0 {
-		(<-s.g.samples).take(s.t.Context())
-	}
 	var keys []int64
 	for _, hit := range result.Hits {
 		keys = append(keys, hit.Key.Int)
