@@ -41,7 +41,7 @@ These were considered, and not built:
 A [column](../internal/filter/column.go) has two bytes for each row, in the order of the cell's
 codes. They are an order-preserving mark against some 2,000 sampled bounds, so a new value never
 needs a new code, and a common one is known exactly. A mark says yes, no or perhaps, and only the last
-reads the row. The column also [counts](../internal/filter/counts.go) each cell's rows for any range of marks,
+reads the row. The column also counts each cell's rows for any range of marks,
 from a table for each 200 rows or so, and lists for the two ends. Sorted postings would be more exact, but cannot be
 appended to, and a range that passes a tenth of 10M rows would have a million of them to read. Counts, queries and
 deletes by filter use the same columns. At 10M rows, counting 986 rows took 6 ms, and counting half of them, which

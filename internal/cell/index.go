@@ -7,6 +7,9 @@
 // beats the kth best so far. Neither needs training. Wide vectors have a coarse
 // code in place of the fine one, and are scored from their originals.
 //
+// For filtered searches, Lists hold further short codes of the same rows, grouped
+// by the value of a field.
+//
 // Invariant: a row's codes never move or change once its cell's count includes
 // it, so a search takes no lock.
 package cell
@@ -100,7 +103,7 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 
 	c := &x.cells[cell]
 	n := int(c.rows.Load())
-	last := x.runFor(c, n)
+	last := x.arena.runFor(x.layout, c, n)
 	r, block, lane := x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes
 	if x.wide {
 		squares := kernel.Dot(residual, residual)
@@ -127,12 +130,12 @@ func (x *Index) setSigns(block []byte, lane int, centre []float32, squares float
 }
 
 // runFor returns the run that will hold row n of c, which has n rows.
-func (x *Index) runFor(c *cell, n int) run {
+func (a *arena) runFor(l layout, c *cell, n int) run {
 	runs := c.runs()
 	if n%kernel.Lanes != 0 {
 		return runs[len(runs)-1]
 	}
-	next, follows := x.arena.take(x.layout, c)
+	next, follows := a.take(l, c)
 	if follows {
 		return runs[len(runs)-1]
 	}
@@ -140,7 +143,7 @@ func (x *Index) runFor(c *cell, n int) run {
 	count := len(runs)
 	if count&(count-1) == 0 {
 		roomy := append(make([]run, 0, max(1, 2*count)), runs...)
-		x.arena.bytes.Add(int64(cap(roomy)-count) * int64(unsafe.Sizeof(next)))
+		a.bytes.Add(int64(cap(roomy)-count) * int64(unsafe.Sizeof(next)))
 		c.first.Store(unsafe.SliceData(roomy))
 	}
 	unsafe.Slice(c.first.Load(), count+1)[count] = next // where no reader looks yet

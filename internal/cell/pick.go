@@ -23,15 +23,6 @@ func (x *Index) Row(cell, place int) uint32 {
 	return x.recordIn(x.cells[cell].runs(), place).row
 }
 
-// EachRow calls f with the row at each of a set of places in a cell.
-func (x *Index) EachRow(cell int, places []uint32, f func(row uint32)) {
-	for i, word := range places {
-		for ; word != 0; word &= word - 1 {
-			f(x.Row(cell, 32*i+bits.TrailingZeros32(word)))
-		}
-	}
-}
-
 // PrefetchCell starts to load what Rows and Pick will need for a cell.
 func (x *Index) PrefetchCell(cell int) { kernel.Prefetch(x.cells[cell:][:1]) }
 

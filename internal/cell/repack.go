@@ -33,7 +33,7 @@ func (x *Index) copyCell(to, from *cell, keep func(row uint32) bool) {
 			runs = runs[1:]
 		}
 		if fine := x.record(runs[0], n); keep(fine.row) {
-			last := x.runFor(to, kept)
+			last := x.arena.runFor(x.layout, to, kept)
 			copy(x.bytes(x.record(last, kept)), x.bytes(fine))
 			kernel.CopyLane(
 				unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes,

@@ -50,6 +50,9 @@ func (s *Searcher) rerankWaiting() {
 		}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			c.centroidDistance, c.residual = w.probe.distance, s.residual(w)
+			if w.probe.listed {
+				c.centroidDistance = s.centreDistance(w.probe)
+			}
 			s.best.add(c)
 		}
 	}

@@ -41,16 +41,14 @@ type suspect struct {
 func (s *Searcher) scanProbes() {
 	s.makePlan()
 	sc, blocks := &s.scanner, s.plan.blocks
-	if sc.sigmas = scanSigmas; s.thorough() {
-		sc.sigmas = thoroughSigmas
-	}
 	for _, i := range s.plan.order {
 		p := &s.probes[i]
 		if p.sparse() {
 			s.queuePicked(p)
 			continue
 		}
-		s.aim(p)
+		s.aimAt(p.source, p.centre)
+		p.noise = s.noise(p)
 		for first := 0; first < p.rows; first += batchRows {
 			rows := min(batchRows, p.rows-first)
 			bounds := sc.bounds[:kernel.WholeLanes(rows)]
@@ -67,13 +65,13 @@ func (s *Searcher) scanProbes() {
 	s.probes = s.probes[:0]
 }
 
-func (s *Searcher) aim(p *probe) {
-	if query := s.queryIn(p.source); s.metric == vector.IP {
-		s.scanner.signs.AimIP(query, p.centre, s.scanner.sigmas)
+// aimAt prepares to scan short codes that are relative to a centroid in a source's index.
+func (s *Searcher) aimAt(source int, centroid []float32) {
+	if query := s.queryIn(source); s.metric == vector.IP {
+		s.scanner.signs.AimIP(query, centroid, s.scanner.sigmas)
 	} else {
-		s.scanner.signs.AimL2(query, p.centre, s.scanner.sigmas)
+		s.scanner.signs.AimL2(query, centroid, s.scanner.sigmas)
 	}
-	p.noise = s.noise(p)
 }
 
 // noise returns what probe.noise holds.

@@ -18,9 +18,13 @@ type world struct {
 	metric  vector.Metric
 	rows    [][]float32
 	indexes []*Index
+	lists   []*Lists // of each index; its row at a place in a cell is in list place % worldLists
+	entries [][worldLists]int
 	probe   []uint32
 	s       Searcher
 }
+
+const worldLists = 3
 
 // allCells are those that have rows. An index has far more, as a real one has
 // far more than a search probes.
@@ -51,6 +55,17 @@ func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
 	for i, row := range rows {
 		w.indexes[i%2].Add(i/2%len(allCells), uint32(i), row)
 	}
+	for _, x := range w.indexes {
+		l, sizes := x.NewLists(worldLists, len(rows)/2), [worldLists]int{}
+		t.Cleanup(l.Close)
+		for _, cell := range allCells {
+			for place := range uint32(x.Rows(int(cell))) {
+				l.Add([]Entry{{place % worldLists, cell, place}})
+				sizes[place%worldLists]++
+			}
+		}
+		w.lists, w.entries = append(w.lists, l), append(w.entries, sizes)
+	}
 	return w
 }
 
@@ -74,8 +89,43 @@ func (w *world) search(t *testing.T, query []float32, k int, accept func(uint32)
 	return hits
 }
 
-// check holds a search to what Finish promises, and returns its recall, counting ties.
+// searchLists is search by way of the lists, with only the accepted rows picked.
+func (w *world) searchLists(t *testing.T, query []float32, k int, accept func(uint32) bool) []Hit {
+	w.s.Reset(query, w.metric, k)
+	for source, x := range w.indexes {
+		w.s.Scan(x, nil, nil)
+		if len(w.probe) == x.Cells() {
+			w.s.Insist()
+		}
+		for list, n := range w.entries[source] {
+			var set []uint32
+			if accept != nil {
+				set = make([]uint32, n/32+1)
+				for i := range n {
+					if accept(x.Row(w.lists[source].At(list, i))) {
+						set[i/32] |= 1 << (i % 32)
+					}
+				}
+			}
+			w.s.PickList(source, w.lists[source], list, n, set)
+		}
+	}
+	hits, err := w.s.Finish(w.read)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return hits
+}
+
+// check holds a search by lists and one by cells to what Finish promises, and returns the lower recall.
 func (w *world) check(t *testing.T, query []float32, k int, accept func(uint32) bool) float64 {
+	t.Helper()
+	byLists := w.checkHits(t, w.searchLists(t, query, k, accept), query, k, accept)
+	return min(byLists, w.checkHits(t, w.search(t, query, k, accept), query, k, accept))
+}
+
+// checkHits returns the recall of some hits, counting ties.
+func (w *world) checkHits(t *testing.T, hits []Hit, query []float32, k int, accept func(uint32) bool) float64 {
 	t.Helper()
 	var truth []float32
 	for i, row := range w.rows {
@@ -84,7 +134,7 @@ func (w *world) check(t *testing.T, query []float32, k int, accept func(uint32) 
 		}
 	}
 	slices.Sort(truth)
-	hits, seen, found := w.search(t, query, k, accept), map[uint32]bool{}, 0
+	seen, found := map[uint32]bool{}, 0
 	if k = min(k, len(truth)); len(hits) != k {
 		t.Fatalf("%d hits, want %d", len(hits), k)
 	}

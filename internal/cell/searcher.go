@@ -56,6 +56,8 @@ type Searcher struct {
 	scanner scanner
 	best    shortlist
 
+	listScan listScan
+
 	foretold int    // how many of the contenders being settled foretell has looked at
 	expanded []int8 // a coarse code
 	scratch  []float32
@@ -79,6 +81,7 @@ type probe struct {
 	picked   []uint32 // the set of the places to search; nil means all
 	picks    int      // how many those are
 	distance float32  // from the query to the centroid
+	listed   bool     // the cell is not scanned, but has a row that a list led to; distance is not set
 	noise    float32  // the error that float32 adds to a fine code's, in the same units
 }
 
@@ -92,6 +95,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	clear(s.sources)
 	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
+	s.listScan.reset()
 	s.best.reset(k, infinity)
 }
 
@@ -132,7 +136,12 @@ func (s *Searcher) Flush() {
 			src.index.mustBeOpen()
 		}
 		s.rotateQuery()
+		s.scanner.sigmas = scanSigmas
+		if s.thorough() {
+			s.scanner.sigmas = thoroughSigmas
+		}
 		s.scanProbes()
+		s.scanLists()
 	}
 	s.picked = s.picked[:0]
 }

@@ -3,6 +3,9 @@ package filter
 import (
 	"math/rand/v2"
 	"slices"
+	"unsafe"
+
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 const (
@@ -12,13 +15,16 @@ const (
 	// fineBits divide the ranks between two bounds evenly. Without them a search spent
 	// a quarter to a half of its time in Match, on the rows at the ends of a range.
 	fineBits = 4
+	// The rows whose marks differ only in their low listBits make a list: about one row in 256.
+	listBits = 8
 )
 
 // landmarks are bounds in every Column, so that an open-ended range has one doubtful end.
 var landmarks = [...]Rank{rankNull, rankMissing, leastNumber, mostNumber, mostRank}
 
-// Column is the scalar index of one operand in one region. It has a mark for each
-// row, cell by cell, and for any range of marks a count of rows in each cell.
+// Column has a mark for each row of a region, for one operand. The marks are in groups, which
+// are either the region's cells or the lists of some operand, in the order of the rows there.
+//
 // Code 2i+1 is the rank bounds[i], and code 2i any rank between that and the one
 // before. So a common value is known exactly, and no new value needs a new code.
 // A mark is a row's code in two bytes, with fineBits more.
@@ -26,27 +32,32 @@ var landmarks = [...]Rank{rankNull, rankMissing, leastNumber, mostNumber, mostRa
 // A Column is read without a lock. It grows by a Fork, which no reader has yet.
 type Column struct {
 	ladder
-	cells  [][]uint16
-	counts counts
+	groups [][]uint16
 }
 
-// NewColumn returns an empty column for ranks like these, and for cells that will
+// NewColumn returns an empty column for ranks like these, and for groups that will
 // have about these sizes.
 func NewColumn(ranks []Rank, sizes []int) *Column {
-	c := &Column{ladder: newLadder(boundsOf(ranks))}
-	c.counts = newCounts(c.codes()<<fineBits, len(sizes))
+	return (&Column{ladder: newLadder(boundsOf(ranks))}).Regroup(sizes)
+}
+
+// Regroup returns an empty column with the bounds of c, for groups that will have about these sizes.
+func (c *Column) Regroup(sizes []int) *Column {
 	room, total := func(size int) int { return (size + size/32 + 32) &^ 31 }, 0
 	for _, size := range sizes {
 		total += room(size)
 	}
-	all := make([]uint16, total)
-	for _, size := range sizes {
-		c.cells, all = append(c.cells, all[:0:room(size)]), all[room(size):]
+	all, groups := make([]uint16, total), make([][]uint16, len(sizes))
+	for i, size := range sizes {
+		groups[i], all = all[:0:room(size)], all[room(size):]
 	}
-	return c
+	return &Column{c.ladder, groups}
 }
 
-// boundsOf samples ranks. A common value is repeated, which gives it a group to itself.
+// SameBounds reports whether a mark means the same in both columns, because they descend from one.
+func (c *Column) SameBounds(other *Column) bool { return &c.bounds[0] == &other.bounds[0] }
+
+// boundsOf samples ranks. A common value is repeated, which gives it a list nearly to itself.
 // The least and the greatest number are always bounds, since fine bits that reached
 // to infinity would tell nothing.
 func boundsOf(ranks []Rank) []Rank {
@@ -69,21 +80,57 @@ func boundsOf(ranks []Rank) []Rank {
 
 // Fork returns a column that can be added to while c is read. Only the latest
 // fork may be added to or forked.
-func (c *Column) Fork() *Column {
-	fork := *c
-	fork.cells, fork.counts = slices.Clone(c.cells), c.counts.fork()
-	return &fork
+func (c *Column) Fork() *Column { return &Column{c.ladder, slices.Clone(c.groups)} }
+
+// Rows returns how many rows a group has.
+func (c *Column) Rows(group int) int { return len(c.groups[group]) }
+
+// At returns the mark of a group's nth row.
+func (c *Column) At(group, n int) uint16 { return c.groups[group][n] }
+
+// Add appends a row to a group.
+func (c *Column) Add(group int, mark uint16) {
+	marks := c.groups[group]
+	if n := len(marks); n == cap(marks) { // append would leave up to half of it unused
+		marks = append(make([]uint16, 0, (n+n/4+32)&^31), marks...)
+	}
+	c.groups[group] = append(marks, mark)
 }
 
-// Rows returns how many rows a cell has.
-func (c *Column) Rows(cell int) int { return len(c.cells[cell]) }
-
-// Add appends a row to a cell. A column is smallest if rows are added cell by cell.
-func (c *Column) Add(cell int, rank Rank) {
-	mark := uint16(c.mark(rank))
-	c.cells[cell] = append(c.cells[cell], mark)
-	c.counts.add(mark, cell)
+// PrefetchGroup starts to load what PrefetchMarks will need. The column may be nil.
+func (c *Column) PrefetchGroup(group int) {
+	if c != nil {
+		kernel.Prefetch(c.groups[group:][:1])
+	}
 }
+
+// PrefetchMarks starts to load the marks of a group. The column may be nil.
+func (c *Column) PrefetchMarks(group int) {
+	if c != nil && c.Rows(group) > 0 {
+		kernel.Prefetch(c.groups[group])
+	}
+}
+
+// Bytes returns about how much memory the marks take.
+func (c *Column) Bytes() int64 {
+	n := len(c.groups) * int(unsafe.Sizeof(c.groups[0]))
+	for _, marks := range c.groups {
+		n += 2 * cap(marks)
+	}
+	return int64(n)
+}
+
+// BoundBytes returns the memory of the bounds, which columns share.
+func (c *Column) BoundBytes() int64 { return int64(8 * (len(c.bounds) + len(c.middle))) }
+
+// Marks returns a number that every mark is below.
+func (c *Column) Marks() int { return 2 * len(c.bounds) << fineBits }
+
+// Lists returns how many lists the marks fall into.
+func (c *Column) Lists() int { return c.Marks() >> listBits }
+
+// ListOf returns the list of the rows that have a mark.
+func ListOf(mark uint16) int { return int(mark >> listBits) }
 
 func (c *Column) codes() int { return 2*len(c.bounds) + 1 }
 
@@ -95,38 +142,25 @@ func (c *Column) code(rank Rank) int {
 	return 2 * i
 }
 
-// mark never falls as the rank rises.
-func (c *Column) mark(rank Rank) Rank {
+// Mark returns the mark of a rank. It never falls as the rank rises.
+func (c *Column) Mark(rank Rank) uint16 {
 	code := c.code(rank)
 	mark := Rank(code) << fineBits
 	if i := code / 2; code%2 == 0 {
 		mark |= (rank - c.bounds[i-1]) / ((c.bounds[i]-c.bounds[i-1])>>fineBits + 1)
 	}
-	return mark
+	return uint16(mark)
 }
 
 // appendMarks appends the marks that may belong to some ranks.
 func (c *Column) appendMarks(marks, ranks spans) spans {
 	for _, s := range ranks {
-		marks = append(marks, span{c.mark(s.low), c.mark(s.high)})
+		low := Rank(c.Mark(s.low))
+		high := low
+		if s.high != s.low {
+			high = Rank(c.Mark(s.high))
+		}
+		marks = append(marks, span{low, high})
 	}
 	return marks
-}
-
-// certain leaves of such marks those that must belong to the ranks.
-func certain(marks spans) spans {
-	exact := func(mark Rank) bool { return mark>>fineBits%2 == 1 }
-	kept := marks[:0]
-	for _, s := range marks {
-		if !exact(s.low) {
-			s.low++
-		}
-		if !exact(s.high) {
-			s.high--
-		}
-		if s.low <= s.high {
-			kept = append(kept, s)
-		}
-	}
-	return kept
 }

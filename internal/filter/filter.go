@@ -10,6 +10,8 @@
 package filter
 
 import (
+	"sync/atomic"
+
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
@@ -22,6 +24,7 @@ const maxDepth = 128
 // matches every row.
 type Expr struct {
 	root   node
+	sieve  atomic.Pointer[Sieve] // made when it is first needed
 	keys   keySet
 	weight int
 	costly bool

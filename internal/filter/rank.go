@@ -72,6 +72,19 @@ func (s spans) has(r Rank) bool {
 	return low < len(s) && s[low].low <= r
 }
 
+// skip returns how many ranks at the front of a list are not in s.
+func (s spans) skip(ranks []Rank) int {
+	if len(s) > 0 {
+		low, width := s[0].low, s[len(s)-1].high-s[0].low
+		for i, r := range ranks {
+			if r-low <= width && s.has(r) {
+				return i
+			}
+		}
+	}
+	return len(ranks)
+}
+
 func union(a, b spans) (joined spans) {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(x, y span) int { return cmp.Compare(x.low, y.low) })

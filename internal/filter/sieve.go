@@ -21,11 +21,12 @@ const (
 // Sieve is as much of a filter as can be decided from the ranks of a few operands,
 // without reading a row. It is immutable.
 //
-// Invariant: a row that a Sieve rejects fails the filter, and one that it is sure
-// of passes. The rest are for Match.
+// Invariant: a row that a Sieve rejects fails the filter. The rest are for Match.
 type Sieve struct {
 	Tests []*Test
-	root  mesh
+	// Required has the positions of those tests that a row must pass, whatever the others say.
+	Required []int
+	root     mesh
 }
 
 // Test is a condition on one operand: a field, a JSON path, or arithmetic on them.
@@ -47,11 +48,29 @@ type mesh struct {
 
 // Sieve returns the sieve of a filter that is not nil.
 func (e *Expr) Sieve() *Sieve {
-	s := &Sieve{root: weave(&e.root, false)}
+	s := e.sieve.Load()
+	if s == nil {
+		s = newSieve(&e.root)
+		e.sieve.Store(s)
+	}
+	return s
+}
+
+func newSieve(root *node) *Sieve {
+	s := &Sieve{root: weave(root, false)}
 	if s.root.count() > maxMeshes {
 		s.root = mesh{}
 	}
 	s.collect(&s.root)
+	conjuncts := []mesh{s.root}
+	if s.root.op == opAnd {
+		conjuncts = s.root.args
+	}
+	for _, m := range conjuncts {
+		if m.test != nil {
+			s.Required = append(s.Required, m.test.place)
+		}
+	}
 	return s
 }
 
@@ -104,6 +123,20 @@ func (t *Test) Rank(key schema.Key, attrs []byte) Rank {
 
 // Admits reports whether a row may pass, given the ranks of all rows for each test.
 func (s *Sieve) Admits(ranks [][]Rank, row int) bool { return s.root.admits(ranks, row) }
+
+// Next returns the first row from one number up to another that may pass, or else the latter.
+func (s *Sieve) Next(ranks [][]Rank, row, end int) int {
+	for ; row < end; row++ {
+		if len(s.Required) > 0 {
+			test := s.Required[0]
+			row += s.Tests[test].may.skip(ranks[test][row:end])
+		}
+		if row < end && s.Admits(ranks, row) {
+			return row
+		}
+	}
+	return end
+}
 
 func (m *mesh) admits(ranks [][]Rank, row int) bool {
 	if m.test != nil {

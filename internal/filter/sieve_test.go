@@ -10,9 +10,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-// sifted deals rows into cells, indexes them with bounds from a sample of some, and
-// requires a Sifter to agree with Match. It returns how many were left to Match.
-func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (undecided int) {
+// sifted deals rows into cells, indexes them with bounds from a sample of some, and requires a
+// Sifter to let through every row that passes, by cells and by lists. It returns how many others it did.
+func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (extra int) {
 	t.Helper()
 	e, err := Parse(source, listings, templates)
 	if err != nil {
@@ -31,38 +31,52 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (und
 			if n == len(rows)/2 {
 				columns[i] = columns[i].Fork()
 			}
-			columns[i].Add(n%cells, rank)
+			columns[i].Add(n%cells, columns[i].Mark(rank))
 		}
 	}
 	var f Sifter
 	f.Reset(sieve, columns)
-	candidates := slices.Clone(f.Counts(cells))
+	has := func(set []uint32, i int) bool { return set == nil || set[i/32]>>(i%32)&1 != 0 }
+	admitted := make([]bool, len(rows))
 	for cell := range cells {
-		match := func(place int) bool {
-			return e.Match(schema.Key{Int: int64(place*cells + cell)}, rows[place*cells+cell])
-		}
-		var want []uint32
 		size := (len(rows) - cell + cells - 1) / cells
+		set, _ := f.Sift(columns, cell, size)
 		for place := range size {
-			if !match(place) {
-				continue
+			n := place*cells + cell
+			admitted[n] = has(set, place)
+			if !e.Match(schema.Key{Int: int64(n)}, rows[n]) {
+				if admitted[n] {
+					extra++
+				}
+			} else if !admitted[n] || sieve.Next(ranks, n, len(rows)) != n {
+				t.Fatalf("%s, with %d sampled: row %d passes, but is ruled out", source, sampled, n)
 			}
-			if want = append(want, uint32(place)); !sieve.Admits(ranks, place*cells+cell) || candidates[cell] == 0 {
-				t.Fatalf("%s: row %d passes, but it or its cell is ruled out", source, place*cells+cell)
-			}
-		}
-		places, passing := f.Sift(cell, size, func(place int) bool { undecided++; return match(place) })
-		var got []uint32
-		for place := range uint32(32 * len(places)) {
-			if places[place/32]>>(place%32)&1 != 0 {
-				got = append(got, place)
-			}
-		}
-		if !slices.Equal(got, want) || passing != len(want) {
-			t.Fatalf("%s, with %d sampled: cell %d gives %v, want %v", source, sampled, cell, got, want)
 		}
 	}
-	return undecided
+	for _, test := range sieve.Required {
+		members, byList := make([][]int, columns[test].Lists()), make([]*Column, len(columns))
+		for i, c := range columns {
+			byList[i] = c.Regroup(make([]int, len(members)))
+		}
+		for n := range rows {
+			list := ListOf(columns[test].At(n%cells, n/cells))
+			members[list] = append(members[list], n)
+			for i, c := range columns {
+				byList[i].Add(list, c.At(n%cells, n/cells))
+			}
+		}
+		listed := make([]bool, len(rows))
+		for _, list := range f.AppendLists(nil, test) {
+			set, _ := f.SiftList(byList, test, list)
+			for i, n := range members[list.Number] {
+				listed[n] = has(set, i) != listed[n] // so that a row which comes twice is missed
+			}
+		}
+		if !slices.Equal(listed, admitted) {
+			t.Fatalf("%s, with %d sampled: the lists of test %d give other rows than the cells do", source, sampled, test)
+		}
+	}
+	return extra
 }
 
 func TestASieveAgreesWithMatchOnEveryKindOfCondition(t *testing.T) {
@@ -84,7 +98,7 @@ func TestASieveAgreesWithMatchOnEveryKindOfCondition(t *testing.T) {
 	}
 }
 
-func TestASieveDecidesNearlyEveryRow(t *testing.T) {
+func TestASieveRulesOutNearlyEveryRowThatFails(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	var many [][]byte
 	for range 20_000 {
@@ -93,11 +107,12 @@ func TestASieveDecidesNearlyEveryRow(t *testing.T) {
 	}
 	for _, source := range []string{
 		"views < 500000", "1000 <= views < 11000", "views < 10 or views > 900000", "price > -0.5 and not sold", "id % 100 == 3",
+		"id % 5000 in [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 900, 4000] and views < 500000",
 		"id % 100 not in [1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27]",
 		`title == "seller7"`, `title not in ["seller1", "seller2"]`, "region != 4 and (sold or price < -1)",
 	} {
-		if undecided := sifted(t, source, many, 70, 4*columnSample); undecided > len(many)/400 { // an end beyond the whole sample leaves the most
-			t.Errorf("%s leaves %d rows undecided", source, undecided)
+		if extra := sifted(t, source, many, 70, 4*columnSample); extra > len(many)/400 { // an end beyond the whole sample leaves the most
+			t.Errorf("%s lets through %d rows that fail", source, extra)
 		}
 	}
 }

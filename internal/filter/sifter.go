@@ -1,168 +1,148 @@
 package filter
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
-// fewSpans is how many passes of a kernel over a cell cost less than one without it.
+// fewSpans is how many passes of a kernel over a group cost less than one without it.
 const fewSpans = 12
 
-// Sifter applies a Sieve to the columns of one region. The zero value is ready for
-// Reset. It is for one goroutine, and reuses its memory.
+// Sifter applies a Sieve to the columns of one region, and so rules out rows without reading
+// them. A row that it lets through must still be matched. The zero value is ready for Reset.
+// It is for one goroutine, and reuses its memory.
 type Sifter struct {
-	sieve   *Sieve
-	columns []*Column      // by test; nil where there is none
-	rules   [maxTests]rule // by test; made when a cell needs them
-	// These are stacks, of the results of the meshes being worked out.
-	verdicts []uint32
-	counts   []byte
-
-	sums []uint64
+	sieve *Sieve
+	rules [maxTests]rule // by test
+	sets  []uint32       // a stack of the results of the meshes being worked out
 }
 
-// Reset gives f a sieve and a column for each of its tests. A test whose column is
-// nil decides nothing.
+// rule is a test in terms of the marks of one region.
+type rule struct {
+	marks spans  // that may pass
+	codes []bool // the same, less their fine bits; made only for more than fewSpans
+}
+
+// Reset gives f a sieve, and a column for each of its tests. A test whose column is nil
+// decides nothing. Columns that are passed to f later must have the same bounds as these.
 func (f *Sifter) Reset(s *Sieve, columns []*Column) {
-	f.sieve, f.columns = s, append(f.columns[:0], columns...)
-	for i := range columns {
-		f.rules[i].made = false
-	}
-}
-
-// Forget lets go of the columns.
-func (f *Sifter) Forget() { clear(f.columns) }
-
-func (f *Sifter) column(m *mesh) *Column {
-	if m.test == nil {
-		return nil
-	}
-	return f.columns[m.test.place]
-}
-
-// PrefetchCounts starts to load what Counts will need.
-func (f *Sifter) PrefetchCounts() {
-	for i, c := range f.columns {
-		if c == nil {
-			continue
-		}
-		if r := f.rule(f.sieve.Tests[i], c); len(r.may) > 0 {
-			c.counts.prefetch(int(r.may[0].low), int(r.may[0].high))
+	f.sieve = s
+	for i, c := range columns {
+		if c != nil {
+			r := &f.rules[i]
+			r.marks, r.codes = c.appendMarks(r.marks[:0], s.Tests[i].may), r.codes[:0]
 		}
 	}
 }
 
-// Counts returns, for each of a region's n cells, about how many rows may pass, up to
-// 255. A count is zero only if none does. They are valid until the next call.
-func (f *Sifter) Counts(n int) []byte {
-	f.counts = f.counts[:0]
-	f.pushCounts(&f.sieve.root, (n+7)/8)
-	return f.counts[:n]
+// Listed returns how many rows are in the lists that AppendLists gives for a test. Element i of
+// before is the number of rows in the lists before list i, and the last is the total.
+func (f *Sifter) Listed(test int, before []int32) (rows int) {
+	next := 0
+	for _, s := range f.rules[test].marks {
+		first := max(next, ListOf(uint16(s.low)))
+		next = ListOf(uint16(s.high)) + 1
+		rows += int(before[next] - before[first])
+	}
+	return rows
 }
 
-func (f *Sifter) pushCounts(m *mesh, words int) {
-	top := len(f.counts)
+// List is one of the lists of a test's operand, and the marks in it that may pass the test.
+type List struct {
+	Number int
+	marks  spans
+}
+
+// AppendLists appends, in order, the lists that can have a row which passes a test. The test must
+// have a column. The lists are valid until the next Reset.
+func (f *Sifter) AppendLists(lists []List, test int) []List {
+	marks, start := f.rules[test].marks, len(lists)
+	for i, s := range marks {
+		number, last := ListOf(uint16(s.low)), ListOf(uint16(s.high))
+		if n := len(lists); n > start && lists[n-1].Number == number {
+			lists[n-1].marks = lists[n-1].marks[:len(lists[n-1].marks)+1]
+			number++
+		}
+		for ; number <= last; number++ {
+			lists = append(lists, List{number, marks[i : i+1]})
+		}
+	}
+	return lists
+}
+
+// Covered reports whether every mark in the list may pass.
+func (l List) Covered() bool {
+	return l.marks[0].low <= Rank(l.Number<<listBits) && Rank((l.Number+1)<<listBits-1) <= l.marks[0].high
+}
+
+// Sift returns the set of the rows that may pass, among the first n of a group, and its size.
+// There is a column or nil for each test, and all are in the same order. The set is valid until
+// the next call.
+func (f *Sifter) Sift(columns []*Column, group, n int) (set []uint32, size int) {
+	return f.sift(&sifting{columns: columns, group: group, rows: n, listed: -1})
+}
+
+// SiftList is Sift for a whole list of a required test, given columns in the order of its lists.
+// It returns a nil set if all the rows may pass.
+func (f *Sifter) SiftList(columns []*Column, test int, list List) (set []uint32, size int) {
+	n := columns[test].Rows(list.Number)
+	if len(columns) == 1 && list.Covered() {
+		return nil, n
+	}
+	return f.sift(&sifting{columns: columns, group: list.Number, rows: n, listed: test, list: list})
+}
+
+// sifting is the arguments of one call.
+type sifting struct {
+	columns     []*Column
+	group, rows int
+	listed      int // the test whose list the group is, or -1 if it is a cell
+	list        List
+}
+
+func (f *Sifter) sift(s *sifting) (set []uint32, size int) {
+	f.sets = f.sets[:0]
+	f.push(&f.sieve.root, s)
+	if s.rows%32 != 0 {
+		f.sets[s.rows/32] &= 1<<(s.rows%32) - 1
+	}
+	for _, word := range f.sets {
+		size += bits.OnesCount32(word)
+	}
+	return f.sets, size
+}
+
+// push pushes the set of the rows that may pass a mesh.
+func (f *Sifter) push(m *mesh, s *sifting) {
+	top, words := len(f.sets), (s.rows+31)/32
 	if len(m.args) > 0 {
-		f.pushCounts(&m.args[0], words)
+		f.push(&m.args[0], s)
 		for i := 1; i < len(m.args); i++ {
-			f.pushCounts(&m.args[i], words)
-			f.counts = foldCounts(m.op, f.counts, top)
+			f.push(&m.args[i], s)
+			f.sets = fold(m.op, f.sets, top)
 		}
 		return
 	}
-	f.sums = slices.Grow(f.sums[:0], words)[:words]
-	if c := f.column(m); c == nil {
-		fill(f.sums, ^uint64(0))
-	} else {
-		clear(f.sums)
-		for _, s := range f.rule(m.test, c).may {
-			c.counts.addRange(f.sums, int(s.low), int(s.high))
-		}
-	}
-	for _, word := range f.sums {
-		f.counts = binary.LittleEndian.AppendUint64(f.counts, word)
-	}
-}
-
-// foldCounts is fold for counts. Those of an and are as if its tests were independent.
-func foldCounts(op op, stack []byte, top int) []byte {
-	end := (top + len(stack)) / 2
-	for i, b := range stack[end:] {
-		if a := uint(stack[top+i]); op == opAnd {
-			stack[top+i] = byte((a*uint(b) + mostCount - 1) / mostCount)
-		} else {
-			stack[top+i] = byte(min(a+uint(b), mostCount))
-		}
-	}
-	return stack[:end]
-}
-
-// PrefetchCell starts to load what PrefetchMarks will need.
-func (f *Sifter) PrefetchCell(cell int) {
-	for _, c := range f.columns {
-		if c != nil {
-			kernel.Prefetch(c.cells[cell:][:1])
-		}
-	}
-}
-
-// PrefetchMarks starts to load what Sift will need for a cell.
-func (f *Sifter) PrefetchMarks(cell int) {
-	for _, c := range f.columns {
-		if c != nil && c.Rows(cell) > 0 {
-			kernel.Prefetch(c.cells[cell])
-		}
-	}
-}
-
-// Sift returns the set of the places of the rows that pass, among the first rows of a
-// cell and as far as the columns reach, and how many those are. It asks match about
-// those that it cannot decide. The set is valid until the next call.
-func (f *Sifter) Sift(cell, rows int, match func(place int) bool) (places []uint32, passing int) {
-	for _, c := range f.columns {
-		if c != nil {
-			rows = min(rows, c.Rows(cell))
-		}
-	}
-	words := (rows + 31) / 32
-	f.verdicts = f.verdicts[:0]
-	f.pushVerdicts(&f.sieve.root, cell, rows)
-	places, sure := f.verdicts[:words], f.verdicts[words:]
-	if rows%32 != 0 {
-		places[rows/32] &= 1<<(rows%32) - 1
-	}
-	for i := range places {
-		for doubts := places[i] &^ sure[i]; doubts != 0; doubts &= doubts - 1 {
-			if bit := bits.TrailingZeros32(doubts); !match(32*i + bit) {
-				places[i] &^= 1 << bit
-			}
-		}
-		passing += bits.OnesCount32(places[i])
-	}
-	return places, passing
-}
-
-// pushVerdicts pushes the set of the rows that may pass, and then of those that must.
-func (f *Sifter) pushVerdicts(m *mesh, cell, rows int) {
-	top, words := len(f.verdicts), (rows+31)/32
-	if len(m.args) > 0 {
-		f.pushVerdicts(&m.args[0], cell, rows)
-		for i := 1; i < len(m.args); i++ {
-			f.pushVerdicts(&m.args[i], cell, rows)
-			f.verdicts = fold(m.op, f.verdicts, top)
-		}
+	f.sets = slices.Grow(f.sets, words)[:top+words]
+	set := f.sets[top:]
+	if m.test == nil || s.columns[m.test.place] == nil || m.test.place == s.listed && s.list.Covered() {
+		fill(set, ^uint32(0))
 		return
 	}
-	f.verdicts = slices.Grow(f.verdicts, 2*words)[:top+2*words]
-	clear(f.verdicts[top:])
-	may, sure := f.verdicts[top:top+words], f.verdicts[top+words:]
-	if c := f.column(m); c != nil {
-		f.rule(m.test, c).judge(may, sure, c.cells[cell][:rows])
-	} else {
-		fill(may, ^uint32(0))
+	r, column := &f.rules[m.test.place], s.columns[m.test.place]
+	passing, marks := r.marks, column.groups[s.group][:s.rows]
+	if m.test.place == s.listed {
+		passing = s.list.marks
+	}
+	clear(set)
+	if len(passing) > fewSpans {
+		r.lookUp(set, marks, column.codes())
+		return
+	}
+	for _, span := range passing {
+		kernel.Within(set, marks, uint16(span.low), uint16(span.high))
 	}
 }
 
@@ -179,48 +159,18 @@ func fold(op op, stack []uint32, top int) []uint32 {
 	return stack[:end]
 }
 
-// rule is a test in the terms of one column.
-type rule struct {
-	made      bool
-	may, sure spans  // of marks
-	codes     []bool // that may pass; only if there are more than fewSpans
-}
-
-func (f *Sifter) rule(t *Test, c *Column) *rule {
-	r := &f.rules[t.place]
-	if r.made {
-		return r
-	}
-	if r.made, r.may = true, c.appendMarks(r.may[:0], t.may); slices.Equal(t.may, t.sure) {
-		r.sure = certain(append(r.sure[:0], r.may...))
-	} else {
-		r.sure = certain(c.appendMarks(r.sure[:0], t.sure))
-	}
-	if len(r.may) > fewSpans {
-		r.codes = slices.Grow(r.codes[:0], c.codes())[:c.codes()]
+// lookUp adds to set the marks that may pass, by a table of their column's codes.
+func (r *rule) lookUp(set []uint32, marks []uint16, codes int) {
+	if len(r.codes) == 0 {
+		r.codes = slices.Grow(r.codes, codes)[:codes]
 		clear(r.codes)
-		for _, s := range r.may {
+		for _, s := range r.marks {
 			fill(r.codes[s.low>>fineBits:s.high>>fineBits+1], true)
 		}
 	}
-	return r
-}
-
-func (r *rule) judge(may, sure []uint32, marks []uint16) {
-	if len(r.may) <= fewSpans {
-		for _, s := range r.may {
-			kernel.Within(may, marks, uint16(s.low), uint16(s.high))
-		}
-		for _, s := range r.sure {
-			kernel.Within(sure, marks, uint16(s.low), uint16(s.high))
-		}
-		return
-	}
 	for i, mark := range marks {
-		if r.codes[mark>>fineBits] && r.may.has(Rank(mark)) {
-			if may[i/32] |= 1 << (i % 32); r.sure.has(Rank(mark)) {
-				sure[i/32] |= 1 << (i % 32)
-			}
+		if r.codes[mark>>fineBits] && r.marks.has(Rank(mark)) {
+			set[i/32] |= 1 << (i % 32)
 		}
 	}
 }

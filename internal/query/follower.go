@@ -77,6 +77,7 @@ func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m 
 		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, progress: make(chan struct{}),
 	}
 	f.shelf.Courier = f.parcel
+	f.shelf.IndexWanted = f.wake.Raise
 	return f
 }
 

@@ -135,6 +135,9 @@ func (h *harness) check(w *world) {
 		}
 		got, err := h.read(w, regions, q)
 		h.must(err)
+		for _, id := range got.Complete { // The node claims to have searched all their cells.
+			delete(h.cells, view.RegionID(id))
+		}
 		if err := compare(&q, got, h.matching(w, regions, &q)); err != nil {
 			h.Fatalf("view %d, mode %d, limit %d: %v", w.Number, mode, q.Limit, err)
 		}

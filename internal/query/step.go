@@ -94,9 +94,11 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	f.closeUnused(snapshots)
 	regions := slices.Collect(maps.Values(p.regions))
 	shedding := f.shelf.Shed(regions, snapshots)
-	indexing := f.shelf.Index(regions...)
+	if f.shelf.Index(regions...) {
+		f.wake.Raise() // Searches are slower until it is done, so only a new view comes first.
+	}
 	f.report(p)
-	return more || expiring || draining || shedding || indexing || len(p.coming) > 0 || p.preloading
+	return more || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
 }
 
 // plan settles which regions are wanted, discards the rest and loads the missing.
@@ -175,7 +177,6 @@ func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	}
 	err := f.advance(ctx, regions, v, p.published)
 	if !served {
-		f.shelf.Warm(regions)
 		f.views.install(v, f.shelf.Snapshot(regions, v))
 	}
 	return err

@@ -1,145 +1,331 @@
 package sealed
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/filter"
 )
 
+// A filtered search has two ways to search a region. It can probe the cells that the read names,
+// and test their rows by marks. Or it can scan the lists that hold the rows which pass a test,
+// and that searches the whole region. Costs are counted in entries of lists; the measurements
+// behind them are in journal/filter-layout.md.
 const (
-	// flushCells keeps what sifting has loaded in the cache until it is scanned.
-	flushCells = 256
-	// siftAhead is how many cells the prefetches of marks run ahead.
-	siftAhead = 3
-	// A quick Reader sifts, and matches row by row, about 3 ms worth.
-	quickSifts   = 1 << 12
-	quickMatches = 1 << 15
+	// cellCost is the cost of probing a cell. It is set above the true figure, because a search
+	// that goes on for another round has no more to do in a region whose lists it has scanned.
+	cellCost = 1000
+	// cheapLists is the cost up to which lists are scanned though the read names no cell.
+	cheapLists = 2000
 )
 
-// sifting is the working memory of a read that uses the scalar indexes.
-type sifting struct {
-	stops   []stop
-	cells   []uint32
-	indexes []*filter.Column
+const (
+	// flushCells and flushEntries keep what sifting has loaded in the cache until it is scanned.
+	flushCells   = 256
+	flushEntries = 1 << 16
+	// siftAhead is how many cells, or regions' lists, the prefetches run ahead.
+	siftAhead = 3
+	// A quick Reader scans, and matches row by row, about 5 ms worth.
+	quickCost    = 1 << 22
+	quickMatches = 1 << 16
+)
 
-	matches int
-	coded   int // rows added to scalar indexes
+// filtering is the working memory of a read that uses the scalar indexes.
+type filtering struct {
+	cells   []sourceCell // to probe
+	listed  []*source    // whose lists are to be scanned
+	matches int          // rows tested against the filter itself
 }
 
-// stop is a cell of one of Reader.scanned.
-type stop struct{ source, cell uint32 }
+// sourceCell is a cell of one of Reader.scanned.
+type sourceCell struct{ source, cell uint32 }
 
-// filtered searches the rows that pass, in the cells that the read names.
-func (r *Reader) filtered() error {
-	if err := r.index(); err != nil {
-		return err
+// indexes is what one read uses of a region's scalar indexes.
+type indexes struct {
+	sifter filter.Sifter
+	byCell []*filter.Column // for each test of the sieve; nil where there is no index
+	// driver is the index of the required test that the fewest rows pass, or nil if no required
+	// test has one. The fields below it are set only if it is not nil.
+	driver  *scalar
+	test    int
+	entries int // in the driver's lists that may have rows which pass
+	// These are set by openLists.
+	lists  []filter.List
+	byList []*filter.Column // like byCell, in the order of the driver's lists
+}
+
+func (x *indexes) forget() {
+	clear(x.byCell)
+	clear(x.byList)
+	x.driver = nil
+}
+
+// openIndexes pins the codes of the read's sources, and finds the best way into each. It takes
+// one step for all the sources before the next, so that their cache misses overlap.
+func (r *Reader) openIndexes() {
+	sieve, sources := r.q.Filter.Sieve(), r.sources[:r.asked]
+	if r.shelf.demand.note(sieve) && r.shelf.IndexWanted != nil {
+		r.shelf.IndexWanted()
 	}
-	r.sifting.stops = r.sifting.stops[:0]
+	for _, s := range sources {
+		s.codes = s.region.pinCodes()
+	}
+	for _, s := range sources {
+		s.byCell = s.byCell[:0]
+		for _, test := range sieve.Tests {
+			var column *filter.Column
+			if x := s.codes.scalars.find(test.Operand); x != nil {
+				column = x.byCell
+			}
+			s.byCell = append(s.byCell, column)
+		}
+	}
+	for _, s := range sources {
+		s.sifter.Reset(sieve, s.byCell)
+	}
+	for _, s := range sources {
+		s.chooseDriver(sieve)
+	}
+}
+
+func (s *source) chooseDriver(sieve *filter.Sieve) {
+	for _, test := range sieve.Required {
+		x := s.codes.scalars.find(sieve.Tests[test].Operand)
+		if x == nil {
+			continue
+		}
+		entries := s.sifter.Listed(test, x.before)
+		if s.driver == nil || entries < s.entries {
+			s.driver, s.test, s.entries = x, test, entries
+		}
+	}
+}
+
+// openLists prepares to read the driver's lists.
+func (s *source) openLists(sieve *filter.Sieve) {
+	s.lists, s.byList = s.sifter.AppendLists(s.lists[:0], s.test), s.byList[:0]
+	for _, test := range sieve.Tests {
+		s.byList = append(s.byList, s.driver.marksOf(test.Operand))
+	}
+	first := s.lists[0].Number
+	s.driver.lists.PrefetchHeader(first)
+	for _, column := range s.byList {
+		column.PrefetchGroup(first)
+	}
+}
+
+// filtered searches the rows that pass, in the cells that the read names or in their whole regions.
+func (r *Reader) filtered() error {
+	w := &r.filtering
+	r.openIndexes()
+	w.cells, w.listed = w.cells[:0], w.listed[:0]
 	for _, s := range r.sources[:r.asked] {
 		if err := r.plan(s); err != nil {
 			return err
 		}
 	}
-	if !r.Patient && len(r.sifting.stops) > quickSifts {
+	cost := len(w.cells) * cellCost
+	for _, s := range w.listed {
+		cost += s.entries
+	}
+	if !r.Patient && cost > quickCost {
 		return ErrSlow
 	}
-	for stops := range slices.Chunk(r.sifting.stops, flushCells) {
-		if err := r.visit(stops); err != nil {
+	// The first region is likely to be the nearest, and its rows to rule out most others.
+	steps := [...]func() error{r.probeCells, r.scanLists}
+	if len(w.listed) > 0 && w.listed[0] == r.sources[0] {
+		slices.Reverse(steps[:])
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
 			return err
 		}
 	}
 	return r.collect()
 }
 
-// plan adds a source's cells to the stops.
-func (r *Reader) plan(s *source) (err error) {
-	w := &r.sifting
-	if s.ifCheap {
-		return nil
-	}
+// plan chooses the cheaper way to search a source.
+func (r *Reader) plan(s *source) error {
+	w := &r.filtering
 	if s.region.metric != r.q.Metric {
+		if s.ifCheap {
+			return nil
+		}
 		return r.scanWhole(s)
 	}
 	var cells []uint32
-	if len(s.cells) == 0 {
-		r.searcher.Insist()
-		cells, _ = r.candidates(s)
-	} else if cells, err = r.cellsOf(s); err != nil {
-		return err
+	if !s.ifCheap {
+		var err error
+		cells, err = r.cellsOf(s)
+		if err != nil {
+			return err
+		}
+		if len(s.cells) == 0 {
+			r.searcher.Insist()
+		}
+		s.region.probes.Add(uint64(len(cells)))
 	}
+	if s.driver != nil && s.entries <= cheapLists+len(cells)*cellCost {
+		r.complete = append(r.complete, uint32(s.id))
+		if s.entries > 0 {
+			s.openLists(r.q.Filter.Sieve())
+			w.listed = append(w.listed, s)
+		}
+		return nil
+	}
+	if len(cells) == 0 {
+		return nil
+	}
+	source := r.addToSearch(s)
 	for _, cell := range cells {
 		s.codes.PrefetchCell(int(cell))
-		s.sifter.PrefetchCell(int(cell))
-		w.stops = append(w.stops, stop{uint32(len(r.scanned)), cell})
+		for _, column := range s.byCell {
+			column.PrefetchGroup(int(cell))
+		}
+		w.cells = append(w.cells, sourceCell{uint32(source), cell})
 	}
-	r.searcher.Scan(s.codes.Index, nil, s.shows)
-	r.scanned = append(r.scanned, s)
-	s.region.probes.Add(uint64(len(cells)))
 	return nil
 }
 
-// candidates returns the cells that the scalar indexes name, valid until the next
-// call, and about how many of their rows may pass.
-func (r *Reader) candidates(s *source) (cells []uint32, rows int) {
-	w := &r.sifting
-	w.cells = w.cells[:0]
-	for cell, count := range s.sifter.Counts(s.codes.Cells()) {
-		if count > 0 {
-			w.cells, rows = append(w.cells, uint32(cell)), rows+int(count)
-		}
-	}
-	return w.cells, rows
+// addToSearch returns the number by which the searcher will know a source. Marks only rule rows
+// out, so the searcher matches each row that is near enough to be kept.
+func (r *Reader) addToSearch(s *source) int {
+	r.searcher.Scan(s.codes.Index, nil, s.matches)
+	r.scanned = append(r.scanned, s)
+	return len(r.scanned) - 1
 }
 
-// visit searches the rows that pass at some stops.
-func (r *Reader) visit(stops []stop) error {
-	w := &r.sifting
-	for i := -siftAhead; i < len(stops); i++ {
-		if i+siftAhead < len(stops) {
-			next := stops[i+siftAhead]
-			r.scanned[next.source].sifter.PrefetchMarks(int(next.cell))
+// probeCells searches the rows that may pass in the cells that were planned.
+func (r *Reader) probeCells() error {
+	for cells := range slices.Chunk(r.filtering.cells, flushCells) {
+		for i := -siftAhead; i < len(cells); i++ {
+			if i+siftAhead < len(cells) {
+				next := cells[i+siftAhead]
+				for _, column := range r.scanned[next.source].byCell {
+					column.PrefetchMarks(int(next.cell))
+				}
+			}
+			if i < 0 {
+				continue
+			}
+			source, cell := int(cells[i].source), int(cells[i].cell)
+			places, n := r.scanned[source].siftCell(cell)
+			if n > 0 {
+				r.searcher.Pick(source, cell, places, n)
+			}
+		}
+		if err := r.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// siftCell returns the set of the places in a cell whose rows may pass, and its size. The cell
+// may have more rows than the indexes do, but the read's view shows none of those.
+func (s *source) siftCell(cell int) (places []uint32, n int) {
+	rows := s.codes.Rows(cell)
+	for _, column := range s.byCell {
+		if column != nil {
+			rows = column.Rows(cell)
+		}
+	}
+	return s.sifter.Sift(s.byCell, cell, rows)
+}
+
+// scanLists searches the rows that may pass in the lists that were planned.
+func (r *Reader) scanLists() error {
+	listed, pending := r.filtering.listed, 0
+	for i := -siftAhead; i < len(listed); i++ {
+		if i+siftAhead < len(listed) {
+			listed[i+siftAhead].prefetchLists()
 		}
 		if i < 0 {
 			continue
 		}
-		source, cell := int(stops[i].source), int(stops[i].cell)
-		if places, passing := r.sift(r.scanned[source], cell); passing > 0 {
-			r.searcher.Pick(source, cell, places, passing)
+		s, source := listed[i], -1
+		for _, list := range s.lists {
+			set, n := s.sifter.SiftList(s.byList, s.test, list)
+			if n == 0 {
+				continue
+			}
+			if source < 0 {
+				source = r.addToSearch(s)
+			}
+			r.searcher.PickList(source, s.driver.lists, list.Number, s.byList[s.test].Rows(list.Number), set)
+		}
+		pending += s.entries
+		if pending > flushEntries || i == len(listed)-1 {
+			if err := r.flush(); err != nil {
+				return err
+			}
+			pending = 0
 		}
 	}
+	return nil
+}
+
+func (s *source) prefetchLists() {
+	for _, list := range s.lists {
+		s.driver.lists.Prefetch(list.Number)
+		for test, column := range s.byList {
+			if test != s.test || !list.Covered() {
+				column.PrefetchMarks(list.Number)
+			}
+		}
+	}
+}
+
+// flush does the work that the searcher has put off, and decides whether the read goes on.
+func (r *Reader) flush() error {
 	r.searcher.Flush()
-	if !r.Patient && w.matches > quickMatches {
+	if !r.Patient && r.filtering.matches > quickMatches {
 		return ErrSlow
 	}
 	return r.meter.Check()
 }
 
-// sift returns the set of the places in a cell whose rows pass, and how many they are.
-func (r *Reader) sift(s *source, cell int) (places []uint32, passing int) {
-	rows := s.codes.Rows(cell)
-	places, passing = s.sifter.Sift(cell, rows, func(place int) bool {
-		r.sifting.matches++
-		row := s.codes.Row(cell, place)
-		return s.shows(row) && r.passes(s, row)
-	})
-	return places, passing
-}
-
-// narrow hides the rows of a source but for those in some cells that pass.
-func (r *Reader) narrow(s *source, cells []uint32) error {
-	if !r.Patient {
-		return ErrSlow
+// narrow hides the rows of a source that its indexes rule out, if that may be most of them.
+func (r *Reader) narrow(s *source) {
+	indexed := slices.ContainsFunc(s.byCell, func(c *filter.Column) bool { return c != nil })
+	fewListed := s.driver != nil && s.entries*siftedShare < s.count
+	if !indexed || s.driver != nil && !fewListed && len(s.byCell) == 1 {
+		return
 	}
 	kept := make(bitmap, len(s.visible))
-	for _, cell := range cells {
-		places, _ := r.sift(s, int(cell))
-		s.codes.EachRow(int(cell), places, func(row uint32) {
-			if s.visible.has(row) {
-				kept.add(row)
-			}
-		})
+	keep := func(cell, place int) {
+		if row := s.codes.Row(cell, place); s.visible.has(row) {
+			kept.add(row)
+		}
 		r.step()
 	}
+	switch {
+	case fewListed && s.entries == 0:
+	case fewListed:
+		s.openLists(r.q.Filter.Sieve())
+		for _, list := range s.lists {
+			set, n := s.sifter.SiftList(s.byList, s.test, list)
+			eachIn(set, n, func(i int) { keep(s.driver.lists.At(list.Number, i)) })
+		}
+	default:
+		for cell := range s.codes.Cells() {
+			set, n := s.siftCell(cell)
+			eachIn(set, n, func(place int) { keep(cell, place) })
+		}
+	}
 	s.visible, s.private = kept, true
-	return nil
+}
+
+// eachIn calls f with each member of a set of size n. A nil set has the first n numbers.
+func eachIn(set []uint32, n int, f func(i int)) {
+	if set == nil {
+		for i := range n {
+			f(i)
+		}
+	}
+	for i, word := range set {
+		for ; word != 0; word &= word - 1 {
+			f(32*i + bits.TrailingZeros32(word))
+		}
+	}
 }

@@ -68,7 +68,10 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 	for round := range 8 {
 		first, next := base+round*step, v.Frontier+1
 		for _, snapshot := range snapshots {
-			for _, source := range []string{"id % 2 == 0", "id % 97 == 3", fmt.Sprint("id >= ", first-5), "id < 3000 and id % 7 > id % 5"} {
+			for _, source := range []string{
+				"id % 2 == 0", "id % 97 == 3", fmt.Sprint("id >= ", first-5), "id < 3000 and id % 7 > id % 5",
+				"id % 97 in [1, 5] and id > 2000", "id % 97 == 3 or id < 40",
+			} {
 				searches.Go(func() { compare(snapshot, source) })
 			}
 		}
@@ -81,7 +84,7 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 		v.Frontier, v.Deltas = next, append(v.Deltas, delta)
 		must(t, shelf.Advance(t.Context(), regions, &v, next))
 		if round%2 == 0 {
-			shelf.Warm(regions)
+			shelf.Index(region)
 		}
 		shelf.Shed(regions, snapshots)
 		searches.Wait()

@@ -65,9 +65,7 @@ func (r *Reader) collect() error {
 		r.scanned[hit.Source].columns.prefetch(hit.Row)
 	}
 	for _, hit := range hits {
-		if s := r.scanned[hit.Source]; r.passes(s, hit.Row) { // whatever its marks said
-			r.offer(s, hit.Row, read.Hit{Distance: hit.Distance, CentroidDistance: hit.CentroidDistance, Residual: hit.Residual})
-		}
+		r.offer(r.scanned[hit.Source], hit.Row, read.Hit{Distance: hit.Distance, CentroidDistance: hit.CentroidDistance, Residual: hit.Residual})
 	}
 	return err
 }

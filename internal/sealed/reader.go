@@ -53,15 +53,15 @@ type Reader struct {
 	fetches  int
 	complete []uint32 // see read.Result
 
-	searcher cell.Searcher
-	scanned  []*source // in the order that the searcher was given them
-	original cell.ReadOriginal
-	cells    []uint32 // 0, 1, 2 and so on
-	named    bitmap   // of cells
-	sifting  sifting
-	places   []place
-	rows     []uint32
-	floats   []float32
+	searcher  cell.Searcher
+	scanned   []*source // in the order that the searcher was given them
+	original  cell.ReadOriginal
+	cells     []uint32 // 0, 1, 2 and so on
+	named     bitmap   // of cells
+	filtering filtering
+	places    []place
+	rows      []uint32
+	floats    []float32
 }
 
 // source is a region as one read sees it.
@@ -73,7 +73,8 @@ type source struct {
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
 	shows   func(row uint32) bool
-	sifter  filter.Sifter
+	matches func(row uint32) bool // shows, and passes the filter
+	indexes
 }
 
 // Read answers m from a snapshot of the view that m names. The result is valid
@@ -81,7 +82,7 @@ type source struct {
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
 	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
-	r.sifting.matches, r.sifting.coded, r.complete = 0, 0, r.complete[:0]
+	r.filtering.matches, r.complete = 0, r.complete[:0]
 	r.top.Reset(max(q.Limit, 1))
 	r.ctx = ctx
 	if r.meter.Pause == nil {
@@ -131,6 +132,10 @@ func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 		if r.asked == len(r.sources) {
 			s := &source{}
 			s.shows = func(row uint32) bool { return s.visible.has(row) }
+			s.matches = func(row uint32) bool {
+				r.filtering.matches++
+				return s.visible.has(row) && r.passes(s, row)
+			}
 			r.sources = append(r.sources, s)
 		}
 		s := r.sources[r.asked]
@@ -145,7 +150,7 @@ func (r *Reader) forget() {
 	for _, s := range r.sources[:r.asked] {
 		if s.codes != nil {
 			s.codes.unpin()
-			s.sifter.Forget()
+			s.forget()
 		}
 		r.bySlot[s.region.slot], s.part, s.visible, s.codes = nil, nil, nil, nil
 	}

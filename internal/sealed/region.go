@@ -34,7 +34,7 @@ type Region struct {
 
 	columns columns
 	shed    int      // rows that have no codes any more
-	spent   []*codes // replaced, but perhaps still being searched
+	spent   []*codes // replaced, but perhaps still being searched; oldest first
 	// settled is the newest version that every view to come descends from.
 	settled *version
 	// tentative are later versions, oldest first, for views that may never be published.
@@ -136,7 +136,10 @@ func (r *Region) damage(err error) error {
 }
 
 // Bytes returns the memory that the region holds. It must not race with Advance.
-func (r *Region) Bytes() int64 { return r.codes.Load().Bytes() + r.columns.bytes() }
+func (r *Region) Bytes() int64 {
+	c := r.codes.Load()
+	return c.Bytes() + c.scalarBytes + r.columns.bytes()
+}
 
 // Close frees the region at once, so no snapshot that has it may still be read.
 func (r *Region) Close() {
@@ -153,9 +156,10 @@ func (r *Region) Close() {
 }
 
 func (r *Region) free() {
-	for _, c := range append(r.spent, r.codes.Load()) {
-		c.Close()
+	for _, c := range r.spent {
+		c.close()
 	}
+	r.codes.Load().close()
 	r.columns.free()
 	r.originals.remove()
 }

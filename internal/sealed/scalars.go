@@ -1,55 +1,50 @@
 package sealed
 
 import (
-	"cmp"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/filter"
 )
 
 const (
-	// maxScalars bounds the operands indexed in one region, at about 12 bytes a row each.
-	maxScalars = 12
-	// scalarIdle is the seconds without use after which one is dropped.
-	scalarIdle = 600
-	// A quick Reader codes about 10 ms worth of rows: one new region, or all the deltas.
-	quickCoded = 1 << 16
-	// keptCoded bounds the rows coded in one call of Index, which the next view must wait for.
-	keptCoded = 1 << 19
-	// A scalar index is extended ahead of searches for hotFor seconds after one has used it.
-	hotFor = 5
-	// The index of a declared field lacks at most one row in keptShare.
-	keptShare = 32
+	// indexRows bounds the rows indexed in one call of Index, which the next view must wait for.
+	indexRows = 1 << 18
+	// An index is made afresh once its region has grown by one row in renewShare. New rows may
+	// all lie beyond its bounds, as times do, and they leave its lists in many pieces.
+	renewShare = 4
+	// entriesPerStep is how many rows are added to lists between two chances to pause.
+	entriesPerStep = 512
 )
 
-// scalars are the scalar indexes of one set of codes, whose places they share. The
-// searches that need one make it and bring it up to date, so a field that no
-// filter reads costs nothing unless it is declared.
-type scalars struct {
-	mu   sync.Mutex // is held to replace list, and to fork what is in it
-	list atomic.Pointer[[]*scalar]
-}
-
-// scalar is the index of one operand, for every row below a number.
+// scalar is the index of one operand over one set of codes, for every row below a number. It is
+// immutable, except that later versions append to its lists where it does not look.
 type scalar struct {
-	*filter.Column
 	test    *filter.Test // of any filter with its operand
 	rows    uint32
-	sampled uint32       // rows when the bounds were chosen
-	used    atomic.Int64 // by a search, as seconds gives it
+	sampled uint32 // rows when the bounds were chosen
+
+	// byCell has the marks in the order of the cells, for a search that probes cells.
+	byCell *filter.Column
+	// lists has the rows by value, for a search that reads all those which pass.
+	lists *cell.Lists
+	// before counts the rows in the lists before each, and then in all.
+	before []int32
+	// byList has marks in the order of lists. The first are the operand's own, and the rest are
+	// those of the operands that filters combine with it.
+	byList []listMarks
 }
 
-func (s *scalars) all() []*scalar {
-	if list := s.list.Load(); list != nil {
-		return *list
-	}
-	return nil
+type listMarks struct {
+	operand string
+	*filter.Column
 }
 
-func (s *scalars) find(operand string) *scalar {
-	for _, x := range s.all() {
+// scalars are the indexes of one set of codes.
+type scalars []*scalar
+
+func (s scalars) find(operand string) *scalar {
+	for _, x := range s {
 		if x.test.Operand == operand {
 			return x
 		}
@@ -57,162 +52,208 @@ func (s *scalars) find(operand string) *scalar {
 	return nil
 }
 
-// index pins the codes of the read's sources, and readies their sifters.
-func (r *Reader) index() error {
-	w, sieve, now := &r.sifting, r.q.Filter.Sieve(), seconds()
-	defer func() { clear(w.indexes) }()
-	for _, s := range r.sources[:r.asked] {
-		s.codes, w.indexes = s.region.pinCodes(), w.indexes[:0]
-		for _, test := range sieve.Tests {
-			column, err := r.column(s, test, now)
-			if err != nil {
-				return err
-			}
-			w.indexes = append(w.indexes, column)
+// marksOf returns an operand's marks in the order of x's lists, or nil.
+func (x *scalar) marksOf(operand string) *filter.Column {
+	for _, marks := range x.byList {
+		if marks.operand == operand {
+			return marks.Column
 		}
-		s.sifter.Reset(sieve, w.indexes)
 	}
 	return nil
 }
 
-// column returns an index for a test that covers the source's rows, or nil if the
-// region has no room for one.
-func (r *Reader) column(s *source, test *filter.Test, now int64) (*filter.Column, error) {
-	x := s.codes.scalars.find(test.Operand)
-	if x == nil || x.rows < s.columns.rows {
-		if !r.Patient && r.sifting.coded > quickCoded {
-			return nil, ErrSlow
-		}
-		var coded int
-		if x, coded = s.codes.extend(&s.columns, test); x == nil {
-			return nil, nil
-		}
-		r.sifting.coded += cmp.Or(coded, quickCoded/8) // or for having waited on another's work
-		if err := r.meter.Check(); err != nil {        // not under the lock, for which quick Readers wait
-			return nil, err
+func (s scalars) bytes() (n int64) {
+	for _, x := range s {
+		n += x.byCell.Bytes() + x.byCell.BoundBytes() + x.lists.Bytes() + int64(4*len(x.before))
+		for _, marks := range x.byList {
+			n += marks.Bytes()
 		}
 	}
-	if x.used.Load() != now {
-		x.used.Store(now)
-	}
-	return x.Column, nil
+	return n
 }
 
-// extend returns an index for a test that covers some rows, or nil, and how many it coded.
-func (c *codes) extend(rows *columns, test *filter.Test) (x *scalar, coded int) {
-	c.scalars.mu.Lock()
-	defer c.scalars.mu.Unlock()
-	old := c.scalars.find(test.Operand)
-	if old != nil && old.rows >= rows.rows {
-		return old, 0
-	}
-	others := slices.DeleteFunc(slices.Clone(c.scalars.all()), func(x *scalar) bool { return x == old })
-	if len(others) >= maxScalars || c.Cells() > filter.MaxCells {
-		return nil, 0
-	}
-	x = &scalar{test: test, rows: rows.rows, sampled: rows.rows}
-	// New rows may all lie beyond the bounds, as times do, so these are renewed.
-	if old != nil && x.rows <= old.sampled+old.sampled/4 {
-		x.Column, x.sampled = old.Fork(), old.sampled
-		coded = c.code(x.Column, x.rows, func(row uint32) filter.Rank { return test.Rank(rows.row(row)) })
-	} else {
-		x.Column, coded = c.newColumn(rows, test)
-	}
-	if x.used.Store(-hotFor); old != nil {
-		x.used.Store(old.used.Load())
-	}
-	others = append(others, x)
-	c.scalars.list.Store(&others)
-	return x, coded
-}
-
-// newColumn ranks the rows in their own order, which is that of their attributes in memory.
-func (c *codes) newColumn(rows *columns, test *filter.Test) (column *filter.Column, coded int) {
-	ranks, sizes := make([]filter.Rank, rows.rows), make([]int, c.Cells())
-	for row := range ranks {
-		ranks[row] = test.Rank(rows.row(uint32(row)))
-	}
-	for cell := range sizes {
-		sizes[cell] = c.Rows(cell)
-	}
-	column = filter.NewColumn(ranks, sizes)
-	return column, c.code(column, rows.rows, func(row uint32) filter.Rank { return ranks[row] })
-}
-
-// code adds the rows below a number that a column lacks, and returns how many. Within
-// a cell the rows rise with their places.
-func (c *codes) code(column *filter.Column, below uint32, rank func(row uint32) filter.Rank) (added int) {
-	for cell := range c.Cells() {
-		for place, end := column.Rows(cell), c.Rows(cell); place < end; place++ {
-			row := c.Row(cell, place)
-			if row >= below {
-				break
-			}
-			column.Add(cell, rank(row))
-			added++
+// specs returns the indexes that s has.
+func (s scalars) specs() (specs []indexSpec) {
+	for _, x := range s {
+		spec := indexSpec{test: x.test}
+		for _, marks := range x.byList[1:] {
+			spec.combined = append(spec.combined, marks.operand)
 		}
+		specs = append(specs, spec)
 	}
-	return added
+	return specs
 }
 
-// Declare names the fields whose scalar indexes Index keeps ready, so that no search
-// has to wait for them. It reports whether they have changed.
-func (s *Shelf) Declare(fields []string) (changed bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	changed, s.declared = !slices.Equal(s.declared, fields), fields
-	return changed
-}
-
-// Index brings the declared fields' scalar indexes nearly up to date, and drops the
-// others that have long gone unused. It must not race with Advance or Shed for the
-// same regions. It reports whether a later call has more to do.
+// Index gives the regions the scalar indexes that are declared or in use, and drops the others.
+// It must not race with Advance or Shed for the same regions. It reports whether a later call
+// has more to do.
 func (s *Shelf) Index(regions ...*Region) (more bool) {
-	s.mu.Lock()
-	tests := filter.FieldTests(s.schema, s.declared)
-	s.mu.Unlock()
-	pacer, now, total := s.host.newUpkeepPacer(), seconds(), 0
+	specs, pacer, total := s.demand.specs(), s.host.newUpkeepPacer(), 0
 	for _, r := range regions {
-		if total > keptCoded {
+		if total > indexRows {
 			return true
 		}
 		c := r.codes.Load()
-		for _, test := range tests {
-			if x := c.scalars.find(test.Operand); x == nil || (r.columns.rows-x.rows)*keptShare > x.rows {
-				_, coded := c.extend(&r.columns, test)
-				total += coded
-				pacer.pause()
-			}
+		outgrown := func(x *scalar) bool { return r.columns.rows > x.sampled+x.sampled/renewShare }
+		if slices.ContainsFunc(c.scalars, outgrown) || !slices.EqualFunc(c.scalars.specs(), specs, indexSpec.equal) {
+			b := indexBuilder{Index: c.Index, columns: &r.columns, pacer: &pacer}
+			r.replaceCodes(c.Index, b.build(specs, slices.DeleteFunc(slices.Clone(c.scalars), outgrown)))
+			total += b.added
 		}
-		c.scalars.dropIdle(now, tests)
 	}
 	return false
 }
 
-// Warm extends the scalar indexes that searches are using to the regions' newest rows.
-// Left to the searches of a new view, they would all queue behind each other to do it.
-// It must not race with Advance or Shed for the same regions.
-func (s *Shelf) Warm(regions []*Region) {
-	now := seconds()
-	for _, r := range regions {
-		c := r.codes.Load()
-		for _, x := range c.scalars.all() {
-			if now-x.used.Load() < hotFor {
-				c.extend(&r.columns, x.test)
-			}
-		}
+// extendIndexes adds the region's newest rows to the scalar indexes that it has.
+func (r *Region) extendIndexes(pacer *pacer) {
+	c := r.codes.Load()
+	if len(c.scalars) > 0 && c.scalars[0].rows < r.columns.rows {
+		b := indexBuilder{Index: c.Index, columns: &r.columns, pacer: pacer}
+		r.replaceCodes(c.Index, b.build(c.scalars.specs(), c.scalars))
 	}
 }
 
-func (s *scalars) dropIdle(now int64, declared []*filter.Test) {
-	idle := func(x *scalar) bool {
-		return now-x.used.Load() > scalarIdle &&
-			!slices.ContainsFunc(declared, func(t *filter.Test) bool { return t.Operand == x.test.Operand })
+// indexBuilder makes the scalar indexes of one set of codes.
+type indexBuilder struct {
+	*cell.Index
+	columns *columns
+	pacer   *pacer
+	added   int // rows, to any index
+}
+
+// build returns indexes of all the rows. It extends those of old that it can, and makes the rest.
+func (b *indexBuilder) build(specs []indexSpec, old scalars) (built scalars) {
+	if !b.CanList(int(b.columns.rows)) {
+		return nil
 	}
-	if slices.ContainsFunc(s.all(), idle) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		kept := slices.DeleteFunc(slices.Clone(s.all()), idle)
-		s.list.Store(&kept)
+	for _, spec := range specs {
+		x := old.find(spec.test.Operand)
+		if x == nil {
+			built = append(built, b.create(spec.test))
+		} else {
+			built = append(built, b.extend(x))
+		}
 	}
+	for i, x := range built {
+		previous := old.find(x.test.Operand)
+		for _, operand := range specs[i].combined {
+			var marks *filter.Column
+			if previous != nil {
+				marks = previous.marksOf(operand)
+			}
+			x.byList = append(x.byList, listMarks{operand, b.reorder(built.find(operand).byCell, x, marks)})
+		}
+	}
+	return built
+}
+
+// create ranks the rows in their own order, which is that of their attributes in memory.
+func (b *indexBuilder) create(test *filter.Test) *scalar {
+	ranks, sizes := make([]filter.Rank, b.columns.rows), make([]int, b.Cells())
+	for row := range ranks {
+		ranks[row] = test.Rank(b.columns.row(uint32(row)))
+		b.pacer.step()
+	}
+	for cell := range sizes {
+		sizes[cell] = b.Rows(cell)
+	}
+	x := &scalar{test: test, rows: b.columns.rows, sampled: b.columns.rows, byCell: filter.NewColumn(ranks, sizes)}
+	entries := b.markNewRows(x.byCell, func(row uint32) filter.Rank { return ranks[row] })
+
+	// In order of their marks, the rows that pass a narrow filter share a few blocks of a list.
+	entries = sortByMark(entries, x.byCell)
+	sizes = make([]int, x.byCell.Lists())
+	for _, e := range entries {
+		sizes[e.List]++
+	}
+	x.lists = b.NewLists(len(sizes), len(entries))
+	b.addToLists(x, x.byCell.Regroup(sizes), entries)
+	return x
+}
+
+// extend returns a later version of an index, as yet without the marks of other operands.
+func (b *indexBuilder) extend(old *scalar) *scalar {
+	x := *old
+	x.rows, x.byList = b.columns.rows, old.byList[:1:1]
+	if old.rows < x.rows {
+		x.byCell = old.byCell.Fork()
+		entries := b.markNewRows(x.byCell, func(row uint32) filter.Rank { return x.test.Rank(b.columns.row(row)) })
+		b.addToLists(&x, old.byList[0].Fork(), entries)
+	}
+	return &x
+}
+
+// markNewRows adds the rows that a column lacks, and returns an entry for each.
+func (b *indexBuilder) markNewRows(byCell *filter.Column, rank func(row uint32) filter.Rank) []cell.Entry {
+	missing := 0
+	for c := range b.Cells() {
+		missing += b.Rows(c) - byCell.Rows(c)
+	}
+	entries := make([]cell.Entry, 0, missing)
+	for c := range b.Cells() {
+		for place, end := byCell.Rows(c), b.Rows(c); place < end; place++ {
+			mark := byCell.Mark(rank(b.Row(c, place)))
+			byCell.Add(c, mark)
+			entries = append(entries, cell.Entry{List: uint32(filter.ListOf(mark)), Cell: uint32(c), Place: uint32(place)})
+			b.pacer.step()
+		}
+	}
+	b.added += missing
+	return entries
+}
+
+// sortByMark is a counting sort, so the entries of one mark stay in the order of their cells.
+func sortByMark(entries []cell.Entry, byCell *filter.Column) []cell.Entry {
+	starts := make([]int32, byCell.Marks()+1)
+	for _, e := range entries {
+		starts[int(byCell.At(int(e.Cell), int(e.Place)))+1]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	sorted := make([]cell.Entry, len(entries))
+	for _, e := range entries {
+		next := &starts[byCell.At(int(e.Cell), int(e.Place))]
+		sorted[*next] = e
+		*next++
+	}
+	return sorted
+}
+
+// addToLists adds entries to x's lists and their marks to own, which becomes the first of x.byList.
+func (b *indexBuilder) addToLists(x *scalar, own *filter.Column, entries []cell.Entry) {
+	for some := range slices.Chunk(entries, entriesPerStep) {
+		x.lists.Add(some)
+		for _, e := range some {
+			own.Add(int(e.List), x.byCell.At(int(e.Cell), int(e.Place)))
+		}
+		b.pacer.pause()
+	}
+	x.byList, x.before = []listMarks{{x.test.Operand, own}}, make([]int32, own.Lists()+1)
+	for list := range own.Lists() {
+		x.before[list+1] = x.before[list] + int32(own.Rows(list))
+	}
+}
+
+// reorder returns the marks of byCell in the order of x's lists. It extends old, if that is not
+// nil and still has the same bounds.
+func (b *indexBuilder) reorder(byCell *filter.Column, x *scalar, old *filter.Column) (marks *filter.Column) {
+	own := x.byList[0]
+	sizes := make([]int, own.Lists())
+	for list := range sizes {
+		sizes[list] = own.Rows(list)
+	}
+	if old != nil && old.SameBounds(byCell) {
+		marks = old.Fork()
+	} else {
+		marks = byCell.Regroup(sizes)
+		b.added += int(x.rows) / 8 // since copying a mark is several times cheaper than indexing a row
+	}
+	for list, size := range sizes {
+		for n := marks.Rows(list); n < size; n++ {
+			marks.Add(list, byCell.At(x.lists.At(list, n)))
+			b.pacer.step()
+		}
+	}
+	return marks
 }

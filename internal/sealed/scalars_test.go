@@ -13,7 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-func TestNoSearchWaitsForADeclaredFieldAndOthersAreDroppedWhenIdle(t *testing.T) {
+func TestIndexesAreMadeAfterTheFirstSearchUnlessDeclaredAndDroppedWhenIdle(t *testing.T) {
 	def := &schema.Schema{
 		Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: dim,
 		Attrs: []schema.Field{{Name: "price", Type: schema.Int64}, {Name: "seller", Type: schema.Int64}},
@@ -29,23 +29,33 @@ func TestNoSearchWaitsForADeclaredFieldAndOthersAreDroppedWhenIdle(t *testing.T)
 	region, err := shelf.Load(t.Context(), &v.Regions[0], vector.L2)
 	must(t, err)
 	defer shelf.Close([]*Region{region})
-	coded := func(source string) int {
+	wanted := 0
+	shelf.IndexWanted = func() { wanted++ }
+	// matched returns how many rows a quick Reader had to test in order to find the one that passes.
+	matched := func(source string) int {
 		e, err := filter.Parse(source, def, nil)
 		must(t, err)
-		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: rows(0, 1).Vectors, Limit: 1, Filter: e}}
+		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: rows(0, 1).Vectors, Limit: 2, Filter: e}}
 		var r Reader
-		_, err = r.Read(t.Context(), shelf.Snapshot([]*Region{region}, &v), m)
-		must(t, err)
-		return r.sifting.coded
+		result, err := r.Read(t.Context(), shelf.Snapshot([]*Region{region}, &v), m)
+		if err != nil || len(result.Hits) != 1 || result.Hits[0].Key.Int != 5 {
+			t.Fatalf("%s gives %v, %v", source, result.Hits, err)
+		}
+		return r.filtering.matches
 	}
 	shelf.Declare([]string{"price"})
-	for range 2 {
+	for round := 1; round <= 2; round++ {
 		shelf.Index(region)
-		if price, seller := coded("price < 5"), coded("seller == 5"); price != 0 || seller != 1000 {
-			t.Errorf("searches coded %d rows by price and %d by seller", price, seller)
+		before := region.Bytes()
+		if price, seller := matched("price == 5"), matched("seller == 5"); price != 1 || seller != 1000 || region.Bytes() != before {
+			t.Errorf("the first searches tested %d rows by price and %d by seller", price, seller)
 		}
-		for _, x := range region.codes.Load().scalars.all() {
-			x.used.Add(-scalarIdle - 1)
+		shelf.Index(region)
+		if seller := matched("seller == 5"); seller != 1 || wanted != round || region.Bytes() <= before {
+			t.Errorf("a later search tested %d rows, after %d requests for an index", seller, wanted)
+		}
+		for _, use := range shelf.demand.operands {
+			use.lastUsed -= idleSeconds
 		}
 	}
 }

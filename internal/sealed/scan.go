@@ -43,15 +43,9 @@ func (r *Reader) scanSifted() error {
 	if !r.Patient {
 		return ErrSlow
 	}
-	if err := r.index(); err != nil {
-		return err
-	}
+	r.openIndexes()
 	for _, s := range r.sources[:r.asked] {
-		if cells, rows := r.candidates(s); rows*siftedShare < s.count {
-			if err := r.narrow(s, cells); err != nil {
-				return err
-			}
-		}
+		r.narrow(s)
 		if err := r.scan(s); err != nil {
 			return err
 		}

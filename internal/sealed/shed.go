@@ -18,11 +18,35 @@ const (
 	shedRows = 1 << 18
 )
 
-// codes is a region's index, which Shed replaces while searches are using it.
+// codes is a region's index and its scalar indexes. The region's writer replaces it while searches
+// are using it, and the replacement may share its parts.
 type codes struct {
 	*cell.Index
-	pins    atomic.Int32
-	scalars scalars
+	scalars     scalars
+	scalarBytes int64
+	next        *codes // what replaced it; only the writer reads this
+	pins        atomic.Int32
+}
+
+// replaceCodes publishes new codes, and frees the old ones once no search has them.
+func (r *Region) replaceCodes(index *cell.Index, s scalars) {
+	old := r.codes.Load()
+	old.next = &codes{Index: index, scalars: s, scalarBytes: s.bytes()}
+	r.codes.Store(old.next)
+	r.spent = append(r.spent, old)
+	r.closeSpent()
+}
+
+// close frees the parts that c did not hand on. All earlier codes must have been closed.
+func (c *codes) close() {
+	for _, x := range c.scalars {
+		if c.next == nil || !slices.ContainsFunc(c.next.scalars, func(y *scalar) bool { return y.lists == x.lists }) {
+			x.lists.Close()
+		}
+	}
+	if c.next == nil || c.next.Index != c.Index {
+		c.Close()
+	}
 }
 
 // pinCodes returns the region's index, which stays open until unpin.
@@ -56,7 +80,7 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 		wasteful := r.wastes(r.settled.count) && r.wastes(r.needed(shown[r]).count())
 		if copied < shedRows && (wasteful || mark.Strands(r.codes.Load().Index)) {
 			r.repack(r.needed(shown[r]), &pacer)
-			mark, copied, more = cell.FindTidemark(), copied+r.coded(), true
+			mark, copied, more = cell.FindTidemark(), copied+r.coded()*(1+len(r.codes.Load().scalars)), true
 		}
 	}
 	return more
@@ -78,20 +102,18 @@ func (r *Region) needed(versions []*version) bitmap {
 }
 
 func (r *Region) repack(needed bitmap, pacer *pacer) {
-	packed := r.codes.Load().Repack(func(row uint32) bool { pacer.step(); return needed.has(row) })
-	r.spent = append(r.spent, r.codes.Swap(&codes{Index: packed}))
+	old := r.codes.Load()
+	packed := old.Repack(func(row uint32) bool { pacer.step(); return needed.has(row) })
+	b := indexBuilder{Index: packed, columns: &r.columns, pacer: pacer}
+	r.replaceCodes(packed, b.build(old.scalars.specs(), nil))
 	r.shed = int(r.columns.rows) - needed.count()
-	r.closeSpent()
 }
 
-// closeSpent frees the replaced indexes that no search has, and reports whether any remain.
+// closeSpent frees the replaced codes that no search has, and reports whether any remain.
 func (r *Region) closeSpent() bool {
-	r.spent = slices.DeleteFunc(r.spent, func(c *codes) bool {
-		unused := c.pins.Load() == 0
-		if unused {
-			c.Close()
-		}
-		return unused
-	})
+	for len(r.spent) > 0 && r.spent[0].pins.Load() == 0 {
+		r.spent[0].close()
+		r.spent = slices.Delete(r.spent, 0, 1)
+	}
 	return len(r.spent) > 0
 }

@@ -52,15 +52,17 @@ func (h *Host) newPath() string {
 type Shelf struct {
 	// Courier may be set before the shelf is used.
 	Courier Courier
+	// IndexWanted may be too. A read calls it when it has given Index something new to do.
+	IndexWanted func()
 
 	host   *Host
 	schema *schema.Schema
 	keys   keyIndex
 	steps  atomic.Uint64
+	demand demand
 
-	mu       sync.Mutex // guards the fields below
-	declared []string   // fields
-	taken    []bool     // by slot
+	mu    sync.Mutex // guards the fields below
+	taken []bool     // by slot
 }
 
 // NewShelf returns an empty shelf for a collection's regions.
