@@ -185,12 +185,9 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 		if err != nil {
 			return nil, err
 		}
-		switch {
-		case cells != nil:
+		if cells != nil || s.approximate() && request.Filter != nil {
 			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, reach, request)
-		case s.approximate() && request.Filter != nil:
-			results[i], err = s.view.filed(i, shard).Passing(s.mask.snapshot, reach, request)
-		default:
+		} else {
 			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
 		}
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -24,13 +23,13 @@ type Cells struct {
 	segment  *Segment
 	frontier hlc.Timestamp
 	tagger   Tagger
+	ranks    rankCache
 
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
-	filled  cellSet                  // the cells of rows
-	last    [1 << chainBits]int32    // each chain's newest entry in rows
-	rows    []filed                  // entry 0 ends every chain
-	ranks   map[string][]filter.Rank // of the first rows, by operand
+	filled  cellSet               // the cells of rows
+	last    [1 << chainBits]int32 // each chain's newest entry in rows
+	rows    []filed               // entry 0 ends every chain
 }
 
 const (
@@ -93,16 +92,31 @@ func (x *Cells) Next(frontier hlc.Timestamp, tagger Tagger) *Cells {
 func (x *Cells) Segment() *Segment { return x.segment }
 
 // Nearest answers q from the rows in cells that are above the frontier, live at
-// through, and no farther than bound.
+// through, and no farther than bound. Under a filter it may look in other cells
+// too, and nil means all of them.
 func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32, q *read.Request) (read.Result, error) {
 	if _, err := x.segment.Changes(x.frontier, through); err != nil {
 		return read.Result{}, err
 	}
 	r := ranking{reading: x.segment.newReading(through, q), bound: bound}
+	if q.Filter != nil {
+		x.walkFiltered(&r, cells)
+		return r.finish(x.frontier)
+	}
 	for some := range slices.Chunk(cells, chainsAbreast) {
-		x.walk(&r, some)
+		x.walk(&r, some, nil)
 	}
 	return r.finish(x.frontier)
+}
+
+// readLockAt takes the read lock, once the rows up to a snapshot have been filed.
+func (x *Cells) readLockAt(snapshot hlc.Timestamp) {
+	x.mu.RLock()
+	if x.through < snapshot {
+		x.mu.RUnlock()
+		x.catchUp(snapshot)
+		x.mu.RLock()
+	}
 }
 
 // chainsAbreast is how many chains are walked together, so that their cache misses overlap.
@@ -110,18 +124,13 @@ const chainsAbreast = 256
 
 // walk gives r the rows in cells, some perhaps later than its snapshot. A popular
 // cell's chain outlasts the others, and each of its links then arrives while a
-// distance is being worked out.
-func (x *Cells) walk(r *ranking, cells []schema.Tag) {
+// distance is being worked out. If admits is not nil, it must approve each row.
+func (x *Cells) walk(r *ranking, cells []schema.Tag, admits func(row int32) bool) {
 	type place struct {
 		cell schema.Tag
 		at   int32
 	}
-	x.mu.RLock()
-	if x.through < r.snapshot {
-		x.mu.RUnlock()
-		x.catchUp(r.snapshot)
-		x.mu.RLock()
-	}
+	x.readLockAt(r.snapshot)
 	rows, places, n := x.rows, make([]place, chainsAbreast), 0
 	for _, cell := range cells {
 		places[n].cell = cell
@@ -143,7 +152,7 @@ func (x *Cells) walk(r *ranking, cells []schema.Tag) {
 				kernel.Prefetch(rows[f.prev:][:1])
 				going = append(going, place{p.cell, f.prev})
 			}
-			if f.cell == p.cell && p.at != 0 {
+			if f.cell == p.cell && p.at != 0 && (admits == nil || admits(p.at)) {
 				r.add(f)
 			}
 		}

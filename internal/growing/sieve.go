@@ -1,49 +1,79 @@
 package growing
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/parcelbright/tidewater/internal/filter"
-	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-// maxOperands bounds the lists of ranks that one Cells keeps.
-const maxOperands = 16
+const (
+	// maxOperands bounds the lists of ranks that one Cells keeps.
+	maxOperands = 16
+	// fewPassing is how many rows cost a search only a few microseconds to rank.
+	fewPassing = 256
+)
 
-// Passing is like Nearest in every cell, for a filter that few rows pass: it looks
-// at a row's ranks before its vector.
-func (x *Cells) Passing(through hlc.Timestamp, bound float32, q *read.Request) (read.Result, error) {
-	if _, err := x.segment.Changes(x.frontier, through); err != nil {
-		return read.Result{}, err
-	}
-	sieve := q.Filter.Sieve()
-	rows, ranks := x.ranked(through, sieve)
-	r := ranking{reading: x.segment.newReading(through, q), bound: bound}
-	for i := 1; i < len(rows); i++ {
-		if sieve.Admits(ranks, i) {
-			r.add(&rows[i])
-		}
-	}
-	return r.finish(x.frontier)
+// rankCache has the ranks of the first rows of a Cells, by operand. It has a lock of its own, so
+// that an unfiltered search never waits while rows are ranked.
+type rankCache struct {
+	mu    sync.Mutex // guards ranks
+	ranks map[string][]filter.Rank
 }
 
-// ranked returns the rows, some perhaps later than through, and their ranks for each test.
-func (x *Cells) ranked(through hlc.Timestamp, sieve *filter.Sieve) (rows []filed, ranks [][]filter.Rank) {
-	x.catchUp(through)
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.ranks == nil || len(x.ranks) > maxOperands {
-		x.ranks = map[string][]filter.Rank{}
+// of returns, for each of a sieve's tests, the ranks of some rows.
+func (c *rankCache) of(rows []filed, sieve *filter.Sieve) [][]filter.Rank {
+	ranks := make([][]filter.Rank, len(sieve.Tests))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ranks == nil || len(c.ranks) > maxOperands {
+		c.ranks = map[string][]filter.Rank{}
 	}
-	for _, test := range sieve.Tests {
-		list := x.ranks[test.Operand]
+	for i, test := range sieve.Tests {
+		list := c.ranks[test.Operand]
 		if list == nil {
-			list = make([]filter.Rank, 1, len(x.rows))
+			list = make([]filter.Rank, 1, len(rows))
 		}
-		for _, f := range x.rows[len(list):] {
-			row := f.change.Rows.Row(int(f.row))
-			list = append(list, test.Rank(row.Key, row.Attrs))
+		if len(list) < len(rows) {
+			for _, f := range rows[len(list):] {
+				row := f.change.Rows.Row(int(f.row))
+				list = append(list, test.Rank(row.Key, row.Attrs))
+			}
+			c.ranks[test.Operand] = list
 		}
-		x.ranks[test.Operand], ranks = list, append(ranks, list)
+		ranks[i] = list[:len(rows)]
 	}
-	return x.rows, ranks
+	return ranks
+}
+
+// walkFiltered gives r rows that may pass its filter, and tests each before its vector is read.
+// If few pass it gives them all, whatever their cells: the query nodes will then have searched
+// whole regions, and the search may have stopped before it had routed to all their cells.
+func (x *Cells) walkFiltered(r *ranking, cells []schema.Tag) {
+	x.readLockAt(r.snapshot)
+	rows := x.rows
+	x.mu.RUnlock()
+	sieve := r.q.Filter.Sieve()
+	ranks := x.ranks.of(rows, sieve)
+
+	most := fewPassing + len(cells)
+	if cells == nil {
+		most = len(rows)
+	}
+	passing := make([]int32, 0, fewPassing)
+	for i := sieve.Next(ranks, 1, len(rows)); i < len(rows) && len(passing) <= most; i = sieve.Next(ranks, i+1, len(rows)) {
+		passing = append(passing, int32(i))
+	}
+	if len(passing) <= most {
+		for _, i := range passing {
+			r.add(&rows[i])
+		}
+		return
+	}
+	// Rows that have been filed meanwhile are later than the snapshot.
+	admits := func(i int32) bool { return int(i) < len(rows) && sieve.Admits(ranks, int(i)) }
+	for some := range slices.Chunk(cells, chainsAbreast) {
+		x.walk(r, some, admits)
+	}
 }
