@@ -53,6 +53,7 @@ type task struct {
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
 	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*runtime.GOMAXPROCS(0))}
 	r.slow, r.heavy, r.long = newClass("slow"), newClass("heavy"), newClass("long")
+	r.search = newClass("search")
 	return r
 }
 

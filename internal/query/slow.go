@@ -22,6 +22,8 @@ import (
 const (
 	// A slow read that has run for longAfter becomes a long one.
 	longAfter = 200 * time.Millisecond
+	// An approximate search does so after longSearchAfter, in which it can test ten million rows.
+	longSearchAfter = 2 * time.Second
 	// Each class of reads has a queue with these bounds, and refuses a read at once
 	// when it is full.
 	queueReads = 512
@@ -101,6 +103,9 @@ func (c *class) backlog() (reads int, longest time.Duration) {
 // that they cannot take.
 type slowReads struct {
 	slow, long *class
+	// search takes the place of slow for approximate searches, such as the first on a field that
+	// has no index yet, so that they never queue behind exact searches and scans.
+	search *class
 	// heavy is for batches, complex filters and large requests. It does not run them, but
 	// lets a few at a time into slow's queue, so that hundreds cannot delay a plain read.
 	heavy    *class
@@ -118,11 +123,13 @@ func (s *slowReads) classOf(q *read.Request) *class {
 		return s.long
 	case q.Filter.Complex() || q.Batch:
 		return s.heavy
+	case q.Mode == read.Nearest:
+		return s.search
 	}
 	return s.slow
 }
 
-func (s *slowReads) classes() []*class { return []*class{s.slow, s.heavy, s.long} }
+func (s *slowReads) classes() []*class { return []*class{s.search, s.slow, s.heavy, s.long} }
 
 func (s *slowReads) register(metrics prometheus.Registerer) {
 	for _, c := range s.classes() {
@@ -193,12 +200,15 @@ func (r *reads) attempt(ctx context.Context, t *task, c *class) error {
 	defer r.workers.Put(w)
 	defer w.reset()
 
-	start := time.Now()
+	start, allowed := time.Now(), longAfter
+	if c == r.search {
+		allowed = longSearchAfter
+	}
 	w.reader.Interrupt = func() error {
 		switch {
 		case r.stopping.Load():
 			return errStopping
-		case c == r.long || time.Since(start) < longAfter:
+		case c == r.long || time.Since(start) < allowed:
 			return nil
 		case !r.long.slots.TryAcquire(1):
 			// The read gives up its work so far, so that it holds no memory while it waits.
