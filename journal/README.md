@@ -81,3 +81,4 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The API fuzzer](api-fuzzer.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [What a fresh pair of eyes found](review.md)
+- [A review of the takedown fixes](review-of-takedown-fixes.md)
