@@ -17,6 +17,8 @@ const (
 	// rankSigmas is the doubt allowed for when ranking, where a slip costs
 	// only a little recall.
 	rankSigmas = 3
+	// crowdedSigmas keeps what the fine codes lose to about 1% of recall. See closeCall.
+	crowdedSigmas = 0.05
 
 	// roundoff bounds the relative error of rotating in float32.
 	roundoff = 4e-7
@@ -129,12 +131,18 @@ func (s *Searcher) closeCall(contenders []candidate) float32 {
 		return -infinity
 	}
 	k := s.best.k
-	// A few rows always vie for the last places, and it is not worth the disk
-	// to decide. Many more mean that the fine codes cannot tell them apart, as
-	// in a burst of near-duplicates.
-	hopeless := len(contenders) > k+k/2+6
+	// A gateway asks for a few more rows than its client did, so the cut that matters lies
+	// somewhere in the last two thirds of the result. The fraction of the answer that the
+	// fine codes put on the wrong side of it is about a quarter of sigma over the distances'
+	// range there. That is usually too little to be worth the disk, but not among near-copies.
+	if n := min(k, len(contenders)); n > 1 {
+		first, last := contenders[(n-1)/3], contenders[n-1]
+		if last.sigma > crowdedSigmas*(last.distance-first.distance) {
+			return first.distance
+		}
+	}
 	from := infinity
-	if hopeless || s.thorough() {
+	if len(contenders) > k+k/2+6 || s.thorough() { // Many rows vie for the last place, or any is too many.
 		for _, outsider := range contenders[min(k, len(contenders)):] {
 			from = min(from, outsider.distance-rankSigmas*outsider.sigma)
 		}

@@ -272,3 +272,36 @@ func TestRowsDwarfedByOthers(t *testing.T) {
 		}
 	}
 }
+
+// A gateway asks for 13 rows in order to return 10, so the order within the result matters.
+func TestNearCopiesSeenFromAfarAreRankedRightWithinTheResult(t *testing.T) {
+	const products, copies, asked, returned = 200, 20, 13, 10
+	r := rand.New(rand.NewPCG(13, 14))
+	var rows [][]float32
+	for _, product := range around(r, products, make([]float32, 64), 1) {
+		rows = append(rows, around(r, copies, product, 0.02)...)
+	}
+	w, agreed := newWorld(t, vector.L2, rows), 0
+	queries := around(r, 100, make([]float32, 64), 1)
+	for _, query := range queries {
+		w.probe = allCells[:len(allCells)-1] // A search of every cell is more careful.
+		got := slices.Clone(w.search(t, query, asked, nil)[:returned])
+		w.s.Reset(query, w.metric, returned)
+		w.s.SetPrecise()
+		for _, x := range w.indexes {
+			w.s.Scan(x, w.probe, nil)
+		}
+		want, err := w.s.Finish(w.read)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, hit := range want {
+			if slices.ContainsFunc(got, func(h Hit) bool { return h.Row == hit.Row }) {
+				agreed++
+			}
+		}
+	}
+	if recall := float64(agreed) / float64(returned*len(queries)); recall < 0.985 {
+		t.Errorf("the recall is %.3f", recall)
+	}
+}
