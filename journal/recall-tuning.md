@@ -1,5 +1,7 @@
 # How hard to search
 
+*This design was replaced by a [stopping rule for each search](stopping-rule.md).*
+
 ## The problem
 
 The default must give a recall of 0.95 on data that we have never seen. The baseline fitted a
