@@ -98,7 +98,8 @@ distances rise. We tried eight ways to draw classes, with a common kind setting 
 | τ beyond the nearest centroids | 0.944 | 0.906 |
 | That and nprobe, with the final rule and a smaller budget for rare classes | 0.963 | 0.973 |
 
-The code uses the slope in place of nprobe, which would depend on the class's own threshold.
+The code uses the slope in place of nprobe, which would depend on the class's own threshold. A third dimension, the distance to the nearest centroids in Spreads, raised
+sampling by half or more and helped no kind reliably in four settings. Without the slope, queries unrelated to the MiniLM rows fell to 0.905.
 
 Keywords stayed the hard case, at 0.950 offline. They overlap with short listings in every feature that we have, and miss half as much again at equal features. What helps is
 that they fall mostly in classes that are rare. So a common class plans to use 85% of the misses that its target allows, and a rare one 45%. That costs about a fifth more cells on

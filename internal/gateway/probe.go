@@ -80,8 +80,11 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 		n := p.openCells() + more
 		// Routing finds nothing new if the distances to the remaining cells tie or overflow.
 		if 2*n >= table.Cells()-p.completeCells || len(p.distances) == before {
-			err := p.round(ctx, nil, p.remainingRegions(), false)
-			return p.answer(nil, rounds+1), err
+			rest := p.remainingRegions()
+			err := p.round(ctx, nil, rest, false)
+			answer := p.answer(nil, rounds+1)
+			answer.nprobe += p.view.cellsIn(rest)
+			return answer, err
 		}
 		before = len(p.distances)
 		ring = table.RouteWide(request.Vector, n, p.complete, ring[:0])
