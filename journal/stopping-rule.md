@@ -61,7 +61,7 @@ We then fitted the logarithm of the miss rate to up to 19 features, leaving out 
 gain. Gradient-boosted trees on all 19 were no better: 84 cells on the standard data against 77, and 0.937 for WordLlama's keywords against 0.940.
 So we kept a formula, with its coefficients rounded:
 
-    missed ≈ 3.5 × (HitRank / nprobe) × exp(-9 × (D - (Nearest + τ) / 2) / Spread) × Unprobed^0.65
+    missed ≈ 3.5 × (HitRank / nprobe) × exp(-9 × (D - (Nearest + τ) / 2) / Spread)
 
 HitRank is the geometric mean rank of the cells that the rows came from. Spread is a row's residual times the gradient of the metric. Since the formula uses only
 differences of distances, it serves inner products too. A query node adds two floats to each hit for it.
@@ -105,6 +105,11 @@ Keywords stayed the hard case, at 0.950 offline. They overlap with short listing
 that they fall mostly in classes that are rare. So a common class plans to use 85% of the misses that its target allows, and a rare one 45%. That costs about a fifth more cells on
 the standard data. In a new kind every class counts as rare, and the correction starts at 3, which is what makes the first hundred searches right.
 
+Two changes came after a real cluster gave WordLlama's keywords only 0.941 in their first hundred and 0.960 over six hundred, and queries unrelated to its rows 0.943. The fitted formula
+had a factor for the fraction of cells left, to the power 0.65, which let searches of such hard data stop sooner. Removing it added 0.005 to keywords and 0.010 to unrelated queries, for 8% more
+cells. And classes whose centroid distances are flat now always get the smaller budget; a form of that added 0.010 and 0.017, for 19% more. Neither applies much to the standard data. The tables
+above and below were made before both.
+
 Rehearsals are gone. They gave a restarted gateway its nprobe before any traffic. Now it probes more for its first few thousand searches instead: see the table below.
 
 ## Rounds
@@ -134,10 +139,6 @@ of a rare kind that we cannot recognise.
   the last two thirds of its result. That gave 0.993 from 54 cells (at 4%, which also read vectors for plain noise), and raised reads on the standard data from 0.02 to 0.08 a query.
 - We first rested the sampler for twice a sample's duration. Under overload that would have slowed learning just when the extra cells hurt, so the rest goes by cells.
 - In a model where the real misses are ten times the prediction, the first hundred searches that asked for 0.99 got 0.987. Six times is met. The worst class that we measured was about five.
-
-## On real clusters
-
-RESULTS
 
 ## What is left
 

@@ -13,8 +13,6 @@ const (
 	// searchesAtOnce is enough to fill a gateway's links, and few enough that the
 	// query nodes clear them all well inside the latency target.
 	searchesAtOnce = 192
-	// quietBelow is so few searches under way that each may take several times its share.
-	quietBelow = 8
 	// standing is how long a queue must last to be overload and not a burst.
 	standing = 50 * time.Millisecond
 	// gatePatience is how long a search may wait for its turn.
@@ -71,12 +69,6 @@ func (s *search) leaveGate() {
 		s.gated = false
 		s.g.gate.leave()
 	}
-}
-
-func (g *gate) quiet() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.inside < quietBelow
 }
 
 // join returns nil if the caller may enter at once.

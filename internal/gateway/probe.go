@@ -207,10 +207,9 @@ func (p *prober) growth() float64 {
 
 // progress describes the search for the stopping rule.
 func (p *prober) progress() recall.Progress {
-	n, total := len(p.distances), p.view.atlas.Table.Cells()
+	n := len(p.distances)
 	progress := recall.Progress{
 		Probed:   n,
-		Unprobed: max(0, 1-float64(p.completeCells+p.openCells())/float64(total)),
 		Novel:    p.novel(),
 		Farthest: float64(p.distances[n-1]),
 		Slope:    float64(p.distances[n-1]-p.distances[n/4]) / math.Log(4),

@@ -25,7 +25,8 @@ const (
 	// A class plans to use only part of the misses that its target allows, so that somebody
 	// else's sample of queries also finds the target met. A rare class uses less than a common
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
-	// keywords among whole listings, falls mostly in the rare classes.
+	// keywords among whole listings, falls mostly in the rare classes. A class whose
+	// centroids are about equally near counts as rare for the same reason.
 	commonBudget, rareBudget = 0.85, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
@@ -136,6 +137,9 @@ func (s *Search) enter(key classKey) {
 	}
 	s.class = k.classes[key]
 	commonness := min(1, s.class.searches/(k.searches+youngKind)/commonShare)
+	if key.flat() {
+		commonness = 0
+	}
 	s.budget = (1 - float64(k.Target)) * (rareBudget + (commonBudget-rareBudget)*commonness)
 	prior := max(priorCorrection, unlikeKind*k.pooled.correction(priorCorrection))
 	s.allowed = s.budget / s.class.correction(prior)

@@ -28,7 +28,7 @@ func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64
 		n *= growth
 		rounds++
 		p = Progress{
-			Probed: int(n), Unprobed: 1, Novel: 1, Farthest: slope * math.Log(n/4), Slope: slope, Kth: depth, HitRank: 8, Spread: 1,
+			Probed: int(n), Novel: 1, Farthest: slope * math.Log(n/4), Slope: slope, Kth: depth, HitRank: 8, Spread: 1,
 		}
 	}
 	for range 10 {
@@ -113,7 +113,7 @@ func TestDegenerateDistancesNeverStopASearchEarly(t *testing.T) {
 	for _, p := range []Progress{
 		{}, {Spread: nan}, {Spread: inf, Farthest: 1}, {Farthest: inf, Nearest: inf, Kth: inf, Slope: nan, Spread: 1},
 	} {
-		p.Probed, p.HitRank, p.Unprobed, p.Novel = 100, 50, 0.9, 1
+		p.Probed, p.HitRank, p.Novel = 100, 50, 1
 		s := new(Calibrator).Begin(usual, 1000)
 		if growth := s.Growth(&p); !(growth > 1 && growth <= MaxGrowth) {
 			t.Errorf("%+v grows by %v", p, growth)

@@ -25,10 +25,7 @@ const Default = 0.95
 // Progress is what a search has seen once it has found as many rows as it asked for.
 // Distances are those of vector.Metric.Distance, so under IP they are negated products.
 type Progress struct {
-	// Probed is how many cells have been probed, and Unprobed is the fraction of the
-	// collection's cells that has not been searched.
-	Probed   int
-	Unprobed float64
+	Probed int // cells
 	// Novel estimates the fraction of the next cells that would add anything. It is below 1
 	// when query nodes have searched whole regions, as they do under a selective filter.
 	Novel float64
@@ -50,14 +47,13 @@ type Progress struct {
 
 // These were fitted by logistic regression on seven data sets, synthetic and real.
 const (
-	missScale     = 3.5
-	marginWeight  = 9
-	unprobedPower = 0.65
+	missScale    = 3.5
+	marginWeight = 9
 )
 
 // missed predicts the fraction of the true neighbours that the search has not found:
 //
-//	missScale × (HitRank / Probed) × exp(-marginWeight × margin) × Unprobed^unprobedPower × Novel
+//	missScale × (HitRank / Probed) × exp(-marginWeight × margin) × Novel
 //
 // The first factor is direct evidence: if the rows came from cells as late as the last ones,
 // later cells have more. The margin is geometric. It is how far the farthest centroid lies
@@ -65,7 +61,7 @@ const (
 func (p *Progress) missed() float64 {
 	margin := p.inSpreads(p.Farthest - (p.Nearest+p.Kth)/2)
 	evidence := p.HitRank / float64(p.Probed)
-	return missScale * evidence * math.Exp(-marginWeight*margin) * math.Pow(p.Unprobed, unprobedPower) * p.Novel
+	return missScale * evidence * math.Exp(-marginWeight*margin) * p.Novel
 }
 
 // maxSpreads bounds a difference of distances, so that the arithmetic stays finite.
@@ -108,6 +104,10 @@ type classKey struct {
 	// slope is low when many centroids are about equally near, as for a vague query.
 	slope int8
 }
+
+// flat reports whether the distance to a centroid grows by less than a sixteenth of a Spread
+// when its rank is multiplied by e. The benchmark's data has about a ninth.
+func (k classKey) flat() bool { return k.slope < -4 }
 
 func (p *Progress) class() classKey {
 	const depthsPerSpread, flattest = 6, 1.0 / 256
