@@ -52,7 +52,10 @@ func Check(h *History) *Report {
 		f.checkRecovery(fault, gaps)
 		f.checkWaits(fault, calls)
 	}
-	r.Violations = f.violations
+	for _, e := range h.Episodes {
+		f.violations = append(f.violations, e.check()...)
+	}
+	r.Violations, r.Coverage = f.violations, coverageOf(h)
 	slices.SortStableFunc(r.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return r
 }

@@ -25,6 +25,7 @@ type History struct {
 	Gateways []string
 	Calls    []*Call
 	Faults   []Fault
+	Episodes []*Episode `json:",omitempty"`
 }
 
 // Kind is what a call asks for.
@@ -39,6 +40,11 @@ const (
 	Count  Kind = "count"
 	Exact  Kind = "exact search"
 	Search Kind = "search"
+
+	// Only an Episode has these.
+	Define  Kind = "change of definition"
+	Backup  Kind = "backup"
+	Restore Kind = "restore"
 )
 
 // Level is a read's consistency level.
@@ -50,6 +56,8 @@ const (
 	Session    Level = "session"
 	Bounded    Level = "bounded"
 	Eventually Level = "eventually"
+	// LaterPage is any page of an iterator but its first, whose snapshot it must use.
+	LaterPage Level = "iterator's"
 )
 
 // DefaultBound is the staleness that a Bounded read allows unless it says otherwise.
@@ -88,10 +96,20 @@ type Call struct {
 	K        int           `json:",omitempty"`
 	Level    Level         `json:",omitempty"`
 	Bound    time.Duration `json:",omitempty"`
+	// Opened is when the first page of this page's iterator returned.
+	Opened time.Duration `json:",omitempty"`
+
+	// Only the calls of an Episode have these.
+	Collection string     `json:",omitempty"`
+	Definition Definition `json:",omitempty"` // what the collection is after the call
+	SDK        SDK        `json:",omitempty"` // the stock client that made the call, with its retries
+	Resent     bool       `json:",omitempty"` // it repeats a call that succeeded, but whose reply was lost
+	Relisting  bool       `json:",omitempty"` // a new insert of the very rows that were just taken down
 
 	Sent, Returned time.Duration
 	Outcome        Outcome
 	Error          string `json:",omitempty"`
+	Code           int32  `json:",omitempty"` // of the reply's Status
 	Timestamp      uint64 `json:",omitempty"` // of the write, or the read's snapshot
 	Rows           []Row  `json:",omitempty"`
 	Count          int64  `json:",omitempty"`
@@ -138,7 +156,12 @@ type Fault struct {
 }
 
 func (c *Call) isWrite() bool { return c.Kind == Insert || c.Kind == Delete }
-func (c *Call) isRead() bool  { return !c.isWrite() && c.Kind != Repeat }
+func (c *Call) isRead() bool {
+	return c.Kind == Get || c.Kind == Count || c.Kind == Exact || c.Kind == Search
+}
+
+// hasTimestamp reports whether a successful write's reply gives its timestamp.
+func (c *Call) hasTimestamp() bool { return !c.REST && c.Definition == "" }
 
 func (c *Call) String() string {
 	what := string(c.Kind)
@@ -158,6 +181,15 @@ func (c *Call) String() string {
 	}
 	if c.REST {
 		what += " over REST"
+	}
+	if c.Collection != "" {
+		what += " in " + c.Collection
+	}
+	if c.Definition != "" {
+		what += ", leaving it " + string(c.Definition)
+	}
+	if c.SDK != "" {
+		what += " by " + string(c.SDK)
 	}
 	return fmt.Sprintf("%s [client %d, gateway %d, %.4fs to %.4fs, %s, ts %d.%d]", what, c.Client, c.Gateway+1,
 		c.Sent.Seconds(), c.Returned.Seconds(), c.Outcome, c.Timestamp>>18, c.Timestamp&(1<<18-1))

@@ -23,6 +23,11 @@ var unwritten = &write{Call: &Call{Kind: Delete, Sent: -2, Returned: -1, Outcome
 
 // precedes reports whether w surely applied before later, which did apply.
 func (w *write) precedes(later *write) bool {
+	// A delete by filter cannot remove a row that does not match, whenever it applies. This
+	// relies on the clients never replacing such a row with one that matches.
+	if w.spares(later) || later.spares(w) {
+		return w.Kind == Delete
+	}
 	if w.settled < later.Sent {
 		return true
 	}
@@ -32,8 +37,17 @@ func (w *write) precedes(later *write) bool {
 	// A call reports the highest timestamp of its shards, so only that of a
 	// single key is exact. Any other is an upper bound.
 	exact := later.Outcome == OK && len(later.Keys) == 1 && !later.ByFilter
-	return exact && w.Outcome == OK && !w.REST && w.Timestamp < later.Timestamp
+	return exact && w.Outcome == OK && w.hasTimestamp() && w.Timestamp < later.Timestamp
 }
+
+// spares reports whether w is a delete by a filter that the inserted row does not pass.
+func (w *write) spares(insert *write) bool {
+	return w.Kind == Delete && isInsert(insert) && w.omits(insert)
+}
+
+// overtakingTime is how long after a stock client's insert was first sent a delete must
+// be sent, for promise 11 to forbid the insert to apply after it. Closer calls are a race.
+const overtakingTime = 500 * time.Millisecond
 
 // life is all that happened to one key.
 type life struct {
@@ -81,6 +95,9 @@ func (m *model) add(key int64, c *Call) {
 	if c.Outcome == OK {
 		w.settled = c.Returned
 	}
+	if c.Kind == Insert && c.SDK != "" {
+		w.settled = min(w.settled, c.Sent+overtakingTime)
+	}
 	if c.Kind == Insert {
 		w.vector, l.born = vectorOf(key, c.Version), min(l.born, c.Sent)
 	}
@@ -91,7 +108,7 @@ func (l *life) findEnd() {
 	for _, d := range l.writes[1:] {
 		outlives := func(w *write) bool { return w.Kind == Insert && w.Outcome != Refused && !w.precedes(d) }
 		if d.Kind == Delete && d.Outcome == OK && !slices.ContainsFunc(l.writes, outlives) && d.Returned < l.gone {
-			l.gone, l.goneOverREST = d.Returned, d.REST
+			l.gone, l.goneOverREST = d.Returned, !d.hasTimestamp()
 		}
 	}
 }
@@ -129,7 +146,7 @@ func (c *Call) owes(w *write) (by Promises) {
 	if w.Outcome != OK || w == unwritten {
 		return 0
 	}
-	if !w.REST && w.Timestamp <= c.Timestamp {
+	if w.hasTimestamp() && w.Timestamp <= c.Timestamp {
 		by |= Snapshots
 	}
 	if w.Returned >= c.Sent {
@@ -151,6 +168,11 @@ func (c *Call) owes(w *write) (by Promises) {
 
 // mayShow reports whether w could have applied before the read returned.
 func (c *Call) mayShow(w *write) bool { return w.Outcome != Refused && w.Sent <= c.Returned }
+
+// postdates reports whether w is an insert that was sent after the read's iterator had its snapshot.
+func (w *write) postdates(read *Call) bool {
+	return read.Level == LaterPage && isInsert(w) && w.Sent > read.Opened
+}
 
 // hides returns the promises that forbid a read to show w, since it owes one
 // of the key's later writes.

@@ -91,6 +91,9 @@ func (j *judge) explain(c *Call, key int64, showed string, fits func(*write) boo
 			}
 		default:
 			by := c.hides(w, writes)
+			if w.postdates(c) {
+				by |= Snapshots
+			}
 			if c.Level == Session && j.goesBack(key, w) {
 				by |= BoundsAndSessions
 			}

@@ -26,6 +26,12 @@ type Config struct {
 	// Meeting, if set, joins this recorder to others that share its collection and
 	// its Config. Each keeps clients at its share of the gateways.
 	Meeting *meeting.Meeting
+	// Workloads are clients to run beside the usual ones.
+	Workloads []Workload
+	// Command runs the tidewater program against the cluster. Only Backups needs it.
+	Command func(ctx context.Context, args ...string) error
+	// Scratch is a folder for the backups.
+	Scratch string
 }
 
 // Recorder keeps a cluster under load, and records every call.
@@ -83,6 +89,9 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 	start(r.shopInBands())
 	start(r.sellOverREST())
 	start(r.clearOut())
+	for _, w := range config.Workloads {
+		start(func(ctx context.Context) { workloads[w](r, ctx) })
+	}
 	return r, nil
 }
 

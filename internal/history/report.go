@@ -26,6 +26,8 @@ const (
 	KRows
 	Refusals
 	Retries
+	StaysDown
+	Definitions
 )
 
 var promiseNames = [...]string{
@@ -33,6 +35,7 @@ var promiseNames = [...]string{
 	"promise 5 (no majority, no writes)", "promise 6 (takedowns)", "promise 7 (snapshots)", "promise 8 (freshness)",
 	"promise 9 (recovery)", "promise 10 (old disks)",
 	"right rows and scores", "k rows", "a refused write never applies", "a retry applies once at most",
+	"promise 11 (a takedown stays down)", "the current definition",
 }
 
 func (p Promises) String() string {
@@ -65,6 +68,7 @@ type Report struct {
 	Violations     []Violation // earliest first
 	Outcomes       map[Outcome]int
 	Varieties      Varieties
+	Coverage       Coverage
 	Sought, Missed int // searches for a just-written row, and those that missed it
 	Gateways       []string
 	Gaps           []Gaps // of each gateway, over the whole run

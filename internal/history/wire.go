@@ -16,6 +16,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/access"
@@ -53,15 +55,20 @@ func failed(status *commonpb.Status, err error) error {
 	return err
 }
 
-func (g *gateway) create(ctx context.Context, shards int) error {
+func (g *gateway) createEmpty(ctx context.Context, shards int) (*commonpb.Status, error) {
 	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: g.collection, Fields: []*schemapb.FieldSchema{
 		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
 		{Name: "version", DataType: schemapb.DataType_Int64},
 		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: pairs("dim", strconv.Itoa(dim))},
 	}})
-	if err == nil {
-		err = failed(g.api.CreateCollection(ctx, &milvuspb.CreateCollectionRequest{CollectionName: g.collection, Schema: schema, ShardsNum: int32(shards)}))
+	if err != nil {
+		return nil, err
 	}
+	return g.api.CreateCollection(ctx, &milvuspb.CreateCollectionRequest{CollectionName: g.collection, Schema: schema, ShardsNum: int32(shards)})
+}
+
+func (g *gateway) create(ctx context.Context, shards int) error {
+	err := failed(g.createEmpty(ctx, shards))
 	if err == nil {
 		err = failed(g.api.CreateIndex(ctx, &milvuspb.CreateIndexRequest{CollectionName: g.collection, FieldName: "vector", ExtraParams: pairs("metric_type", "L2")}))
 	}
@@ -83,7 +90,7 @@ func (c *Call) filter() string {
 	if c.Sieve.Modulus != 0 {
 		terms = append(terms, fmt.Sprintf("version %% %d == %d", c.Sieve.Modulus, c.Sieve.Remainder))
 	}
-	if c.Keys != nil {
+	if c.Keys != nil && c.To == 0 { // A delete of a range lists its keys only for the checker.
 		terms = append(terms, "id in "+strings.ReplaceAll(fmt.Sprint(c.Keys), " ", ","))
 	}
 	if c.To != 0 {
@@ -111,8 +118,8 @@ func (c *Call) columns() []*schemapb.FieldData {
 	}}
 }
 
-// write makes one attempt at a write, and folds the reply into c.
-func (g *gateway) write(ctx context.Context, c *Call) {
+// write makes one attempt at a write, and folds the reply into c. It returns gRPC's code.
+func (g *gateway) write(ctx context.Context, c *Call) codes.Code {
 	var reply *milvuspb.MutationResult
 	var err error
 	switch rows := uint32(len(c.Keys)); {
@@ -123,10 +130,20 @@ func (g *gateway) write(ctx context.Context, c *Call) {
 	default:
 		reply, err = g.api.Insert(ctx, &milvuspb.InsertRequest{CollectionName: g.collection, FieldsData: c.columns(), NumRows: rows})
 	}
-	switch err = failed(reply.GetStatus(), err); {
+	c.fold(reply.GetStatus(), err)
+	if c.Outcome == OK {
+		c.Timestamp = reply.GetTimestamp()
+	}
+	return grpcstatus.Code(err)
+}
+
+// fold updates the outcome of a call that changes something with the reply to one attempt.
+func (c *Call) fold(status *commonpb.Status, err error) {
+	c.Code, err = status.GetCode(), failed(status, err)
+	switch {
 	case err == nil:
-		c.Outcome, c.Timestamp, c.Error = OK, reply.GetTimestamp(), ""
-	case reply.GetStatus().GetExtraInfo()["outcome"] == "refused" && c.Outcome != Unknown:
+		c.Outcome, c.Error = OK, ""
+	case status.GetExtraInfo()["outcome"] == "refused" && c.Outcome != Unknown:
 		c.Outcome, c.Error = Refused, err.Error()
 	default:
 		c.Outcome, c.Error = Unknown, err.Error()
@@ -161,7 +178,7 @@ func (g *gateway) read(ctx context.Context, c *Call, m manner) (token uint64) {
 	}
 	status, err := ask(ctx, c, m.fields, options, guarantee)
 	if c.Outcome = OK; failed(status, err) != nil {
-		c.Outcome, c.Error = Refused, failed(status, err).Error()
+		c.Outcome, c.Error, c.Code = Refused, failed(status, err).Error(), status.GetCode()
 	}
 	token, _ = strconv.ParseUint(status.GetExtraInfo()["session_token"], 10, 64)
 	return token

@@ -57,7 +57,7 @@ func perform(t *testing.T, s scenario, totals *totals) {
 	name.Write([]byte(s.name))
 	r := &run{T: t, rand: rand.New(rand.NewPCG(*seed, name.Sum64())), mayDie: map[*local.Node]bool{}, retired: map[*local.Node]bool{}}
 	r.start(s)
-	defer r.check(totals)
+	defer r.check(s, totals)
 	defer watchMachine(r)()
 	time.Sleep(calm)
 	s.play(r)
@@ -93,7 +93,10 @@ func (r *run) start(s scenario) {
 	r.Cluster, err = local.Start(ctx, s.options)
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
-	r.load, err = history.Record(ctx, history.Config{Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards})
+	r.load, err = history.Record(ctx, history.Config{
+		Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards,
+		Workloads: s.workloads, Command: r.command(s.options.Security), Scratch: filepath.Join(dir, "backups"),
+	})
 	r.must(err)
 }
 

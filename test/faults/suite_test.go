@@ -49,6 +49,8 @@ type scenario struct {
 	shards  int        // of the collection; three if zero
 	before  func(*run) // the cluster starts
 	play    func(*run)
+	// workloads run beside the usual clients.
+	workloads []history.Workload
 }
 
 func (s scenario) in(suite string) bool {

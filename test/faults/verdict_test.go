@@ -12,7 +12,7 @@ import (
 )
 
 // check stops the load and judges the record. It runs after a fatal error too.
-func (r *run) check(totals *totals) {
+func (r *run) check(s scenario, totals *totals) {
 	r.release()
 	if r.Failed() {
 		r.saveDiagnostics()
@@ -34,6 +34,7 @@ func (r *run) check(totals *totals) {
 			}
 		}
 	}
+	r.checkCoverage(s.workloads, report.Coverage)
 	r.checkLogs()
 	if r.Failed() {
 		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))

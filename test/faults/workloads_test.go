@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/history"
+)
+
+// workloadScenarios add clients that do more than insert, delete and search. The usual
+// clients run too and are held to promise 9, so a workload that stalls them fails its scenario.
+func workloadScenarios() []scenario {
+	only := func(w history.Workload) []history.Workload { return []history.Workload{w} }
+	all := []history.Workload{history.CatalogChanges, history.BulkDeletes, history.Iterators, history.Backups, history.SDKRetries}
+	nothing := fault{"nothing", true, everyNode.victims, func(*run, nodes) {}}
+	common := []fault{nothing, pause.to(gateway), kill.to(leader), cutOff.to(gateway), kill.to(gateway), pause.to(leader)}
+	commonAnd := func(more ...fault) func(*run) { return inTurn(slices.Concat(common, more)...) }
+	return []scenario{
+		{name: "every-workload-in-a-storm", workloads: all, play: storm("stream", "stream", "gateway", "gateway", "query", "meta", "index")},
+		{name: "every-workload-overlapping", workloads: all, play: overlapping(8)},
+		{name: "catalog-changes", workloads: only(history.CatalogChanges), play: commonAnd(
+			storeFails.to(gateway), storeFails.toAll(every("stream")), storeSlow.to(gateway), kill.to(coordinator), storeFails.toAll(everyNode))},
+		{name: "bulk-deletes", workloads: only(history.BulkDeletes), play: commonAnd(
+			kill.to(queryNode), kill.to(indexNode), storeFails.toAll(everyNode))},
+		{name: "iterators", workloads: only(history.Iterators), play: commonAnd(
+			kill.to(queryNode), pause.to(queryNode), kill.to(coordinator), storeFails.toAll(everyNode))},
+		{name: "backups", workloads: only(history.Backups), play: commonAnd(
+			kill.to(coordinator), kill.toAll(every("index")), storeFails.to(gateway), storeFails.toAll(everyNode))},
+		{name: "sdk-retries", workloads: only(history.SDKRetries), play: commonAnd(
+			cutOff.to(leader), pause.to(gateway), kill.to(queryNode), emptyDisk.to(leader), storeFails.toAll(everyNode))},
+		{name: "every-workload", quick: true, workloads: all, play: inTurn(
+			withoutTimeLimits(pause.to(gateway)), storeFails.to(gateway), withoutTimeLimits(kill.to(leader)))},
+	}
+}
+
+// withoutTimeLimits exempts a fault from promise 9, which assumes processor time to spare.
+// All the workloads together leave none on the two cores that CI has.
+func withoutTimeLimits(f fault) fault {
+	f.single = false
+	return f
+}
+
+// command returns a function that runs the program as an operator would, through each gateway in turn.
+func (r *run) command(securityDir string) func(context.Context, ...string) error {
+	var urls []string
+	for _, n := range r.WithRole("gateway") {
+		urls = append(urls, n.StatusURL)
+	}
+	var turn atomic.Int64
+	return func(ctx context.Context, args ...string) error {
+		cmd := exec.CommandContext(ctx, *binary, append(args, "--node", urls[int(turn.Add(1))%len(urls)])...)
+		cmd.WaitDelay = time.Second
+		if securityDir != "" {
+			cmd.Env = append(os.Environ(), "TIDEWATER_TOKEN="+r.admin.Token, "TIDEWATER_CA="+filepath.Join(securityDir, access.CAFile))
+		}
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}
+}
+
+// checkCoverage fails a scenario whose workloads never made some of the calls that they are there for.
+func (r *run) checkCoverage(workloads []history.Workload, coverage history.Coverage) {
+	if len(workloads) == 0 {
+		return
+	}
+	r.Logf("the workloads made %v", coverage)
+	missing := coverage.Missing(workloads)
+	if len(missing) > 0 {
+		r.Errorf("the scenario proves little, since there were no %q", missing)
+	}
+}
