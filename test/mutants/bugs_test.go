@@ -125,6 +125,15 @@ var bugs = []bug{
 		in("shardlog/frame.go", "== codec.Checksum(body)", "== codec.Checksum(body) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
+	{11, "ignore the Go SDK's retry header", "sdk-retries", in("milvus/retry.go", "call.assumeResent(goRetryWindow)", "")},
+	{11, "trust a new pymilvus connection", "sdk-retries", in("milvus/retry.go", "suspect: client.newConnection", "suspect: false")},
+	{11, "ignore how long a request was delayed", "sdk-retries", in("milvus/retry.go", "call.arrived.Add(-client.delay)", "call.arrived")},
+	{11, "apply no delete made during a restore", "backups", in("backup/restore.go", "def, p.deletedSinceLoad)", "def, nil)")},
+	{2, "delete by filter whatever has changed", "bulk-deletes", in("shard/condition.go", "if !state.changed {", "if true {")},
+	{7, "take a new snapshot for each page", "iterators", in("gateway/iterator.go", "if q.pinned == 0 {", "if true {")},
+	{6, "hide no later delete from an iterator", "iterators", in("gateway/pins.go", "if len(c.Deletes) == 0 {", "if true {")},
+	{otherRule, "tell no log of a change of index", "catalog-changes", in("milvus/collection.go", "c.Epoch++", "")},
+
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("milvus/bounds.go", "if !o.radius.set {", "if true {")},
 	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
