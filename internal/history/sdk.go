@@ -56,8 +56,8 @@ func (s SDK) retries(rpc codes.Code, status int32) bool {
 }
 
 // backoff returns how long the SDK sleeps after a call's nth failure, or false if it gives up.
-// The Python and Go clients are given callTimeout, and Node has its default.
-func (s SDK) backoff(failures int, elapsed time.Duration) (time.Duration, bool) {
+// left is what remains of the call's timeout, which Node ignores.
+func (s SDK) backoff(failures int, left time.Duration) (time.Duration, bool) {
 	tripling := func(first time.Duration) time.Duration {
 		for range min(failures-1, 6) {
 			first *= 3
@@ -69,9 +69,9 @@ func (s SDK) backoff(failures int, elapsed time.Duration) (time.Duration, bool) 
 		return 10 * time.Millisecond << failures, failures <= 3
 	case GoSDK:
 		pause := tripling(180 * time.Millisecond)
-		return pause, failures <= 5 && elapsed+pause < callTimeout
+		return pause, failures <= 5 && pause < left
 	}
-	return min(tripling(10*time.Millisecond), 3*time.Second), elapsed < callTimeout
+	return min(tripling(10*time.Millisecond), 3*time.Second), left > 0
 }
 
 // sdkConnection is one TCP connection to a gateway, whose outgoing bytes can be held up.
@@ -101,6 +101,8 @@ type sdkClient struct {
 	collection string
 	connection *sdkConnection
 	identifier int64
+	// retryDelay is how long the network holds up the first retry after a lost reply.
+	retryDelay time.Duration
 }
 
 // dial replaces the client's connection. As in every SDK, the new one opens when it is first used.
@@ -153,16 +155,19 @@ type sdkWrite struct {
 	failures int
 }
 
+// timeout is what the application gives each call.
+func (c *sdkClient) timeout() time.Duration { return callTimeout + c.retryDelay }
+
 func (c *sdkClient) begin() *sdkWrite { return &sdkWrite{client: c, began: time.Now()} }
 
 // attemptContext returns the metadata and the deadline of the next attempt.
 func (w *sdkWrite) attemptContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	sent, deadline := time.Now(), time.Now().Add(callTimeout)
+	sent, deadline := time.Now(), time.Now().Add(w.client.timeout())
 	switch w.client.sdk {
 	case NodeSDK:
 		sent, deadline = w.began, time.Now().Add(15*time.Second)
 	case GoSDK:
-		deadline = w.began.Add(callTimeout)
+		deadline = w.began.Add(w.client.timeout())
 		if w.failures > 0 {
 			ctx = metadata.AppendToOutgoingContext(ctx, "x-retry-attempty", strconv.Itoa(w.failures)) // The SDK spells it so.
 		}
@@ -188,9 +193,17 @@ func (w *sdkWrite) send(ctx context.Context, c *Call) {
 // resend carries on as the SDK does when it finds that its connection has broken.
 func (w *sdkWrite) resend(ctx context.Context, c *Call) {
 	c.Outcome = Unknown
-	if w.prepareRetry(ctx, true) {
-		w.send(ctx, c)
+	if !w.prepareRetry(ctx, true) {
+		return
 	}
+	if w.client.retryDelay > 0 {
+		stall := &w.client.connection.stall
+		stall.Lock()
+		held, cancel := context.WithTimeout(ctx, w.client.retryDelay)
+		defer cancel()
+		context.AfterFunc(held, stall.Unlock)
+	}
+	w.send(ctx, c)
 }
 
 // prepareRetry reconnects if need be and sleeps. It returns false if the SDK gives up.
@@ -202,6 +215,6 @@ func (w *sdkWrite) prepareRetry(ctx context.Context, disconnected bool) bool {
 		c.dial(c.anyGateway())
 	}
 	w.failures++
-	pause, again := c.sdk.backoff(w.failures, time.Since(w.began))
+	pause, again := c.sdk.backoff(w.failures, c.timeout()-time.Since(w.began))
 	return again && sleep(ctx, pause)
 }

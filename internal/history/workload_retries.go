@@ -11,6 +11,8 @@ const (
 	retryPause = 200 * time.Millisecond
 	// takedownDelay is how long an insert is outstanding before its rows are taken down.
 	takedownDelay = overtakingTime + 50*time.Millisecond
+	// longRetryDelay outlasts the 10 s for which docs/compatibility.md calls a connection new.
+	longRetryDelay = 11 * time.Second
 	// sweepKeys is how many of the latest keys are read again, to find rows that came back late.
 	sweepKeys = 4000
 )
@@ -21,14 +23,15 @@ type retrier struct {
 	episode *episode
 }
 
-// retryAsSDKs runs two sorts of client for each SDK. One has its connections broken on purpose.
-// The others keep to one gateway each, so that they have a request in its socket when it is paused.
+// retryAsSDKs runs three sorts of client for each SDK. One has its connections broken on purpose,
+// and another has its retries held up as well. The others keep to one gateway each, so that they
+// have a request in its socket when it is paused.
 func (r *Recorder) retryAsSDKs(ctx context.Context) {
 	e := r.newEpisode(SDKRetries)
 	r.insist(ctx, e.collection, createCollection)
 	var clients sync.WaitGroup
-	start := func(sdk SDK, home int, stories ...func(*retrier, context.Context)) {
-		c := &retrier{sdkClient{session: r.newSession(), sdk: sdk, collection: e.collection}, e}
+	start := func(sdk SDK, home int, retryDelay time.Duration, stories ...func(*retrier, context.Context)) {
+		c := &retrier{sdkClient{session: r.newSession(), sdk: sdk, collection: e.collection, retryDelay: retryDelay}, e}
 		clients.Go(func() {
 			defer c.close()
 			for n := 0; sleep(ctx, retryPause); n++ {
@@ -41,9 +44,10 @@ func (r *Recorder) retryAsSDKs(ctx context.Context) {
 		})
 	}
 	for i, sdk := range sdks {
-		start(sdk, i%len(r.gateways), (*retrier).loseInsertReply, (*retrier).loseDeleteReply, (*retrier).delayInsert)
+		start(sdk, i%len(r.gateways), 0, (*retrier).loseInsertReply, (*retrier).loseDeleteReply, (*retrier).delayInsert)
+		start(sdk, i%len(r.gateways), longRetryDelay, (*retrier).loseInsertReply, (*retrier).loseDeleteReply)
 		for g := range r.gateways {
-			start(sdk, g, (*retrier).insertPlainly)
+			start(sdk, g, 0, (*retrier).insertPlainly)
 		}
 	}
 	for s := r.newSession(); sleep(ctx, time.Second); {
