@@ -37,6 +37,11 @@ const (
 	maxUrgentBytes = 256 << 10
 	// keptTakedowns covers over a second of a feed in which every entry has a delete.
 	keptTakedowns = 128
+	// minLeap is the least step forward of a leader's clock that is remembered. Smaller ones
+	// cannot be told from variation in the latency of replies.
+	minLeap = 100 * time.Millisecond
+	// keptLeaps is far more than occur while one call is delayed.
+	keptLeaps = 64
 )
 
 // link is what the gateway knows of one shard.
@@ -55,6 +60,7 @@ type link struct {
 	diskFull bool
 	clock    hlc.Timestamp // the leader's, at clockAt
 	clockAt  time.Duration
+	leaps    []leap // of clock, oldest first
 
 	probed   time.Duration  // when the last probe left
 	awaiting time.Duration  // since when a grant has been due; 0 if none is
@@ -92,11 +98,35 @@ func (l *link) noteTakedown(now time.Duration) {
 	l.takedowns = append(l.takedowns, feedMark{l.have(), now})
 }
 
+// leap records that a leader's clock stepped forward, as it does when the replicas' wall clocks
+// are put right. It read from at the elapsed time before, and had stepped by after.
+type leap struct {
+	from          hlc.Timestamp
+	before, after time.Duration
+}
+
+func (l *link) setClock(now time.Duration, clock hlc.Timestamp) {
+	if l.clock != 0 && clock > l.clock.Add(now-l.clockAt+minLeap) {
+		if len(l.leaps) == keptLeaps {
+			l.leaps = slices.Delete(l.leaps, 0, 1)
+		}
+		l.leaps = append(l.leaps, leap{l.clock, l.clockAt, now})
+	}
+	l.clock, l.clockAt = clock, now
+}
+
 // logTimeAt returns a time that the shard's log had reached at an elapsed time. The leader's
 // clock gives one that is early by the latency of its reply. The feed corrects that where it
 // matters: a delete that was acknowledged just before that moment is never after the result.
 func (l *link) logTimeAt(at time.Duration) hlc.Timestamp {
 	t := l.clock.Add(at - l.clockAt)
+	// Counting back across a leap would give too late a time, so count from the reading before it.
+	for _, leap := range slices.Backward(l.leaps) {
+		if leap.after <= at {
+			break
+		}
+		t = min(t, leap.from.Add(min(at-leap.before, 0)))
+	}
 	for _, mark := range slices.Backward(l.takedowns) {
 		if mark.at <= at {
 			return max(t, mark.have)
@@ -160,8 +190,8 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 		}
 	}
 	if from == l.leader {
-		l.full, l.clock, l.clockAt = reply.Full, reply.Clock, now
-		l.diskFull = reply.DiskFull
+		l.full, l.diskFull = reply.Full, reply.DiskFull
+		l.setClock(now, reply.Clock)
 	}
 }
 

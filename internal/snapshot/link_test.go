@@ -98,3 +98,25 @@ func TestATokenAheadOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+// A log that has lagged, because its replicas' clocks were set back, leaps when they are put right.
+func TestALeapOfTheLogDoesNotHideDeletesFromADelayedWrite(t *testing.T) {
+	const ms = time.Millisecond
+	start := hlc.At(time.Unix(1_800_000_000, 0))
+	l := &link{leader: "leader"}
+	hear := func(now, logTime time.Duration) {
+		l.hear(now, "leader", &protocol.Reply{Leader: "leader", Clock: start.Add(logTime)})
+	}
+	hear(1000*ms, 0)
+	hear(1600*ms, 300*ms)
+	hear(1610*ms, 1000*ms)
+	hear(1700*ms, 1090*ms)
+	got := l.logTimeAt(1000 * ms)
+	if got > start {
+		t.Errorf("a write sent when the log was at %v is guarded only from %v", start, got)
+	}
+	got, want := l.logTimeAt(1650*ms), start.Add(1040*ms)
+	if got != want {
+		t.Errorf("a write sent after the leap is guarded from %v, want %v", got, want)
+	}
+}
