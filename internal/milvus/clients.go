@@ -148,7 +148,6 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 		}
 		state.peer, state.connected = from, now
 	}
-	facts.newConnection = now.Sub(state.connected) < newConnectionFor
 	if now.Sub(state.lastRefused) < throttledLife {
 		facts.refusedSince = state.firstRefused
 	}
@@ -156,6 +155,8 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 		facts.delay = state.clock.observe(sent.Time(), facts.sent.Time(), now)
 		facts.clockMeasured = state.clock.measured
 	}
+	// What counts is when the request was sent, since a retry can itself be held up.
+	facts.newConnection = now.Sub(state.connected)-facts.delay < newConnectionFor
 	t.clients.put(facts.key, state)
 	return facts
 }

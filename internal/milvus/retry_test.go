@@ -2,15 +2,19 @@ package milvus
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -124,4 +128,40 @@ func TestAPauseCountsUntilTheProcessHasRun(t *testing.T) {
 	expect("once the first has been drained", second)
 	run(2)
 	expect("once both have", time.Time{})
+}
+
+func TestARetryThatIsHeldUpStillCountsAsOnANewConnection(t *testing.T) {
+	var table clientTable
+	ctx, start := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now()
+	identifier := strconv.FormatInt(table.connect(ctx, 0, start.UTC().Format("2006-01-02 15:04:05.000000"), start), 10)
+	arrived := start.Add(2 * newConnectionFor)
+	if !table.observe(ctx, identifier, hlc.At(start.Add(firstBackoff)), arrived).newConnection {
+		t.Error("a write that was sent just after Connect is not suspected of being a retry")
+	}
+	if table.observe(ctx, identifier, hlc.At(arrived), arrived).newConnection {
+		t.Error("a write that was sent long after Connect is suspected")
+	}
+}
+
+// unreadable is a gateway whose query nodes are all down.
+type unreadable struct{ *stub }
+
+func (unreadable) Read(context.Context, catalog.ID, gateway.Query) (gateway.Answer, error) {
+	return gateway.Answer{}, failure.Unavailable
+}
+
+func TestAResentDeleteIsNotRepeatedIfItsRowsCannotBeRead(t *testing.T) {
+	g, s := newStub(t)
+	s.gateway = unreadable{g}
+	g.onWrite = func(m gateway.Mutation) error {
+		if !m.Retry.Strict {
+			t.Error("the delete was repeated, though its key may have been inserted again")
+		}
+		return snapshot.ErrSuperseded
+	}
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("x-retry-attempty", "1"))
+	_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "id in [1]"})
+	if !errors.Is(err, failure.Unknown) {
+		t.Errorf("the delete ended with %v, want an unknown outcome", err)
+	}
 }

@@ -137,7 +137,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		return &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}, err
 	}
 	result, err := apply(call.Retry)
-	if errors.Is(err, snapshot.ErrSuperseded) && (s.merelySlow(ctx, &call) || !s.anyMatch(ctx, c, which)) {
+	if errors.Is(err, snapshot.ErrSuperseded) && (s.merelySlow(ctx, &call) || s.noneMatch(ctx, c, which)) {
 		// The same delete has been applied before. Either this one is new, or none of its rows
 		// has been written since, so that repeating it does no harm.
 		result, err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
@@ -145,9 +145,9 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	return result, call.finish(s.explainDrop(ctx, c, err))
 }
 
-// anyMatch reports whether some live row is known to pass a filter. If the read fails it
-// reports false, since a takedown must not depend on the query nodes.
-func (s *server) anyMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
+// noneMatch reports whether it is known that no live row passes a filter. If the read fails, a
+// resent delete is therefore not repeated. A new call still is, so takedowns do not depend on the query nodes.
+func (s *server) noneMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
 	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: which}}})
-	return err == nil && len(answer.Results[0].Hits) > 0
+	return err == nil && len(answer.Results[0].Hits) == 0
 }
