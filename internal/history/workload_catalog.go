@@ -25,7 +25,7 @@ func createIndex(metric Definition) catalogCall {
 }
 
 func dropIndex(g *gateway, ctx context.Context) (*commonpb.Status, error) {
-	return g.api.DropIndex(ctx, &milvuspb.DropIndexRequest{CollectionName: g.collection, FieldName: "vector"})
+	return g.api.DropIndex(ctx, &milvuspb.DropIndexRequest{CollectionName: g.collection, IndexName: "vector"})
 }
 
 func releaseCollection(g *gateway, ctx context.Context) (*commonpb.Status, error) {

@@ -35,7 +35,7 @@ func workloadScenarios() []scenario {
 			kill.to(coordinator), kill.toAll(every("index")), storeFails.to(gateway), storeFails.toAll(everyNode))},
 		{name: "sdk-retries", workloads: only(history.SDKRetries), play: commonAnd(
 			cutOff.to(leader), pause.to(gateway), kill.to(queryNode), emptyDisk.to(leader), storeFails.toAll(everyNode))},
-		// Only the second outage meets a collection that has sealed rows, and so needs the query nodes.
+		// A resent delete is judged by reading its rows. Clients get few calls through an outage, so there are two.
 		{name: "sdk-retries-without-reads", workloads: only(history.SDKRetries), play: outlast(kill.toAll(every("query")), kill.toAll(every("query")))},
 		{name: "every-workload", quick: true, workloads: all, play: inTurn(
 			withoutTimeLimits(pause.to(gateway)), storeFails.to(gateway), withoutTimeLimits(kill.to(leader)))},
