@@ -62,6 +62,9 @@ func (r *Recorder) changeCatalog(ctx context.Context) {
 func (c *catalogClient) useName(ctx context.Context) {
 	c.episode = c.newEpisode(CatalogChanges)
 	defer c.callers.Wait()
+	inUse, stop := context.WithCancel(ctx)
+	defer stop()
+	c.callers.Go(func() { c.keepInUse(inUse) })
 	for range livesPerName {
 		if !c.live(ctx) {
 			for ctx.Err() == nil && !c.change(ctx, dropCollection, Absent) {
@@ -71,10 +74,20 @@ func (c *catalogClient) useName(ctx context.Context) {
 	}
 }
 
+// keepInUse inserts and searches until ctx ends, so that each change meets unsealed rows and calls in flight.
+func (c *catalogClient) keepInUse(ctx context.Context) {
+	for n := 0; sleep(ctx, pace); n++ {
+		g := n % len(c.gateways)
+		c.episode.insertFresh(ctx, g, 4)
+		c.episode.once(ctx, Call{Kind: Search, Gateway: g, Level: Strong, Near: Row{Key: 1}, K: 3})
+	}
+}
+
 // live takes the collection from its creation to its drop, and reports whether it got there.
 func (c *catalogClient) live(ctx context.Context) bool {
 	first, second := pick(c.rand, IP, Cosine), pick(c.rand, L2, IP, Cosine)
-	ok := c.change(ctx, createCollection, L2) && c.change(ctx, createIndex(first), first)
+	// The pause lets the first rows be clustered for L2 before the metric changes.
+	ok := c.change(ctx, createCollection, L2) && sleep(ctx, 2*changePause) && c.change(ctx, createIndex(first), first)
 	switch c.rand.IntN(3) {
 	case 0:
 		ok = ok && c.change(ctx, dropIndex, first) && c.change(ctx, createIndex(second), second)
