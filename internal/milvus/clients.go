@@ -75,17 +75,37 @@ const (
 	maxClockLead = time.Minute
 )
 
+// arrival is when a call arrived, and when any pause of this process that it may have waited for began.
+type arrival struct{ at, pausedSince time.Time }
+
+func (s *server) arrivalNow() arrival {
+	now := time.Now()
+	began, _ := s.pauses.recent(now)
+	return arrival{now, began}
+}
+
+// undelayed returns when a call would have arrived but for a pause. Measuring a clock by the real
+// arrival would make it seem slow, and hide as much delay in the client's next writes. If the
+// send time does not fall within the pause, the call is taken to have waited for all of it.
+func (a arrival) undelayed(sent time.Time) time.Time {
+	if a.pausedSince.IsZero() {
+		return a.at
+	}
+	late := time.Duration(withinZoneUnit(a.at.UnixMilli()-sent.UnixMilli())) * time.Millisecond
+	return later(a.at.Add(-late), a.pausedSince)
+}
+
 // connect records a Connect call, and returns the client's identifier. Node and Go give a
 // send time, and pymilvus its local time.
-func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime string, now time.Time) int64 {
-	state, identifier := clientState{peer: peerOf(ctx), connected: now}, rand.Int64N(1<<offsetTagShift)
+func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime string, a arrival) int64 {
+	state, identifier := clientState{peer: peerOf(ctx), connected: a.at}, rand.Int64N(1<<offsetTagShift)
 	if sent != 0 {
-		state.clock = clientClock{sent: sent.Time(), arrived: now, measured: true}
+		state.clock = clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}
 	} else if local, err := time.Parse(time.DateTime, localTime); err == nil {
-		state.clock = clientClock{sent: local, arrived: now}
+		state.clock = clientClock{sent: local, arrived: a.undelayed(local)}
 	}
 	if !state.clock.sent.IsZero() {
-		offset := withinZoneUnit(now.UnixMilli() - state.clock.sent.UnixMilli())
+		offset := withinZoneUnit(state.clock.arrived.UnixMilli() - state.clock.sent.UnixMilli())
 		identifier = offsetTag<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
 	}
 	t.mu.Lock()
@@ -97,7 +117,7 @@ func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime
 // measureConnection measures a client's clock by a call that it makes before it has an identifier,
 // and files the result under the connection's address. The Node SDK does not wait for Connect to
 // return, so its first write may bear no identifier either.
-func (t *clientTable) measureConnection(ctx context.Context, now time.Time) {
+func (t *clientTable) measureConnection(ctx context.Context, a arrival) {
 	from, sent := peerOf(ctx), millis(header(ctx, "client-request-unixmsec"))
 	if from == nil || sent == 0 || header(ctx, "identifier") != "" {
 		return
@@ -107,7 +127,7 @@ func (t *clientTable) measureConnection(ctx context.Context, now time.Time) {
 	defer t.mu.Unlock()
 	state, _ := t.clients.take(key)
 	if state.peer != from || !state.clock.measured {
-		state = clientState{peer: from, connected: now, clock: clientClock{sent: sent.Time(), arrived: now, measured: true}}
+		state = clientState{peer: from, connected: a.at, clock: clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}}
 	}
 	t.clients.put(key, state)
 }

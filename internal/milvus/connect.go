@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -50,8 +49,8 @@ func checkScope(namespace string, partitions ...string) error {
 }
 
 func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
-	s.clients.measureConnection(ctx, time.Now())
-	identifier := s.clients.connect(ctx, millis(header(ctx, "client-request-unixmsec")), r.GetClientInfo().GetLocalTime(), time.Now())
+	s.clients.measureConnection(ctx, s.arrivalNow())
+	identifier := s.clients.connect(ctx, millis(header(ctx, "client-request-unixmsec")), r.GetClientInfo().GetLocalTime(), s.arrivalNow())
 	return &milvuspb.ConnectResponse{
 		Status: success, Identifier: identifier,
 		ServerInfo: &commonpb.ServerInfo{BuildTags: version, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -108,7 +107,7 @@ func (s *server) dropCollection(ctx context.Context, r *milvuspb.DropCollectionR
 }
 
 func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCollectionRequest) (*milvuspb.DescribeCollectionResponse, error) {
-	s.clients.measureConnection(ctx, time.Now())
+	s.clients.measureConnection(ctx, s.arrivalNow())
 	c, err := s.collectionNamedOrNumbered(ctx, r.CollectionName, r.CollectionID)
 	if err != nil {
 		return nil, err

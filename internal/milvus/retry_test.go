@@ -92,7 +92,7 @@ func TestDelayIsMeasuredByAWrongClock(t *testing.T) {
 		}
 
 		var table clientTable
-		identifier := table.connect(context.Background(), hlc.At(start.Add(skew)), "", start)
+		identifier := table.connect(context.Background(), hlc.At(start.Add(skew)), "", arrival{at: start})
 		got := correctSendTime(strconv.FormatInt(identifier, 10), hlc.At(start.Add(skew+time.Hour)), start.Add(time.Hour+time.Minute))
 		if want := hlc.At(start.Add(time.Hour)); got != want || identifier >= 1<<53 {
 			t.Errorf("skew %v: identifier %d corrects a send time to %v, want %v", skew, identifier, got, want)
@@ -133,13 +133,27 @@ func TestAPauseCountsUntilTheProcessHasRun(t *testing.T) {
 func TestARetryThatIsHeldUpStillCountsAsOnANewConnection(t *testing.T) {
 	var table clientTable
 	ctx, start := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now()
-	identifier := strconv.FormatInt(table.connect(ctx, 0, start.UTC().Format("2006-01-02 15:04:05.000000"), start), 10)
+	identifier := strconv.FormatInt(table.connect(ctx, 0, start.UTC().Format("2006-01-02 15:04:05.000000"), arrival{at: start}), 10)
 	arrived := start.Add(2 * newConnectionFor)
 	if !table.observe(ctx, identifier, hlc.At(start.Add(firstBackoff)), arrived).newConnection {
 		t.Error("a write that was sent just after Connect is not suspected of being a retry")
 	}
 	if table.observe(ctx, identifier, hlc.At(arrived), arrived).newConnection {
 		t.Error("a write that was sent long after Connect is suspected")
+	}
+}
+
+func TestAConnectThatWaitedForAPauseHidesNoDelay(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	ctx, paused := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now()
+	woke := paused.Add(2 * time.Second)
+	for _, skew := range []time.Duration{0, -7 * time.Second, 7 * time.Second} {
+		var table clientTable
+		identifier := table.connect(ctx, hlc.At(paused.Add(time.Second+skew)), "", arrival{woke, paused})
+		got := table.observe(ctx, strconv.FormatInt(identifier, 10), hlc.At(woke.Add(skew)), woke.Add(delay)).delay
+		if got < delay-transitJitter || skew == 0 && got > delay+transitJitter {
+			t.Errorf("skew %v: a write that was delayed by %v seems delayed by %v", skew, delay, got)
+		}
 	}
 }
 
