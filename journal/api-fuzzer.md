@@ -28,7 +28,7 @@ metric, releases and drops have times too, and an answer must be right under som
 **Checks wait for writes in flight.** A search can return an auto ID before its insert has been answered. Rather than model unfinished calls,
 callers queue their checks, and the worker runs them between its own steps. At first the queue was unbounded. In collections of 24,000 rows a check took longer
 than a read, and a round of 2 minutes took nearly 3. Now a background read is checked only by its status while the queue is long.
-That was 600 to 1,100 of the 12,000 to 33,000 calls in a round. The worker's own reads are always checked in full.
+That was 3 to 19% of the 7,000 to 33,000 calls in a round. The worker's own reads are always checked in full.
 
 **Its own encoders and filter evaluator.** The Go client makes only some of the calls, and using the server's filter package would
 hide its mistakes. The fuzzer shares with the model test only the true score and the reading of metrics, which moved to `localtest`.
@@ -80,12 +80,12 @@ token would be quicker, but would let a client push the logs' clocks forward. Un
 It needs a drop during a gateway's first such insert, which no test arranged.
 
 One finding is deliberate. A REST insert of 3,000 rows took 0.8 s on a busy machine, another client deleted one of its keys meanwhile, and the whole insert was refused.
-That is the rule for [delayed writes](retries.md), and it stopped 4 to 6 writes in most rounds. The model allows it, and checks that a refused write changed nothing. A round fails if more than 20
-writes that took under 100 ms are stopped in this way, since real writes would then be being taken for retries.
+That is the rule for [delayed writes](retries.md), and it stopped 0 to 11 writes a round. The model allows it, and checks that a refused write changed nothing. A round fails if more than 20
+writes that took under 100 ms are stopped in this way, since new writes would then be mistaken for retries. The most that we saw was 3.
 
 ## Every run
 
-Runs on 5685f9e and with planted bugs are above. All used four workers, on a machine that others kept busy (a load average of about 50 on 32 cores), and all but the first were held to four cores.
+Runs on 5685f9e and with planted bugs are above. All used four workers, on a machine that others kept busy (a load average of about 50 on 32 cores), and all but the first were held to four cores, or to two where noted.
 Each run had the fuzzer and the fixes above as they stood at the time, on top of the commit named. A run of several rounds goes on to the following seeds.
 
 | Commit | Seed | Ran for | Result |
@@ -102,3 +102,8 @@ Each run had the fuzzer and the fixes above as they stood at the time, on top of
 | 9a69beb | 30 | 21 s | The COSINE range |
 | 771d460 | 30 | 98 s | The session token |
 | 771d460 | 31 | 74 s | The auto IDs |
+| 2c284c1 | 31 | 96 s | The fuzzer's mistake: it restored under the name of an earlier related collection, whose deletes then count, as documented. Copies now take new names |
+| d021770 | 32, 33 | 4 min | Passed |
+| 9eca142 | 6 | 1 min | Passed on two cores. This is the part that CI runs |
+| 9eca142 | 34 | 2 min | Passed on two cores |
+| 9b4c8d0 | 35 to 37 | 6 min | Passed |
