@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
@@ -68,12 +69,12 @@ func Panic(name, collection string) {
 func Wall() time.Time { return time.Now().Round(0).Add(lookup("clock").span) }
 
 // Set gives a point its action: "fail", "kill", "pause" (once), "sleep 50ms",
-// "shift -10s" (for "clock"), "panic COLLECTION" (for the points that call Panic), or "" for none.
+// "lossy" (for links), "shift -10s" (for "clock"), "panic COLLECTION" (for the points that call Panic), or "" for none.
 func Set(name, spec string) (err error) {
 	verb, arg, _ := strings.Cut(strings.TrimSpace(spec), " ")
 	a := action{verb: verb}
 	switch verb {
-	case "", "fail", "kill", "pause":
+	case "", "fail", "kill", "pause", "lossy":
 	case "panic":
 		a.collection = arg
 	case "sleep", "shift":
@@ -117,6 +118,10 @@ func Register(mux *http.ServeMux) {
 	})
 }
 
+// A "lossy" link holds up a share of its reads or writes, and all behind them, as TCP does when it
+// loses a packet. It is harsher than real loss, from which a busy connection recovers sooner.
+const lossRate, retransmitTimeout = 0.05, 200 * time.Millisecond
+
 // Link returns what to do with traffic in a direction, "to" or "from", between
 // this node and addr, by the points "link/DIRECTION/ADDR" and "link/DIRECTION/*".
 func Link(direction, addr string) (drop bool, delay time.Duration) {
@@ -124,5 +129,8 @@ func Link(direction, addr string) (drop bool, delay time.Duration) {
 		return false, 0
 	}
 	one, all := lookup("link/"+direction+"/"+addr), lookup("link/"+direction+"/*")
+	if (one.verb == "lossy" || all.verb == "lossy") && rand.Float64() < lossRate {
+		one.span = retransmitTimeout
+	}
 	return one.verb == "fail" || all.verb == "fail", max(one.span, all.span)
 }

@@ -79,6 +79,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_node_problems", Help: "Problems that this node lists in its status.",
 	}, func() float64 { return float64(len(n.problems())) }))
+	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_node_unreachable_peers", Help: "Nodes that etcd lists as alive, and that this one needs but cannot connect to.",
+	}, func() float64 { return float64(len(n.unreachablePeers())) }))
 	n.panics = panics.NewMonitor(n.log, n.metrics)
 	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
 	// Holding this port also keeps a second copy of the node away from its disk.

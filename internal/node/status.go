@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -118,10 +119,30 @@ func (n *node) problems() []protocol.Problem {
 		return problems
 	}
 	problems = append(problems, n.diskProblems(p.disks)...)
+	unreachable := n.unreachablePeers()
+	if len(unreachable) > 0 {
+		problems = append(problems, protocol.Problem{Kind: "peers_unreachable", Detail: fmt.Sprintf(
+			"this node cannot connect to %s, which etcd lists as alive; check routes and firewalls", strings.Join(unreachable, ", "))})
+	}
 	for _, r := range p.roles {
 		if reporter, ok := r.(problemReporter); ok {
 			problems = append(problems, reporter.Problems()...)
 		}
 	}
 	return problems
+}
+
+// unreachablePeers names the nodes that are alive, and that this one needs but cannot connect to.
+func (n *node) unreachablePeers() (names []string) {
+	p := n.parts.Load()
+	if p == nil {
+		return nil
+	}
+	failing := p.network.Unreachable()
+	for _, m := range p.meta.Members() {
+		if m.Alive && slices.Contains(failing, m.Addr) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }

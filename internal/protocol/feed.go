@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -69,7 +71,17 @@ type Raft struct {
 	Sought bool
 	// Room is how many more bytes of inserts the sender's disk can take.
 	Room int
-	Data []byte
+	// Reach says how well the sender reaches the nodes other than the receiver.
+	Reach Reach
+	Data  []byte
+}
+
+// Reach sums up a replica's links, as a measure of how quickly it could serve as the leader.
+type Reach struct {
+	// Delay is the mean round trip to the voters, plus that to the gateways. It is zero if unknown.
+	Delay time.Duration
+	// Down counts those that do not answer.
+	Down int
 }
 
 // Encode implements codec.Encoder.
@@ -78,10 +90,12 @@ func (m *Raft) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Wall))
 	w.Bool(m.Sought)
 	w.Uint(uint64(m.Room))
+	w.Int(int64(m.Reach.Delay))
+	w.Uint(uint64(m.Reach.Down))
 	w.Bytes(m.Data)
 }
 
 // Decode implements codec.Decoder.
 func (m *Raft) Decode(r *codec.Reader) {
-	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bool(), int(r.Uint()), r.Bytes()}
+	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bool(), int(r.Uint()), Reach{time.Duration(r.Int()), int(r.Uint())}, r.Bytes()}
 }

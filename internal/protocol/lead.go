@@ -19,6 +19,8 @@ type Standing struct {
 	Leading bool
 	// Voters are the log's voting members, if this replica leads. They can differ from the catalog's.
 	Voters []transport.Addr `json:",omitempty"`
+	// Unreachable are those of the catalog's members that do not answer this replica's pings, if it leads.
+	Unreachable []transport.Addr `json:",omitempty"`
 }
 
 // HandOver asks the leader of Term to pass the lead to To, if that costs next to nothing.

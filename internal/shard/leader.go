@@ -38,6 +38,8 @@ type leader struct {
 	reached time.Duration // when some gateway last showed that it hears this leader
 	late    hlc.Timestamp // a gateway that lacks the delete at this time is to lose its lease
 
+	transfer transfer
+
 	// ids indexes the memory's retry IDs, and those of the entries proposed besides.
 	ids map[[16]byte]hlc.Timestamp // to the write's time
 	// anchor is a timestamp of the log, and when this leader had it. See logClock.
@@ -122,6 +124,8 @@ func (l *leader) logClock(now Now) time.Time {
 
 // tick does what depends only on the passing of time.
 func (l *leader) tick(now Now) {
+	l.yieldIfSlow(now)
+	l.withholdLeases(now)
 	l.updateBudget(now)
 	l.tickTo = max(l.tickTo, hlc.At(l.logClock(now).Truncate(idleTickEvery)))
 	switch {

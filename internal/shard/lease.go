@@ -42,6 +42,9 @@ type gateway struct {
 	owed hlc.Timestamp
 	feed
 
+	heldDeleteAt  time.Duration // when it last held up a delete for slowDelete; 0 if it never has
+	withheldUntil time.Duration // when it may have a lease again
+
 	probe    protocol.Grant // to be confirmed by the next round
 	grant    protocol.Grant // to be sent, as are outcomes
 	outcomes []protocol.Outcome
@@ -96,6 +99,9 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 func (l *leader) offer(now Now, g *gateway, asked time.Duration) {
 	listens := g.have >= g.owed || g.probe.Leased
 	g.probe = protocol.Grant{Probe: asked, Newest: l.newest, Leased: g.standing == registered && listens}
+	if g.withheld(now) {
+		g.probe.Leased = false
+	}
 	if g.probe.Leased {
 		g.leased, g.owed, g.revocable = now.Elapsed+leaseWait, l.newest, true
 	}
@@ -132,6 +138,7 @@ func (l *leader) release(now Now) {
 	for len(l.takedowns) > 0 {
 		t := l.takedowns[0]
 		if t.time > safe && now.Elapsed < t.applied+leaseWait {
+			l.noteHeldDelete(now, t)
 			return
 		}
 		for _, w := range t.waiters {

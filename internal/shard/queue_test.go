@@ -30,9 +30,12 @@ type soloShard struct {
 	answered []uint64 // attempts, in order
 }
 
-func (s *soloShard) Elected(uint64)             {}
-func (s *soloShard) TakedownHeld(time.Duration) {}
-func (s *soloShard) Trimming(uint64)            {}
+func (s *soloShard) Elected(uint64)                                        {}
+func (s *soloShard) TakedownHeld(time.Duration)                            {}
+func (s *soloShard) Yielding(transport.Addr, time.Duration, time.Duration) {}
+func (s *soloShard) Link(transport.Addr) transport.Link                    { return transport.Link{} }
+func (s *soloShard) Gateways() []transport.Addr                            { return nil }
+func (s *soloShard) Trimming(uint64)                                       {}
 
 func newSoloShard(t *testing.T) *soloShard {
 	s := &soloShard{t: t, fs: shardlog.NewMemFS(), store: blob.NewMemory(), now: Now{time.Second, time.Unix(1e9, 0)}, verdicts: map[uint64]protocol.Verdict{}}
@@ -48,7 +51,7 @@ func (s *soloShard) restart() {
 		s.t.Fatal(err)
 	}
 	s.write = nil
-	s.Replica = New(Config{Self: "a", Log: log, Send: s.receive, MaxBacklog: 1 << 30, Observer: s}, s.now)
+	s.Replica = New(Config{Self: "a", Log: log, Send: s.receive, MaxBacklog: 1 << 30, Links: s, Observer: s}, s.now)
 	s.until(func() bool { return s.leader != nil })
 }
 

@@ -45,6 +45,7 @@ type Config struct {
 	// MaxBacklog is how many bytes the growing segment may hold before inserts
 	// are refused.
 	MaxBacklog int
+	Links      Links
 	Observer   Observer
 }
 
@@ -52,6 +53,8 @@ type Config struct {
 type Observer interface {
 	// Elected says that the replica has begun to lead.
 	Elected(term uint64)
+	// Yielding says that the leader has begun to hand over to a faster follower, and gives their delays.
+	Yielding(to transport.Addr, ours, theirs time.Duration)
 	// TakedownHeld says how long a committed delete waited for the gateways.
 	TakedownHeld(time.Duration)
 	// Revoked says that a gateway has lost its lease for holding up a delete. Its
@@ -72,6 +75,7 @@ type Replica struct {
 	scratch   codec.Scratch
 	room      int // see SetRoom
 	peerRooms map[transport.Addr]peerRoom
+	slowness  slowness
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
 	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
@@ -116,6 +120,7 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	r.called = now.Elapsed
 	r.clock.sample(now, from, m.Wall)
 	r.notePeerRoom(now, from, m.Room)
+	r.slowness.noteReport(now, from, m.Reach)
 	if m.Sought && r.leader != nil {
 		r.leader.yieldIfHidden(now, from)
 	}
@@ -164,9 +169,12 @@ func (r *Replica) ClockOffset(now Now) time.Duration {
 }
 
 // Cede has the leader of term begin to hand over, and reports whether it has. It does
-// not if the heir is behind, or has a clock for which it might have to step down.
+// not if the heir is behind or slow, or has a clock for which it might have to step down.
 func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
 	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, r.clock.read(now, r.Log.Status().Members)) {
+		return false
+	}
+	if r.slowness.isSlower(now, heir) {
 		return false
 	}
 	r.Log.HandOver(heir)
@@ -180,6 +188,7 @@ func (r *Replica) Step(now Now) (write *shardlog.Write, wake time.Duration) {
 	if elapsed := now.Elapsed - r.ticked; elapsed >= shardlog.TickEvery {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)
+		r.compare(now)
 		if r.leader != nil {
 			r.leader.tick(now)
 		}
@@ -214,6 +223,7 @@ func (r *Replica) handle(now Now, out *shardlog.Ready) {
 		}
 		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
+			Reach: r.slowness.reachFor(m.To),
 		}))
 	}
 	status := r.Log.Status()

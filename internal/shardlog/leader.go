@@ -87,7 +87,15 @@ func (r *Replica) HandOver(to transport.Addr) {
 // Level reports whether a follower could take over at once: it votes, is in touch,
 // holds all that has committed, and has little more on its way.
 func (r *Replica) Level(addr transport.Addr) bool {
-	if !r.leading() || r.office.yielding || r.office.backlog > levelBacklog {
+	return r.CaughtUp(addr) && !r.office.yielding && r.office.backlog <= levelBacklog
+}
+
+// HandingOver reports whether this replica is refusing proposals while it passes on the lead.
+func (r *Replica) HandingOver() bool { return r.office != nil && r.office.yielding }
+
+// CaughtUp reports whether a follower votes, is in touch, and holds all that has committed.
+func (r *Replica) CaughtUp(addr transport.Addr) bool {
+	if !r.leading() {
 		return false
 	}
 	f := r.office.follower(addr)

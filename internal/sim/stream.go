@@ -27,6 +27,7 @@ type streamNode struct {
 	slowness time.Duration     // added to each write
 	replicas []*replica        // by shard; nil if none is open
 	synced   []time.Duration   // by shard: when the last write to reach the disk began
+	links    map[transport.Addr]*transport.LinkMeter
 }
 
 type replica struct {
@@ -49,7 +50,7 @@ func newStreamNode(w *world, number int) *streamNode {
 
 func (n *streamNode) clocks() shard.Now { return shard.Now{Elapsed: n.elapsed(), Wall: n.wall()} }
 
-func (n *streamNode) boot() {}
+func (n *streamNode) boot() { n.watchLinks() }
 
 // halt may leave a write half done.
 func (n *streamNode) halt() {
@@ -93,7 +94,7 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 	}
 	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
 		ID: catalog.ShardID{Collection: collectionID, Index: i}, Self: n.addr, Log: log, Send: n.send,
-		MaxBacklog: n.shape.maxBacklog, Observer: n,
+		MaxBacklog: n.shape.maxBacklog, Links: n, Observer: n,
 	}, n.clocks())}
 	n.wakeSoon()
 }
@@ -177,6 +178,12 @@ func (w *world) syncedSince(shard int, moment time.Duration) (count int) {
 
 // Elected implements shard.Observer.
 func (n *streamNode) Elected(uint64) { n.counts["elections"]++ }
+
+// Yielding implements shard.Observer.
+func (n *streamNode) Yielding(to transport.Addr, ours, theirs time.Duration) {
+	n.note("%s has a delay of %v, and yields to %s, which has %v", n.addr, ours, to, theirs)
+	n.counts["slow leaders"]++
+}
 
 // TakedownHeld implements shard.Observer.
 func (n *streamNode) TakedownHeld(d time.Duration) {

@@ -45,6 +45,8 @@ type world struct {
 	now    time.Duration
 	events eventQueue
 	serial uint64
+	// pingRand is apart from rand, so that how often nodes ping changes nothing else in a run.
+	pingRand *rand.Rand
 
 	network
 	processes    []*process
@@ -66,6 +68,7 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
+	w.pingRand = rand.New(rand.NewPCG(seed, 1))
 	w.mend()
 	return w
 }

@@ -26,6 +26,11 @@ func (s *Server) standings(context.Context, struct{}) (protocol.Standings, error
 				standing.Voters = append(standing.Voters, m.Addr)
 			}
 		}
+		for _, m := range s.placedMembers(id) {
+			if last.leading && m != s.Net.Self() && !s.Link(m).Up {
+				standing.Unreachable = append(standing.Unreachable, m)
+			}
+		}
 		standings.Replicas = append(standings.Replicas, standing)
 	}
 	return standings, nil

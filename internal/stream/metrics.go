@@ -13,6 +13,7 @@ import (
 
 type metrics struct {
 	elections, trims prometheus.Counter
+	yields           prometheus.Counter
 	revocations      *prometheus.CounterVec
 	deleteWait, sync prometheus.Histogram
 }
@@ -31,6 +32,9 @@ func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*r
 	return &metrics{
 		elections: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_stream_elections_total", Help: "Times that this node has begun to lead a shard.",
+		}),
+		yields: with.NewCounter(prometheus.CounterOpts{
+			Name: "tidewater_stream_slow_handovers_total", Help: "Times that this node has begun to hand a lead to a far faster replica.",
 		}),
 		trims: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_stream_trims_total", Help: "Times that a shard's log has been trimmed.",
@@ -70,6 +74,15 @@ var gauges = []gauge{
 			return 0
 		}
 		return 1
+	}),
+	newGauge("slow", "1 if this replica has lately been far slower to reach the cluster than one of its peers.", func(r report) float64 {
+		if r.slow {
+			return 1
+		}
+		return 0
+	}),
+	newGauge("slow_gateways", "Gateways from which this leader withholds leases, because they keep holding up deletes.", func(r report) float64 {
+		return float64(len(r.slowGateways))
 	}),
 	newGauge("lease_holders", "Gateways registered in the log.", func(r report) float64 { return float64(r.holders) }),
 	newGauge("tick_age_seconds", "Age of the newest entry applied.", func(r report) float64 {

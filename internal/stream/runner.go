@@ -79,6 +79,8 @@ type report struct {
 	openError               error // why the log is not open, if an attempt has failed
 	refusal                 shard.Refusal
 	clockOffset             time.Duration
+	slow                    bool
+	slowGateways            []transport.Addr
 	holders, logBytes       int
 }
 
@@ -164,7 +166,7 @@ func (r *runner) now() shard.Now {
 func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	replica := shard.New(shard.Config{
 		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
-		MaxBacklog: r.backlog, Observer: r,
+		MaxBacklog: r.backlog, Links: r.server, Observer: r,
 	}, r.now())
 
 	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.
@@ -258,7 +260,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
-		clockOffset: replica.ClockOffset(now),
+		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -291,6 +293,12 @@ func (r *runner) nextStep() <-chan struct{} {
 func (r *runner) Elected(term uint64) {
 	r.server.metrics.elections.Inc()
 	r.log.Info("leading", "term", term)
+}
+
+// Yielding implements shard.Observer.
+func (r *runner) Yielding(to transport.Addr, ours, theirs time.Duration) {
+	r.server.metrics.yields.Inc()
+	r.log.Warn("handing the lead to a faster replica", "to", to, "delay", ours.String(), "its_delay", theirs.String())
 }
 
 // TakedownHeld implements shard.Observer.

@@ -38,6 +38,7 @@ type Server struct {
 
 	room     atomic.Int64 // see roomForInserts
 	ballasts ballasts
+	gateways atomic.Pointer[[]transport.Addr] // whose links are watched
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
@@ -47,6 +48,7 @@ type Server struct {
 func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
+	s.gateways.Store(new([]transport.Addr))
 	s.room.Store(s.roomForInserts())
 	s.metrics = newMetrics(node.Metrics, s.all, s.diskFailed)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
@@ -124,6 +126,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer panics.WaitOrExit(&workers)
 	workers.Go(func() { s.watchSpace(ctx) })
 	workers.Go(func() { s.watchDisk(ctx) })
+	workers.Go(func() { s.Net.WatchLinks(ctx, s.peersToWatch) })
 	for followed := uint64(0); ; {
 		failpoint.Panic("stream/run", "")
 		c := s.State.Catalog()
@@ -245,7 +248,7 @@ func (s *Server) Ready() bool {
 
 // Problems lists what is wrong with this node's replicas.
 func (s *Server) Problems() []protocol.Problem {
-	return slices.Concat(s.diskProblems(), s.refusalProblems(), s.clockProblems())
+	return slices.Concat(s.diskProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems())
 }
 
 // maxClockOffset is several times the skew that a shard's replicas tolerate among themselves.

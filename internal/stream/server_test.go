@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/ports/portstest"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -83,7 +84,7 @@ func (r *rig) listen(addr transport.Addr) *transport.Network {
 func (r *rig) start(addr transport.Addr, dir string) *node {
 	env := cluster.Node{
 		Dir: dir, Net: r.listen(addr), Store: r.store, State: cluster.NewState(r.store, noNotices{}, quiet),
-		Log: quiet, Metrics: prometheus.NewRegistry(),
+		Meta: new(meta.Client), Log: quiet, Metrics: prometheus.NewRegistry(),
 	}
 	n := &node{Server: stream.New(env)}
 	r.check(env.State.Refresh(r.Context()))

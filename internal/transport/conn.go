@@ -40,6 +40,8 @@ var lanes = [...]struct {
 	Log:  {"log", 64 << 20, 6, 1 << 20},
 	Bulk: {"bulk", 256 << 20, 16, throttleStep}, // a break throws away long jobs
 	Late: {"late", 128 << 20, 6, throttleStep},
+
+	probe: {"probe", 1 << 10, 6, 0},
 }
 
 // conn is one connection, at either end. It is never reused once it has broken.
@@ -54,6 +56,7 @@ type conn struct {
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
 	wanted  atomic.Bool  // a frame was refused since the last dial
+	failing atomic.Bool  // dials have failed for unreachableAfter
 	heard   atomic.Bool  // bytes were read since the last pulse tick
 	serving atomic.Int32 // calls that are in Serve handlers
 	gap     atomic.Int64 // see Space
@@ -127,13 +130,13 @@ func (c *conn) take(call uint64) func([]byte, error) {
 
 // refuse drops the queue, fails every call, and refuses more until run is called.
 func (c *conn) refuse(cause error) {
-	refusal := failure.Unavailable.Errorf("cannot reach %s: %v", c.peer, cause)
+	refusal := failure.Unavailable.Errorf("cannot reach %s: %w", c.peer, cause)
 	c.mu.Lock()
 	calls, sent := c.calls, c.up
 	c.up, c.refusal, c.queue, c.calls = false, refusal, nil, map[uint64]func([]byte, error){}
 	c.mu.Unlock()
 	if sent {
-		refusal = failure.Unavailable.Errorf("call interrupted: lost %s: %v", c.peer, cause)
+		refusal = failure.Unavailable.Errorf("call interrupted: lost %s: %w", c.peer, cause)
 	}
 	for _, done := range calls {
 		done(nil, refusal)
@@ -145,6 +148,7 @@ func (c *conn) run(socket net.Conn) error {
 	c.mu.Lock()
 	c.up, c.refusal = true, nil
 	c.mu.Unlock()
+	c.failing.Store(false)
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	var running sync.WaitGroup
 	var stream io.ReadWriter = socket
@@ -209,13 +213,12 @@ func (c *conn) readAll(r io.Reader) error {
 			if err := c.steered(f); err != nil {
 				return err
 			}
-		case verbReply, verbFail:
+		case verbReply, verbFail, verbPong:
 			c.finish(f)
 		case verbCancel:
 			c.cancellations.cancel(f.call)
 		case verbPing:
-			c.enqueue(frame{verb: verbPong}, nil)
-		case verbPong:
+			c.enqueue(frame{verb: verbPong, call: f.call}, nil)
 		default:
 			return fmt.Errorf("unexpected frame with verb %d", f.verb)
 		}

@@ -17,7 +17,7 @@ const (
 	verbRequest verb = iota + 1 // a call, or a message if its number is 0
 	verbReply
 	verbFail // kind is the failure.Code, and the body is the text
-	verbPing
+	verbPing // a call if it is timed, and otherwise its number is 0
 	verbPong
 	verbHello
 	verbLetter  // a steered message, whose number is call

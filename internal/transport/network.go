@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -13,10 +14,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -25,6 +28,8 @@ const (
 	redialPause = 50 * time.Millisecond
 	// redialInterest is how long those attempts go on after the last send.
 	redialInterest = 2 * time.Second
+	// unreachableAfter is longer than etcd takes to notice that a node is dead.
+	unreachableAfter = 6 * time.Second
 )
 
 // Config describes a node's place in the network.
@@ -63,6 +68,7 @@ type Network struct {
 	outbound map[route]*conn
 	inbound  map[route]*conn
 	gaps     map[route]time.Duration // see Space
+	links    map[Addr]*watchedLink
 }
 
 type route struct {
@@ -88,6 +94,7 @@ func Listen(cfg Config) (_ *Network, err error) {
 		listener: cfg.Listener, tls: cfg.TLS,
 		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
 		outbound: map[route]*conn{}, inbound: map[route]*conn{}, gaps: map[route]time.Duration{},
+		links: map[Addr]*watchedLink{},
 	}
 	n.SetRelays(func() []Addr { return nil })
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
@@ -143,7 +150,7 @@ func (n *Network) runOutbound(c *conn) {
 	}
 	c.close(err)
 	n.mu.Lock()
-	if delete(n.outbound, c.route); errors.Is(err, errSilent) {
+	if delete(n.outbound, c.route); errors.Is(err, ErrSilent) {
 		n.startDialling(c.route, err)
 	}
 	n.mu.Unlock()
@@ -156,7 +163,8 @@ func (n *Network) runOutbound(c *conn) {
 
 // reach dials until it succeeds, or until nobody is sending any more.
 func (n *Network) reach(c *conn) (net.Conn, error) {
-	wanted := time.Now()
+	began := time.Now()
+	wanted := began
 	for attempt := 0; ; attempt++ {
 		socket, err := n.connect(c.route, c.dialLimit())
 		if err == nil {
@@ -165,7 +173,11 @@ func (n *Network) reach(c *conn) (net.Conn, error) {
 		if attempt == 0 && errors.Is(err, errRefused) {
 			n.log.Warn("peer refused this node", "peer", c.peer, "error", err)
 		}
+		if unanswered(err) {
+			err = fmt.Errorf("%w: %v", ErrSilent, err)
+		}
 		c.refuse(err)
+		c.failing.Store(time.Since(began) >= unreachableAfter)
 		if wait.Sleep(n.ctx, redialPause) != nil {
 			return nil, errClosed
 		}
@@ -175,6 +187,27 @@ func (n *Network) reach(c *conn) (net.Conn, error) {
 			return nil, err
 		}
 	}
+}
+
+// unanswered reports whether a dial failed without a word from the peer's machine.
+func unanswered(err error) bool {
+	var netErr net.Error
+	return errors.As(err, &netErr) && netErr.Timeout() ||
+		errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, failpoint.ErrInjected)
+}
+
+// Unreachable returns the sorted list of the peers that this node needs, and has
+// been unable to connect to for several seconds.
+func (n *Network) Unreachable() (peers []Addr) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for r, c := range n.outbound {
+		if c.failing.Load() {
+			peers = append(peers, r.peer)
+		}
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
 }
 
 // dialLimit is long only while bulk calls are waiting for a peer that is not thought down.

@@ -11,7 +11,9 @@ import (
 // time, keeps a node that was itself paused from blaming its peers.
 const pulseTick = 250 * time.Millisecond
 
-var errSilent = errors.New("the peer has gone silent")
+// ErrSilent is matched by the error of a call to a peer that neither answers nor refuses. Unlike
+// a peer that refuses connections, it may be only cut off or paused, and still have all its state.
+var ErrSilent = errors.New("the peer has gone silent")
 
 // activity is what happened on a connection during one tick.
 type activity struct {
@@ -63,7 +65,7 @@ func (c *conn) checkPulse() {
 	}
 	a.heard = c.heard.Swap(false)
 	if send, dead := c.pulse.tick(a, lanes[c.lane].patience); dead {
-		c.close(errSilent)
+		c.close(ErrSilent)
 	} else if send != 0 {
 		c.enqueue(frame{verb: send}, nil)
 	}

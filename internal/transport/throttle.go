@@ -73,7 +73,7 @@ type throttled struct {
 func (n *Network) throttled(w io.Writer, lane Lane) io.Writer {
 	t := &throttled{Writer: w, throttle: throttle{burst: float64(lanes[lane].burst)}}
 	switch lane {
-	case Fast:
+	case Fast, probe:
 		return w
 	case Bulk:
 		t.while = &n.urgency

@@ -30,6 +30,8 @@ const (
 	Log              // writes, log entries and feeds
 	Bulk             // large or slow: scans, loans, views, jobs
 	Late             // log entries and snapshots for a replica that is behind, and large writes
+
+	probe // timed pings, and nothing else
 )
 
 func (l Lane) String() string { return lanes[l].name }

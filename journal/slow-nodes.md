@@ -1,0 +1,49 @@
+# Slow and lossy nodes
+
+## The problem
+
+When one shard leader of four sent with 100 ms of delay, every strong query took 420 ms, for as long as the delay lasted. With 5% loss
+instead, their p99 was 130 to 140 ms. Raft replaces a leader only when its heartbeats stop, and our
+[hand-over for a hidden leader](hidden-leader.md) only when no gateway hears it at all. A strong query needs every shard, and makes about
+four trips through each leader, so one slow node slowed every client.
+
+A slow gateway had the same effect on deletes. Its lease was revoked when it held one up, but it then caught up, was given another, and held up the next.
+
+## Why the tests missed it
+
+The suite did delay a leader by 300 ms, but judged only whether answers were right and whether service resumed. No scenario judged
+latency. We had seen the pauses, and listed them as not promised.
+
+## Finding the slow node
+
+The options were compared on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The leader steps down when its commits or grants are slow | It cannot tell its own slowness from everybody's, so a saturated cluster would elect for ever |
+| Gateways complain, as they do of a hidden leader | A slow gateway would complain of every leader. It also says nothing of which follower would do better |
+| The coordinator collects delays and orders moves | It surveys once a second, may itself be on the slow machine, and is meant to be on no path that service needs |
+| Time the Raft messages that flow anyway | Free, but followers exchange none, and gateways do not talk to them. A leader that is slow only towards gateways looks well |
+| The kernel's count of retransmissions | It sees loss well, but not delay or a starved process, and only on Linux |
+| Each stream node times pings to its peers and the gateways, and replicas compare the results | Chosen. It covers all of those causes with one number, and costs the same however many shards there are |
+
+Three details of the [pings](../internal/transport/link.go) matter. They are timed from when they were due, because a process that is stopped four fifths of the time
+would otherwise see only quick round trips. They have their own connection with one outstanding, because a busy connection repairs a loss
+in a few milliseconds and would hide it, whereas a lone packet always costs 200 ms. And after a late ping they go five times as often for 2 s, which
+dilutes a single stall and soon collects more evidence of a lasting fault.
+
+## Deciding
+
+Each replica tells each peer its mean delay to the other voters plus that to the gateways, [leaving out](../internal/shard/slow.go) the link between the two.
+Any third node that is slow then adds the same to both figures. The leader hands over when its figure has been over three times a follower's, plus 8 ms, for 250 ms.
+We reasoned those numbers out and did not tune them: 5% loss adds about 20 ms to the figure, and one stall of any length at most about 7.
+
+- **Saturation.** If the work of leading is what makes a node slow, the next leader will be slow too. A replica that recovers as soon as it has handed over
+  therefore goes on reporting its old figure for a minute. We first thought of doubling a wait after each move, but then the fourth of several real faults in a row would have had no remedy.
+- **The balancer.** The leader refuses the coordinator's request to hand over to a follower that has been far slower in the last 10 s. The coordinator already handles a refusal.
+- **Very long delays.** Raft abandons a transfer after 500 ms, before a follower 600 ms away can confirm that it has caught up. The leader repeats it at once, without taking writes in between, for up to 1.2 s.
+- **A cut is not slowness.** A link that answers nothing gives no samples. Detours and the rule for hidden leaders still deal with it.
+- **A slow disk moves nothing.** The two other replicas commit without it, even if it is the leader's.
+
+A gateway gets no lease while its link is far worse than another gateway's, if it has twice held up a delete for 80 ms or its link takes that long.
+A single revocation would be too little to go on, since a busy gateway earns one at 30 ms, and one without leases reports that it is not ready.
