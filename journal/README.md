@@ -13,6 +13,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A log disk that has failed](failed-disks.md)
 - [Snapshots and ticks](snapshots-and-ticks.md)
 - [A leader that no gateway can reach](hidden-leader.md)
+- [Slow and lossy nodes](slow-nodes.md)
+- [Where replicas and regions go after a fault](after-a-fault.md)
 - [Takedown leases](takedown-leases.md)
 - [Retries, delayed requests and takedowns](retries.md)
 - [Where the growing rows are searched](growing-rows.md)

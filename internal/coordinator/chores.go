@@ -15,7 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// repairReplicas replaces the log replicas of stream nodes that are dead, are drained or have a failed disk.
+// repairReplicas replaces the log replicas of stream nodes that cannot or should not keep them, and evens out the rest.
 func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal, surveys <-chan map[transport.Addr]protocol.Standings) {
 	var replicas planner.Replicas
 	for {

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +16,9 @@ const (
 	// planner starts, before its regions go elsewhere. A quick restart costs less
 	// than the moves would.
 	downAfter = 5 * time.Second
+	// silentDownAfter takes its place for a node that does not answer at all. That one may be only cut off
+	// or paused, and would return with its regions loaded. A call takes 4 s to fail, so this covers a cut of 10 s.
+	silentDownAfter = 9 * time.Second
 	// loadTimeout is the deadline of a load. A node that is still at it carries on.
 	loadTimeout = time.Minute
 	// A node answers a Prepare within half a second, with what it has by then.
@@ -64,6 +69,7 @@ type host struct {
 	err    error     // of the last Prepare
 	failed uint64    // the stamp of the last view that it failed to prepare
 	since  time.Time // when it began to fail
+	silent bool      // some Prepare since then has had no answer, not even a refusal
 	down   bool
 	reborn bool // it has restarted, and has had no view whole since
 
@@ -88,7 +94,7 @@ func (p *Planner) listHosts(members []meta.Member) {
 	// When etcd falters, hundreds of leases can lapse together. So a node that holds
 	// regions is asked again, and keeps them until it fails to answer.
 	for _, h := range old {
-		if listed[h.addr] == nil && h.err == nil && len(h.loaded) > 0 {
+		if listed[h.addr] == nil && (h.err == nil || h.silent) && len(h.loaded) > 0 {
 			h.unlisted, h.suspect = true, h.suspect || !h.unlisted
 			p.hosts.all, listed[h.addr] = append(p.hosts.all, h), h
 		}
@@ -110,8 +116,9 @@ func (p *Planner) watchHosts() {
 		p.hosts.settled = true
 		p.moving.review()
 	}
+	awaited := p.awaitedHosts()
 	p.hosts.all = slices.DeleteFunc(p.hosts.all, func(h *host) bool {
-		gone := h.unlisted && h.err != nil
+		gone := h.unlisted && h.err != nil && !awaited[h.addr]
 		if gone {
 			delete(p.hosts.byAddr, h.addr)
 			p.cancel(h.call)
@@ -124,12 +131,40 @@ func (p *Planner) watchHosts() {
 		if h.err != nil && p.view.Number == 0 && p.publishing.next == nil && p.due(h.retry) {
 			h.err = nil
 		}
-		if down := h.err != nil && p.due(h.since.Add(downAfter)); down != h.down {
+		down := h.err != nil && !awaited[h.addr] && p.due(h.since.Add(downAfter))
+		if down != h.down {
 			p.log.Info("query node changed state", "node", h.addr, "down", down, "error", h.err)
 			h.down = down
 			p.moving.review()
 		}
 	}
+}
+
+// awaitedHosts returns the silent nodes that keep their regions for now. A node is not
+// waited for if one of its regions has no other owner that works.
+func (p *Planner) awaitedHosts() map[transport.Addr]bool {
+	awaited := map[transport.Addr]bool{}
+	for _, h := range p.hosts.all {
+		if h.err != nil && h.silent && !h.down && !p.due(h.since.Add(silentDownAfter)) {
+			awaited[h.addr] = true
+		}
+	}
+	if len(awaited) == 0 {
+		return nil
+	}
+	for _, r := range p.view.Regions {
+		if !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return p.hosts.byAddr[o].lends(r.ID) }) {
+			for _, owner := range r.Owners {
+				delete(awaited, owner)
+			}
+		}
+	}
+	return awaited
+}
+
+// isSilence reports whether a call failed for lack of any answer.
+func isSilence(err error) bool {
+	return errors.Is(err, transport.ErrSilent) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // healthy returns the nodes that may be given a region.

@@ -141,3 +141,28 @@ func TestAWholeClusterMayTakeMinutesToLoad(t *testing.T) {
 	w.run(5 * time.Minute)
 	w.expect(w.view() == before, "the first to finish was given the others' regions")
 }
+
+func TestACutOfTenSecondsMovesNoRegion(t *testing.T) {
+	for cut, moves := range map[time.Duration]bool{10 * time.Second: false, 20 * time.Second: true} {
+		w := newWorld(t, 1)
+		w.fill(500)
+		before, n := w.loads(), w.node("query-2")
+		n.paused = true
+		for second := range int64(cut / time.Second) {
+			n.unlisted = second >= 4
+			w.announce()
+			w.insert(500+second, 501+second)
+			w.run(time.Second)
+		}
+		moved := w.loads()[n.addr] < before[n.addr]
+		w.expect(moved == moves, "after a cut of %v, the node holds %d rows of its %d", cut, w.loads()[n.addr], before[n.addr])
+		w.expect(w.view().Frontier > w.view().Floor || moves, "seals should have gone on without it")
+		n.paused, n.unlisted = false, false
+		w.announce()
+		for range 20 {
+			w.run(time.Second)
+			w.expect(moves || w.loads()[n.addr] >= before[n.addr], "its regions moved after it had returned")
+		}
+		w.untilSealed(time.Minute)
+	}
+}

@@ -32,6 +32,7 @@ func (p *Planner) prepare() {
 				h.since = p.now
 			}
 			h.call, h.err = 0, err
+			h.silent = err != nil && (h.silent || isSilence(err))
 			switch {
 			case err != nil:
 				h.failed, h.retry = v.Stamp, p.now.Add(retryPause)

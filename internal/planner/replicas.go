@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,11 +16,27 @@ import (
 // restart does not need.
 const replaceAfter = 6 * time.Second
 
-// Replicas decides which log replicas to replace, because their nodes are dead, are
-// drained or have a failed disk, across all collections. The zero value is ready to use.
+const (
+	// isolatedAfter is how many surveys in a row must find that no leader reaches a node, for it to
+	// count as dead. They take about as long as etcd does to notice a node that is.
+	isolatedAfter = 4
+	// isolatedFor is how long such a node is then given replicas only as a last resort. Once it
+	// holds none, nothing shows whether its links have been mended.
+	isolatedFor = 5 * time.Minute
+)
+
+// Replicas decides which log replicas to replace, across all collections: those whose nodes are
+// dead, are drained, have a failed disk or are cut off from their peers, and those of a node
+// that has more than its share. The zero value is ready to use.
 type Replicas struct {
 	missing map[transport.Addr]time.Time         // since when
 	voters  map[catalog.ShardID][]transport.Addr // as each shard's leader last reported them
+
+	unreached map[transport.Addr]int       // surveys in a row in which no leader of its shards reached it
+	isolated  map[transport.Addr]time.Time // when each last counted as dead for that
+	// settledLive are the live nodes since settledAt, during which no replica has been on the move.
+	settledLive []transport.Addr
+	settledAt   time.Time
 }
 
 // Observe takes what the stream nodes have just said.
@@ -33,6 +50,51 @@ func (r *Replicas) Observe(said map[transport.Addr]protocol.Standings) {
 			}
 		}
 	}
+	r.countUnreached(said)
+}
+
+// countUnreached finds the nodes that answer the coordinator, lead nothing, and are reached by no leader that tries.
+func (r *Replicas) countUnreached(said map[transport.Addr]protocol.Standings) {
+	unreached, reached := map[transport.Addr]int{}, map[transport.Addr]bool{}
+	for _, node := range said {
+		for _, s := range node.Replicas {
+			for _, m := range s.Unreachable {
+				unreached[m] = r.unreached[m] + 1
+			}
+			for _, m := range s.Voters {
+				reached[m] = reached[m] || !slices.Contains(s.Unreachable, m)
+			}
+		}
+	}
+	maps.DeleteFunc(unreached, func(m transport.Addr, _ int) bool {
+		_, answered := said[m]
+		return reached[m] || !answered
+	})
+	r.unreached = unreached
+}
+
+// liveNodes lists the stream nodes that can hold a replica. One that cannot write, or that
+// only the coordinator reaches, is of no more use to a log than a dead one.
+func (r *Replicas) liveNodes(now time.Time, c *catalog.Catalog, members []meta.Member) (live []transport.Addr) {
+	if r.isolated == nil {
+		r.isolated = map[transport.Addr]time.Time{}
+	}
+	maps.DeleteFunc(r.isolated, func(_ transport.Addr, at time.Time) bool { return now.Sub(at) >= isolatedFor })
+	for _, m := range members {
+		switch {
+		case !m.Serves(meta.StreamRole) || c.DiskFailed(m.Addr):
+		case r.unreached[m.Addr] >= isolatedAfter:
+			r.isolated[m.Addr] = now
+		default:
+			live = append(live, m.Addr)
+		}
+	}
+	return live
+}
+
+// trusted returns the nodes that have not lately been isolated.
+func (r *Replicas) trusted(nodes []transport.Addr) []transport.Addr {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m transport.Addr) bool { return !r.isolated[m].IsZero() })
 }
 
 // FailedDisks returns the sorted list of the nodes whose disks have failed, given the last
@@ -71,12 +133,7 @@ type Replacement struct {
 // Review returns the replacements that are due, one for a shard at most, and
 // whether to look again soon even if nothing changes.
 func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Member) (due []Replacement, again bool) {
-	var live []transport.Addr // A node that cannot write is of no more use to a log than a dead one.
-	for _, m := range members {
-		if m.Serves(meta.StreamRole) && !c.DiskFailed(m.Addr) {
-			live = append(live, m.Addr)
-		}
-	}
+	live := r.liveNodes(now, c, members)
 	load := r.survey(now, c, live)
 	for _, collection := range c.Collections {
 		for i, shard := range collection.Shards {
@@ -91,13 +148,64 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 				continue
 			}
 			if again = true; len(dead) == 0 || now.Sub(r.missing[dead[0]]) >= replaceAfter {
+				trusted := r.trusted(spares)
+				if len(trusted) > 0 {
+					spares = trusted
+				}
 				spare := slices.MinFunc(spares, func(a, b transport.Addr) int { return load[a] - load[b] })
 				load[spare]++
 				due = append(due, Replacement{id, leaving[0], spare})
 			}
 		}
 	}
+	if again || !r.settled(c, live) || !slices.Equal(live, r.settledLive) {
+		r.settledLive, r.settledAt = live, now
+	}
+	if now.Sub(r.settledAt) >= calmFor {
+		due, r.settledAt = r.evenOut(c, live, load), now
+	}
 	return due, again
+}
+
+// settled reports whether every shard has a leader, and its voters are live and are the catalog's members.
+func (r *Replicas) settled(c *catalog.Catalog, live []transport.Addr) bool {
+	for _, collection := range c.Collections {
+		for i, shard := range collection.Shards {
+			voters := r.voters[catalog.ShardID{Collection: collection.ID, Index: i}]
+			dead := slices.ContainsFunc(voters, func(m transport.Addr) bool { return !slices.Contains(live, m) })
+			if dead || !sameOwners(voters, shard.Members) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// evenOut returns one move from a node with many replicas to one with at least two fewer, if there
+// is any. Each lowers the sum of the squares of the nodes' counts, so the moves come to an end. One
+// collection may carry most of the load, so the move that most evens out a collection comes first.
+func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, load map[transport.Addr]int) (best []Replacement) {
+	takers := slices.DeleteFunc(r.trusted(live), c.Drains)
+	var bestGain [2]int
+	for _, collection := range c.Collections {
+		holds := map[transport.Addr]int{}
+		for _, shard := range collection.Shards {
+			for _, m := range shard.Members {
+				holds[m]++
+			}
+		}
+		for i, shard := range collection.Shards {
+			for _, from := range shard.Members {
+				for _, to := range takers {
+					gain := [2]int{holds[from] - holds[to], load[from] - load[to]}
+					if gain[1] >= 2 && !slices.Contains(shard.Members, to) && slices.Compare(gain[:], bestGain[:]) > 0 {
+						best, bestGain = []Replacement{{catalog.ShardID{Collection: collection.ID, Index: i}, from, to}}, gain
+					}
+				}
+			}
+		}
+	}
+	return best
 }
 
 // survey brings missing up to date, and returns how many replicas each node has.

@@ -84,3 +84,82 @@ func TestADiskIsListedAsFailedUntilItsNodeSaysOtherwise(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// replicaRig surveys a cluster once a second, and makes each replacement that falls due.
+type replicaRig struct {
+	Replicas
+	catalog *catalog.Catalog
+	now     time.Time
+	cutOff  transport.Addr // from its peers, but not from the coordinator
+}
+
+// newReplicaRig puts four shards on a, b and c.
+func newReplicaRig() *replicaRig {
+	shards := slices.Repeat([]catalog.Shard{{Members: []transport.Addr{"a", "b", "c"}}}, 4)
+	return &replicaRig{now: time.Unix(1e9, 0), catalog: &catalog.Catalog{Collections: []*catalog.Collection{{ID: 1, Shards: shards}}}}
+}
+
+func (r *replicaRig) run(d time.Duration, alive ...transport.Addr) (moves int) {
+	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(time.Second) {
+		said := map[transport.Addr]protocol.Standings{}
+		for _, node := range alive {
+			said[node] = protocol.Standings{}
+		}
+		var leads protocol.Standings
+		for i, shard := range r.catalog.Collections[0].Shards {
+			s := protocol.Standing{Shard: catalog.ShardID{Collection: 1, Index: i}, Term: 1, Leading: true, Voters: shard.Members}
+			if slices.Contains(shard.Members, r.cutOff) {
+				s.Unreachable = []transport.Addr{r.cutOff}
+			}
+			leads.Replicas = append(leads.Replicas, s)
+		}
+		said["a"] = leads
+		r.Observe(said)
+		due, _ := r.Review(r.now, r.catalog, streamNodes(alive...))
+		for _, move := range due {
+			move.Apply(r.catalog)
+		}
+		moves += len(due)
+	}
+	return moves
+}
+
+func (r *replicaRig) holds(node transport.Addr) (count int) {
+	for _, shard := range r.catalog.Collections[0].Shards {
+		if slices.Contains(shard.Members, node) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestReplicasAreEvenedOutOnceTheClusterIsCalm(t *testing.T) {
+	r := newReplicaRig()
+	r.run(time.Minute, "a", "b", "c")
+	for range 3 {
+		if r.run(calmFor-time.Second, "a", "b", "c", "d")+r.run(time.Second, "a", "b", "c") > 0 {
+			t.Fatal("a node that keeps restarting was given a replica")
+		}
+	}
+	moves := r.run(10*time.Minute, "a", "b", "c", "d")
+	if moves != 3 || r.holds("a") != 3 || r.holds("b") != 3 || r.holds("d") != 3 {
+		t.Errorf("%d moves left %+v", moves, r.catalog.Collections[0].Shards)
+	}
+}
+
+func TestANodeThatOnlyTheCoordinatorReachesLosesItsReplicas(t *testing.T) {
+	r := newReplicaRig()
+	r.cutOff = "c"
+	if r.run(replaceAfter+2*time.Second, "a", "b", "c", "d") > 0 {
+		t.Fatal("it was given less time than a dead node")
+	}
+	moves := r.run(isolatedFor-time.Second, "a", "b", "c", "d")
+	if moves != 4 || r.holds("c") != 0 {
+		t.Fatalf("%d moves left %+v", moves, r.catalog.Collections[0].Shards)
+	}
+	r.cutOff = ""
+	r.run(5*time.Minute, "a", "b", "c", "d")
+	if r.holds("c") != 3 {
+		t.Errorf("after its links were mended, it has %d replicas", r.holds("c"))
+	}
+}
