@@ -32,6 +32,24 @@ groups:
         labels: {severity: critical, promise: "1"}
         annotations: {summary: "{{ $labels.instance }} cannot write its logs"}
 
+      - alert: SlowNode
+        expr: max by (instance) (tidewater_stream_slow) == 1
+        for: 1m
+        labels: {severity: warning, promise: "14"}
+        annotations: {summary: "{{ $labels.instance }} is far slower than the other log replicas"}
+
+      - alert: SlowGateway
+        expr: max(tidewater_stream_slow_gateways) > 0
+        for: 1m
+        labels: {severity: warning, promise: "14"}
+        annotations: {summary: "A gateway keeps holding up deletes, and gets no leases"}
+
+      - alert: PeersUnreachable
+        expr: tidewater_node_unreachable_peers > 0
+        for: 30s
+        labels: {severity: warning, promise: "9"}
+        annotations: {summary: "{{ $labels.instance }} cannot connect to {{ $value }} nodes that are alive"}
+
       - alert: ShardStalled
         expr: min by (shard) (tidewater_stream_tick_age_seconds) > 3
         for: 15s

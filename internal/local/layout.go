@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,6 +33,9 @@ type Options struct {
 	Security string
 
 	Meta, Stream, Query, Index, Gateways int
+	// Machines, unless zero, replaces those counts with so many nodes that each run every role.
+	// Only the first three have the meta role.
+	Machines int
 }
 
 // Manifest is the content of cluster.json.
@@ -89,11 +93,12 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 		return nil, err
 	}
 	var metas []string
-	for _, port := range saved["meta"] {
+	machines := saved[machine]
+	for _, port := range slices.Concat(saved["meta"], machines[:min(len(machines), metaMachines)]) {
 		metas = append(metas, ports.Loopback(port))
 	}
 	if o.Port == 0 {
-		o.Port = claimed.Take(len(saved["gateway"]), saved.uses)
+		o.Port = claimed.Take(len(saved["gateway"])+len(machines), saved.uses)
 	}
 	operator, err := access.CallerIn(o.Security, access.Admin)
 	if err != nil {
@@ -103,30 +108,47 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 	if o.Security != "" {
 		scheme = "https://"
 	}
-	for _, role := range []string{"meta", "stream", "query", "index", "gateway"} {
+	for _, role := range []string{"meta", "stream", "query", "index", "gateway", machine} {
 		for i, port := range saved[role] {
 			name := fmt.Sprintf("%s-%d", role, i+1)
 			n := &Node{
-				Name: name, Roles: []string{role}, Dir: filepath.Join(o.Dir, "nodes", name),
+				Name: name, Roles: rolesOf(role, i), Dir: filepath.Join(o.Dir, "nodes", name),
 				Addr: ports.Loopback(port), StatusURL: scheme + ports.Loopback(port+1) + "/status",
 				web: operator.HTTP(), log: filepath.Join(o.Dir, "logs", name+".log"),
 			}
 			n.Argv = []string{
-				o.Binary, "node", "--name", name, "--roles", role, "--addr", n.Addr, "--dir", n.Dir,
+				o.Binary, "node", "--name", name, "--roles", strings.Join(n.Roles, ","), "--addr", n.Addr, "--dir", n.Dir,
 				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
 				"--cores", strconv.Itoa(cores(role, len(saved[role]))),
 			}
 			if o.Security != "" {
 				n.Argv = append(n.Argv, "--security", o.Security)
 			}
-			if role == "gateway" {
+			if slices.Contains(n.Roles, "gateway") {
 				m.Gateways = append(m.Gateways, ports.Loopback(o.Port+i))
-				n.Argv = append(n.Argv, "--api", m.Gateways[i], "--log-replicas", strconv.Itoa(min(3, len(saved["stream"]))))
+				n.Argv = append(n.Argv, "--api", m.Gateways[i], "--log-replicas", strconv.Itoa(min(3, len(saved["stream"])+len(machines))))
 			}
 			m.Nodes = append(m.Nodes, n)
 		}
 	}
 	return m, nil
+}
+
+// machine stands in a layout, in place of a role, for the nodes that run every role.
+const machine = "machine"
+
+// metaMachines is how many of those have the meta role.
+const metaMachines = 3
+
+// rolesOf returns the roles of the node at an index in one of a layout's lists.
+func rolesOf(role string, index int) []string {
+	switch {
+	case role != machine:
+		return []string{role}
+	case index < metaMachines:
+		return []string{"meta", "stream", "query", "index", "gateway"}
+	}
+	return []string{"stream", "query", "index", "gateway"}
 }
 
 // cores returns how many cores each of a role's nodes may use. Thirteen runtimes
@@ -138,7 +160,7 @@ func cores(role string, nodes int) int {
 	switch role {
 	case "meta":
 		share = 0
-	case "query":
+	case "query", machine:
 		share = 1
 	}
 	return max(2, int(math.Round(share*float64(runtime.GOMAXPROCS(0))/float64(nodes))))
@@ -161,10 +183,15 @@ func loadLayout(o Options, claimed *ports.Claims) (layout, error) {
 	}
 	// Stay well clear of the gateways' ports, where a neighbour may soon start.
 	taken := func(port int) bool { return saved.uses(port) || max(port-o.Port, o.Port-port) < 200 }
-	for _, r := range []struct {
+	type count struct {
 		role           string
 		want, standard int
-	}{{"meta", o.Meta, 3}, {"stream", o.Stream, 3}, {"query", o.Query, 3}, {"index", o.Index, 2}, {"gateway", o.Gateways, 2}} {
+	}
+	counts := []count{{"meta", o.Meta, 3}, {"stream", o.Stream, 3}, {"query", o.Query, 3}, {"index", o.Index, 2}, {"gateway", o.Gateways, 2}}
+	if o.Machines > 0 || len(saved[machine]) > 0 {
+		counts = []count{{machine, o.Machines, 0}}
+	}
+	for _, r := range counts {
 		have := len(saved[r.role])
 		want := cmp.Or(r.want, have, r.standard)
 		if want < have || want < 1 || r.role == "meta" && have > 0 && want != have {

@@ -43,6 +43,8 @@ type run struct {
 	faults int
 	// goesOn names the faults through which queries and writes must go on.
 	goesOn []string
+	// prompt names the faults through which promise 14's limits on latency must hold.
+	prompt []string
 
 	current history.Fault
 	undo    []func()

@@ -35,6 +35,7 @@ func (r *run) check(s scenario, totals *totals) {
 		}
 	}
 	r.checkCoverage(s.workloads, report.Coverage)
+	r.checkLatency(h)
 	r.checkLogs()
 	if r.Failed() {
 		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))
