@@ -79,6 +79,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [The simulator](simulator.md)
 - [The fault suite and its checker](fault-suite.md)
+- [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](planted-bugs.md)
 - [The API fuzzer](api-fuzzer.md)
 - [Tests that failed now and then](flaky-tests.md)

@@ -1,6 +1,6 @@
 # Planted bugs: do the checks work?
 
-A suite that passes says nothing until it has been seen to fail. `test/mutants` holds 67 bugs as exact-text
+A suite that passes says nothing until it has been seen to fail. `test/mutants` holds 79 bugs as exact-text
 replacements, which `go build -overlay` applies without touching the tree. It was written by someone who wrote
 neither the system nor its checks.
 
