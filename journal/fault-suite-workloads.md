@@ -71,6 +71,10 @@ Each had four cores to itself, on a machine whose load average was 35 to 90. See
 
 The other four were not run again after the fixes, and none has been run with TLS or on two cores.
 
+The real SDKs' retry tests passed after the fixes. One further check, of pymilvus with a gateway paused for 33 s, failed because the paused
+process had died. It had been started in the background of a shell that then exited, which is [known](fault-suite.md#bugs-in-the-tests)
+to do that, though we did not see the exit status. Run once more, in the foreground, it passed.
+
 At 5685f9e, with seed 1, each of the five workloads failed its own scenario:
 
 | Scenario | Violations | Among them |
