@@ -165,3 +165,13 @@ func TestASlowGatewayStopsHoldingUpDeletes(t *testing.T) {
 		})
 	}
 }
+
+func TestAGatewayThatWakesFromAPauseSoonHasItsLeases(t *testing.T) {
+	underLoad(t, "pause", func(w *world, _ *load) {
+		g := w.gateways[0]
+		resume := pause(g.process)
+		w.runFor(4 * time.Second)
+		resume()
+		w.runUntil("the gateway is ready", time.Second, func() bool { return g.machine.Ready(g.elapsed()) })
+	})
+}

@@ -27,6 +27,9 @@ const (
 	linkWindow = 2 * time.Second
 	// maxSample keeps one long stall from outweighing a window of healthy samples. A lost packet costs as much.
 	maxSample = 200 * time.Millisecond
+	// minSamples is the fewest over which a mean is taken. The first answer of a peer that has woken
+	// from a pause is late, and is alone in the window, but does not show that the link is slow.
+	minSamples = 3
 	// downAfter is how long a peer may go without answering before its link counts as down.
 	downAfter = 750 * time.Millisecond
 	// rewatchInterval is the pause between looks at which peers are to be watched.
@@ -78,7 +81,7 @@ func (m *LinkMeter) Link(now time.Duration) Link {
 	if n == 0 {
 		return Link{}
 	}
-	return Link{Delay: m.sum / time.Duration(n), Up: now < m.samples[n-1].answered+downAfter}
+	return Link{Delay: m.sum / time.Duration(max(n, minSamples)), Up: now < m.samples[n-1].answered+downAfter}
 }
 
 func (m *LinkMeter) expire(now time.Duration) {
