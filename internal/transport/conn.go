@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -94,6 +95,11 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 		c.lastCall++
 		f.call, c.calls[c.lastCall] = c.lastCall, done
 	}
+	if f.call != 0 && c.local() {
+		c.mu.Unlock()
+		f.body = bytes.Clone(f.body)
+		return f.call, c.dispatch(f) // See local.go.
+	}
 	first := len(c.queue) == 0
 	c.queue = f.appendTo(c.queue)
 	c.queued.spoke = true
@@ -113,6 +119,7 @@ func (c *conn) admit(f frame, call bool) error {
 		c.wanted.Store(true)
 		return c.refusal
 	case f.verb == verbCancel: // There is at most one for each call that was admitted.
+	case f.call != 0 && c.local(): // A local reply is never queued.
 	case len(c.queue) >= lanes[c.lane].queue || call && len(c.calls) >= maxCalls:
 		return failure.Overloaded.Errorf("the %v lane to %s is full", c.lane, c.peer)
 	}
@@ -151,10 +158,7 @@ func (c *conn) run(socket net.Conn) error {
 	c.failing.Store(false)
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	var running sync.WaitGroup
-	var stream io.ReadWriter = socket
-	if c.peer != c.network.self {
-		stream = &faultyStream{socket: socket, conn: c, running: &running}
-	}
+	stream := &faultyStream{socket: socket, conn: c, running: &running}
 	var out io.Writer = stream
 	if !loopback(socket) {
 		out = c.network.throttled(stream, c.lane)
@@ -206,22 +210,28 @@ func (c *conn) readAll(r io.Reader) error {
 		if err != nil {
 			return err
 		}
-		switch f.verb {
-		case verbRequest:
-			c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
-		case verbLetter, verbScout, verbReceipt:
-			if err := c.steered(f); err != nil {
-				return err
-			}
-		case verbReply, verbFail, verbPong:
-			c.finish(f)
-		case verbCancel:
-			c.cancellations.cancel(f.call)
-		case verbPing:
-			c.enqueue(frame{verb: verbPong, call: f.call}, nil)
-		default:
-			return fmt.Errorf("unexpected frame with verb %d", f.verb)
+		if err := c.dispatch(f); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// dispatch acts on a frame that has arrived.
+func (c *conn) dispatch(f frame) error {
+	switch f.verb {
+	case verbRequest:
+		c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
+	case verbLetter, verbScout, verbReceipt:
+		return c.steered(f)
+	case verbReply, verbFail, verbPong:
+		c.finish(f)
+	case verbCancel:
+		c.cancellations.cancel(f.call)
+	case verbPing:
+		c.enqueue(frame{verb: verbPong, call: f.call}, nil)
+	default:
+		return fmt.Errorf("unexpected frame with verb %d", f.verb)
 	}
 	return nil
 }

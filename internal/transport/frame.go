@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,13 +62,25 @@ func seal(batch []byte) (frames int) {
 	return frames
 }
 
+// cutFrame returns the first frame of a batch that has not left this process, with a
+// body of its own, and the rest of the batch.
+func cutFrame(batch []byte) (frame, []byte) {
+	f, end := parseHeader(batch), headerSize+int(wire.Uint32(batch[4:]))
+	f.body = bytes.Clone(batch[headerSize:end])
+	return f, batch[end:]
+}
+
+func parseHeader(header []byte) frame {
+	return frame{call: wire.Uint64(header[8:]), verb: verb(header[16]), kind: Kind(header[17])}
+}
+
 // readFrame returns the next frame, with a body of its own.
 func readFrame(r *bufio.Reader, limit uint32) (frame, error) {
 	header, err := r.Peek(headerSize)
 	if err != nil {
 		return frame{}, err
 	}
-	f := frame{call: wire.Uint64(header[8:]), verb: verb(header[16]), kind: Kind(header[17])}
+	f := parseHeader(header)
 	want, sum, size := wire.Uint32(header), codec.Checksum(header[4:]), wire.Uint32(header[4:])
 	if size > limit {
 		return frame{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)

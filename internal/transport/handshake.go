@@ -71,7 +71,7 @@ func (c abruptConn) Close() error { return c.NetConn().Close() }
 
 // connect dials a route and introduces this node.
 func (n *Network) connect(r route, limit time.Duration) (net.Conn, error) {
-	if drop, _ := failpoint.Link("to", string(r.peer)); drop && r.peer != n.self {
+	if drop, _ := failpoint.Link("to", string(r.peer)); drop {
 		return nil, failpoint.ErrInjected
 	}
 	socket, err := (&net.Dialer{Timeout: limit}).DialContext(n.ctx, "tcp", string(r.peer))
@@ -114,7 +114,7 @@ func (n *Network) greet(socket net.Conn) (from hello, err error) {
 			writeOne(socket, frame{verb: verbFail, body: []byte(err.Error())})
 			return err
 		}
-		if drop, _ := failpoint.Link("from", string(from.peer)); drop && from.peer != n.self {
+		if drop, _ := failpoint.Link("from", string(from.peer)); drop {
 			return failpoint.ErrInjected
 		}
 		return writeOne(socket, frame{verb: verbReply})

@@ -112,6 +112,17 @@ func (n *Network) Close() {
 	n.running.Wait()
 }
 
+// spawn runs f on a goroutine that Close waits for. It reports false if Close has been called.
+func (n *Network) spawn(f func()) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.running.Go(f)
+	return true
+}
+
 // connTo returns the connection for a route, which may still be dialling.
 func (n *Network) connTo(r route) *conn {
 	n.mu.RLock()
@@ -136,8 +147,13 @@ func (n *Network) startDialling(r route, down error) *conn {
 	if down = cmp.Or(context.Cause(n.ctx), down); down != nil {
 		c.refuse(down)
 	}
-	if n.ctx.Err() == nil {
-		n.outbound[r] = c
+	if n.ctx.Err() != nil {
+		return c
+	}
+	n.outbound[r] = c
+	if c.local() {
+		n.running.Go(c.runLocal)
+	} else {
 		n.running.Go(func() { n.runOutbound(c) })
 	}
 	return c

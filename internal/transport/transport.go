@@ -84,7 +84,7 @@ func (n *Network) Self() Addr { return n.self }
 func (n *Network) Cluster() string { return n.cluster }
 
 // Handle sets the handler of a kind of message or call. The handler runs on the
-// connection's reader, so it must not block.
+// connection's reader, or on the goroutine of a caller in this process, so it must not block.
 func (n *Network) Handle(kind Kind, handler func(Request)) { n.handlers[kind].Store(&handler) }
 
 // Serve sets a handler that may block. Each call gets a goroutine, up to limit
@@ -116,7 +116,8 @@ func (n *Network) serve(kind Kind, limit int, handler func(context.Context, []by
 			return
 		}
 		r.conn.serving.Add(1)
-		n.running.Go(func() {
+		// If this is not started, the network is closing, which fails the call.
+		n.spawn(func() {
 			reply, err := handler(r.conn.ctx, r.Body)
 			r.conn.serving.Add(-1)
 			<-slots
@@ -139,11 +140,7 @@ func (n *Network) Send(to Addr, lane Lane, kind Kind, body []byte) {
 // goroutine of its own, and uses the Late lane, so that no urgent message waits for it.
 // The caller must bound how many such messages it has unanswered.
 func (n *Network) SendLarge(to Addr, kind Kind, encode func() []byte) {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	if n.ctx.Err() == nil {
-		n.running.Go(func() { n.Send(to, Late, kind, encode()) })
-	}
+	n.spawn(func() { n.Send(to, Late, kind, encode()) })
 }
 
 // Go starts a call. The body is copied. Unless the call is cancelled first, done
