@@ -1,6 +1,7 @@
 package growing
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -64,7 +65,7 @@ func (s *cellSet) count(cell schema.Tag) int {
 // filed is one row, and a link to the row before it in its chain. A search waits
 // for memory more than it computes, so all that it needs of most rows is here.
 type filed struct {
-	vector    []float32
+	code      code
 	cell      schema.Tag
 	change    *Change
 	row, prev int32
@@ -98,7 +99,7 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32
 	if _, err := x.segment.Changes(x.frontier, through); err != nil {
 		return read.Result{}, err
 	}
-	r := ranking{reading: x.segment.newReading(through, q), bound: bound}
+	r := x.segment.newRanking(through, bound, q)
 	if q.Filter != nil {
 		x.walkFiltered(&r, cells)
 		return r.finish(x.frontier)
@@ -160,28 +161,37 @@ func (x *Cells) walk(r *ranking, cells []schema.Tag, admits func(row int32) bool
 	}
 }
 
-// fetchAhead is how many vectors the prefetches run ahead of the distances.
-const fetchAhead = 4
+// fetchAhead is how many rows the prefetches run ahead of the distances.
+const fetchAhead = 8
 
 // ranking is a reading of the rows that are no farther than bound.
 type ranking struct {
 	reading
+	query   codeQuery
 	bound   float32
-	waiting [fetchAhead]*filed // for their vectors to arrive
+	waiting [fetchAhead]*filed // for their codes to arrive
 	added   uint
+}
+
+func (s *Segment) newRanking(snapshot hlc.Timestamp, bound float32, q *read.Request) ranking {
+	return ranking{reading: s.newReading(snapshot, q), query: newCodeQuery(q), bound: bound}
 }
 
 // add takes a row, or nil, and ranks the one that has waited longest.
 func (r *ranking) add(f *filed) {
 	if f != nil {
-		kernel.Prefetch(f.vector)
+		kernel.Prefetch(r.query.integers(&f.code))
 	}
 	turn := &r.waiting[r.added%fetchAhead]
 	f, *turn, r.added = *turn, f, r.added+1
 	if f == nil {
 		return
 	}
-	if d := r.q.Metric.Distance(r.q.Vector, f.vector); d <= r.bound && r.top.Admits(d) {
+	least := r.query.lowerBound(&f.code)
+	if !math.IsNaN(float64(least)) && (least > r.bound || !r.top.Admits(least)) {
+		return
+	}
+	if d := r.q.Metric.Distance(r.q.Vector, f.change.Rows.Row(int(f.row)).Vector); d <= r.bound && r.top.Admits(d) {
 		r.offer(f.change, int(f.row), d)
 	}
 }
@@ -198,8 +208,9 @@ func (x *Cells) catchUp(through hlc.Timestamp) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, c := range x.segment.Since(x.through) {
+		codes := c.rowCodes()
 		for i, cell := range x.segment.retagged.tags(c, x.tagger) {
-			f := filed{vector: c.Rows.Row(i).Vector, cell: cell, change: c, row: int32(i)}
+			f := filed{code: codes[i], cell: cell, change: c, row: int32(i)}
 			x.filled.add(cell)
 			last := &x.last[slot(cell, chainBits)]
 			f.prev, *last = *last, int32(len(x.rows))

@@ -9,6 +9,7 @@ package growing
 import (
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -20,6 +21,8 @@ import (
 type Change struct {
 	Time hlc.Timestamp
 	schema.Write
+
+	codes atomic.Value // of []code; see rowCodes
 }
 
 // Encode implements codec.Encoder.
