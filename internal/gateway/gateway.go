@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/directory"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -65,7 +65,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, 1),
-		slowReads: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))), keeper: directory.NewKeeper(node),
+		slowReads: semaphore.NewWeighted(int64(max(1, cpu.Cores()/4))), keeper: directory.NewKeeper(node),
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
 	g.atlases.Spread = atlasSpread

@@ -2,11 +2,11 @@ package indexer
 
 import (
 	"context"
-	"runtime"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/router"
@@ -122,7 +122,7 @@ const rowsPerRouter = 8192
 // route returns a section for each region of the atlas.
 func route(a *atlas.Atlas, rows []arrival, dim int) []segment.Section {
 	cells := make([]router.Probe, len(rows))
-	share := max(rowsPerRouter, len(rows)/runtime.GOMAXPROCS(0)+1)
+	share := max(rowsPerRouter, len(rows)/cpu.Cores()+1)
 	var routers panics.Group
 	for from := 0; from < len(rows); from += share {
 		routers.Go(func() error {

@@ -8,7 +8,6 @@ package indexer
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/panics"
@@ -58,12 +58,12 @@ func New(node cluster.Node) *Server {
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
-	s.shelf, s.mark = recent.NewShelf(node.Store, node.Net, shelfPerCore*min(runtime.GOMAXPROCS(0), shelfCores)), recent.Mark(node.Net.Self())
+	s.shelf, s.mark = recent.NewShelf(node.Store, node.Net, shelfPerCore*min(cpu.Cores(), shelfCores)), recent.Mark(node.Net.Self())
 	w := NewWorker(s.shelf)
 	w.Lender = lender(node.Net)
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, handler(s, "seal", w.Seal))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(runtime.GOMAXPROCS(0)*3/2, maxCompactions), handler(s, "compact", w.Compact))
-	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", w.Merge))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", inBackground(w.Compact)))
+	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", inBackground(w.Merge)))
 	node.Net.Serve(protocol.KindParcel, maxParcelCalls, s.courier.parcel)
 	return s
 }
@@ -97,6 +97,15 @@ func (s *Server) Run(ctx context.Context) error {
 
 // Ready is always true: there is nothing to catch up on.
 func (s *Server) Ready() bool { return true }
+
+// inBackground runs a kind of job at low priority. Seals are left out: they are short, and
+// every search gets dearer while they are late.
+func inBackground[Job, Result any](run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
+	return func(ctx context.Context, job Job) (result Result, err error) {
+		cpu.Background(func() { result, err = run(ctx, job) })
+		return result, err
+	}
+}
 
 // handler completes and times a kind of job, and marks the files of one that offers them to its readers.
 func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name string, run func(context.Context, Job) (Result, error)) func(context.Context, protocol.Abridged[Job, Pointer]) (Result, error) {

@@ -2,11 +2,11 @@ package milvus
 
 import (
 	"math"
-	"runtime"
 	"runtime/metrics"
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
@@ -66,7 +66,7 @@ type valve struct {
 
 func newValve() *valve {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	return &valve{processors: runtime.GOMAXPROCS(0), limit: mostReads, rows: mostRows, runnable: func() int {
+	return &valve{processors: cpu.Cores(), limit: mostReads, rows: mostRows, runnable: func() int {
 		metrics.Read(sample)
 		return int(sample[0].Value.Uint64())
 	}}

@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/meta"
 )
 
@@ -90,7 +90,7 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
-	room := uint64(max(usualRoom, roomPerCore*runtime.GOMAXPROCS(0)))
+	room := uint64(max(usualRoom, roomPerCore*cpu.Cores()))
 	if c.only(meta.QueryRole) {
 		room = queryRoom
 	}

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +25,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/console"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/panics"
@@ -120,7 +120,7 @@ func (n *node) run(ctx context.Context) error {
 		defer p.etcd.Close()
 	}
 	p.meta = meta.Join(ctx, n.etcdEndpoints(), n.etcdTLS(), meta.Member{
-		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Cores: runtime.GOMAXPROCS(0),
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Cores: cpu.Cores(),
 		StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
 	}, n.log)
 	defer p.meta.Close()

@@ -2,10 +2,10 @@ package node
 
 import (
 	"os"
-	"runtime"
 	"strconv"
 	"syscall"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/meta"
 )
 
@@ -15,9 +15,7 @@ const indexNiceness = 5
 
 // tuneProcess makes the settings that belong to the whole process.
 func (c *Config) tuneProcess() {
-	if c.Cores > 0 {
-		runtime.GOMAXPROCS(c.Cores)
-	}
+	cpu.SetCores(c.Cores)
 	if c.only(meta.IndexRole) {
 		lowerPriority()
 	}

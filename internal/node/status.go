@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/connlimit"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -88,7 +88,7 @@ func reply(w http.ResponseWriter, v any) {
 }
 
 func (n *node) status() protocol.Status {
-	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: runtime.GOMAXPROCS(0), LeaderOf: []string{}}
+	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: cpu.Cores(), LeaderOf: []string{}}
 	status.Problems = n.problems()
 	if n.has(meta.GatewayRole) {
 		status.API = n.publicAPI()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/panics"
@@ -51,7 +52,7 @@ type task struct {
 }
 
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
-	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*runtime.GOMAXPROCS(0))}
+	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*cpu.Cores())}
 	r.slow, r.heavy, r.long = newClass("slow"), newClass("heavy"), newClass("long")
 	r.search = newClass("search")
 	return r
@@ -80,7 +81,7 @@ func (r *reads) fail(t task, err error) {
 
 func (r *reads) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	for range cpu.Cores() {
 		group.Go(func() { (&worker{reads: r}).run(ctx) })
 	}
 	group.Wait()

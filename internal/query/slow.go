@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
@@ -50,7 +50,7 @@ type class struct {
 }
 
 func newClass(name string) *class {
-	slots := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	slots := semaphore.NewWeighted(int64(max(1, cpu.Cores()/2)))
 	return &class{name: name, slots: slots, waiting: map[*task]time.Time{}}
 }
 

@@ -3,9 +3,9 @@ package sealed
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync/atomic"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -145,7 +145,7 @@ func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Sect
 	// Even after a panic here, the regions must not be freed under the helpers.
 	defer func() { err = errors.Join(err, helpers.Wait()) }()
 	if host := c.shelf.host; !host.searched() {
-		for range min(runtime.GOMAXPROCS(0), len(sections)/sectionsPerCore) - 1 {
+		for range min(cpu.Cores(), len(sections)/sectionsPerCore) - 1 {
 			helpers.Go(func() error { return work(&appender{pacer: host.newPacer()}) })
 		}
 	}

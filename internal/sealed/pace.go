@@ -1,9 +1,10 @@
 package sealed
 
 import (
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/cpu"
 )
 
 // Long work makes way for searches by sleeping. runtime.Gosched would not do: the
@@ -74,14 +75,14 @@ type pacer struct {
 }
 
 func (h *Host) newPacer() pacer {
-	slice := slicePerCore * time.Duration(runtime.GOMAXPROCS(0))
+	slice := slicePerCore * time.Duration(cpu.Cores())
 	return pacer{host: h, pauses: 1, slice: slice, until: time.Now().Add(slice)}
 }
 
 // newUpkeepPacer is for the steady work of seals and compactions, which no read waits for.
 func (h *Host) newUpkeepPacer() pacer {
 	p := h.newPacer()
-	p.upkeep, p.pauses = true, upkeepPauses(runtime.GOMAXPROCS(0))
+	p.upkeep, p.pauses = true, upkeepPauses(cpu.Cores())
 	return p
 }
 

@@ -11,12 +11,12 @@ package sealed
 import (
 	"fmt"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
@@ -35,7 +35,7 @@ type Host struct {
 // NewHost returns a Host that keeps original vectors in dir. It never reads a file
 // that it did not write itself.
 func NewHost(store blob.Store, dir string) *Host {
-	h := &Host{store: store, dir: dir, loaders: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	h := &Host{store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2))}
 	h.lastSearch.Store(-quietAfter)
 	return h
 }

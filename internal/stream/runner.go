@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -34,7 +34,7 @@ const (
 // maxBacklog shares a gigabyte for each core, up to four, among a collection's shards.
 // A bulk load moves at most half of their sum with each view.
 func maxBacklog(shards int) int {
-	return min(max(leastBacklog, min(runtime.GOMAXPROCS(0), 4)<<30/shards), mostBacklog)
+	return min(max(leastBacklog, min(cpu.Cores(), 4)<<30/shards), mostBacklog)
 }
 
 // event is something for a replica to do, on its own goroutine.
