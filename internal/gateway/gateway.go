@@ -68,6 +68,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		slowReads: semaphore.NewWeighted(int64(max(1, cpu.Cores()/4))), keeper: directory.NewKeeper(node),
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
+	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
 	g.open.Store(&map[catalog.ID]*collection{})

@@ -24,6 +24,7 @@ func elapsed() int64 { return int64(time.Since(epoch)) }
 // peer is what this gateway has seen of a node that answers reads.
 type peer struct {
 	addr         transport.Addr
+	local        bool // it is a role of this process
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
@@ -43,6 +44,7 @@ func (p *peer) suspect() {
 
 // peers gives each address one peer, for good.
 type peers struct {
+	self      transport.Addr
 	byAddr    sync.Map
 	lastReply atomic.Int64 // from any of them
 	leeway    atomic.Int64 // added to the time before a hedge; see timed
@@ -93,7 +95,7 @@ func (ps *peers) resolve(addrs []transport.Addr) []*peer {
 func (ps *peers) of(addr transport.Addr) *peer {
 	p, ok := ps.byAddr.Load(addr)
 	if !ok {
-		p, _ = ps.byAddr.LoadOrStore(addr, &peer{addr: addr})
+		p, _ = ps.byAddr.LoadOrStore(addr, &peer{addr: addr, local: addr == ps.self})
 	}
 	return p.(*peer)
 }

@@ -28,12 +28,17 @@ const (
 	weighEvery, weighings = 200 * time.Millisecond, 4
 	// So many calls in flight double the price of a large node, and of a small one.
 	longQueue, smallQueue = 128, 8
+	// localPrice is that of the query node in this process, which is asked without a message.
+	localPrice = 0.5
 )
 
 // price returns what it costs to ask p, as a multiple of an idle node. A little
 // chance spreads the reads among equals.
 func (p *peer) price() float64 {
 	queue := float64(p.inFlight.Load()) + rand.Float64()
+	if p.local {
+		return localPrice + queue/longQueue
+	}
 	if !p.small.Load() {
 		return 1 + queue/longQueue
 	}
