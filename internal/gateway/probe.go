@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
@@ -57,11 +58,18 @@ type prober struct {
 	swept         bool   // every region has been offered to its node for that
 }
 
+// probeBuffer has room for the route of a usual search, which no answer refers to.
+type probeBuffer [1024]router.Probe
+
+var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
+
 // probe searches until the stopping rule is satisfied, or no cell is left.
 func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer, error) {
 	p := prober{search: s, asking: request}
 	table := s.view.atlas.Table
-	ring := table.Route(request.Vector, s.nprobe, make([]router.Probe, 0, 256))
+	buffer := probeBuffers.Get().(*probeBuffer)
+	defer probeBuffers.Put(buffer)
+	ring := table.Route(request.Vector, s.nprobe, buffer[:0])
 	if err := p.round(ctx, ring, append(s.view.parts(ring), s.view.strays...), !inBurst(len(ring), s.nprobe)); err != nil {
 		return sealedAnswer{}, err
 	}
@@ -168,8 +176,8 @@ func (p *prober) isComplete(position int) bool { return p.complete != nil && p.c
 
 // merge adds a round's rows to the best so far, as if one node had given them all.
 func (p *prober) merge(results []read.Result) {
-	if len(results) == 1 && len(p.hits) == 0 {
-		p.hits = results[0].Hits
+	if len(p.hits) == 0 {
+		p.hits = mergeSorted(results, p.asking.Limit)
 	} else {
 		// A region that is searched whole gives again the rows of its cells that were probed
 		// before. Within one round a repeat is a bug, and is left for the final merge to count.
@@ -190,6 +198,29 @@ func (p *prober) merge(results []read.Result) {
 		p.hits = p.hits[:limit]
 		p.asking.MaxDistance = read.Bound{Set: true, Distance: p.hits[limit-1].Distance}
 	}
+}
+
+// mergeSorted returns the best limit hits of some results, in order. It uses the results up.
+func mergeSorted(results []read.Result, limit int) []read.Hit {
+	if len(results) == 1 {
+		return results[0].Hits
+	}
+	total := 0
+	for i := range results {
+		total += len(results[i].Hits)
+	}
+	hits := make([]read.Hit, min(total, limit))
+	for n := range hits {
+		var best *read.Result
+		for i := range results {
+			r := &results[i]
+			if len(r.Hits) > 0 && (best == nil || read.Compare(r.Hits[0], best.Hits[0]) < 0) {
+				best = r
+			}
+		}
+		hits[n], best.Hits = best.Hits[0], best.Hits[1:]
+	}
+	return hits
 }
 
 // growth returns 1 if the search may stop, and otherwise by how much to multiply its cells.
