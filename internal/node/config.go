@@ -14,7 +14,8 @@ import (
 
 // Config is everything that an operator tells a node.
 type Config struct {
-	Name  string
+	Name string
+	// Roles is nil for the default: see defaultRoles.
 	Roles []string
 	// Addr is the host and port at which other nodes reach this one, and its
 	// identity. The node also uses the next three ports.
@@ -68,6 +69,9 @@ func (c *Config) complete() error {
 	if alone {
 		c.Meta, c.LogReplicas = []string{c.Addr}, cmp.Or(c.LogReplicas, 1)
 	}
+	if c.Roles == nil {
+		c.Roles = c.defaultRoles()
+	}
 	host, _ := split(c.Addr)
 	c.Name, c.Bind, c.LogReplicas = cmp.Or(c.Name, c.Addr), cmp.Or(c.Bind, host), cmp.Or(c.LogReplicas, 3)
 	switch {
@@ -84,6 +88,15 @@ func (c *Config) complete() error {
 		return fmt.Errorf("--meta must list this node's own --addr, %s", c.Addr)
 	}
 	return nil
+}
+
+// defaultRoles returns every role that the node can take, so that all the machines of a
+// cluster can have one command line. Only those that Meta lists can run etcd.
+func (c *Config) defaultRoles() []string {
+	if len(c.Etcd) > 0 || slices.Contains(c.Meta, c.Addr) {
+		return AllRoles
+	}
+	return slices.DeleteFunc(slices.Clone(AllRoles), func(role string) bool { return role == meta.MetaRole })
 }
 
 // exposed reports whether another machine could reach any of the node's ports.
