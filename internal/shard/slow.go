@@ -238,10 +238,14 @@ func (l *leader) noteHeldDelete(now Now, t takedown) {
 }
 
 // withholdLeases extends the time for which slow gateways get no lease. One whose link is
-// so slow that it would hold up every delete need not do so first.
+// so slow that it would hold up every delete need not do so first. Nor need one that shares its
+// node with a replica that is known to be slow, as when that replica has just handed over the lead.
 func (l *leader) withholdLeases(now Now) {
 	for _, g := range l.gateways {
 		suspect := g.withheld(now) || l.Links.Link(g.addr).Delay >= slowDelete
+		if c := l.slowness.with(g.addr); c != nil && now.Elapsed < c.theirsWorseUntil {
+			suspect = true
+		}
 		if suspect && l.hasSlowLink(g) {
 			g.withheldUntil = now.Elapsed + withholdFor
 		}

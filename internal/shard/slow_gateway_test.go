@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// linkDelays is a Links in which every node is a gateway.
+type linkDelays map[transport.Addr]time.Duration
+
+func (d linkDelays) Link(peer transport.Addr) transport.Link {
+	return transport.Link{Delay: d[peer], Up: true}
+}
+
+func (linkDelays) Gateways() []transport.Addr { return []transport.Addr{"lossy", "healthy"} }
+
+func TestANewLeaderWithholdsTheLeaseOfASlowReplicasGateway(t *testing.T) {
+	now := Now{Elapsed: time.Minute}
+	lossy, healthy := &gateway{addr: "lossy"}, &gateway{addr: "healthy"}
+	l := &leader{Replica: &Replica{}, gateways: []*gateway{lossy, healthy}}
+	l.Links = linkDelays{"lossy": 16 * time.Millisecond, "healthy": time.Millisecond}
+	l.slowness.keepOnly(l.Links.Gateways())
+	l.withholdLeases(now)
+	if lossy.withheld(now) {
+		t.Fatal("a lease was withheld on the evidence of one link")
+	}
+	l.slowness.with("lossy").theirsWorseUntil = now.Elapsed + healthyFor
+	l.withholdLeases(now)
+	if !lossy.withheld(now) || healthy.withheld(now) {
+		t.Errorf("withheld from the lossy gateway: %v, and from the healthy one: %v", lossy.withheld(now), healthy.withheld(now))
+	}
+}
