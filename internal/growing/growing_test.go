@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -192,5 +193,33 @@ func TestHistoryGivesBackTheRoomOfALongBacklog(t *testing.T) {
 	}
 	if !s.Fate(schema.Key{Int: last}, last-10, last).Changed {
 		t.Error("a change above the floor was forgotten")
+	}
+}
+
+func TestAFilterThatFewRowsPassFindsThemInEveryCell(t *testing.T) {
+	const rows = 4 * fewPassing
+	s, c := New(0), &Change{Time: 1}
+	for n := range rows {
+		c.Rows.Append(schema.Row{Key: schema.Key{Int: int64(n)}, Vector: []float32{float32(n) / rows}})
+	}
+	s.Append(c)
+	cells, def := NewCells(s, 0, halves{}), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: 1}
+	for _, search := range []struct {
+		where string
+		cells []schema.Tag
+		want  int
+	}{
+		{"id % 64 == 1", []schema.Tag{{Cell: 1}}, rows / 64},
+		{"id % 2 == 1", []schema.Tag{{Cell: 1}}, rows / 4},
+		{"id % 2 == 1", nil, rows / 2},
+	} {
+		e, err := filter.Parse(search.where, def, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := cells.Nearest(1, search.cells, 1, &read.Request{Vector: []float32{0}, Limit: rows, Filter: e})
+		if err != nil || len(got.Hits) != search.want {
+			t.Errorf("%+v: got %d rows, %v", search, len(got.Hits), err)
+		}
 	}
 }

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 func TestAClassQueueIsBoundedAndForgetsCancelledReads(t *testing.T) {
@@ -33,4 +37,26 @@ func TestAClassQueueIsBoundedAndForgetsCancelledReads(t *testing.T) {
 	if reads, _ := c.backlog(); reads != 0 || c.bytes != 0 {
 		t.Errorf("%d reads are still waiting", reads)
 	}
+}
+
+func TestAFirstSearchOnAFieldDoesNotWaitBehindExactSearches(t *testing.T) {
+	h := start(t, 1, schema.Int64, vector.L2)
+	w := h.draft()
+	for len(w.owned()) == 0 || len(h.matching(w, w.owned(), &read.Request{Mode: read.Scan})) < 270 {
+		h.publish(h.seal(w))
+		w = h.draft()
+	}
+	w = h.now
+	for _, c := range []*class{h.server.reads.slow, h.server.reads.long} { // as exact searches would
+		for c.slots.TryAcquire(1) {
+			defer c.slots.Release(1)
+		}
+	}
+	// Reading so many vectors is too much for a quick worker, as testing millions of rows would be.
+	e, err := filter.Parse("price >= 0", &h.def.Schema, nil)
+	h.must(err)
+	q := read.Request{Vector: h.floats(dim), Limit: keySpace, Filter: e, WantVector: true}
+	got, err := h.read(w, w.owned(), q)
+	h.must(err)
+	h.must(compare(&q, got, h.matching(w, w.owned(), &q)))
 }
