@@ -270,26 +270,33 @@ func TestCostOfFilters(t *testing.T) {
 	must(t, err)
 
 	fmt.Println("filter          cpu µs  on nodes  calls  nprobe  recall")
-	for _, name := range strings.Fields(*costFilters) {
+	names := strings.Fields(*costFilters)
+	shoppers, all := make([]*shopper, len(names)), make([][]read.Request, len(names))
+	for i, name := range names {
 		c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}}
-		s := &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *d.schema, Metric: d.metric}, cells)}
-		requests := make([]read.Request, costTimed+costWarmUps)
-		inParallel(len(requests), func(n int) {
+		shoppers[i] = &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *d.schema, Metric: d.metric}, cells)}
+		all[i] = make([]read.Request, costTimed+costWarmUps)
+		inParallel(len(all[i]), func(n int) {
 			e, err := filter.Parse(d.where(name, uint64(n)), d.schema, nil)
 			must(t, err)
-			requests[n] = read.Request{Metric: d.metric, Vector: d.Query(uint64(n)), Filter: e, Limit: 10}
+			all[i][n] = read.Request{Metric: d.metric, Vector: d.Query(uint64(n)), Filter: e, Limit: 10}
 		})
-		s.search(requests[0], recall.Default)
-		index() // as a query node does once a search has asked for two fields together
+		shoppers[i].search(all[i][0], recall.Default)
+	}
+	index() // as a query node does once a search has asked for two fields together
+	inParallel(len(names), func(i int) {
+		for _, request := range all[i][costTimed:] {
+			shoppers[i].keys(request, recall.Default)
+		}
+		shoppers[i].g.samplerIdle.Store(false)
+	})
+	for i, name := range names {
+		s, requests := shoppers[i], all[i]
 		truth := cachedInDir(t, name, func() [][]int64 {
 			truth := make([][]int64, costScored)
 			inParallel(costScored, func(n int) { truth[n] = s.search(requests[n], 1) })
 			return truth
 		})
-		for _, request := range requests[costTimed:] {
-			s.keys(request, recall.Default)
-		}
-		s.g.samplerIdle.Store(false)
 
 		if *costProfile {
 			file, err := os.Create(filepath.Join(*costDir, name+".pprof"))
@@ -310,6 +317,6 @@ func TestCostOfFilters(t *testing.T) {
 			found += len(slices.DeleteFunc(answers[n], func(key int64) bool { return !slices.Contains(want, key) }))
 		}
 		fmt.Printf("%-15s %6d %9d %6.1f %7.0f %7.3f\n", name, spent.Microseconds()/costTimed, busy.Load()/1000/costTimed,
-			float64(calls.Load())/costTimed, c.calibrator.Estimates()[0].NProbe, float64(found)/float64(sought))
+			float64(calls.Load())/costTimed, s.calibrator.Estimates()[0].NProbe, float64(found)/float64(sought))
 	}
 }
