@@ -14,7 +14,7 @@ type part struct {
 	owners  []*peer
 	cells   []uint32 // to search; none means all
 	worth   float32  // of those cells; see cellWorth
-	ifCheap bool     // see protocol.RegionCells
+	ifCheap uint32   // see protocol.RegionCells
 }
 
 // share is the parts that one node is asked about, in one call.

@@ -17,6 +17,9 @@ import (
 const (
 	// quickCells is the most cells in a round that a node is expected to search within a hedge's delay.
 	quickCells = 4096
+	// A search that has enough rows sweeps if its next round would have sweepCellsPerRegion cells for
+	// each region, and under one cell in sweepOpenShare of its last lay in a region still incomplete.
+	sweepCellsPerRegion, sweepOpenShare = 2, 4
 	// evidenceHits is how many of the rows found are enough to describe them all.
 	evidenceHits = 32
 	// From preciseTarget up, the 1% or so of recall that quantisation loses is too much, and
@@ -81,7 +84,7 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 		}
 		more := int(float64(len(p.distances))*(growth-1)) + recall.MinNProbe
 		if p.shouldSweep(more) {
-			if err := p.sweep(ctx); err != nil {
+			if err := p.sweep(ctx, more); err != nil {
 				return sealedAnswer{}, err
 			}
 		}
@@ -312,18 +315,26 @@ func (p *prober) openCells() int {
 }
 
 // shouldSweep reports whether to offer every region to its node before routing to so many more
-// cells. When hardly any rows nearby pass, routing outward would reach most regions anyway,
-// and would take several rounds to do it.
+// cells. When hardly any rows nearby pass, or the nodes have been searching most regions whole,
+// routing outward would reach most regions anyway, and would cost more than asking for them.
 func (p *prober) shouldSweep(more int) bool {
-	return !p.swept && p.asking.Filter != nil && len(p.hits) < p.asking.Limit && more >= len(p.view.routed)
+	regions := len(p.view.routed)
+	switch {
+	case p.swept || p.asking.Filter == nil:
+		return false
+	case len(p.hits) < p.asking.Limit:
+		return more >= regions
+	}
+	return more >= sweepCellsPerRegion*regions && sweepOpenShare*p.openCells() < len(p.lastRing)
 }
 
-// sweep has the nodes search every region in which so few rows pass that it is cheap.
-func (p *prober) sweep(ctx context.Context) error {
+// sweep has the nodes search every region in which so few rows pass that it is cheap, compared
+// with the cells that the next round would otherwise probe.
+func (p *prober) sweep(ctx context.Context, cells int) error {
 	p.swept = true
 	parts, ring := p.remainingRegions(), p.lastRing
 	for i := range parts {
-		parts[i].ifCheap = true
+		parts[i].ifCheap = uint32(1 + cells/len(parts))
 	}
 	err := p.round(ctx, nil, parts, false)
 	p.lastRing = ring

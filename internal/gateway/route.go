@@ -36,7 +36,7 @@ func (s *search) plan(target float64) {
 // cellsIn returns about how many cells a query node must search for some parts.
 func (v *heldView) cellsIn(parts []part) (cells int) {
 	for i := range parts {
-		if p := &parts[i]; p.cells == nil && !p.ifCheap {
+		if p := &parts[i]; p.cells == nil && p.ifCheap == 0 {
 			_, whole := v.atlas.Locate(p.id)
 			cells += whole
 		} else {

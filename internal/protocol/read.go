@@ -27,8 +27,10 @@ type ReadSealed struct {
 type RegionCells struct {
 	ID    view.RegionID
 	Cells []uint32
-	// IfCheap, with no cells, asks for the whole region if few of its rows pass, and otherwise for nothing.
-	IfCheap bool
+	// IfCheap, if it is not zero, comes with no cells. It asks for the whole region if that costs
+	// no more than probing about so many cells, and otherwise for nothing. A node may go by the
+	// sum over all such regions of a read.
+	IfCheap uint32
 }
 
 // Encode implements codec.Encoder.
@@ -38,7 +40,7 @@ func (m *ReadSealed) Encode(w *codec.Writer) {
 	w.Count(len(m.Regions))
 	for _, region := range m.Regions {
 		w.Uint(uint64(region.ID))
-		w.Bool(region.IfCheap)
+		w.Uint(uint64(region.IfCheap))
 		w.Count(len(region.Cells))
 		for _, cell := range region.Cells {
 			w.Uint(uint64(cell))
@@ -55,7 +57,7 @@ func (m *ReadSealed) Decode(r *codec.Reader) {
 	m.Regions = slices.Grow(m.Regions[:0], n)[:n]
 	for i := range m.Regions {
 		region := &m.Regions[i]
-		region.ID, region.IfCheap, region.Cells = view.RegionID(r.Uint()), r.Bool(), region.Cells[:0]
+		region.ID, region.IfCheap, region.Cells = view.RegionID(r.Uint()), uint32(r.Uint()), region.Cells[:0]
 		for range r.Count(1) {
 			region.Cells = append(region.Cells, uint32(r.Uint()))
 		}

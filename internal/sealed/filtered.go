@@ -25,6 +25,9 @@ const (
 	flushEntries = 1 << 16
 	// siftAhead is how many cells, or regions' lists, the prefetches run ahead.
 	siftAhead = 3
+	// A search of whole regions takes no chances on short codes up to thoroughCost, which is
+	// enough for a small collection. That care multiplies the reranks, for under 1% of recall.
+	thoroughCost = 1 << 16
 	// A quick Reader scans, and matches row by row, about 5 ms worth.
 	quickCost    = 1 << 22
 	quickMatches = 1 << 16
@@ -119,8 +122,9 @@ func (r *Reader) filtered() error {
 	w := &r.filtering
 	r.openIndexes()
 	w.cells, w.listed = w.cells[:0], w.listed[:0]
+	takeOffers := r.offersAreCheap()
 	for _, s := range r.sources[:r.asked] {
-		if err := r.plan(s); err != nil {
+		if err := r.plan(s, takeOffers); err != nil {
 			return err
 		}
 	}
@@ -130,6 +134,9 @@ func (r *Reader) filtered() error {
 	}
 	if !r.Patient && cost > quickCost {
 		return ErrSlow
+	}
+	if cost <= thoroughCost && slices.ContainsFunc(r.sources[:r.asked], (*source).askedWhole) {
+		r.searcher.Insist()
 	}
 	// The first region is likely to be the nearest, and its rows to rule out most others.
 	steps := [...]func() error{r.probeCells, r.scanLists}
@@ -144,28 +151,39 @@ func (r *Reader) filtered() error {
 	return r.collect()
 }
 
+func (s *source) askedWhole() bool { return len(s.cells) == 0 && s.ifCheap == 0 }
+
+// offersAreCheap reports whether the regions that are to be searched only if that is cheap are
+// cheap taken together. A filter that goes with the vector leaves some of them rich and most empty.
+func (r *Reader) offersAreCheap() bool {
+	balance := 0
+	for _, s := range r.sources[:r.asked] {
+		if s.ifCheap > 0 && s.driver != nil {
+			balance += cheapLists + int(s.ifCheap)*cellCost - s.entries
+		}
+	}
+	return balance >= 0
+}
+
 // plan chooses the cheaper way to search a source.
-func (r *Reader) plan(s *source) error {
+func (r *Reader) plan(s *source, takeOffer bool) error {
 	w := &r.filtering
 	if s.region.metric != r.q.Metric {
-		if s.ifCheap {
+		if s.ifCheap > 0 {
 			return nil
 		}
 		return r.scanWhole(s)
 	}
 	var cells []uint32
-	if !s.ifCheap {
+	if s.ifCheap == 0 {
 		var err error
 		cells, err = r.cellsOf(s)
 		if err != nil {
 			return err
 		}
-		if len(s.cells) == 0 {
-			r.searcher.Insist()
-		}
 		s.region.probes.Add(uint64(len(cells)))
 	}
-	if s.driver != nil && s.entries <= cheapLists+len(cells)*cellCost {
+	if s.driver != nil && (s.entries <= cheapLists+len(cells)*cellCost || s.ifCheap > 0 && takeOffer) {
 		r.complete = append(r.complete, uint32(s.id))
 		if s.entries > 0 {
 			s.openLists(r.q.Filter.Sieve())

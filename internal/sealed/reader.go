@@ -68,7 +68,7 @@ type Reader struct {
 type source struct {
 	*part
 	cells   []uint32 // to search; none means all
-	ifCheap bool     // see protocol.RegionCells
+	ifCheap uint32   // see protocol.RegionCells
 	codes   *codes   // pinned, if the read has needed them
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
