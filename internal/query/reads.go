@@ -54,7 +54,7 @@ type task struct {
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
 	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*cpu.Cores())}
 	r.slow, r.heavy, r.long = newClass("slow"), newClass("heavy"), newClass("long")
-	r.search = newClass("search")
+	r.search, r.longSearch = newClass("search"), newClass("long_search")
 	return r
 }
 

@@ -22,8 +22,6 @@ import (
 const (
 	// A slow read that has run for longAfter becomes a long one.
 	longAfter = 200 * time.Millisecond
-	// An approximate search does so after longSearchAfter, in which it can test ten million rows.
-	longSearchAfter = 2 * time.Second
 	// Each class of reads has a queue with these bounds, and refuses a read at once
 	// when it is full.
 	queueReads = 512
@@ -103,9 +101,9 @@ func (c *class) backlog() (reads int, longest time.Duration) {
 // that they cannot take.
 type slowReads struct {
 	slow, long *class
-	// search takes the place of slow for approximate searches, such as the first on a field that
-	// has no index yet, so that they never queue behind exact searches and scans.
-	search *class
+	// These take their places for approximate searches, such as the first on a field that has no
+	// index yet, so that those never queue behind exact searches and scans.
+	search, longSearch *class
 	// heavy is for batches, complex filters and large requests. It does not run them, but
 	// lets a few at a time into slow's queue, so that hundreds cannot delay a plain read.
 	heavy    *class
@@ -129,7 +127,17 @@ func (s *slowReads) classOf(q *read.Request) *class {
 	return s.slow
 }
 
-func (s *slowReads) classes() []*class { return []*class{s.search, s.slow, s.heavy, s.long} }
+// longClass returns the class to which a read that began in c moves after longAfter.
+func (s *slowReads) longClass(c *class) *class {
+	if c == s.search || c == s.longSearch {
+		return s.longSearch
+	}
+	return s.long
+}
+
+func (s *slowReads) classes() []*class {
+	return []*class{s.search, s.longSearch, s.slow, s.heavy, s.long}
+}
 
 func (s *slowReads) register(metrics prometheus.Registerer) {
 	for _, c := range s.classes() {
@@ -166,7 +174,7 @@ func (r *reads) serveSlowly(t task, c *class) {
 	defer cancel()
 	err := r.attempt(ctx, &t, c)
 	if errors.Is(err, errBecameLong) {
-		err = r.attempt(ctx, &t, r.long)
+		err = r.attempt(ctx, &t, r.longClass(c))
 	}
 	if errors.Is(err, context.Canceled) {
 		err = errCancelled
@@ -200,22 +208,19 @@ func (r *reads) attempt(ctx context.Context, t *task, c *class) error {
 	defer r.workers.Put(w)
 	defer w.reset()
 
-	start, allowed := time.Now(), longAfter
-	if c == r.search {
-		allowed = longSearchAfter
-	}
+	start, long := time.Now(), r.longClass(c)
 	w.reader.Interrupt = func() error {
 		switch {
 		case r.stopping.Load():
 			return errStopping
-		case c == r.long || time.Since(start) < allowed:
+		case c == long || time.Since(start) < longAfter:
 			return nil
-		case !r.long.slots.TryAcquire(1):
+		case !long.slots.TryAcquire(1):
 			// The read gives up its work so far, so that it holds no memory while it waits.
 			return errBecameLong
 		}
 		c.slots.Release(1)
-		c = r.long
+		c = long
 		return nil
 	}
 	if err := w.answer(ctx, t, start); err != nil {
