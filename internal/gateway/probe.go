@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
@@ -20,6 +21,9 @@ const (
 	// A search that has enough rows sweeps if its next round would have sweepCellsPerRegion cells for
 	// each region, and under one cell in sweepOpenShare of its last lay in a region still incomplete.
 	sweepCellsPerRegion, sweepOpenShare = 2, 4
+	// unindexedTimeout is how long a node may take over a later round of a filter that few rows
+	// pass. If the field has no index yet, the node must test every row of the cells.
+	unindexedTimeout = 5 * time.Second
 	// evidenceHits is how many of the rows found are enough to describe them all.
 	evidenceHits = 32
 	// From preciseTarget up, the 1% or so of recall that quantisation loses is too much, and
@@ -115,6 +119,9 @@ func (p *prober) round(ctx context.Context, ring []router.Probe, parts []part, m
 	pace := p.pace()
 	if p.view.cellsIn(parts) > quickCells {
 		pace = slow
+	}
+	if len(p.distances) > 0 && p.asking.Filter != nil && len(p.hits) < p.asking.Limit {
+		pace.patience = max(pace.patience, unindexedTimeout)
 	}
 	if len(p.distances) > 0 {
 		p.g.metrics.rounds.Inc()

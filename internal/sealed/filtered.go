@@ -28,6 +28,8 @@ const (
 	// A search of whole regions takes no chances on short codes up to thoroughCost, which is
 	// enough for a small collection. That care multiplies the reranks, for under 1% of recall.
 	thoroughCost = 1 << 16
+	// fewUnindexed is how many raw vectors cost less to read than the codes of a region do.
+	fewUnindexed = 16
 	// A quick Reader scans, and matches row by row, about 5 ms worth.
 	quickCost    = 1 << 22
 	quickMatches = 1 << 16
@@ -191,6 +193,12 @@ func (r *Reader) plan(s *source, takeOffer bool) error {
 		}
 		return nil
 	}
+	if s.askedWhole() && !s.indexed() {
+		done, err := r.searchByAttributes(s)
+		if done || err != nil {
+			return err
+		}
+	}
 	if len(cells) == 0 {
 		return nil
 	}
@@ -203,6 +211,31 @@ func (r *Reader) plan(s *source, takeOffer bool) error {
 		w.cells = append(w.cells, sourceCell{uint32(source), cell})
 	}
 	return nil
+}
+
+// searchByAttributes begins the search of a whole region for a filter that no index helps with.
+// It tests the rows in the order of their attributes, which is cheaper than visiting their codes.
+// If hardly any pass it scores those from their raw vectors, and reports that it is done.
+func (r *Reader) searchByAttributes(s *source) (done bool, err error) {
+	if !r.Patient {
+		return false, nil
+	}
+	kept, n := make(bitmap, len(s.visible)), 0
+	for row := range s.visible.all() {
+		if r.passes(s, row) {
+			kept.add(row)
+			n++
+		}
+		if n > fewUnindexed {
+			return false, nil
+		}
+	}
+	s.visible, s.private = kept, true
+	return true, r.scan(s)
+}
+
+func (s *source) indexed() bool {
+	return slices.ContainsFunc(s.byCell, func(c *filter.Column) bool { return c != nil })
 }
 
 // addToSearch returns the number by which the searcher will know a source. Marks only rule rows
@@ -305,9 +338,8 @@ func (r *Reader) flush() error {
 
 // narrow hides the rows of a source that its indexes rule out, if that may be most of them.
 func (r *Reader) narrow(s *source) {
-	indexed := slices.ContainsFunc(s.byCell, func(c *filter.Column) bool { return c != nil })
 	fewListed := s.driver != nil && s.entries*siftedShare < s.count
-	if !indexed || s.driver != nil && !fewListed && len(s.byCell) == 1 {
+	if !s.indexed() || s.driver != nil && !fewListed && len(s.byCell) == 1 {
 		return
 	}
 	kept := make(bitmap, len(s.visible))
