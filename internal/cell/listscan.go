@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -83,8 +84,12 @@ func (s *Searcher) scanLists() {
 	}
 	batch, next := 0, 0 // the first block of the batch, and the first that is not scanned
 	for _, p := range w.probes {
+		if next < p.end {
+			s.aimAt(p.source, p.lists.centroid)
+		}
 		for next < p.end {
 			end := min(p.end, batch+listBatchBlocks)
+			s.scanner.signs.Scan(w.bounds[(next-batch)*kernel.Lanes:], w.blocks[next:end], w.blocks[next+lookAhead:])
 			next = end
 			if end == total || end == batch+listBatchBlocks {
 				s.rerankBatch(w.picks[batch:end])
@@ -105,11 +110,33 @@ func (w *listScan) reset() {
 // it takes the likeliest first, in the hope that they will rule out the rest.
 func (s *Searcher) rerankBatch(picks []blockPick) {
 	w := &s.listScan
-	bounds := w.bounds[:len(picks)*kernel.Lanes]
+	bounds, masked := w.bounds[:len(picks)*kernel.Lanes], false
+	for n := 2 * s.best.k; kernel.CountBelow(bounds, s.best.limit) > 2*n; {
+		if !masked {
+			hideUnpicked(bounds, picks)
+			masked = true
+			continue
+		}
+		s.rerankBelow(picks, min(kernel.Cutoff(bounds, n, n/2), s.best.limit))
+		n *= 4
+	}
+	s.rerankBelow(picks, s.best.limit)
+	if s.best.limit < infinity {
+		return
+	}
+	// A search must find k rows if there are k, even if their bounds have overflowed.
 	for i := range bounds {
 		bounds[i] = -infinity
 	}
 	s.rerankBelow(picks, infinity)
+}
+
+func hideUnpicked(bounds []float32, picks []blockPick) {
+	for i, pick := range picks {
+		for unpicked := ^pick.lanes; unpicked != 0; unpicked &= unpicked - 1 {
+			bounds[i*kernel.Lanes+bits.TrailingZeros16(unpicked)] = infinity
+		}
+	}
 }
 
 // rerankBelow reranks the picked rows whose bounds are below limit, and unpicks them.

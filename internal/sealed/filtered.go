@@ -14,9 +14,9 @@ import (
 const (
 	// cellCost is the cost of probing a cell. It is set above the true figure, because a search
 	// that goes on for another round has no more to do in a region whose lists it has scanned.
-	cellCost = 60
+	cellCost = 1000
 	// cheapLists is the cost up to which lists are scanned though the read names no cell.
-	cheapLists = 300
+	cheapLists = 2000
 )
 
 const (
