@@ -119,7 +119,10 @@ func addCode(dst, centroid []float32, code []int8, step float32) {
 	kernel.AddScaled(dst, centroid, dst, step)
 }
 
-func (l *Lists) position(r run, n int) *uint32 { return (*uint32)(unsafe.Pointer(l.record(r, n))) }
+// position returns where entry n of a list, which lies in r, keeps its position.
+func (l *Lists) position(r run, n int) *uint32 {
+	return (*uint32)(unsafe.Add(r.records, (n-r.first)*positionBytes))
+}
 
 func (l *Lists) split(position uint32) (cell, place int) {
 	return int(position & (1<<l.cellBits - 1)), int(position >> l.cellBits)
