@@ -64,6 +64,8 @@ func calculate(op op, a, b schema.Value) schema.Value {
 		return schema.Value{}
 	case family(a.Type) != schema.Double || family(b.Type) != schema.Double:
 		return missing
+	case op == opModulo && a.Type == schema.Int64 && b.Type == schema.Int64 && b.Int != 0:
+		return integer(a.Int % b.Int) // math.Mod would cost several times the rest of a row's test.
 	}
 	x, y := asFloat(a), asFloat(b)
 	var result float64
@@ -86,7 +88,7 @@ func calculate(op op, a, b schema.Value) schema.Value {
 	}
 	if a.Type == schema.Int64 && b.Type == schema.Int64 && op != opPower {
 		// A result that wrapped around is at least 2^63 from the estimate.
-		if n := wrapping(op, a.Int, b.Int); op == opModulo || math.Abs(float64(n)-result) < 1<<62 {
+		if n := wrapping(op, a.Int, b.Int); math.Abs(float64(n)-result) < 1<<62 {
 			return integer(n)
 		}
 	}
@@ -101,10 +103,8 @@ func wrapping(op op, a, b int64) int64 {
 		return a - b
 	case opMultiply:
 		return a * b
-	case opDivide:
-		return a / b
 	}
-	return a % b
+	return a / b
 }
 
 // like matches s against a pattern in which % is any text, _ is any character,
