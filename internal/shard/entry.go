@@ -75,12 +75,12 @@ func (e *entry) Encode(w *codec.Writer) {
 		w.Uint64(uint64(x.expiry))
 		w.Uint(uint64(x.sent))
 		schema.EncodeKeys(w, x.skipped)
+		w.Bool(x.clientExpiry)
+		w.Uint(x.fingerprint)
 		w.Bool(x.staged)
 		if x.staged {
 			w.Uint64(uint64(x.Time))
 		} else {
-			w.Bool(x.clientExpiry)
-			w.Uint(x.fingerprint)
 			x.Change.Encode(w)
 		}
 	}
@@ -101,11 +101,10 @@ func (e *entry) Decode(r *codec.Reader) {
 		copy(x.id[:], r.Take(len(x.id)))
 		x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
 		x.skipped = schema.DecodeKeys(r)
-		x.staged = r.Bool()
+		x.clientExpiry, x.fingerprint, x.staged = r.Bool(), r.Uint(), r.Bool()
 		if x.staged {
 			x.Time = hlc.Timestamp(r.Uint64())
 		} else {
-			x.clientExpiry, x.fingerprint = r.Bool(), r.Uint()
 			x.Change.Decode(r)
 		}
 	}

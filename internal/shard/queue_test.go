@@ -94,8 +94,12 @@ func (s *soloShard) runFor(d time.Duration) {
 
 // submit sends a write as a gateway would.
 func (s *soloShard) submit(number uint64, w schema.Write) {
+	s.submitAttempt(protocol.Attempt{Number: number, Write: w})
+}
+
+func (s *soloShard) submitAttempt(attempt protocol.Attempt) {
 	var req protocol.Request
-	attempt := protocol.Attempt{Number: number, ID: [16]byte{byte(number)}, Expiry: hlc.At(s.now.Wall.Add(time.Minute)), Write: w}
+	attempt.ID, attempt.Expiry = [16]byte{byte(attempt.Number)}, hlc.At(s.now.Wall.Add(time.Minute))
 	if err := codec.Unmarshal(codec.Marshal(&protocol.Request{Holder: 1, Attempts: []protocol.Attempt{attempt}}), &req); err != nil {
 		s.t.Fatal(err)
 	}
@@ -139,6 +143,23 @@ func TestALargeInsertAppliesOnceAndWholeWithoutHoldingUpOtherWrites(t *testing.T
 	changes := s.changes()
 	if last := changes[len(changes)-1]; len(changes) > 3 || !bytes.Equal(last.Rows.Attrs[0], large.Rows.Attrs[0]) {
 		t.Errorf("after a restart there are %d writes, and the last has %d bytes", len(changes), last.Size())
+	}
+}
+
+func TestAStagedInsertIsRememberedLikeAnyOther(t *testing.T) {
+	s := newSoloShard(t)
+	guard := protocol.Guard{Since: hlc.At(s.now.Wall), Strict: true, Fingerprint: 7}
+	s.submitAttempt(protocol.Attempt{Number: 1, Write: wideRow(1, 5<<20), Guard: guard, ClientExpiry: true})
+	s.until(func() bool { return len(s.answered) == 1 })
+	s.restart()
+	if !s.retries[0].clientExpiry {
+		t.Error("the client's retry ID will expire by the log's clock")
+	}
+	// An insert with auto IDs has other keys when it is resent.
+	s.submitAttempt(protocol.Attempt{Number: 2, Write: wideRow(2, 5<<20), Guard: guard})
+	s.until(func() bool { return len(s.answered) == 2 })
+	if s.verdicts[1] != protocol.Applied || s.verdicts[2] != protocol.Superseded {
+		t.Errorf("an insert and its repetition got the verdicts %v", s.verdicts)
 	}
 }
 
