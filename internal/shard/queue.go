@@ -89,7 +89,7 @@ func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {
 			more = yield(s)
 			return true
 		})
-		e.chunk = l.staging.next(open)
+		e.chunk = l.staging.next(open, l.ChunkBytes)
 		l.budget.admitted[0] += len(e.chunk.data)
 	}
 }

@@ -46,6 +46,9 @@ type Config struct {
 	// are refused.
 	MaxBacklog int
 	Links      Links
+	// ChunkBytes is how much of a staged insert one entry holds. Only the simulator sets it,
+	// so that its small inserts are staged too.
+	ChunkBytes int
 	Observer   Observer
 }
 
@@ -93,6 +96,9 @@ type Replica struct {
 func New(cfg Config, now Now) *Replica {
 	if cfg.SendLarge == nil {
 		cfg.SendLarge = cfg.Send.Inline()
+	}
+	if cfg.ChunkBytes == 0 {
+		cfg.ChunkBytes = defaultChunkBytes
 	}
 	return &Replica{
 		Config: cfg, state: state{segment: growing.New(0)}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},

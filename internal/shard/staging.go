@@ -15,8 +15,8 @@ import (
 // apply, so it is as atomic as any other write. No entry, message or sync is therefore large,
 // and deletes and ticks commit while it is on its way. See journal/large-inserts.md.
 
-// chunkBytes is how much of a staged insert one entry holds.
-const chunkBytes = 2 << 20
+// defaultChunkBytes is how much of a staged insert one entry holds. An insert is staged if it is over two chunks long.
+const defaultChunkBytes = maxEntryBytes / 2
 
 // chunk is part of the encoding of a write. Every entry has one, perhaps with no data, while a
 // write is being staged. An entry with the zero chunk ends the staging, whether or not it applies
@@ -61,7 +61,7 @@ func (s *staging) remaining() int {
 }
 
 // next returns the chunk for the next entry. It has data only if the log has room for inserts.
-func (s *staging) next(room bool) chunk {
+func (s *staging) next(room bool, chunkBytes int) chunk {
 	if s.attempt == nil {
 		return chunk{}
 	}
@@ -76,9 +76,12 @@ func (s *staging) next(room bool) chunk {
 // needsStaging reports whether s is a large insert that is likely to apply at about t. A write that deletes
 // is never staged, so each delete can be read from a single entry.
 func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
-	return len(s.Encoded) > maxEntryBytes && s.inserts() && len(s.Write.Deletes) == 0 &&
+	return len(s.Encoded) > 2*l.ChunkBytes && s.inserts() && len(s.Write.Deletes) == 0 &&
 		l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) && !l.overfull() && s.size <= l.budget.reported
 }
+
+// Staging reports whether the entries applied so far hold part of an insert that has not applied yet.
+func (r *Replica) Staging() bool { return r.staged != nil }
 
 // unstage fills in the write of e that earlier entries hold, if any, and then keeps e's chunk.
 func (s *state) unstage(e *entry) error {

@@ -43,16 +43,27 @@ type violation string
 // seed has one fault at a time and checks promise 9's limits too; the rest have
 // many at once, and a third of those end with stutters. If trace is not nil, the run
 // is narrated there.
-func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, false) }
+func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, variant{}) }
 
-// run is Run, with a client that makes conditional writes if conditional is true.
-func run(seed uint64, trace io.Writer, conditional bool) (result Result, err error) {
+// variant is what a run adds to the usual one.
+type variant struct {
+	conditional bool // a client makes conditional writes
+	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
+}
+
+func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	w := newWorld(seed, trace)
 	defer w.recoverViolation(seed, &err)
-	w.build(w.drawShape(seed%4 == 0))
+	s := w.drawShape(seed%4 == 0)
+	s.chunkBytes = v.chunkBytes
+	if s.gentle && v.chunkBytes > 0 {
+		// A shard stages one chunk a round. Promise 9's limits are for a load that it can carry.
+		s.callEvery = max(s.callEvery, 30*time.Millisecond)
+	}
+	w.build(s)
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
 	load := w.startLoad()
-	if conditional {
+	if v.conditional {
 		load.callConditionally()
 	}
 	if w.shape.gentle {

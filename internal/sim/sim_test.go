@@ -64,6 +64,16 @@ func TestSeeds(t *testing.T) {
 
 // TestConditionalWrites runs a quarter as many seeds, with a client that makes conditional writes.
 func TestConditionalWrites(t *testing.T) {
+	testVariant(t, variant{conditional: true}, keysUnchanged, keysMatching, keysChanged, keysUnchecked)
+}
+
+// TestStagedInserts makes chunks so small that every insert of two rows or more is staged.
+func TestStagedInserts(t *testing.T) {
+	testVariant(t, variant{conditional: true, chunkBytes: 18}, electionsWhileStaging, trimsWhileStaging)
+}
+
+// testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
+func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4
 	if testing.Short() {
 		seeds = 4
@@ -80,7 +90,7 @@ func TestConditionalWrites(t *testing.T) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range seeds {
 		runs.Go(func() error {
-			result, err := run(*firstSeed+i, trace, true)
+			result, err := run(*firstSeed+i, trace, v)
 			if err != nil {
 				t.Error(err)
 			}
@@ -93,7 +103,7 @@ func TestConditionalWrites(t *testing.T) {
 		})
 	}
 	_ = runs.Wait()
-	for _, name := range []string{keysUnchanged, keysMatching, keysChanged, keysUnchecked} {
+	for _, name := range events {
 		t.Logf("%10d %s", counts[name], name)
 		if counts[name] == 0 && seeds >= 50 {
 			t.Errorf("no run had any %s", name)

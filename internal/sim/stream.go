@@ -94,7 +94,7 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 	}
 	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
 		ID: catalog.ShardID{Collection: collectionID, Index: i}, Self: n.addr, Log: log, Send: n.send,
-		MaxBacklog: n.shape.maxBacklog, Links: n, Observer: n,
+		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n,
 	}, n.clocks())}
 	n.wakeSoon()
 }
@@ -177,7 +177,19 @@ func (w *world) syncedSince(shard int, moment time.Duration) (count int) {
 }
 
 // Elected implements shard.Observer.
-func (n *streamNode) Elected(uint64) { n.counts["elections"]++ }
+func (n *streamNode) Elected(uint64) {
+	n.counts["elections"]++
+	n.countIfStaging(electionsWhileStaging)
+}
+
+const electionsWhileStaging, trimsWhileStaging = "elections during a staged insert", "trims during a staged insert"
+
+// countIfStaging counts an event if the node has one log, and it holds part of a staged insert.
+func (n *streamNode) countIfStaging(event string) {
+	if len(n.replicas) == 1 && n.replicas[0].Staging() { // With more shards, the event may be another's.
+		n.counts[event]++
+	}
+}
 
 // Yielding implements shard.Observer.
 func (n *streamNode) Yielding(to transport.Addr, ours, theirs time.Duration) {
@@ -199,7 +211,10 @@ func (n *streamNode) Revoked(gateway transport.Addr) {
 }
 
 // Trimming implements shard.Observer.
-func (n *streamNode) Trimming(uint64) { n.counts["trims"]++ }
+func (n *streamNode) Trimming(uint64) {
+	n.counts["trims"]++
+	n.countIfStaging(trimsWhileStaging)
+}
 
 func (r *replica) serving() bool { return r != nil && r.Log.Status().Phase == shardlog.Serving }
 

@@ -35,6 +35,7 @@ type shape struct {
 	callEvery                 time.Duration
 	latency, sync             time.Duration // the most that a healthy hop or write takes
 	maxBacklog                int
+	chunkBytes                int // see shard.Config
 	policy                    planner.Policy
 }
 
