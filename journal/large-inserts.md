@@ -72,4 +72,4 @@ The last load applied 7% fewer inserts, which may be the price of the smaller wi
 - The feed has no gaps, so a delete that commits just after a large insert waits for that insert to reach the gateways, or for their leases.
 - Decoding a staged insert copies its vectors once on the Raft goroutine.
 - A call is still tried for only 5 s, so on a slow link the largest insert may end with an unknown outcome.
-- The simulator makes no write large enough to be staged. Unit tests and a test that kills the leader halfway cover that.
+- The simulator stages only inserts of a few rows, in tiny chunks. See [the review](review-of-retries-and-limits.md).

@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	maxBackoffTests = 5
 	// throttledLife is how long a throttled call is waited for.
 	throttledLife = maxBackoff + 7*time.Second
+	// maxIdenticalCalls is how many are waited for at once. Any more are taken for retries.
+	maxIdenticalCalls = 64
 )
 
 // pythonBackoff returns how long pymilvus sleeps after a call's nth failure.
@@ -42,8 +45,11 @@ func pythonBackoff(n int) time.Duration {
 
 // backoffTable remembers the pymilvus calls that were answered with a rate limit, and so will return.
 type backoffTable struct {
-	mu    sync.Mutex // guards calls
-	calls boundedMap[throttledKey, throttledCall]
+	mu sync.Mutex // guards the maps
+	// Threads that share a client can make identical calls at once, so a key may have several.
+	calls boundedMap[throttledKey, []throttledCall]
+	// latest holds the last write of each client.
+	latest boundedMap[uint64, latestWrite]
 }
 
 // throttledKey is the hash of a client's identifier, and that of its request.
@@ -57,52 +63,110 @@ type throttledCall struct {
 	conflict error     // why a shard stopped it as a suspect, if one did
 }
 
+// due returns the earliest time at which the call can return.
+func (c throttledCall) due() time.Time { return c.answered.Add(pythonBackoff(c.answers)) }
+
+// dueIfResent returns the earliest time at which it can return if it had already lost an attempt.
+func (c throttledCall) dueIfResent() time.Time { return c.answered.Add(pythonBackoff(c.answers + 1)) }
+
+type latestWrite struct {
+	content  uint64
+	earliest time.Time
+}
+
+// take returns the throttled call of which an attempt that arrives now is the next, and clears
+// it of suspicion if it is back in time. Among identical calls the attempt is matched with the one
+// whose time ran out first, since a retry could otherwise pass for a call that was answered later.
 func (t *backoffTable) take(key throttledKey, now time.Time) (throttledCall, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	call, ok := t.calls.take(key)
-	return call, ok && now.Sub(call.answered) < throttledLife
+	calls, _ := t.calls.take(key)
+	calls = slices.DeleteFunc(calls, func(c throttledCall) bool { return now.Sub(c.answered) >= throttledLife })
+	slices.SortFunc(calls, func(a, b throttledCall) int { return a.dueIfResent().Compare(b.dueIfResent()) })
+	i := slices.IndexFunc(calls, func(c throttledCall) bool { return !now.Before(c.due()) })
+	var call throttledCall
+	if i >= 0 {
+		call = calls[i]
+		calls = slices.Delete(calls, i, i+1)
+	}
+	if call.suspect && now.Before(call.dueIfResent()) {
+		// Somebody wants this very write now, so the identical calls that were made with it may apply too.
+		call.suspect = false
+		calls = slices.DeleteFunc(calls, func(c throttledCall) bool { return c.answers > call.answers+1 })
+		for i := range calls {
+			calls[i].suspect = false
+		}
+	}
+	if len(calls) > 0 {
+		t.calls.put(key, calls)
+	}
+	return call, i >= 0
 }
 
 func (t *backoffTable) put(key throttledKey, call throttledCall) {
 	call.answered, call.answers = time.Now(), call.answers+1
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.calls.put(key, call)
+	calls, _ := t.calls.take(key)
+	t.calls.put(key, append(calls[:min(len(calls), maxIdenticalCalls-1)], call))
+}
+
+// swapLatest records a client's write, and returns the one before it.
+func (t *backoffTable) swapLatest(client uint64, w latestWrite) latestWrite {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	previous, _ := t.latest.take(client)
+	t.latest.put(client, w)
+	return previous
 }
 
 // backoffTest follows one attempt by pymilvus.
 type backoffTest struct {
-	table   *backoffTable
-	client  uint64
-	suspect bool          // it came on a new connection, or after a refusal
-	window  time.Duration // how long ago its call may have begun, if it is a retry
+	table     *backoffTable
+	client    uint64
+	maxWindow time.Duration // for how long pymilvus may go on retrying the call
+	suspect   bool          // the call may have had an attempt that this gateway did not answer
+	window    time.Duration // how long ago that may have been sent
 
 	key  throttledKey
 	call throttledCall
 }
 
+// suspectFor records a reason to think that the call may have begun some time ago.
+func (b *backoffTest) suspectFor(d time.Duration) {
+	b.suspect, b.window = true, max(b.window, min(d, b.maxWindow))
+}
+
 // begin sets the attempt's guard from what is known of its call. It returns an error if the
 // call is in conflict with a delete, and has still not shown that it is new.
-func (b *backoffTest) begin(attempt *writeCall, content uint64) error {
+func (b *backoffTest) begin(attempt *writeCall, kind writeKind, content uint64) error {
 	b.key = throttledKey{b.client, content}
 	call, returned := b.table.take(b.key, attempt.arrived)
-	if !returned {
+	if returned {
+		b.window = b.maxWindow
+	} else {
+		// After a proxy has reset one call, pymilvus resends it on the same connection. Only inserts with
+		// keys are suspected of that. Loaders repeat a batch with auto IDs on purpose, and a repeated
+		// takedown must apply even if its client does not answer a rate limit.
+		previous := b.table.swapLatest(b.client, latestWrite{content, attempt.Earliest})
+		if previous.content == content && kind == keyedInsert {
+			b.suspectFor(attempt.arrived.Sub(previous.earliest))
+		}
 		call = throttledCall{earliest: attempt.Earliest, suspect: b.suspect}
-	}
-	absence := attempt.arrived.Sub(call.answered)
-	if returned && absence < pythonBackoff(call.answers+1) {
-		call.suspect = false
 	}
 	b.call = call
 	if call.suspect && call.conflict != nil {
-		if call.answers >= maxBackoffTests || absence >= pythonBackoff(maxBackoffTests+1) {
+		if call.answers >= maxBackoffTests || attempt.arrived.Sub(call.answered) >= pythonBackoff(maxBackoffTests+1) {
+			b.table.swapLatest(b.client, latestWrite{}) // The call ends here, so its next repetition is a new one.
 			return errResent(call.conflict)
 		}
 		return b.throttle()
 	}
-	// After a conflict on one shard, the others may hold rows of this call that have been deleted since.
-	attempt.Earliest, attempt.Strict = earlier(attempt.Earliest, call.earliest), attempt.Strict || call.conflict != nil
+	attempt.Earliest = earlier(attempt.Earliest, call.earliest)
+	if failure.CodeOf(call.conflict) == failure.Unknown {
+		// Some shards took their rows before another found the conflict, and those may have been deleted since.
+		attempt.Strict = true
+	}
 	if call.suspect {
 		attempt.assumeResent(b.window)
 	}

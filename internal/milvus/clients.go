@@ -39,7 +39,7 @@ type clientState struct {
 	peer      net.Addr
 	connected time.Time // when it was first seen at peer
 	clock     clientClock
-	// The first and last of a run of writes that were refused unread, for overload.
+	// The first and last of a run of writes that were refused for overload.
 	firstRefused, lastRefused time.Time
 }
 
@@ -58,7 +58,7 @@ type clientClock struct {
 type clientFacts struct {
 	key           uint64
 	newConnection bool
-	refusedSince  time.Time // unless zero, the request may repeat one that was refused unread since then
+	refusedSince  time.Time // unless zero, the request may repeat one that was refused since then
 	clockMeasured bool
 	delay         time.Duration // if clockMeasured
 	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
@@ -181,9 +181,9 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	return facts
 }
 
-// refusedUnread records that a write was refused for overload before its request was read.
-// pymilvus will send it again, and the gateway cannot know which of its next writes that is.
-func (t *clientTable) refusedUnread(identifier string, now time.Time) {
+// refused records that a write was refused for overload, perhaps before its request was read or decoded.
+// pymilvus will send it again, and the gateway then cannot know which of its next writes that is.
+func (t *clientTable) refused(identifier string, now time.Time) {
 	if identifier == "" {
 		return
 	}

@@ -49,6 +49,10 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 		reply, err = e.answer(ctx, c, start)
 	}
 	if err != nil {
+		_, probed := errors.AsType[coded](err) // The backoff test follows its own calls.
+		if e.changes && failure.CodeOf(err) == failure.Overloaded && !probed {
+			e.server.clients.refused(header(ctx, "identifier"), start)
+		}
 		reply = e.failed(err)
 	}
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
@@ -60,9 +64,6 @@ func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ pr
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
 	body, err := e.server.valve.admit(e.flow, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
 	if err != nil {
-		if e.changes && failure.CodeOf(err) == failure.Overloaded {
-			e.server.clients.refusedUnread(header(ctx, "identifier"), now)
-		}
 		return nil, err
 	}
 	defer e.server.valve.leave(e.flow)

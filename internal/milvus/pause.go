@@ -82,7 +82,7 @@ func (d *pauseDetector) recent(now time.Time) (began, ended time.Time) {
 type restArrival struct {
 	started time.Time // when its header had been read
 	// notBefore, unless zero, is when the connection was opened or last carried a reply.
-	// HTTP/1 clients send a request only after that. It is looked up only after a pause.
+	// HTTP/1 clients send a request only after that.
 	notBefore time.Time
 }
 
@@ -99,10 +99,9 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 }
 
 // withArrival records a REST request's arrival. It must be called before the body is read.
-func (d *pauseDetector) withArrival(r *http.Request, started time.Time) *http.Request {
+func withArrival(r *http.Request, started time.Time) *http.Request {
 	arrival := restArrival{started: started}
-	began, _ := d.recent(started)
-	if conn, ok := r.Context().Value(restConnKey{}).(net.Conn); ok && !began.IsZero() {
+	if conn, ok := r.Context().Value(restConnKey{}).(net.Conn); ok {
 		arrival.notBefore = lastSent(conn)
 	}
 	return r.WithContext(context.WithValue(r.Context(), restArrivalKey{}, arrival))

@@ -195,7 +195,7 @@ func (restTransfer) orphaned() bool { return false }
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
 	if e.changes {
-		r = e.server.pauses.withArrival(r, start)
+		r = withArrival(r, start)
 	}
 	text, err := e.answer(w, r)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A write must not undo a delete that came after its call was first sent. The shards enforce
@@ -39,6 +40,9 @@ const (
 	pythonOverrun = 15 * time.Second
 	// clockError is allowed for when a send time is used to find an earlier attempt.
 	clockError = time.Second
+	// A REST request may have been held by a proxy if its connection has been idle for minIdle.
+	// If its client has given up, the end of the connection follows it within closeWait.
+	minIdle, closeWait = 200 * time.Millisecond, 25 * time.Millisecond
 )
 
 // writeCall is one attempt at an insert, upsert or delete, with what is known of its past.
@@ -47,6 +51,8 @@ type writeCall struct {
 	arrived time.Time
 	// resent says that an earlier attempt at this call is known or suspected.
 	resent bool
+	// idleSince, unless zero, is since when the connection of a REST request had been idle.
+	idleSince time.Time
 
 	nodeCall uint64       // a hash of the Node SDK's identifier and send time; 0 for other clients
 	python   *backoffTest // nil for other clients
@@ -67,6 +73,11 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		call.Sent = client.sent
 	}
 	s.allowForPause(ctx, &call, client.clockMeasured)
+	deadline, _ := ctx.Deadline()
+	if client.delay > 0 && (client.delay >= minPause || client.delay >= deadline.Sub(call.arrived) && !deadline.IsZero()) {
+		// Its client may have timed out or resent it, and then it does not merely race the deletes since.
+		call.Strict = true
+	}
 
 	switch agent := header(ctx, "user-agent"); {
 	case call.Expiry != 0: // The client's own ID settles everything.
@@ -75,9 +86,16 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	case strings.HasPrefix(agent, "grpc-node") && sent != 0:
 		call.nodeCall = xxhash.Sum64String(identifier + " " + sendTime)
 	case strings.HasPrefix(agent, "grpc-python") && identifier != "":
-		call.python = &backoffTest{table: &s.backoffs, client: client.key, suspect: client.newConnection, window: pythonWindow(ctx)}
-		if !client.newConnection && !client.refusedSince.IsZero() {
-			call.python.suspect, call.python.window = true, min(call.python.window, call.arrived.Sub(client.refusedSince))
+		call.python = &backoffTest{table: &s.backoffs, client: client.key, maxWindow: pythonWindow(ctx)}
+		if client.newConnection {
+			call.python.suspectFor(call.python.maxWindow)
+		}
+		if !client.refusedSince.IsZero() {
+			call.python.suspectFor(call.arrived.Sub(client.refusedSince))
+		}
+		if client.delay > 0 {
+			// It may be an attempt that pymilvus has given up, and has resent with success in under 50 ms.
+			call.python.suspectFor(client.delay)
 		}
 	}
 	return call, nil
@@ -101,6 +119,9 @@ func (s *server) allowForPause(ctx context.Context, call *writeCall, clockMeasur
 	request, overREST := ctx.Value(restArrivalKey{}).(restArrival)
 	if overREST {
 		call.Earliest = request.started
+		if request.started.Sub(request.notBefore) >= minIdle {
+			call.idleSince = request.notBefore
+		}
 	}
 	if began.IsZero() {
 		return
@@ -137,7 +158,7 @@ func (c *writeCall) identify(kind writeKind, hash func() uint64) error {
 	}
 	switch {
 	case c.python != nil:
-		return c.python.begin(c, content)
+		return c.python.begin(c, kind, content)
 	case c.nodeCall != 0 && kind == unkeyedWrite:
 		// Attempts at these differ in the keys that they write, so they cannot share an ID.
 		c.Fingerprint, c.Strict, c.Earliest = max(content^c.nodeCall, 1), true, c.Earliest.Add(-clockError)
@@ -149,6 +170,31 @@ func (c *writeCall) identify(kind writeKind, hash func() uint64) error {
 		binary.LittleEndian.PutUint64(c.ID[8:], content)
 	}
 	return nil
+}
+
+// submit calls write with the call's guard. A REST request has no send time, and may be as old as its
+// connection's last reply. If it conflicts with what happened since then, it applies only if its
+// client is still there to hear of it.
+func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error) error {
+	if c.idleSince.IsZero() {
+		return write(c.Retry)
+	}
+	retry := c.Retry
+	retry.Earliest = earlier(retry.Earliest, c.idleSince)
+	conflict := write(retry)
+	if !errors.Is(conflict, snapshot.ErrSuperseded) || wait.Sleep(ctx, closeWait) != nil {
+		return conflict
+	}
+	partial := failure.CodeOf(conflict) == failure.Unknown
+	retry.Earliest, retry.Strict = c.Earliest, c.Strict || partial
+	err := write(retry)
+	if err != nil && partial && !errors.Is(err, snapshot.ErrSuperseded) {
+		return errResent(err)
+	}
+	if err != nil && partial {
+		return conflict
+	}
+	return err
 }
 
 // merelySlow reports whether a call that matched an earlier one's fingerprint is known to be a

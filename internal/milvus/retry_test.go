@@ -36,7 +36,7 @@ func TestBackoffTellsARetryFromANewCall(t *testing.T) {
 		var err error
 		var absence time.Duration
 		for failures := c.lost + 1; ; failures++ {
-			call := writeCall{arrived: time.Now().Add(absence), python: &backoffTest{table: &table, suspect: true, window: time.Minute}}
+			call := writeCall{arrived: time.Now().Add(absence), python: &backoffTest{table: &table, suspect: true, window: time.Minute, maxWindow: time.Minute}}
 			err = call.identify(keyedInsert, func() uint64 { return 1 })
 			if err == nil && call.resent {
 				err = call.finish(failure.Invalid.Errorf("%w", snapshot.ErrSuperseded))
@@ -66,7 +66,7 @@ func TestAWriteMayRepeatOneThatWasRefusedUnread(t *testing.T) {
 		t.Errorf("a write on an old connection is suspected: %+v", call)
 	}
 	refused := time.Now().Add(-time.Second)
-	s.clients.refusedUnread("7", refused)
+	s.clients.refused("7", refused)
 	if call := begin(); !call.Strict || !call.Earliest.Equal(refused) {
 		t.Errorf("after a refusal at %v, a write is guarded as %+v", refused, call)
 	}
@@ -177,5 +177,82 @@ func TestAResentDeleteIsNotRepeatedIfItsRowsCannotBeRead(t *testing.T) {
 	_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "id in [1]"})
 	if !errors.Is(err, failure.Unknown) {
 		t.Errorf("the delete ended with %v, want an unknown outcome", err)
+	}
+}
+
+// oldPythonClient returns the context of a pymilvus call that was sent some time ago on an old connection.
+func oldPythonClient(t *testing.T, s *server) func(delay time.Duration) context.Context {
+	from := &peer.Peer{Addr: &net.TCPAddr{}}
+	connected := time.Now().Add(-time.Hour)
+	s.clients.observe(peer.NewContext(t.Context(), from), "7", hlc.At(connected), connected)
+	return func(delay time.Duration) context.Context {
+		sent := strconv.FormatInt(time.Now().Add(-delay).UnixMilli(), 10)
+		headers := metadata.Pairs("identifier", "7", "user-agent", "grpc-python/1", "client-request-unixmsec", sent)
+		return peer.NewContext(metadata.NewIncomingContext(t.Context(), headers), from)
+	}
+}
+
+func TestWhichWritesOnAnOldConnectionAreSuspected(t *testing.T) {
+	for name, c := range map[string]struct {
+		contents []uint64
+		delay    time.Duration
+	}{
+		"one that was held up for less than a race lasts": {[]uint64{1}, 50 * time.Millisecond},
+		"an insert that repeats the last write":           {[]uint64{1, 2, 2}, 0},
+	} {
+		_, s := newStub(t)
+		sentAgo := oldPythonClient(t, s)
+		var call writeCall
+		for _, content := range c.contents {
+			call, _ = s.beginWrite(sentAgo(c.delay))
+			call.identify(keyedInsert, func() uint64 { return content })
+		}
+		if !call.Strict || !call.python.call.suspect || time.Since(call.Earliest) > time.Minute {
+			t.Errorf("%s is guarded as %+v", name, call)
+		}
+	}
+}
+
+// Two threads resend the same write. The second is answered later, which must not make the first look prompt.
+func TestIdenticalRetriesDoNotPassForEachOther(t *testing.T) {
+	var table backoffTable
+	key, start := throttledKey{1, 1}, time.Now()
+	answeredAt := func(ms time.Duration) throttledCall {
+		return throttledCall{answered: start.Add(ms * time.Millisecond), answers: 1, suspect: true}
+	}
+	table.calls.put(key, []throttledCall{answeredAt(0)})
+	if _, returned := table.take(key, start.Add(time.Millisecond)); returned {
+		t.Error("an attempt that came before any backoff could have ended was taken for the same call")
+	}
+	table.calls.put(key, []throttledCall{answeredAt(15), answeredAt(0)})
+	for _, ms := range []time.Duration{31, 46} {
+		if call, returned := table.take(key, start.Add(ms*time.Millisecond)); !returned || !call.suspect {
+			t.Errorf("the retry that returned at %d ms was cleared", ms)
+		}
+	}
+	// Two new calls both pass, though one of them is slow.
+	table.calls.put(key, []throttledCall{answeredAt(0), answeredAt(1)})
+	for _, ms := range []time.Duration{11, 50} {
+		if call, returned := table.take(key, start.Add(ms*time.Millisecond)); !returned || call.suspect {
+			t.Errorf("the new call that returned at %d ms is still suspected", ms)
+		}
+	}
+}
+
+func TestAClearedCallMayRaceADeleteUnlessPartOfItHasApplied(t *testing.T) {
+	for _, conflict := range []failure.Code{failure.Invalid, failure.Unknown} {
+		var table backoffTable
+		var call writeCall
+		for attempt := range 2 {
+			call = writeCall{arrived: time.Now(), python: &backoffTest{table: &table, suspect: true}}
+			if attempt == 1 {
+				call.arrived = table.calls.newer[throttledKey{0, 1}][0].due()
+			}
+			call.identify(keyedInsert, func() uint64 { return 1 })
+			call.finish(conflict.Errorf("%w", snapshot.ErrSuperseded))
+		}
+		if call.Strict != (conflict == failure.Unknown) {
+			t.Errorf("after the outcome %q, the new call is guarded as %+v", conflict, call)
+		}
 	}
 }

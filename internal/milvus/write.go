@@ -80,11 +80,15 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	for i := range result.SuccIndex {
 		result.SuccIndex[i] = uint32(i)
 	}
-	t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: call.Retry})
-	if errors.Is(err, snapshot.ErrSuperseded) && s.merelySlow(ctx, &call) {
-		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: snapshot.Retry{Fingerprint: call.Fingerprint}})
+	apply := func(retry snapshot.Retry) error {
+		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
+		result.Timestamp = uint64(t)
+		return err
 	}
-	result.Timestamp = uint64(t)
+	err = call.submit(ctx, apply)
+	if errors.Is(err, snapshot.ErrSuperseded) && s.merelySlow(ctx, &call) {
+		err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
+	}
 	return result, call.finish(s.explainDrop(ctx, c, err))
 }
 
@@ -129,18 +133,21 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	if err != nil {
 		return nil, err
 	}
-	apply := func(retry snapshot.Retry) (*milvuspb.MutationResult, error) {
+	var result *milvuspb.MutationResult
+	apply := func(retry snapshot.Retry) (err error) {
 		if !sufficient {
-			return s.deleteMatching(ctx, c, which, retry)
+			result, err = s.deleteMatching(ctx, c, which, retry)
+			return err
 		}
 		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
-		return &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}, err
+		result = &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}
+		return err
 	}
-	result, err := apply(call.Retry)
+	err = call.submit(ctx, apply)
 	if errors.Is(err, snapshot.ErrSuperseded) && (s.merelySlow(ctx, &call) || s.noneMatch(ctx, c, which)) {
 		// The same delete has been applied before. Either this one is new, or none of its rows
 		// has been written since, so that repeating it does no harm.
-		result, err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
+		err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
 	}
 	return result, call.finish(s.explainDrop(ctx, c, err))
 }

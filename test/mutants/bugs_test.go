@@ -126,7 +126,7 @@ var bugs = []bug{
 	{10, "trust an old disk", simulator, trustDisk},
 
 	{11, "ignore the Go SDK's retry header", "every-workload", in("milvus/retry.go", "call.assumeResent(goRetryWindow)", "")},
-	{11, "trust a new pymilvus connection", "every-workload", in("milvus/retry.go", "suspect: client.newConnection", "suspect: false")},
+	{11, "trust a new pymilvus connection", "every-workload", in("milvus/retry.go", "if client.newConnection {", "if false {")},
 	{11, "ignore how long a request was delayed", "every-workload", in("milvus/retry.go", "call.arrived.Add(-client.delay)", "call.arrived")},
 	{11, "apply no delete made during a restore", "every-workload", in("backup/restore.go", "def, p.deletedSinceLoad)", "def, nil)")},
 	{2, "delete by filter whatever has changed", "every-workload", in("shard/condition.go", "if !state.changed {", "if true {")},

@@ -155,7 +155,7 @@ class Pymilvus(unittest.TestCase):
         self.assertEqual(self.count(), 78)
         self.assertEqual(ids(other.query(self.name, "id < 50", limit=3, offset=1)), [1, 6, 7])
 
-    def test_a_retry_with_an_id_does_not_undo_a_delete(self):
+    def test_a_retry_on_the_same_connection_does_not_undo_a_delete(self):
         self.fill(1)
         stub = client._get_connection()._stub
         insert = stub.Insert
@@ -164,12 +164,20 @@ class Pymilvus(unittest.TestCase):
             reply = insert(*args, **kwargs)
             if attempts.call_count > 1:
                 return reply
-            other.delete(self.name, ids=[7])
+            other.delete(self.name, ids=list(reply.IDs.int_id.data))
             raise BrokenConnection()
 
         with mock.patch.object(stub, "Insert", side_effect=lose_the_first_reply) as attempts:
             client.insert(self.name, {"id": 7, "vector": [1.0] * 8}, **once())
         self.assertEqual((attempts.call_count, self.count("id == 7")), (2, 0))
+
+        # Without an ID the retry cannot succeed, and the row still stays deleted.
+        with mock.patch.object(stub, "Insert", side_effect=lose_the_first_reply) as attempts:
+            with self.assertRaisesRegex(MilvusException, "outcome unknown"):
+                client.insert(self.name, {"id": 8, "vector": [1.0] * 8})
+        self.assertEqual(self.count("id == 8"), 0)
+        client.insert(self.name, {"id": 8, "vector": [1.0] * 8})
+        self.assertEqual(self.count("id == 8"), 1)
 
     def test_iterator_is_a_snapshot(self):
         self.fill(20, dim=2)

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -95,6 +97,36 @@ func TestPausedGatewayDoesNotUndoDeletes(t *testing.T) {
 	// A request that is sent after the pause is not under suspicion.
 	if _, err := post(nodes.Gateways[0], "entities/insert", s.name, `"data": [{"id": 2, "vector": [1, 1], "tag": 2}]`); err != nil {
 		t.Error(err)
+	}
+}
+
+// A proxy delivers a REST insert after its key has been taken down. It has no send time.
+func TestHeldRESTInsertAppliesOnlyIfItsClientIsWaiting(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says how long a connection has been idle")
+	}
+	s := &seller{t: t, gateways: localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1}).Gateways, name: "c"}
+	s.rest("collections/create", s.name, `"dimension": 2`)
+	for key, waiting := range []bool{false, true} {
+		conn, err := net.Dial("tcp", s.gateways[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		time.Sleep(overtake)
+		s.list(key)
+		s.takeDown(s.name, key)
+		body := fmt.Sprintf(`{"collectionName": "c", "data": [{"id": %d, "vector": [1, 1], "tag": %[1]d}]}`, key)
+		fmt.Fprintf(conn, "POST /v2/vectordb/entities/insert HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		want := 1
+		if !waiting {
+			conn.(*net.TCPConn).CloseWrite()
+			want = 0
+		}
+		if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+			t.Fatal(err)
+		}
+		s.expect(s.name, key, want, fmt.Sprintf("a held insert (its client is waiting: %v)", waiting))
 	}
 }
 
