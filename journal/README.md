@@ -17,6 +17,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Where replicas and regions go after a fault](after-a-fault.md)
 - [Takedown leases](takedown-leases.md)
 - [Retries, delayed requests and takedowns](retries.md)
+- [A review of retries, staged inserts and limits](review-of-retries-and-limits.md)
 - [Where the growing rows are searched](growing-rows.md)
 
 ## From growing to sealed

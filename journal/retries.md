@@ -66,7 +66,7 @@ a late or resent insert is refused when it need not have been.
 After 3,000,000 deletes the table took 25.4 MB, and its part of a snapshot 41 KB. Recording a delete of 10 keys took 0.67 µs.
 The new scenario `failover-after-bulk-delete` was run once on each version, on four cores. Before, killing the leader stopped inserts for
 up to 1.87 s, and killing every node for 8.49 s. Now its run, which shared a table with two other scenarios, showed at most 0.66 s and 0.47 s.
-A new leader still indexes the retry IDs, one for each call of the last minute. We have not measured that at full load.
+A new leader still indexes the retry IDs, one for each call of the last minute. [The review](review-of-retries-and-limits.md) measured that, and widened what is suspected.
 
 ## Clocks
 
