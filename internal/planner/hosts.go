@@ -120,6 +120,7 @@ func (p *Planner) watchHosts() {
 	p.hosts.all = slices.DeleteFunc(p.hosts.all, func(h *host) bool {
 		gone := h.unlisted && h.err != nil && !awaited[h.addr]
 		if gone {
+			p.log.Info("query node is gone", "node", h.addr, "error", h.err)
 			delete(p.hosts.byAddr, h.addr)
 			p.cancel(h.call)
 			p.moving.review()
@@ -152,8 +153,13 @@ func (p *Planner) awaitedHosts() map[transport.Addr]bool {
 	if len(awaited) == 0 {
 		return nil
 	}
+	// What an owner has loaded is no guide here, since the view that it last prepared may replace the region.
+	works := func(owner transport.Addr) bool {
+		h := p.hosts.byAddr[owner]
+		return h != nil && h.err == nil
+	}
 	for _, r := range p.view.Regions {
-		if !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return p.hosts.byAddr[o].lends(r.ID) }) {
+		if !slices.ContainsFunc(r.Owners, works) {
 			for _, owner := range r.Owners {
 				delete(awaited, owner)
 			}
