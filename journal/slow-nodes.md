@@ -49,3 +49,31 @@ A gateway gets no lease while its link is far worse than another gateway's, if i
 It also gets none if a replica on the same node is known to be slow. Without that rule `slow-machine` failed once: a lossy machine handed over its leads after 2.6 s,
 the new leader began counting its gateway's stalls from zero, and deletes took up to 230 ms until 3.5 s.
 A single revocation would be too little to go on, since a busy gateway earns one at 30 ms, and one without leases reports that it is not ready.
+
+## Results
+
+These are single runs of `tidewater bench` at 1,000 queries/s on 50,000 rows and four shards, with thirteen processes on four cores and their folders in memory.
+The fault was on the stream node that led most. Loss was real, by nftables in a network namespace. Each figure is for the first 5 s of the measured window, which began 3 to 4 s after the fault.
+
+| Fault | Strong p50 and p99 before, ms | After | The node led nothing after |
+|---|---|---|---|
+| None | 9, 18 | 9, 17 | |
+| It sends with 100 ms of delay | 401, 418 | 11, 19 | 0.8 s |
+| 5% of what it sends is lost | 10, 173 | 10, 20; and 10, 18 | 1.5 s; and 1.7 s |
+
+The idle cluster used 0.22 cores where it had used 0.19, which is the cost of twelve links' pings. Offered 12,000 queries/s for 31 s, of which it
+could serve under 5,000, it held one election. We did not record whether that was the balancer's.
+
+In the new scenarios, with folders in memory, the worst p99 from 3 s after a fault on a leader or a gateway was 24 ms for queries and 24 ms for writes.
+The slowest case to mend is 300 ms of delay each way, since every sample and every step of the transfer takes 600 ms. Strong queries then waited for up to 2.4 s, and deletes 2.9.
+
+## What failed on the way
+
+- **Two scenarios failed on a disk that other work was using.** In `slow-leader` the inserts' p99 was 151 ms, against the limit of 150, from two short stalls of commits, the first over 2 s after the lead had moved.
+  They look like slow syncs, but we had not recorded those, and the scenarios now do. In `slow-leader-in-part` it reached 451 ms, while 458 log syncs took over 64 ms and
+  the suite's own one-byte syncs took up to 343. With one node slow, as with one dead, each commit needs both other disks. We changed no limit, and ran them again with folders in memory.
+  They need a disk of their own.
+- **A gateway exited without a word** in one run of `slow-gateway`, while the test had it stopped. That was in the same second as the shell that had started the test ended, which we take to be the cause, but did not prove. It has not recurred.
+- **On shared machines, deletes came close to the limit**, at 143 ms with 300 ms of delay, because the new leader let the slow machine's gateway hold up two more. So a link that slow now needs no such proof.
+- **That change broke promise 9** in three of 1,200 simulator seeds. A gateway that woke from a pause had one late ping in its window, and so went without leases for 3 s. If a leader
+  failed just then, its bounded queries waited. A mean is now taken over at least three samples.
