@@ -110,6 +110,11 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 }
 
 func (p *prober) answer(cells []schema.Tag, rounds int) sealedAnswer {
+	if p.swept {
+		// The search has reached regions far beyond its cells, so the growing side and the
+		// reference search of a sample must not be limited by them.
+		cells = nil
+	}
 	return sealedAnswer{[]read.Result{{Hits: p.hits}}, cells, len(p.distances), rounds > 1 && !p.swept}
 }
 
