@@ -22,6 +22,34 @@ func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	return packed
 }
 
+// Repack returns the lists for an index that was repacked from l's, with each list in one piece.
+// It calls move for every entry in order, to learn the row's new place or that it was left behind.
+func (l *Lists) Repack(packed *Index, move func(list, cell, place int) (newPlace int, kept bool)) *Lists {
+	to := &Lists{layout: l.layout, index: packed, centroid: l.centroid, cellBits: l.cellBits, lists: make([]cell, len(l.lists))}
+	to.arena.large = l.arena.large
+	for list := range l.lists {
+		runs, copied := l.lists[list].runs(), 0
+		for n := range int(l.lists[list].rows.Load()) {
+			if len(runs) > 1 && runs[1].first == n {
+				runs = runs[1:]
+			}
+			cell, place := l.split(*l.position(runs[0], n))
+			place, kept := move(list, cell, place)
+			if !kept {
+				continue
+			}
+			last := to.arena.runFor(l.layout, &to.lists[list], copied)
+			*l.position(last, copied) = uint32(place<<l.cellBits | cell)
+			kernel.CopyLane(
+				unsafe.Slice(l.block(last, copied), l.blockBytes), copied%kernel.Lanes,
+				unsafe.Slice(l.block(runs[0], n), l.blockBytes), n%kernel.Lanes)
+			copied++
+		}
+		to.lists[list].rows.Store(int32(copied))
+	}
+	return to
+}
+
 func (x *Index) copyCell(to, from *cell, keep func(row uint32) bool) {
 	rows, kept := int(from.rows.Load()), 0
 	if rows == 0 {

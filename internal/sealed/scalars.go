@@ -229,10 +229,58 @@ func (b *indexBuilder) addToLists(x *scalar, own *filter.Column, entries []cell.
 		}
 		b.pacer.pause()
 	}
+	x.setOwnMarks(own)
+}
+
+func (x *scalar) setOwnMarks(own *filter.Column) {
 	x.byList, x.before = []listMarks{{x.test.Operand, own}}, make([]int32, own.Lists()+1)
 	for list := range own.Lists() {
 		x.before[list+1] = x.before[list] + int32(own.Rows(list))
 	}
+}
+
+// carryOver returns the indexes of old, from which b's codes were repacked with only some rows
+// kept. It copies marks and short codes, which is several times cheaper than making them.
+func (b *indexBuilder) carryOver(old *codes, kept bitmap) (carried scalars) {
+	if len(old.scalars) == 0 {
+		return nil
+	}
+	places, cellSizes := make([][]int32, b.Cells()), make([]int, b.Cells()) // a new place, or -1, for each old one
+	for c := range places {
+		places[c] = make([]int32, old.Rows(c))
+		for place := range places[c] {
+			places[c][place] = -1
+			if kept.has(old.Row(c, place)) {
+				places[c][place] = int32(cellSizes[c])
+				cellSizes[c]++
+			}
+		}
+	}
+	for _, from := range old.scalars {
+		x := &scalar{test: from.test, rows: from.rows, sampled: from.sampled, byCell: from.byCell.Regroup(cellSizes)}
+		listSizes := make([]int, from.byCell.Lists())
+		for c := range places {
+			for place := range from.byCell.Rows(c) {
+				if places[c][place] >= 0 {
+					mark := from.byCell.At(c, place)
+					x.byCell.Add(c, mark)
+					listSizes[filter.ListOf(mark)]++
+				}
+			}
+		}
+		own := from.byCell.Regroup(listSizes)
+		x.lists = from.lists.Repack(b.Index, func(list, cell, place int) (int, bool) {
+			b.pacer.step()
+			moved := places[cell][place]
+			if moved >= 0 {
+				own.Add(list, from.byCell.At(cell, place))
+			}
+			return int(moved), moved >= 0
+		})
+		x.setOwnMarks(own)
+		carried = append(carried, x)
+	}
+	return b.build(old.scalars.specs(), carried)
 }
 
 // reorder returns the marks of byCell in the order of x's lists. It extends old, if that is not

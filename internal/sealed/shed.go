@@ -105,7 +105,7 @@ func (r *Region) repack(needed bitmap, pacer *pacer) {
 	old := r.codes.Load()
 	packed := old.Repack(func(row uint32) bool { pacer.step(); return needed.has(row) })
 	b := indexBuilder{Index: packed, columns: &r.columns, pacer: pacer}
-	r.replaceCodes(packed, b.build(old.scalars.specs(), nil))
+	r.replaceCodes(packed, b.carryOver(old, needed))
 	r.shed = int(r.columns.rows) - needed.count()
 }
 
