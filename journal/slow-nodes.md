@@ -64,7 +64,8 @@ The fault was on the stream node that led most. Loss was real, by nftables in a 
 The idle cluster used 0.22 cores where it had used 0.19, which is the cost of twelve links' pings. Offered 12,000 queries/s for 31 s, of which it
 could serve under 5,000, it held one election. We did not record whether that was the balancer's.
 
-In the new scenarios, with folders in memory, the worst p99 from 3 s after a fault on a leader or a gateway was 24 ms for queries and 24 ms for writes.
+In the new scenarios, with folders in memory, the worst p99 from 3 s after a fault on a leader or a gateway was 26 ms for queries and 27 ms for writes.
+With every role on each of three machines it was 64 and 35.
 The slowest case to mend is 300 ms of delay each way, since every sample and every step of the transfer takes 600 ms. Strong queries then waited for up to 2.4 s, and deletes 2.9.
 
 ## What failed on the way
