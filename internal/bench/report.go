@@ -67,6 +67,9 @@ type Period struct {
 	CPUPerQuery float64 `json:"cpu_ms_per_query"`
 	// VisitsPerQuery is how many calls a query makes to other nodes, if their metrics tell.
 	VisitsPerQuery float64 `json:"visits_per_query"`
+	// RewrittenPerInsert is how many rows compaction rewrote for each row inserted, if the metrics
+	// tell. A run shows compaction at its long-run rate when this is near a soak's in every third.
+	RewrittenPerInsert float64 `json:"rows_rewritten_per_row_inserted"`
 
 	LiveRows      float64 `json:"live_rows"`
 	MemoryPerRow  float64 `json:"memory_bytes_per_row"`
@@ -140,6 +143,8 @@ func (r *run) period(series []Interval, start, end float64, calls Stretch) Perio
 	p.HasUpkeep, p.Segments, p.Backlog = withUpkeep > 0, ratio(p.Segments, withUpkeep), ratio(p.Backlog, withUpkeep)
 	p.CPUPerQuery = 1000 * ratio(p.CoresBusy, p.Rate)
 	p.VisitsPerQuery = ratio(total(p.Roles).Visits, p.Rate)
+	inserts := calls.Latencies.Inserts
+	p.RewrittenPerInsert = ratio(total(p.Roles).Rewritten, ratio(float64(rowsPerCall*(inserts.Count-inserts.Failed)), calls.Seconds))
 	return p
 }
 

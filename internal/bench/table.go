@@ -180,6 +180,8 @@ func (r *Report) writeCosts(w *tabwriter.Writer) {
 		fmt.Fprintf(w, "%d calls moved to another gateway\n", moved)
 	}
 	if r.WriteAmplification > 0 {
+		fmt.Fprintf(w, "%.2f rows rewritten by compaction for each row inserted; by thirds %.2f, %.2f and %.2f\n",
+			p.RewrittenPerInsert, r.Thirds[0].RewrittenPerInsert, r.Thirds[1].RewrittenPerInsert, r.Thirds[2].RewrittenPerInsert)
 		fmt.Fprintf(w, "%.1f bytes written to the object store for each byte inserted\n", r.WriteAmplification)
 	}
 }

@@ -16,13 +16,14 @@ const scrapeTimeout = 2 * time.Second
 
 // The metrics of a node that the benchmark reads.
 const (
-	cpuMetric     = "process_cpu_seconds_total"
-	memoryMetric  = "process_resident_memory_bytes"
-	visitsMetric  = "tidewater_read_calls_total"
-	writtenMetric = "tidewater_blob_written_bytes_total"
+	cpuMetric       = "process_cpu_seconds_total"
+	memoryMetric    = "process_resident_memory_bytes"
+	visitsMetric    = "tidewater_read_calls_total"
+	writtenMetric   = "tidewater_blob_written_bytes_total"
+	rewrittenMetric = "tidewater_index_rewritten_rows_total"
 )
 
-var metricsRead = []string{cpuMetric, memoryMetric, visitsMetric, writtenMetric}
+var metricsRead = []string{cpuMetric, memoryMetric, visitsMetric, writtenMetric, rewrittenMetric}
 
 // Usage is what some processes used over some time.
 type Usage struct {
@@ -36,6 +37,8 @@ type Usage struct {
 	Visits float64 `json:"visits_per_second,omitempty"`
 	// Written is how many bytes a second they wrote to the object store.
 	Written float64 `json:"written_bytes_per_second,omitempty"`
+	// Rewritten is how many rows a second their compactions rewrote.
+	Rewritten float64 `json:"rewritten_rows_per_second,omitempty"`
 	// Processes is how many of them could be read.
 	Processes float64 `json:"processes"`
 }
@@ -43,12 +46,12 @@ type Usage struct {
 func (u Usage) plus(v Usage) Usage {
 	return Usage{
 		u.Cores + v.Cores, u.Memory + v.Memory, max(u.Busiest, v.Busiest),
-		u.Visits + v.Visits, u.Written + v.Written, u.Processes + v.Processes,
+		u.Visits + v.Visits, u.Written + v.Written, u.Rewritten + v.Rewritten, u.Processes + v.Processes,
 	}
 }
 
 func (u Usage) times(x float64) Usage {
-	return Usage{x * u.Cores, x * u.Memory, x * u.Busiest, x * u.Visits, x * u.Written, x * u.Processes}
+	return Usage{x * u.Cores, x * u.Memory, x * u.Busiest, x * u.Visits, x * u.Written, x * u.Rewritten, x * u.Processes}
 }
 
 func total(byRole map[string]Usage) (sum Usage) {
@@ -64,6 +67,7 @@ type reading struct {
 	at              time.Time
 	cpu, memory     float64 // seconds and bytes
 	visits, written float64
+	rewritten       float64
 }
 
 // since returns what a process used between two readings.
@@ -76,7 +80,7 @@ func (r reading) since(before reading) Usage {
 	}
 	rate := func(now, then float64) float64 { return max(0, now-then) / r.at.Sub(before.at).Seconds() }
 	cores := rate(r.cpu, before.cpu)
-	return Usage{cores, r.memory, cores, rate(r.visits, before.visits), rate(r.written, before.written), 1}
+	return Usage{cores, r.memory, cores, rate(r.visits, before.visits), rate(r.written, before.written), rate(r.rewritten, before.rewritten), 1}
 }
 
 // read prefers the system's word for a process on this machine to its own.
@@ -86,7 +90,7 @@ func (t Target) read(ctx context.Context, p Process) reading {
 	if err != nil {
 		return told
 	}
-	seen.visits, seen.written = told.visits, told.written
+	seen.visits, seen.written, seen.rewritten = told.visits, told.written, told.rewritten
 	return seen
 }
 
@@ -125,7 +129,7 @@ func (t Target) scrape(ctx context.Context, url string) (reading, error) {
 	if !ok {
 		return reading{}, fmt.Errorf("%s has no process metrics", url)
 	}
-	return reading{time.Now(), cpu, metrics[memoryMetric], metrics[visitsMetric], metrics[writtenMetric]}, nil
+	return reading{time.Now(), cpu, metrics[memoryMetric], metrics[visitsMetric], metrics[writtenMetric], metrics[rewrittenMetric]}, nil
 }
 
 func (t Target) readMetrics(ctx context.Context, url string) (map[string]float64, error) {

@@ -61,8 +61,18 @@ func New(node cluster.Node) *Server {
 	s.shelf, s.mark = recent.NewShelf(node.Store, node.Net, shelfPerCore*min(cpu.Cores(), shelfCores)), recent.Mark(node.Net.Self())
 	w := NewWorker(s.shelf)
 	w.Lender = lender(node.Net)
+	rewritten := promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tidewater_index_rewritten_rows_total", Help: "Live rows that compaction has rewritten, evicted ones included.",
+	})
+	compact := func(ctx context.Context, job protocol.CompactJob) (protocol.Compacted, error) {
+		result, err := w.Compact(ctx, job)
+		if err == nil {
+			rewritten.Add(float64(result.Rows()))
+		}
+		return result, err
+	}
 	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, handler(s, "seal", w.Seal))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", inBackground(w.Compact)))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", inBackground(compact)))
 	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", inBackground(w.Merge)))
 	node.Net.Serve(protocol.KindParcel, maxParcelCalls, s.courier.parcel)
 	return s

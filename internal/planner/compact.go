@@ -171,10 +171,7 @@ func (p *Planner) beginCompaction(input view.Region) {
 
 // finish takes a job's result, if it accounts for every row.
 func (c *compaction) finish(result protocol.Compacted) error {
-	out := result.Remnant.Rows
-	for _, r := range result.Regions {
-		out += r.Rows
-	}
+	out := result.Rows()
 	// Merging deltas drops dead rows too, so the job may not meet all of Added.
 	if in := out + result.Dropped; in < c.input.Rows || in > c.input.Rows+c.input.Added {
 		return fmt.Errorf("%d+%d rows went in, but %d came out and %d were dropped", c.input.Rows, c.input.Added, out, result.Dropped)

@@ -85,3 +85,12 @@ type MergeJob struct {
 	Regions []view.Region
 	Deltas  []view.Delta
 }
+
+// Rows returns how many live rows the job wrote, to new regions or to its remnant.
+func (c Compacted) Rows() int {
+	rows := c.Remnant.Rows
+	for _, r := range c.Regions {
+		rows += r.Rows
+	}
+	return rows
+}
