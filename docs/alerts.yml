@@ -118,7 +118,7 @@ groups:
         labels: {severity: warning, promise: "12"}
         annotations: {summary: "Recall in {{ $labels.collection }} is {{ $value }} at {{ $labels.instance }}, for the filter '{{ $labels.filter }}' and a limit of about {{ $labels.limit }}"}
 
-      - alert: BacklogGrowing # inserts are refused at 256 MiB to 1 GiB
+      - alert: BacklogGrowing # inserts are refused at 128 MiB to 1 GiB, depending on the machines and shards
         expr: max by (shard) (tidewater_stream_backlog_bytes) > 128 * 2^20
         for: 5m
         labels: {severity: warning}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -22,8 +21,10 @@ import (
 
 const (
 	// How much of a shard may be unsealed before inserts are refused lies between these.
-	// The least is half a million rows of 128 dimensions, which the log holds a second time.
-	leastBacklog, mostBacklog = 256 << 20, 1 << 30
+	leastBacklog, mostBacklog = 128 << 20, 1 << 30
+	// A collection's shards share firstBacklog on one machine: half a million rows of
+	// 128 dimensions, or three of the largest seals. Each further machine adds backlogPerMachine.
+	firstBacklog, backlogPerMachine = 256 << 20, 512 << 20
 	// maxInbox bounds the messages that wait for a replica, and separately those among them
 	// that bring inserts. More are dropped.
 	maxInbox = 128 << 20
@@ -31,10 +32,16 @@ const (
 	reopenEvery = 250 * time.Millisecond
 )
 
-// maxBacklog shares a gigabyte for each core, up to four, among a collection's shards.
-// A bulk load moves at most half of their sum with each view.
-func maxBacklog(shards int) int {
-	return min(max(leastBacklog, min(cpu.Cores(), 4)<<30/shards), mostBacklog)
+// collectionBacklog returns the unsealed bytes that a collection's shards may hold between them.
+// Every replica and every gateway keeps them in memory. A long backlog speeds up a bulk load only
+// by keeping many machines busy at once, so it grows with them, up to a gigabyte for each of four cores.
+func collectionBacklog(machines, cores int) int {
+	return min(firstBacklog+(machines-1)*backlogPerMachine, min(cores, 4)<<30)
+}
+
+// maxBacklog returns this shard's part of the collection's backlog.
+func (r *runner) maxBacklog() int {
+	return min(max(leastBacklog, int(r.server.backlogLimit.Load())/r.shards), mostBacklog)
 }
 
 // event is something for a replica to do, on its own goroutine.
@@ -44,7 +51,7 @@ type event func(*shard.Replica, shard.Now)
 type runner struct {
 	server     *Server
 	id         catalog.ShardID
-	backlog    int    // the most bytes that may be unsealed
+	shards     int    // in the collection
 	collection string // its name
 	name       string
 	log        *slog.Logger
@@ -88,7 +95,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
-		backlog: maxBacklog(len(c.Shards)),
+		shards: len(c.Shards),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
@@ -166,7 +173,7 @@ func (r *runner) now() shard.Now {
 func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	replica := shard.New(shard.Config{
 		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
-		MaxBacklog: r.backlog, Links: r.server, Observer: r,
+		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r,
 	}, r.now())
 
 	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.
@@ -201,6 +208,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 		}
 		failpoint.Panic("stream/replica", r.collection)
 		replica.SetRoom(r.server.room.Load())
+		replica.MaxBacklog = r.maxBacklog()
 		write, wake := replica.Step(now)
 		if write != nil {
 			writes <- write

@@ -36,9 +36,10 @@ type Server struct {
 	wake    wait.Signal
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
-	room     atomic.Int64 // see roomForInserts
-	ballasts ballasts
-	gateways atomic.Pointer[[]transport.Addr] // whose links are watched
+	gateways     atomic.Pointer[[]transport.Addr] // whose links are watched
+	room         atomic.Int64                     // see roomForInserts
+	backlogLimit atomic.Int64                     // see collectionBacklog
+	ballasts     ballasts
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
@@ -49,6 +50,7 @@ func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.gateways.Store(new([]transport.Addr))
+	s.backlogLimit.Store(firstBacklog)
 	s.room.Store(s.roomForInserts())
 	s.metrics = newMetrics(node.Metrics, s.all, s.diskFailed)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
@@ -127,6 +129,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchSpace(ctx) })
 	workers.Go(func() { s.watchDisk(ctx) })
 	workers.Go(func() { s.Net.WatchLinks(ctx, s.peersToWatch) })
+	workers.Go(func() { s.watchMachines(ctx) })
 	for followed := uint64(0); ; {
 		failpoint.Panic("stream/run", "")
 		c := s.State.Catalog()

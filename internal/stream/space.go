@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/disk"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/shardlog"
@@ -47,6 +49,19 @@ func (s *Server) watchSpace(ctx context.Context) {
 		if errors.Is(err, errors.ErrUnsupported) {
 			supported = false
 			s.Log.Warn("this file system cannot set space aside, so deletes will fail if another program fills it", "error", err)
+		}
+	}
+}
+
+// watchMachines keeps the limit on backlogs in step with the size of the cluster, until ctx ends.
+func (s *Server) watchMachines(ctx context.Context) {
+	for s.Meta != nil { // A node without a membership, as in tests, stands alone.
+		changed := s.Meta.Changed()
+		s.backlogLimit.Store(int64(collectionBacklog(meta.Machines(s.Meta.Members()), cpu.Cores())))
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
 		}
 	}
 }
