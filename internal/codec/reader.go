@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"unsafe"
 )
 
 // ErrMalformed means that the input is not something a Writer produced.
@@ -13,8 +14,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // Reader reads what a Writer wrote. After the first error every read returns
 // zero, so a decoder checks once, at its end.
 type Reader struct {
-	buf []byte
-	err error
+	buf     []byte
+	err     error
+	inPlace bool // see UnmarshalInPlace
 }
 
 // Decoder is a value that can read itself.
@@ -23,6 +25,14 @@ type Decoder interface{ Decode(*Reader) }
 // Unmarshal decodes all of b into v, which may keep references into b.
 func Unmarshal(b []byte, v Decoder) error {
 	r := NewReader(b)
+	v.Decode(r)
+	return r.Finish()
+}
+
+// UnmarshalInPlace is Unmarshal for a b that is kept anyway and never changes. The floats in v
+// then point into b instead of being copied. They may be unaligned, which amd64 and arm64 allow.
+func UnmarshalInPlace(b []byte, v Decoder) error {
+	r := &Reader{buf: b, inPlace: true}
 	v.Decode(r)
 	return r.Finish()
 }
@@ -142,11 +152,15 @@ func (r *Reader) Bytes() []byte {
 // Text reads what Writer.Text wrote.
 func (r *Reader) Text() string { return string(r.Bytes()) }
 
-// Floats reads what Writer.Floats wrote, into new memory. Empty reads as nil.
+// Floats reads what Writer.Floats wrote, into new memory unless it is called
+// by UnmarshalInPlace. Empty reads as nil.
 func (r *Reader) Floats() []float32 {
 	n := r.Count(4)
 	if n == 0 {
 		return nil
+	}
+	if r.inPlace {
+		return unsafe.Slice((*float32)(unsafe.Pointer(unsafe.SliceData(r.Take(4*n)))), n)
 	}
 	v := make([]float32, n)
 	copy(FloatBytes(v), r.Take(4*n))

@@ -73,7 +73,8 @@ func (w *write) deleteSent() hlc.Timestamp {
 func (s *state) apply(committed shardlog.Entry) error {
 	if len(committed.Data) > 0 {
 		var e entry
-		if err := codec.Unmarshal(committed.Data, &e); err != nil {
+		// The log keeps the entry for as long as the segment keeps its rows, so they share the vectors.
+		if err := codec.UnmarshalInPlace(committed.Data, &e); err != nil {
 			return err
 		}
 		if !e.follows(s.newest) {
