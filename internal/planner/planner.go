@@ -151,7 +151,8 @@ func (p *Planner) job(born view.Number) protocol.Job {
 		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
 		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(), RegionBytes: p.regionBytes(),
 		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
-		Offer:  p.rushing(),
+		// A store that can be measured is a folder, and the page cache already holds its new files.
+		Offer: p.rushing() && p.store == disk.Unlimited,
 	}
 }
 
