@@ -24,10 +24,11 @@ const (
 	// A heap may double between collections until that means more than usualRoom, and
 	// beyond that grow by leastHeadroom percent. Large heaps are mostly vectors, which
 	// cost nothing to mark. A query node makes little garbage, and memory is its measure.
-	usualRoom, queryRoom = 256 << 20, 16 << 20
+	usualRoom, queryRoom = 64 << 20, 16 << 20
 	leastHeadroom        = 33
-	// More cores make garbage faster. At usualRoom an eight-core gateway spent 15% on collecting.
-	roomPerCore = 128 << 20
+	// A gateway makes small objects, and faster with more cores. With 256 MiB of room,
+	// one of eight cores spent 15% on collecting.
+	gatewayRoomPerCore = 128 << 20
 	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
 	// breaks up as it gives memory back, are mended.
 	gatherEvery = 5
@@ -90,8 +91,10 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
-	room := uint64(max(usualRoom, roomPerCore*cpu.Cores()))
-	if c.only(meta.QueryRole) {
+	room := uint64(usualRoom)
+	if c.has(meta.GatewayRole) {
+		room = uint64(gatewayRoomPerCore * max(2, cpu.Cores()))
+	} else if c.only(meta.QueryRole) {
 		room = queryRoom
 	}
 	searches := c.has(meta.GatewayRole) || c.has(meta.QueryRole)
