@@ -19,6 +19,9 @@ import (
 const (
 	// jobsPerIndexer bounds the compaction jobs running on a node of four cores or more.
 	jobsPerIndexer = 6
+	// inputPerMachine bounds the bytes of the regions being compacted, from the start of a job until
+	// its view. A job holds its input about three times, and query nodes hold input and output together.
+	inputPerMachine = 512 << 20
 	// jobsPerUrgency is how quickly compaction stops giving way as regions fall overdue.
 	jobsPerUrgency = 4
 	// searchedAbove is the probes a second on each query node, about 5% of a core,
@@ -105,7 +108,7 @@ func (p *Planner) compact() {
 		due = slices.DeleteFunc(due, s.swamps)
 	}
 	room = min(room, p.pace(urgency)-running)
-	for i := 0; i < len(due) && room > 0; i++ {
+	for i := 0; i < len(due) && room > 0 && p.hasMemoryFor(due[i]); i++ {
 		if !p.hasRoom(p.compactionBytes(due[i])) {
 			p.due(p.now.Add(roomCheckEvery))
 		} else if !p.awaitsLender(due[i]) {
@@ -113,6 +116,15 @@ func (p *Planner) compact() {
 			room--
 		}
 	}
+}
+
+// hasMemoryFor reports whether r may be compacted beside the regions that already are.
+func (p *Planner) hasMemoryFor(r view.Region) bool {
+	bytes := r.Size()
+	for _, c := range p.compactions.all {
+		bytes += c.input.Size()
+	}
+	return len(p.compactions.all) == 0 || bytes <= inputPerMachine*p.machines
 }
 
 // pace returns how many jobs should run at once. While the collection is being

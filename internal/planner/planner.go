@@ -46,6 +46,7 @@ type Planner struct {
 	started, now time.Time
 	drained      []transport.Addr
 	deposed      bool
+	machines     int        // that the cluster's nodes are on
 	store        disk.Space // see SetStoreSpace
 
 	calls       calls
@@ -79,6 +80,7 @@ func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
 
 // SetMembers tells the planner which nodes there are, in a stable order.
 func (p *Planner) SetMembers(members []meta.Member) {
+	p.machines = meta.Machines(members)
 	p.indexers.list(members)
 	p.listHosts(members)
 }
