@@ -52,8 +52,10 @@ func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
 	return g.State.Views(id).Latest(ctx)
 }
 
-// Backlog returns how many rows were written or deleted above the frontier.
-func (g *Gateway) Backlog(ctx context.Context, id catalog.ID) (int, error) {
+// PendingRows returns how many rows were written or deleted above the frontier. If there are none,
+// it returns how many await compaction, so zero means that the index is in its final shape.
+// The two are not added, because under steady writes some compaction is always under way.
+func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
 	c, err := g.collection(ctx, id)
 	if err != nil {
 		return 0, err
@@ -66,5 +68,17 @@ func (g *Gateway) Backlog(ctx context.Context, id catalog.ID) (int, error) {
 			backlog += change.Rows.Len() + len(change.Deletes)
 		}
 	}
-	return backlog, g.explain(id, err)
+	if backlog > 0 || err != nil {
+		return backlog, g.explain(id, err)
+	}
+	state, err := g.askCoordinator(ctx, protocol.Upkeep{Collection: id})
+	if err == nil {
+		return state.PendingRows, nil
+	}
+	// Clients describe an index when they connect, which must work without a coordinator.
+	// Any row that is not yet in a base file may be pending.
+	for _, r := range c.views()[0].Regions {
+		state.PendingRows += r.Added
+	}
+	return state.PendingRows, nil
 }

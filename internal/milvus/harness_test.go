@@ -49,7 +49,7 @@ type stub struct {
 func (g *stub) Catalog(context.Context) *catalog.Catalog               { return &g.catalog }
 func (g *stub) Drop(context.Context, string) error                     { return nil }
 func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error) { return snapshotTime, g.nowErr }
-func (g *stub) Backlog(context.Context, catalog.ID) (int, error)       { return 0, nil }
+func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)   { return 0, nil }
 func (g *stub) View(context.Context, catalog.ID) (*view.View, error)   { return &view.View{}, nil }
 
 func (g *stub) Collection(_ context.Context, name string) (*catalog.Collection, error) {

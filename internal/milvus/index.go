@@ -123,7 +123,7 @@ func (s *server) dropIndex(ctx context.Context, r *milvuspb.DropIndexRequest) (*
 }
 
 // describeIndex reports every index as finished, because every row can be
-// searched from the moment that it is written. Pending are the changes not yet sealed.
+// searched from the moment that it is written. Pending rows await a seal or a compaction.
 func (s *server) describeIndex(ctx context.Context, r *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {
 	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
@@ -137,13 +137,13 @@ func (s *server) describeIndex(ctx context.Context, r *milvuspb.DescribeIndexReq
 	if err != nil {
 		return nil, err
 	}
-	backlog, err := s.gateway.Backlog(ctx, c.ID)
+	pending, err := s.gateway.PendingRows(ctx, c.ID)
 	reply := &milvuspb.DescribeIndexResponse{Status: success}
 	for i, name := range names {
 		x := c.indexes[name]
 		description := &milvuspb.IndexDescription{
 			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field,
-			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(backlog),
+			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(pending),
 		}
 		for _, key := range slices.Sorted(maps.Keys(x.Params)) {
 			description.Params = append(description.Params, &commonpb.KeyValuePair{Key: key, Value: x.Params[key]})

@@ -43,7 +43,7 @@ type Gateway interface {
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
-	Backlog(ctx context.Context, id catalog.ID) (int, error)
+	PendingRows(ctx context.Context, id catalog.ID) (int, error)
 	View(ctx context.Context, id catalog.ID) (*view.View, error)
 }
 

@@ -100,8 +100,9 @@ func (p *Planner) Upkeep(u protocol.Upkeep) protocol.UpkeepState {
 	p.compactions.wanted = max(p.compactions.wanted, u.Compact)
 	older := func(r view.Region) bool { return r.Base < u.Compact }
 	return protocol.UpkeepState{
-		Sealed:    p.view.Frontier >= u.Seal,
-		Compacted: p.view.Frontier >= u.Compact && !slices.ContainsFunc(p.view.Regions, older),
+		Sealed:      p.view.Frontier >= u.Seal,
+		Compacted:   p.view.Frontier >= u.Compact && !slices.ContainsFunc(p.view.Regions, older),
+		PendingRows: p.pendingRows(),
 	}
 }
 

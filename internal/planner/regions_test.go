@@ -126,3 +126,17 @@ func TestIdenticalRowsComeToRest(t *testing.T) {
 		w.expect(w.view() == rested, "%v: compaction goes on and on", metric)
 	}
 }
+
+func TestRowsArePendingUntilTheLastSplitAfterALoad(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(1000)
+	w.run(time.Minute)
+	w.insert(1000, 1450) // enough to be redrawn when writes pause, and mostly not before
+	w.untilSealed(time.Minute)
+	pending := func() int { return w.planner().Upkeep(protocol.Upkeep{}).PendingRows }
+	w.expect(pending() > 500, "only %d rows are pending", pending())
+	w.until("none is pending", time.Minute, func() bool { return pending() == 0 })
+	jobs := len(w.started(protocol.KindCompactJob))
+	w.run(time.Minute)
+	w.expect(len(w.started(protocol.KindCompactJob)) == jobs, "compaction went on after nothing was pending")
+}

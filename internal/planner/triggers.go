@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -42,13 +43,14 @@ const (
 // the urgency of the first.
 func (p *Planner) dueRegions() (due []view.Region, most float64) {
 	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
+	quiet := p.now.Sub(p.sealing.written)
 	urgency := map[view.RegionID]float64{}
 	for _, r := range p.view.Regions {
 		known := p.regions.of(r)
 		if busy[r.ID] || !p.due(known.notBefore) {
 			continue
 		}
-		urgency[r.ID] = p.urgency(r, oldest)
+		urgency[r.ID] = p.urgency(r, oldest, quiet)
 		if known.due = urgency[r.ID] >= 1; known.due {
 			due, most = append(due, r), max(most, urgency[r.ID])
 		}
@@ -61,8 +63,21 @@ func (p *Planner) dueRegions() (due []view.Region, most float64) {
 	return due, most
 }
 
-// urgency is 1 or more if a region is due.
-func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
+// pendingRows counts the rows of the regions that are being compacted, are due, or will be due
+// once writes have paused. Without the last, a load would look finished just before its splits began.
+func (p *Planner) pendingRows() (rows int) {
+	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
+	quiet := max(p.now.Sub(p.sealing.written), (quietSeals+1)*p.policy.SealAge)
+	for _, r := range p.view.Regions {
+		if busy[r.ID] || p.urgency(r, oldest, quiet) >= 1 {
+			rows += r.Rows + r.Added
+		}
+	}
+	return rows
+}
+
+// urgency is 1 or more if a region is due, given that nothing has been written for the quiet time.
+func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp, quiet time.Duration) float64 {
 	if !r.Suits(p.collection.Metric) {
 		return math.Inf(1) // every query scans it whole
 	}
@@ -71,7 +86,7 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp) float64 {
 		return disputedUrgency
 	}
 	added := addedLow + draw*(addedHigh-addedLow)
-	switch quiet := p.now.Sub(p.sealing.written); {
+	switch {
 	case r.Base >= p.sealing.newest && quiet > settleSeals*p.policy.SealAge:
 		// It has gained only evicted rows. Hurrying could pass them round for ever.
 	case p.loading() && quiet <= quietSeals*p.policy.SealAge:

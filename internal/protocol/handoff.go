@@ -74,4 +74,8 @@ type Upkeep struct {
 }
 
 // UpkeepState says whether a published view satisfies an Upkeep.
-type UpkeepState struct{ Sealed, Compacted bool }
+type UpkeepState struct {
+	Sealed, Compacted bool
+	// PendingRows counts the rows of the regions that will be compacted even if nothing more is written.
+	PendingRows int
+}
