@@ -46,6 +46,7 @@ type compactions struct {
 	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore time.Time
 	backoff   backoff
+	credit    float64                // bytes that may be rewritten early; see earnCredit
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 }
 
@@ -157,6 +158,7 @@ func (p *Planner) beginCompaction(input view.Region) {
 		c.live = known.live
 	}
 	p.compactions.all = append(p.compactions.all, c)
+	p.spendCredit(input)
 	p.send(&errand{
 		nodes: p.idlest(), kind: protocol.KindCompactJob,
 		patience: allow(10*time.Second, 4*input.Size()),

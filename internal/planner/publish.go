@@ -174,6 +174,7 @@ func (p *Planner) published() {
 		p.sealing.cuts = cuts[1:]
 		p.sealing.backoff.reset()
 		p.noteSeal(cuts[0])
+		p.earnCredit(cuts[0])
 		p.forgetCompactions(cuts[0])
 	}
 	p.retire()

@@ -40,20 +40,29 @@ const (
 )
 
 // dueRegions returns the regions that should be rewritten, most urgent first, and
-// the urgency of the first.
+// the urgency of the first. If none is due, it may return one to be rewritten early.
 func (p *Planner) dueRegions() (due []view.Region, most float64) {
 	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
 	quiet := p.now.Sub(p.sealing.written)
 	urgency := map[view.RegionID]float64{}
+	var next view.Region // the most urgent
 	for _, r := range p.view.Regions {
 		known := p.regions.of(r)
 		if busy[r.ID] || !p.due(known.notBefore) {
 			continue
 		}
 		urgency[r.ID] = p.urgency(r, oldest, quiet)
+		if urgency[r.ID] > urgency[next.ID] {
+			next = r
+		}
 		if known.due = urgency[r.ID] >= 1; known.due {
 			due, most = append(due, r), max(most, urgency[r.ID])
 		}
+	}
+	// When writes have stopped there is no wave to prevent, and the index should come to rest.
+	writing := quiet <= quietSeals*p.policy.SealAge && !p.loading()
+	if len(due) == 0 && writing && p.affordsEarly(next, urgency[next.ID]) {
+		return []view.Region{next}, 1
 	}
 	slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(urgency[b.ID], urgency[a.ID]) })
 	if p.rushing() && !p.loading() {
