@@ -62,6 +62,7 @@ type valve struct {
 	looked  time.Time
 	refused time.Time // when a read last was
 	rows    int       // that rationed inserts may yet have; negative after a large one
+	bulk    bulkPace
 }
 
 func newValve() *valve {
@@ -106,6 +107,7 @@ func (v *valve) enter(f flow, now time.Time) error {
 		v.refused = now
 		return errSaturated
 	}
+	v.bulk.noteRead(now)
 	v.reads, v.rows = v.reads+1, min(v.rows+rowsPerRead, mostRows)
 	return nil
 }

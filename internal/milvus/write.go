@@ -72,6 +72,10 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if err != nil {
 		return nil, err
 	}
+	err = s.valve.pace(ctx, &rows)
+	if err != nil {
+		return nil, call.finish(err)
+	}
 	s.valve.charge(rows.Len(), time.Now())
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),
