@@ -2,6 +2,7 @@ package planner
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/view"
@@ -28,6 +29,19 @@ type collecting struct {
 // those of a coordinator that died, in a collection that has since been idle.
 func (p *Planner) mustCondemn() bool {
 	return p.view.Number > 0 && p.collecting.orphaned == p.view.Number
+}
+
+// discardInputs deletes what a cut was made from, once its view is published. It does so only for a
+// cut that was made for its size, as in a bulk load, when ten seconds of such files are gigabytes.
+func (p *Planner) discardInputs(c *cut) {
+	if !c.full {
+		return
+	}
+	files := slices.Clone(c.seals)
+	for _, done := range c.commits {
+		files = append(files, done.remnant.File)
+	}
+	p.call(Call{Request: Discard{files}, Timeout: storeTimeout}, func(any, error) {})
 }
 
 func (p *Planner) collect() {

@@ -175,6 +175,7 @@ func (p *Planner) published() {
 		p.sealing.backoff.reset()
 		p.noteSeal(cuts[0])
 		p.earnCredit(cuts[0])
+		p.discardInputs(cuts[0])
 		p.forgetCompactions(cuts[0])
 	}
 	p.retire()

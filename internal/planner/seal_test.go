@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -201,5 +202,32 @@ func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
 		w.expect(p.urgency(r, 0, 0) >= 1, "at %d dimensions it is overfull but not due", dim)
 		r.Added = 100
 		w.expect(p.urgency(r, 0, 0) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
+	}
+}
+
+func TestALoadsSealFilesGoAsSoonAsTheirViewIsPublished(t *testing.T) {
+	w := newWorld(t, 1)
+	w.insert(0, 200)
+	w.untilSealed(2 * time.Second)
+	w.run(time.Second)
+	for _, call := range w.started(protocol.KindSeal) {
+		file := call.Request.(protocol.Seal).File
+		w.expect(!slices.Contains(w.files(), file), "%s is still in the store", file)
+	}
+}
+
+func TestCompactionsOnOneMachineAreBoundedInBytes(t *testing.T) {
+	p := newWorld(t, 1).planner()
+	large := view.Region{Bytes: inputPerMachine, AddedBytes: 1}
+	if !p.hasMemoryFor(large) {
+		t.Error("a region must be compacted however large it is")
+	}
+	p.compactions.all = []*compaction{{input: large}}
+	if p.hasMemoryFor(view.Region{Bytes: 1}) {
+		t.Error("one machine was given more than its share")
+	}
+	p.machines = 3
+	if !p.hasMemoryFor(large) {
+		t.Error("three machines have room for two such regions")
 	}
 }

@@ -48,6 +48,15 @@ type Collect struct {
 	AtOnce int
 }
 
+// Discard deletes seal files and remnants whose rows a published view has in its deltas. No view
+// ever names them, so they need not wait for Collect, which deletes any that this leaves.
+type Discard struct{ Files []string }
+
+// Do implements StoreWork.
+func (w Discard) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error {
+	return deleteFiles(ctx, store, w.Files, 1)
+}
+
 // ErrHeld means that Collect left the files alone, because a backup is reading them.
 var ErrHeld = errors.New("the files are held")
 
@@ -74,7 +83,7 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 			expired = append(expired, object.Name)
 		}
 	}
-	if err := w.delete(ctx, store, append(expired, keep.Condemns(files)...)); err != nil {
+	if err := deleteFiles(ctx, store, append(expired, keep.Condemns(files)...), w.AtOnce); err != nil {
 		return err
 	}
 	if err := views.Prune(ctx, w.Keep); err != nil || !w.Idle {
@@ -91,9 +100,9 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	return nil
 }
 
-func (w Collect) delete(ctx context.Context, store blob.Store, files []string) error {
+func deleteFiles(ctx context.Context, store blob.Store, files []string, atOnce int) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(1, w.AtOnce))
+	group.SetLimit(max(1, atOnce))
 	for _, file := range files {
 		group.Go(func() error {
 			if err := cmp.Or(context.Cause(ctx), failpoint.Hit("collect")); err != nil {

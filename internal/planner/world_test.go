@@ -204,7 +204,7 @@ func (w *world) doStoreWork(work StoreWork) error {
 			p.wake = w.now
 		}
 	}
-	if _, ok := work.(Collect); ok {
+	if _, ok := work.(Publish); !ok {
 		files := w.files()
 		for _, v := range w.published[w.view().Oldest:] {
 			for file := range v.Files() {
