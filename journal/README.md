@@ -27,6 +27,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Mending a damaged region when its owners disagree](damaged-and-disputed.md)
 - [The files in the object store](segment-files.md)
 - [Bulk load](bulk-load.md)
+- [A load's memory and disk, backfills, and waves of splits](load-memory.md)
 - [Backups, takedowns and erasure](backups-and-erasure.md)
 - [Drops and other catalog changes](catalog-changes.md)
 - [A panic in one collection](panics.md)
