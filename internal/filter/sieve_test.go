@@ -3,6 +3,7 @@ package filter
 import (
 	"fmt"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,7 +41,8 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (ext
 	admitted := make([]bool, len(rows))
 	for cell := range cells {
 		size := (len(rows) - cell + cells - 1) / cells
-		set, _ := f.Sift(columns, cell, size)
+		set, count := f.Sift(columns, cell, size)
+		checkSize(t, set, count)
 		for place := range size {
 			n := place*cells + cell
 			admitted[n] = has(set, place)
@@ -51,6 +53,14 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (ext
 			} else if !admitted[n] || sieve.Next(ranks, n, len(rows)) != n {
 				t.Fatalf("%s, with %d sampled: row %d passes, but is ruled out", source, sampled, n)
 			}
+		}
+	}
+	for n, next := 0, sieve.Next(ranks, 0, len(rows)); n < len(rows); n++ {
+		if sieve.Admits(ranks, n) != (n == next) {
+			t.Fatalf("%s: Next gives row %d, and Admits disagrees about row %d", source, next, n)
+		}
+		if n == next {
+			next = sieve.Next(ranks, n+1, len(rows))
 		}
 	}
 	for _, test := range sieve.Required {
@@ -67,7 +77,12 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (ext
 		}
 		listed := make([]bool, len(rows))
 		for _, list := range f.AppendLists(nil, test) {
-			set, _ := f.SiftList(byList, test, list)
+			set, count := f.SiftList(byList, test, list)
+			if set != nil {
+				checkSize(t, set, count)
+			} else if count != len(members[list.Number]) {
+				t.Fatalf("%s: a whole list of %d rows has the size %d", source, len(members[list.Number]), count)
+			}
 			for i, n := range members[list.Number] {
 				listed[n] = has(set, i) != listed[n] // so that a row which comes twice is missed
 			}
@@ -77,6 +92,17 @@ func sifted(t *testing.T, source string, rows [][]byte, cells, sampled int) (ext
 		}
 	}
 	return extra
+}
+
+func checkSize(t *testing.T, set []uint32, size int) {
+	t.Helper()
+	members := 0
+	for _, word := range set {
+		members += bits.OnesCount32(word)
+	}
+	if members != size {
+		t.Fatalf("a set of %d rows has the size %d", members, size)
+	}
 }
 
 func TestASieveAgreesWithMatchOnEveryKindOfCondition(t *testing.T) {
