@@ -141,6 +141,8 @@ func (t *Table) RouteWide(query []float32, n int, skip []bool, buf []Probe) []Pr
 	if len(d.scores) == 0 {
 		return buf
 	}
+	// In few dimensions the signs say little, and some of the nearest cells do not have the lowest bounds.
+	d.rerank(kernel.Cutoff(d.scores, n, n/32))
 	return d.appendProbes(buf, kernel.Cutoff(d.scores, n, n/32))
 }
 
