@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
@@ -53,12 +54,13 @@ func newEarlyShop(t *testing.T) *earlyShop {
 	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, vector.L2)
 	must(t, err)
 	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}}
-	return &earlyShop{c, c.hold(v, &catalog.Collection{}, cells), Query{
+	return &earlyShop{c, c.hold(v, &catalog.Collection{Schema: *shopSchema}, cells), Query{
 		Requests: []read.Request{{Vector: shopData.Query(0), Limit: 10}}, patience: slow.patience,
 	}}
 }
 
 func (s *earlyShop) start(t *testing.T, v *heldView) *headStart {
+	s.calibrator = recall.Calibrator{} // so that every search probes the same cells
 	early := search{collection: s.collection, view: v, request: s.query.Requests[0], patience: s.query.patience}
 	return early.startEarly(t.Context(), s.query.target())
 }
@@ -70,6 +72,7 @@ func (s *earlyShop) finish(t *testing.T, head *headStart, takenDown ...read.Hit)
 		takedown.Deletes = append(takedown.Deletes, hit.Key)
 	}
 	mirror.Append(takedown)
+	s.calibrator = recall.Calibrator{} // as in start
 	at := snapshot.Snapshot{Time: s.view.Frontier, Shards: []*growing.Segment{mirror}}
 	answer, err := s.answerFrom(t.Context(), s.view, at, s.query, head)
 	if err != nil {
@@ -80,7 +83,14 @@ func (s *earlyShop) finish(t *testing.T, head *headStart, takenDown ...read.Hit)
 
 func TestAHeadStart(t *testing.T) {
 	s := newEarlyShop(t)
-	s.query.Recall = 0.999 // so that no search misses a row, as the calibration changes between them
+	t.Run("unfiltered", func(t *testing.T) { testHeadStart(t, s) })
+	where, err := filter.Parse("lean > 1", shopSchema, nil)
+	must(t, err)
+	s.query.Requests[0].Filter = where
+	t.Run("filtered", func(t *testing.T) { testHeadStart(t, s) })
+}
+
+func testHeadStart(t *testing.T, s *earlyShop) {
 	want, err := s.finish(t, nil)
 	must(t, err)
 
@@ -110,7 +120,7 @@ func TestAHeadStart(t *testing.T) {
 		}
 	})
 	t.Run("is not taken by a slow search", func(t *testing.T) {
-		withStrays := s.hold(s.view.View, &catalog.Collection{}, s.view.atlas)
+		withStrays := s.hold(s.view.View, &catalog.Collection{Schema: *shopSchema}, s.view.atlas)
 		withStrays.strays = withStrays.regions[:1]
 		if head := s.start(t, withStrays); head != nil {
 			t.Errorf("it took %+v", head)

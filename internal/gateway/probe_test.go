@@ -71,8 +71,9 @@ func writeShop(t *testing.T, store blob.Store) *view.View {
 	return v
 }
 
-// serveShop has two nodes serve half the regions each, with codes made for a metric.
-func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric) {
+// serveShop has two nodes serve half the regions each, with codes made for a metric. It
+// returns a function that makes the scalar indexes which the searches so far would have used.
+func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric) (index func()) {
 	shelf := sealed.NewHost(store, t.TempDir()).NewShelf(shopSchema)
 	var regions []*sealed.Region
 	for i := range v.Regions {
@@ -103,6 +104,7 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 	for i := range v.Regions {
 		v.Regions[i].Owners = []transport.Addr{nodes[i%2].Self()}
 	}
+	return func() { shelf.Index(regions...) }
 }
 
 // shopper searches the shop through a gateway that has seen no search before.
@@ -114,6 +116,11 @@ type shopper struct {
 
 func newShopper(t *testing.T, store blob.Store, v *view.View, metric, codes vector.Metric) *shopper {
 	serveShop(t, store, v, codes)
+	return newGatewayFor(t, store, v, metric)
+}
+
+// newGatewayFor is newShopper for a shop that is already served.
+func newGatewayFor(t *testing.T, store blob.Store, v *view.View, metric vector.Metric) *shopper {
 	cells, err := atlas.NewCache(store).Open(t.Context(), v.Regions, shopDim, metric)
 	must(t, err)
 	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}}
@@ -172,13 +179,17 @@ func TestFilteredSearchesGoOnUntilTheyHaveTheNearestRows(t *testing.T) {
 	store := blob.NewMemory()
 	v := writeShop(t, store)
 	for _, codes := range []vector.Metric{vector.L2, vector.IP} { // as just after the metric has changed
-		s := newShopper(t, store, v, vector.L2, codes)
 		for _, where := range []string{
 			"id % 2 == 0", "id % 20 == 0", "id % 500 == 0", "id % 10000 == 0", "id < 0",
 			"lean > 0", "lean > 1", "lean > 1.5 and id % 3 == 0", "lean > 1 + id % 2", "id % 400 < id % 3 - 1",
 		} {
-			if got := s.recall(12, where, 10, recall.Default); got < 0.9 {
-				t.Errorf("%s, with %v codes: the recall is %.3f", where, codes, got)
+			index := serveShop(t, store, v, codes) // afresh, since a shelf indexes only a few operands
+			s := newGatewayFor(t, store, v, vector.L2)
+			unindexed := s.recall(12, where, 10, recall.Default)
+			index()
+			indexed := s.recall(12, where, 10, recall.Default)
+			if min(unindexed, indexed) < 0.9 {
+				t.Errorf("%s, with %v codes: the recall is %.3f without indexes and %.3f with them", where, codes, unindexed, indexed)
 			}
 		}
 	}
