@@ -38,24 +38,25 @@ import (
 // Gateway serves every collection. Its errors carry a failure.Code.
 type Gateway struct {
 	cluster.Node
-	logReplicas int
-	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
-	hub         *snapshot.Hub
-	atlases     *atlas.Cache
-	wake        wait.Signal // tells Run that the catalog or a view has changed
-	samples     chan sample // has room for the one that may be sent once samplerIdle has been taken
-	samplerIdle atomic.Bool
-	slowReads   *semaphore.Weighted
-	bulkyReads  *semaphore.Weighted
-	gate        gate
-	pins        pinTable
-	peers       peers // query nodes
-	holders     peers // other gateways
-	keeper      *directory.Keeper
-	hedges      hedgeBudget
-	metrics     *metrics
-	readiness   readiness
-	following   sync.Mutex // serialises follow
+	logReplicas  int
+	startedAt    uint64 // the catalog's version then; collections with higher IDs are new
+	hub          *snapshot.Hub
+	atlases      *atlas.Cache
+	wake         wait.Signal // tells Run that the catalog or a view has changed
+	samples      chan sample // has room for the one that may be sent once samplerIdle has been taken
+	firstSamples chan sample // of kinds that have had few, sent while the sampler was busy
+	samplerIdle  atomic.Bool
+	slowReads    *semaphore.Weighted
+	bulkyReads   *semaphore.Weighted
+	gate         gate
+	pins         pinTable
+	peers        peers // query nodes
+	holders      peers // other gateways
+	keeper       *directory.Keeper
+	hedges       hedgeBudget
+	metrics      *metrics
+	readiness    readiness
+	following    sync.Mutex // serialises follow
 	// open is replaced, never modified, and only by follow.
 	open atomic.Pointer[map[catalog.ID]*collection]
 }
@@ -65,7 +66,8 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, 1),
-		slowReads: semaphore.NewWeighted(int64(max(1, cpu.Cores()/4))), keeper: directory.NewKeeper(node),
+		firstSamples: make(chan sample, maxFirstSamples),
+		slowReads:    semaphore.NewWeighted(int64(max(1, cpu.Cores()/4))), keeper: directory.NewKeeper(node),
 		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
 	}
 	g.peers.self = node.Net.Self()

@@ -27,6 +27,8 @@ const (
 	scoreTolerance = 0.02
 	// sampleTimeout ends a reference search that a costly filter or a failed node holds up.
 	sampleTimeout = 10 * time.Second
+	// maxFirstSamples bounds the samples that wait for the sampler, each of which holds a view.
+	maxFirstSamples = 4
 	// After a sample, the sampler rests for restPerCell for each cell of the reference, which is
 	// several times the processor time that they took. That keeps sampling to a fraction of one
 	// core even while every class of search is new.
@@ -34,14 +36,21 @@ const (
 )
 
 // finish tells the calibrator about an approximate search that gave some hits, and hands it to
-// the sampler if it is due and the sampler is idle.
+// the sampler if it is due and there is room.
 func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	now := time.Duration(elapsed())
 	due := s.calibration.Finish(sealed.nprobe, sealed.reprobed, now)
-	if !due || !s.g.samplerIdle.CompareAndSwap(true, false) {
+	if !due {
 		return
 	}
-	s.calibration.BeginSample(now)
+	// The common kinds can keep the sampler busy, so a kind with few samples may wait for it.
+	queue := s.g.samples
+	if !s.g.samplerIdle.CompareAndSwap(true, false) {
+		queue = s.g.firstSamples
+		if len(queue) == cap(queue) || !s.calibration.HasFewSamples() {
+			return
+		}
+	}
 	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request, calibration: s.calibration}
 	reference.request.Vector = slices.Clone(s.request.Vector)
 	reference.referenceCells = max(referenceFactor*sealed.nprobe, minReferenceCells)
@@ -49,7 +58,12 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 		reference.referenceCells = s.view.atlas.Table.Cells()
 	}
 	s.view.readers.Add(1)
-	s.g.samples <- sample{reference, slices.Clone(hits)}
+	select {
+	case queue <- sample{reference, slices.Clone(hits)}:
+		s.calibration.BeginSample(now)
+	default:
+		s.view.readers.Add(-1)
+	}
 }
 
 // sample is an answer, and the search that is to check it. It holds that search's view.
@@ -62,13 +76,15 @@ type sample struct {
 func (g *Gateway) takeSamples(ctx context.Context) {
 	for {
 		g.samplerIdle.Store(true)
+		var next sample
 		select {
-		case next := <-g.samples:
-			next.take(ctx)
-			_ = wait.Sleep(ctx, min(time.Duration(next.reference.referenceCells)*restPerCell, maxRest))
+		case next = <-g.samples:
+		case next = <-g.firstSamples:
 		case <-ctx.Done():
 			return
 		}
+		next.take(ctx)
+		_ = wait.Sleep(ctx, min(time.Duration(next.reference.referenceCells)*restPerCell, maxRest))
 	}
 }
 

@@ -19,6 +19,10 @@ const (
 	// maxKinds bounds the memory and the metrics of one collection. The kind that has gone
 	// unused for longest makes way, and starts again from the prior if it returns.
 	maxKinds = 128
+	// Limits that differ in their first limitBits binary digits are calibrated apart.
+	limitBits = 4
+	// fewSamples give a kind's recall to within about 0.015.
+	fewSamples = 32
 	// trafficWindow is how many searches of a kind pass before its counts are halved.
 	trafficWindow = 4096
 
@@ -40,6 +44,10 @@ const (
 	unfilteredReprobes, filteredReprobes = 0.08, 0.3
 	// firstRoundStep is the step of that adjustment, which settles in a few hundred searches.
 	firstRoundStep = 0.02
+	// The first round is taken to be too large until a search needs another, and again when
+	// oversizedAfter in a row have not. Meanwhile a sample counts as having been allowed at most
+	// trustedOvershoot times the misses that were predicted where it stopped.
+	oversizedAfter, trustedOvershoot = 64, 1.25
 	// The first round stays within these multiples of usualNProbe.
 	minFirstRound, maxFirstRound = 1.0 / 16, 6
 
@@ -59,8 +67,10 @@ type kind struct {
 	Kind
 	lastUsed   uint64
 	firstRound float64 // as a multiple of usualNProbe
+	sufficed   int     // for how many searches in a row the first round has been the last
 	classes    map[classKey]*class
 	pooled     class   // has the samples of all the classes
+	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
 	probed     float64 // cells that those searches probed
 }
@@ -78,14 +88,17 @@ type Search struct {
 
 	calibrator *Calibrator
 	kind       *kind
+	limit      uint8   // as in classKey
 	class      *class  // as of the last call of Growth
 	budget     float64 // the fraction of the neighbours that the class plans to miss
 	allowed    float64 // the prediction at which it stops, in order to miss that much
+	predicted  float64 // as of the last call of Growth
 }
 
 // Begin starts a search of a collection that has so many cells.
 func (c *Calibrator) Begin(of Kind, cells int) Search {
 	usual := usualNProbe(cells, of.Limit)
+	leading := uint8(of.Limit >> max(0, bits.Len(uint(of.Limit))-limitBits))
 	of.Limit = 1 << bits.Len(uint(of.Limit)) / 2
 
 	c.mu.Lock()
@@ -96,7 +109,7 @@ func (c *Calibrator) Begin(of Kind, cells int) Search {
 	}
 	c.begun++
 	k.lastUsed = c.begun
-	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k}
+	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k, limit: leading}
 }
 
 func (c *Calibrator) addKind(of Kind) *kind {
@@ -112,7 +125,8 @@ func (c *Calibrator) addKind(of Kind) *kind {
 		}
 		delete(c.kinds, oldest.Kind)
 	}
-	c.kinds[of] = &kind{Kind: of, firstRound: 1, classes: map[classKey]*class{}}
+	firstRound := min(1, (1-Default)/(1-float64(of.Target))) // A lower target needs fewer cells.
+	c.kinds[of] = &kind{Kind: of, firstRound: firstRound, sufficed: oversizedAfter, classes: map[classKey]*class{}}
 	return c.kinds[of]
 }
 
@@ -123,6 +137,7 @@ func (s *Search) Growth(p *Progress) float64 {
 	s.calibrator.mu.Lock()
 	s.enter(key)
 	s.calibrator.mu.Unlock()
+	s.predicted = missed
 	if missed <= s.allowed {
 		return 1
 	}
@@ -132,6 +147,7 @@ func (s *Search) Growth(p *Progress) float64 {
 // enter puts the search in a class. The calibrator must be locked.
 func (s *Search) enter(key classKey) {
 	k := s.kind
+	key.limit = s.limit
 	if k.classes[key] == nil {
 		k.classes[key] = &class{}
 	}
@@ -142,7 +158,11 @@ func (s *Search) enter(key classKey) {
 	}
 	s.budget = (1 - float64(k.Target)) * (rareBudget + (commonBudget-rareBudget)*commonness)
 	prior := max(priorCorrection, unlikeKind*k.pooled.correction(priorCorrection))
-	s.allowed = s.budget / s.class.correction(prior)
+	penalty := s.class.penalty()
+	if s.class.samples < keptOnChange {
+		penalty = max(penalty, k.pooled.penalty())
+	}
+	s.allowed = s.budget / (s.class.correction(prior) * penalty)
 }
 
 // Finish counts a search that probed so many cells in all, and reports whether it should be
@@ -165,8 +185,9 @@ func (k *kind) adjustFirstRound(short bool) {
 		reprobes = filteredReprobes
 	}
 	step := -reprobes
+	k.sufficed++
 	if short {
-		step = 1 - reprobes
+		step, k.sufficed = 1-reprobes, 0
 	}
 	k.firstRound = min(max(k.firstRound*(1+firstRoundStep*step), minFirstRound), maxFirstRound)
 }
@@ -186,19 +207,33 @@ func (k *kind) count(c *class, probed int) {
 	}
 }
 
+// HasFewSamples reports whether too little is known yet about the search's kind to estimate its recall.
+func (s *Search) HasFewSamples() bool {
+	s.calibrator.mu.Lock()
+	defer s.calibrator.mu.Unlock()
+	return s.kind.sampled < fewSamples
+}
+
 // BeginSample notes that the search is being sampled, so that its class is not due again at once.
 func (s *Search) BeginSample(now time.Duration) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
 	s.class.unsampled, s.class.sampledAt = 0, now
+	s.kind.sampled++
 }
 
 // AddSample records the fraction of the true neighbours that the search's answer lacked.
 func (s *Search) AddSample(missed float64) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
-	s.class.add(missed, s.allowed, s.budget)
-	s.kind.pooled.add(missed, s.allowed, s.budget)
+	allowed := s.allowed
+	// While the first round is too large, a search goes far beyond where it was allowed to stop.
+	// That it then misses little says nothing about stopping there, as it will once the round has shrunk.
+	if s.kind.sufficed >= oversizedAfter {
+		allowed = min(allowed, trustedOvershoot*s.predicted)
+	}
+	s.class.add(missed, allowed, s.budget)
+	s.kind.pooled.add(missed, allowed, s.budget)
 }
 
 // Estimate describes the recent searches of one kind.

@@ -120,3 +120,58 @@ func TestDegenerateDistancesNeverStopASearchEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestRecallIsMetAllTheWayFromTheFirstSampleToTheLast(t *testing.T) {
+	for seed := range uint64(10) {
+		for _, target := range []float32{0.8, Default, 0.99} {
+			for _, bias := range []float64{1, 3} {
+				tr, kind := &traffic{random: rand.New(rand.NewPCG(seed, 0))}, Kind{Limit: 10, Target: target}
+				for _, searches := range []int{200, 800, 4000, 20_000} {
+					got, _ := tr.run(searches, kind, 0.3, bias)
+					standardError := math.Sqrt((1 - float64(target)) / float64(10*searches))
+					if got < float64(target)-standardError {
+						t.Errorf("seed %d, bias %v: a stretch of %d searches for %v had %.4f", seed, bias, searches, target, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAClassThatTheRuleMisjudgesGetsItsRecallAndPaysOnlyWhileThatLasts(t *testing.T) {
+	tr := newTraffic()
+	tr.run(100, usual, 0.3, 1000)
+	hard, manyCells := tr.run(2000, usual, 0.3, 1000)
+	tr.run(200_000, usual, 0.3, 1)
+	easy, fewCells := tr.run(2000, usual, 0.3, 1)
+	if hard < Default || easy < Default || fewCells > manyCells/5 {
+		t.Errorf("the recall was %.3f from %.0f cells, and then %.3f from %.0f", hard, manyCells, easy, fewCells)
+	}
+}
+
+func TestARareLimitIsNotJudgedByACommonOneOfItsKind(t *testing.T) {
+	tr, fifteen := newTraffic(), Kind{Limit: 15, Target: Default}
+	tr.run(100_000, usual, 0.3, 0.1)
+	rare := 0.0
+	for range 100 {
+		tr.run(49, usual, 0.3, 0.1)
+		missed, _ := tr.search(fifteen, 0.3, 4)
+		rare += (1 - missed) / 100
+	}
+	if rare < Default || len(tr.Estimates()) != 1 {
+		t.Errorf("the first hundred rare searches had a recall of %.3f, among %d kinds", rare, len(tr.Estimates()))
+	}
+}
+
+// A query node that searches a whole region can find rows far beyond the cells that were probed.
+func TestASearchGoesOnWhileItsRowsAreFarBeyondItsCells(t *testing.T) {
+	p := Progress{Probed: 200, Novel: 0.1, Farthest: 7, Slope: 4, Kth: 10, HitRank: 200, Spread: 1}
+	s := new(Calibrator).Begin(usual, 4000)
+	if s.Growth(&p) == 1 {
+		t.Errorf("%+v stops", p)
+	}
+	p.Farthest = 11
+	if s.Growth(&p) != 1 {
+		t.Errorf("%+v goes on", p)
+	}
+}

@@ -28,6 +28,13 @@ const (
 	changeMisses = 8
 	keptOnChange = 24
 
+	// A correction above misjudged is more than any class of the data behind the rule needed.
+	// From there on, each typical miss beyond the budget multiplies the penalty by e to the power
+	// penaltyRate. At most maxOverrun of them count, so that it ends soon after its cause.
+	misjudged   = 6
+	penaltyRate = 2
+	maxOverrun  = 12
+
 	// A sample costs as much as about eight searches of the sealed side, so one in maxSampleGap
 	// is 1% of that work. A class with n samples is sampled once in n²/sampleRamp searches:
 	// each of its first twenty, and one in 25 when it has a hundred.
@@ -49,6 +56,7 @@ type class struct {
 
 	recentMissed float64 // the mean of the last reportWindow samples or so
 	excess       float64 // the CUSUM statistic that detects a change
+	overrun      float64 // the misses beyond the budget, in typical misses; see penalty
 
 	unsampled int           // searches since the last sample began
 	sampledAt time.Duration // when it did
@@ -59,6 +67,16 @@ type class struct {
 func (c *class) correction(prior float64) float64 {
 	ratio := (c.missed + math.Sqrt(c.squares) + prior*priorWeight) / (c.allowed + priorWeight)
 	return min(max(ratio, minCorrection), maxCorrection)
+}
+
+// penalty returns a further factor for a class that the rule misjudges. The correction grows
+// only in proportion to the misses, but the prediction is an exponential and can be wrong by
+// orders of magnitude. The penalty grows until the class keeps to its budget.
+func (c *class) penalty() float64 {
+	if c.overrun == 0 {
+		return 1
+	}
+	return math.Exp(penaltyRate * c.overrun)
 }
 
 func (c *class) sampleDue(now time.Duration) bool {
@@ -75,11 +93,23 @@ func (c *class) add(missed, allowed, budget float64) {
 	c.squares += missed * missed
 	c.recentMissed += (missed - c.recentMissed) / min(c.samples, reportWindow)
 
+	c.addOverrun(missed - budget)
 	c.excess = max(0, c.excess+missed-2*budget)
 	if c.samples > 2*keptOnChange && c.excess*c.missed > changeMisses*c.squares {
 		c.scale(keptOnChange / c.samples)
 		c.missed += c.excess
 		c.excess = 0
+	}
+}
+
+func (c *class) addOverrun(overBudget float64) {
+	if c.squares == 0 {
+		return
+	}
+	typical := c.squares / c.missed
+	// One miss proves nothing, though with a limit of 1 it can raise a young class's correction this far.
+	if c.overrun > 0 || c.missed > 1.5*typical && c.correction(priorCorrection) > misjudged {
+		c.overrun = min(max(0, c.overrun+overBudget/typical), maxOverrun)
 	}
 }
 

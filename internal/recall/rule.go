@@ -51,15 +51,21 @@ const (
 	marginWeight = 9
 )
 
+// maxShortfall is in Spreads. It has no effect until the kth row lies twice as far beyond the
+// nearest centroids, which an unfiltered search of the benchmark's data does not reach.
+const maxShortfall = 0.5
+
 // missed predicts the fraction of the true neighbours that the search has not found:
 //
 //	missScale × (HitRank / Probed) × exp(-marginWeight × margin) × Novel
 //
 // The first factor is direct evidence: if the rows came from cells as late as the last ones,
 // later cells have more. The margin is geometric. It is how far the farthest centroid lies
-// beyond the midpoint of the nearest centroids and the kth row, in units of Spread.
+// beyond the midpoint of the nearest centroids and the kth row, in units of Spread. When a
+// filter puts the kth row far away, the cells that matter have centroids about as far as it is,
+// so the margin is never measured from more than maxShortfall before that row.
 func (p *Progress) missed() float64 {
-	margin := p.inSpreads(p.Farthest - (p.Nearest+p.Kth)/2)
+	margin := min(p.inSpreads(p.Farthest-(p.Nearest+p.Kth)/2), p.inSpreads(p.Farthest-p.Kth)+maxShortfall)
 	evidence := p.HitRank / float64(p.Probed)
 	return missScale * evidence * math.Exp(-marginWeight*margin) * p.Novel
 }
@@ -103,6 +109,9 @@ type classKey struct {
 	depth int8
 	// slope is low when many centroids are about equally near, as for a vague query.
 	slope int8
+	// limit tells apart the limits of one Kind. Where rows come in groups of twelve, ten
+	// neighbours are easy to find and fifteen are hard.
+	limit uint8
 }
 
 // flat reports whether the distance to a centroid grows by less than a sixteenth of a Spread
