@@ -38,7 +38,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)
 - [The routing table](routing-table.md)
 - [When a search stops](stopping-rule.md), which replaced [one nprobe for all](recall-tuning.md)
-- [Filtered search, and ranges](filters.md)
+- [A layout for filters: lists by value](filter-layout.md), which replaced most of [filtered search, and ranges](filters.md)
 - [Get by ID](get-by-id.md)
 - [The query node](query-node.md)
 - [Memory a live row](memory.md)

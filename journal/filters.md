@@ -1,5 +1,9 @@
 # Filtered search, and ranges
 
+**Most of this is superseded.** [When a search stops](stopping-rule.md) replaced "How far to search" and its surveys.
+[Lists by value](filter-layout.md) replaced the counts for each cell, the marks' verdict of "yes", and indexes made by searches, and
+has newer figures than "Measured" and "What is left". The marks themselves, and "Ranges", are still as described here.
+
 ## The problem
 
 A filtered search was right, but visited every cell and decoded a row's attributes to test it. The
