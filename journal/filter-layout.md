@@ -109,4 +109,16 @@ cores that the exact searches have filled. Once its index was made, the third to
 
 ## The whole cluster
 
-CLUSTER
+[docs/performance.md](../docs/performance.md#filtered-search) has three runs of each filter at about 11M rows, in a steady state. **The aim is met only in part.** Every filter that passes 1% or less met it
+in all three, as did `own` at 50% and 10%. `price` 10%, `other` 50% and `other` 10% met it twice, `opposite` 50% once, and `price` 50% and `opposite` 10% never. Recall was 0.952 or more.
+
+An earlier trial of 417eb5d, with 20 s windows on a growing collection, passed `price` at 10% and 0.1% at half the rate. It failed `price` 50%, `other` 50% and 10%, and `opposite` 10% and 1%. The last had a recall
+of 0.948 while overloaded. We also began the main runs on a growing collection, and stopped after one unfiltered window each, because that is not a steady state. All are in the list of windows.
+
+What is left:
+
+- **Broad filters**, which lists do not help. A cell under a filter costs its marks as well as its codes, and the search needs more cells. `price` 50% also had a recall of 0.982 or more where 0.95 was asked,
+  so the stopping rule may have cells to spare there. We did not look into it.
+- **`opposite` 10%** scans nearly all the million rows that pass. It needs a way to rule out whole regions that are rich and far.
+- A sweep asks every region, and a sample of a swept search reads every region. Neither has been run above 11.4M rows.
+- The costs that choose between lists and cells were fitted on one synthetic data set, at 128 dimensions.
