@@ -87,3 +87,4 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Tests that failed now and then](flaky-tests.md)
 - [What a fresh pair of eyes found](review.md)
 - [A review of the takedown fixes](review-of-takedown-fixes.md)
+- [A review of the search path](review-of-the-search-path.md)
