@@ -48,6 +48,8 @@ type scatter struct {
 	encode  func(*codec.Writer, []part)
 	thrifty bool    // leaves out the nodes that are not worth a visit, stand-ins too
 	asker   *search // or nil
+	// canRestart says that the read will be tried again, with an older view first, if this fails.
+	canRestart bool
 	// shares is set by ask, to what was first asked of each node. It lacks any part that was left out.
 	shares []share
 }
@@ -224,6 +226,10 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 		l.done = true
 		return append(replies, o.replies...), nil
 	case askersFault(o.err):
+		return nil, o.err
+	case f.canRestart && !l.hedged && errors.Is(o.err, failure.NotServed) && !f.hasRelief(l, elapsed()):
+		// A view is published once each region has one copy, and that may be on a slow node.
+		// The view before it is a quicker way to an answer.
 		return nil, o.err
 	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {

@@ -90,6 +90,23 @@ func TestAPartWithNoOwnerLeftFailsTheRead(t *testing.T) {
 	}
 }
 
+func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *testing.T) {
+	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	behind, slow := listen(t), listen(t)
+	behind.Handle(protocol.KindReadSealed, refusing)
+	slow.Handle(protocol.KindReadSealed, honest)
+	parts := []part{{owners: g.peers.resolve([]transport.Addr{behind.Self(), slow.Self()})}}
+	for _, canRestart := range []bool{true, false} {
+		parts[0].owners[0].suspectUntil.Store(0)
+		parts[0].owners[1].suspectUntil.Store(elapsed() + int64(time.Hour))
+		s := scatter{g: g, kind: protocol.KindReadSealed, pace: bulky, canRestart: canRestart, encode: func(*codec.Writer, []part) {}}
+		_, err := s.ask(t.Context(), parts)
+		if canRestart != errors.Is(err, failure.NotServed) {
+			t.Errorf("with canRestart %v, got %v", canRestart, err)
+		}
+	}
+}
+
 func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
 	in := newInbox(3)
 	if in.put(outcome{}); len(in.wake) != 0 {
