@@ -53,6 +53,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Messages between nodes](transport.md)
 - [Past saturation, and the cost of waking up](overload.md)
 - [Queries a core, in a steady state](steady-state.md)
+- [Every role on every machine, and the cost of a query](shared-machines.md)
 - [From one machine to fifty](scaling.md)
 - [A thousand nodes](thousand-nodes.md)
 - [Where the slowest searches came from](tails.md)
