@@ -56,11 +56,12 @@ The first figures of 417eb5d and of the kept build are from one pair, during whi
 So the log does queue for a processor, for 10 ms or more at the p99 of each hop, and a strong query has about six hops. Spare processors were our first idea, and made that worse: the wait moves into the kernel, and CPU rises.
 The preference for the local query node made no difference that these runs can show, and visits stayed at 1.8 or 1.9.
 
-## Two failures of `slow-machine`
+## Three failures of `slow-machine`
 
-The scenario failed twice while we tested these changes, for two reasons. Neither lay in the changes, and each needs a coincidence.
+The scenario failed three times while we tested these changes, for two reasons. Neither lay in the changes, and each needs a coincidence.
 
-- A lossy machine handed over its leads after 2.6 s, and its gateway then held up deletes until 3.5 s. [Slow nodes](slow-nodes.md) has the fix.
+- Twice a lossy machine handed over its leads late, after 2.6 and 2.8 s, and its gateway then held up deletes beyond the 3 s allowed. [Slow nodes](slow-nodes.md) has the fixes.
+  The time to notice 5% loss is still random, and can itself exceed 3 s.
 - With one machine 300 ms away, four strong searches took 420 ms. Each was sent within 10 ms of a view's publication. We infer that only the slow machine had loaded that view, since one copy is enough to publish: the healthy
   copy refused, and the search waited out its 400 ms timeout on the slow one. A first attempt now tries the previous view before it turns to a node that is suspected of being slow.
 

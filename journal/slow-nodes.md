@@ -48,6 +48,7 @@ We reasoned those numbers out and did not tune them: 5% loss adds about 20 ms to
 A gateway gets no lease while its link is far worse than another gateway's, if it has twice held up a delete for 80 ms or its link takes that long.
 It also gets none if a replica on the same node is known to be slow. Without that rule `slow-machine` failed once: a lossy machine handed over its leads after 2.6 s,
 the new leader began counting its gateway's stalls from zero, and deletes took up to 230 ms until 3.5 s.
+That was only half the cause, and the scenario failed again, with slow deletes until 3.7 s. The gateway still had the old leader's lease, and a new leader revoked none for most of a second. A lease that is withheld is now also revoked at once.
 A single revocation would be too little to go on, since a busy gateway earns one at 30 ms, and one without leases reports that it is not ready.
 
 ## Results

@@ -44,6 +44,7 @@ type gateway struct {
 
 	heldDeleteAt  time.Duration // when it last held up a delete for slowDelete; 0 if it never has
 	withheldUntil time.Duration // when it may have a lease again
+	slow          bool          // its lease was being withheld at the last tick
 
 	probe    protocol.Grant // to be confirmed by the next round
 	grant    protocol.Grant // to be sent, as are outcomes

@@ -59,8 +59,9 @@ func (l *leader) findLate(now Now) {
 	}
 }
 
-// blames reports whether the next entry should revoke g's lease.
-func (l *leader) blames(g *gateway) bool { return g.revocable && g.have < l.late }
+// blames reports whether the next entry should revoke g's lease. A slow gateway will get no
+// other, and the one that it has would let it hold up deletes for over a second more.
+func (l *leader) blames(g *gateway) bool { return g.revocable && (g.have < l.late || g.slow) }
 
 // giveNotice acts on a revocation that has committed. Each lease so far was asked for
 // before now, and no majority will vouch for any of them again.

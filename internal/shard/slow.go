@@ -249,6 +249,7 @@ func (l *leader) withholdLeases(now Now) {
 		if suspect && l.hasSlowLink(g) {
 			g.withheldUntil = now.Elapsed + withholdFor
 		}
+		g.slow = g.withheld(now)
 	}
 }
 

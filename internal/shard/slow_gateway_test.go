@@ -18,7 +18,7 @@ func (linkDelays) Gateways() []transport.Addr { return []transport.Addr{"lossy",
 
 func TestANewLeaderWithholdsTheLeaseOfASlowReplicasGateway(t *testing.T) {
 	now := Now{Elapsed: time.Minute}
-	lossy, healthy := &gateway{addr: "lossy"}, &gateway{addr: "healthy"}
+	lossy, healthy := &gateway{addr: "lossy", revocable: true}, &gateway{addr: "healthy", revocable: true}
 	l := &leader{Replica: &Replica{}, gateways: []*gateway{lossy, healthy}}
 	l.Links = linkDelays{"lossy": 16 * time.Millisecond, "healthy": time.Millisecond}
 	l.slowness.keepOnly(l.Links.Gateways())
@@ -30,5 +30,8 @@ func TestANewLeaderWithholdsTheLeaseOfASlowReplicasGateway(t *testing.T) {
 	l.withholdLeases(now)
 	if !lossy.withheld(now) || healthy.withheld(now) {
 		t.Errorf("withheld from the lossy gateway: %v, and from the healthy one: %v", lossy.withheld(now), healthy.withheld(now))
+	}
+	if !l.blames(lossy) || l.blames(healthy) {
+		t.Error("the inherited lease of the lossy gateway, and no other, should be revoked")
 	}
 }
