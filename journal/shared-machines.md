@@ -56,6 +56,8 @@ The first figures of 417eb5d and of the kept build are from one pair, during whi
 So the log does queue for a processor, for 10 ms or more at the p99 of each hop, and a strong query has about six hops. Spare processors were our first idea, and made that worse: the wait moves into the kernel, and CPU rises.
 The preference for the local query node made no difference that these runs can show, and visits stayed at 1.8 or 1.9.
 
+A second series, at lower rates, was spoilt by our own set-up. Three clusters shared one disk, and began at most 12 s after their loads. Every run refused calls, at 5685f9e too, and the deletes' p99 was over a second in all 18. We draw nothing from it.
+
 ## Three failures of `slow-machine`
 
 The scenario failed three times while we tested these changes, for two reasons. Neither lay in the changes, and each needs a coincidence.
@@ -64,6 +66,8 @@ The scenario failed three times while we tested these changes, for two reasons. 
   The time to notice 5% loss is still random, and can itself exceed 3 s.
 - With one machine 300 ms away, four strong searches took 420 ms. Each was sent within 10 ms of a view's publication. We infer that only the slow machine had loaded that view, since one copy is enough to publish: the healthy
   copy refused, and the search waited out its 400 ms timeout on the slow one. A first attempt now tries the previous view before it turns to a node that is suspected of being slow.
+
+`slow-gateway` also failed once, with inserts and deletes alike at 215 ms. Other work was using the disk: 241 log syncs took over 64 ms during and just after that fault. We did not run it again.
 
 ## Not done
 
