@@ -58,7 +58,7 @@ The preference for the local query node made no difference that these runs can s
 
 A second series, at lower rates, was spoilt by our own set-up. Three clusters shared one disk, and began at most 12 s after their loads. Every run refused calls, at 5685f9e too, and the deletes' p99 was over a second in all 18. We draw nothing from it.
 
-## Three failures of `slow-machine`
+## Failures of `slow-machine`
 
 The scenario failed three times while we tested these changes, for two reasons. Neither lay in the changes, and each needs a coincidence.
 
@@ -67,7 +67,8 @@ The scenario failed three times while we tested these changes, for two reasons. 
 - With one machine 300 ms away, four strong searches took 420 ms. Each was sent within 10 ms of a view's publication. We infer that only the slow machine had loaded that view, since one copy is enough to publish: the healthy
   copy refused, and the search waited out its 400 ms timeout on the slow one. A first attempt now tries the previous view before it turns to a node that is suspected of being slow.
 
-`slow-gateway` also failed once, with inserts and deletes alike at 215 ms. Other work was using the disk: 241 log syncs took over 64 ms during and just after that fault. We did not run it again.
+`slow-gateway` also failed once, with inserts and deletes alike at 215 ms. Other work was using the disk: 241 log syncs took over 64 ms during and just after that fault. In the same run `slow-machine` failed a fourth time, on two stalls of
+inserts and deletes alike, over 7 s after the leads had moved, with 33 such syncs. We ran neither again, so **`slow-machine` has yet to pass with these fixes**.
 
 ## Not done
 
