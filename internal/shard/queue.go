@@ -60,6 +60,19 @@ func (l *leader) hasWrites() bool {
 	return l.queued.deletes > 0 || l.queued.inserts > 0 && l.proposedBytes < maxUncommittedInserts
 }
 
+// batchable returns how many of the queued writes can share an entry. The pause after a round grows
+// with that number, so that more can gather. Large inserts gain nothing from it, since they
+// go one chunk at a time: counting them would make a backlog drain more slowly the longer it is.
+func (l *leader) batchable() int {
+	n := 0
+	for i := range l.queue {
+		if !l.large(&l.queue[i]) {
+			n++
+		}
+	}
+	return n
+}
+
 // dequeue removes and yields the submissions that are to be judged for e at about t. It then adds to e
 // the next chunk of the insert that is being staged, even if the caller stopped early.
 func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {

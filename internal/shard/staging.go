@@ -73,11 +73,15 @@ func (s *staging) next(room bool, chunkBytes int) chunk {
 	return c
 }
 
-// needsStaging reports whether s is a large insert that is likely to apply at about t. A write that deletes
+// large reports whether s is an insert that must be staged if it is to apply. A write that deletes
 // is never staged, so each delete can be read from a single entry.
+func (l *leader) large(s *submission) bool {
+	return len(s.Encoded) > 2*l.ChunkBytes && s.inserts() && len(s.Write.Deletes) == 0
+}
+
+// needsStaging reports whether s is a large insert that is likely to apply at about t.
 func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
-	return len(s.Encoded) > 2*l.ChunkBytes && s.inserts() && len(s.Write.Deletes) == 0 &&
-		l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) && !l.overfull() && s.size <= l.budget.reported
+	return l.large(s) && l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) && !l.overfull() && s.size <= l.budget.reported
 }
 
 // Staging reports whether the entries applied so far hold part of an insert that has not applied yet.

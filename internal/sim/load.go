@@ -18,9 +18,6 @@ var limits = map[string]time.Duration{
 	"insert": 1500 * time.Millisecond, "delete": 3 * time.Second,
 }
 
-// A shard stages one insert at a time, so those that waited out a fault then wait for each other.
-const stagedInsert, stagedInsertLimit = "staged insert", 3 * time.Second
-
 // load is the clients. They call at random, without waiting for replies.
 type load struct {
 	*world
@@ -85,15 +82,12 @@ func (l *load) write(kind string, g *gatewayNode, x *write, token *hlc.Timestamp
 			}
 		})
 	}
-	if l.shape.chunkBytes > 0 && slices.ContainsFunc(x.Parts, func(p schema.Write) bool { return p.Rows.Len() > 1 }) {
-		kind = stagedInsert
-	}
 	timed := l.time(kind, g)
 	g.write(x, func(err error) {
 		if err == nil {
 			*token = max(*token, slices.Max(x.applied))
 		}
-		if x.Retry.Sent != 0 && kind != "delete" && err != nil && l.superseded(x) {
+		if x.Retry.Sent != 0 && kind == "insert" && err != nil && l.superseded(x) {
 			err = nil
 		}
 		timed(err)
@@ -130,11 +124,8 @@ func (l *load) time(kind string, g *gatewayNode) func(error) {
 		if !l.shape.gentle || kind == "" || sent < g.troubled+time.Second {
 			return
 		}
-		took, limit := l.now-sent, limits[kind]
-		if kind == stagedInsert {
-			limit = stagedInsertLimit
-		}
-		if l.slowest[kind] = max(l.slowest[kind], took); err != nil || took > limit {
+		took := l.now - sent
+		if l.slowest[kind] = max(l.slowest[kind], took); err != nil || took > limits[kind] {
 			l.fail("promise 9: a call (%s) through %s took %v with one fault: error %v", kind, g.addr, took, err)
 		}
 	}

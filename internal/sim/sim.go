@@ -56,10 +56,6 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	defer w.recoverViolation(seed, &err)
 	s := w.drawShape(seed%4 == 0)
 	s.chunkBytes = v.chunkBytes
-	if s.gentle && v.chunkBytes > 0 {
-		// A shard stages one chunk a round. Promise 9's limits are for a load that it can carry.
-		s.callEvery = max(s.callEvery, 30*time.Millisecond)
-	}
 	w.build(s)
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
 	load := w.startLoad()
