@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -41,11 +44,37 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	defer c.recoverPanic("a write", &err)
 	failpoint.Panic("gateway/write", c.name)
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
+	if m.Retry.CheckFirst && spansShards(parts) {
+		err = c.dryRun(ctx, parts, m.Retry)
+		if err != nil {
+			return 0, nil, g.explain(id, err)
+		}
+	}
 	for i := range parts {
 		parts[i].Tags = newest.tag(&parts[i].Rows)
 	}
 	at, skipped, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
 	return at, skipped, g.explain(id, err)
+}
+
+func spansShards(parts []schema.Write) bool {
+	withRows := 0
+	for i := range parts {
+		withRows += min(parts[i].Rows.Len(), 1)
+	}
+	return withRows > 1
+}
+
+// dryRun returns an error if some shard would refuse its rows. It applies nothing, so the error is always a refusal.
+func (c *collection) dryRun(ctx context.Context, parts []schema.Write, retry snapshot.Retry) error {
+	_, _, err := c.logs.Write(ctx, snapshot.Write{Parts: slices.Clone(parts), Retry: retry, DryRun: true})
+	switch {
+	case failure.CodeOf(err) != failure.Unknown:
+		return err
+	case errors.Is(err, snapshot.ErrSuperseded):
+		return failure.Invalid.Errorf("%w: one of its rows may have been deleted since this call was first sent", snapshot.ErrSuperseded)
+	}
+	return failure.Unavailable.Errorf("some shard of collection %q did not say whether it would take the rows", c.name)
 }
 
 // split returns each shard's part of m.

@@ -169,6 +169,7 @@ func (b *backoffTest) begin(attempt *writeCall, kind writeKind, content uint64) 
 	}
 	if call.suspect {
 		attempt.assumeResent(b.window)
+		attempt.CheckFirst = true
 	}
 	return nil
 }

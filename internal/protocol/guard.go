@@ -25,6 +25,9 @@ type Guard struct {
 	// deleted key reveals: a delete, or an insert with auto IDs. The shard records it, unless
 	// the write is both Strict and empty, which only asks whether it has been recorded.
 	Fingerprint uint64
+	// DryRun only asks for the verdict on an insert of the keys that the write lists as its
+	// Deletes. Nothing is applied or recorded.
+	DryRun bool
 }
 
 // Encode implements codec.Encoder.
@@ -32,7 +35,10 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.Since))
 	w.Bool(g.Strict)
 	w.Uint(g.Fingerprint)
+	w.Bool(g.DryRun)
 }
 
 // Decode implements codec.Decoder.
-func (g *Guard) Decode(r *codec.Reader) { *g = Guard{hlc.Timestamp(r.Uint()), r.Bool(), r.Uint()} }
+func (g *Guard) Decode(r *codec.Reader) {
+	*g = Guard{hlc.Timestamp(r.Uint()), r.Bool(), r.Uint(), r.Bool()}
+}

@@ -33,7 +33,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			if outcome.Verdict == protocol.Applied {
 				outcome.Verdict = l.takeRoom(now, &s)
 			}
-			if outcome.Verdict == protocol.Applied {
+			if outcome.Verdict == protocol.Applied && !s.Guard.DryRun {
 				outcome.Time, e.time, l.ids[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				if !s.Guard.Strict || s.Write.Rows.Len()+len(s.Write.Deletes) > 0 {

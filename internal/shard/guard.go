@@ -33,6 +33,9 @@ type lateCheck struct {
 // write, that the log took after the attempt's call was first sent.
 func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	keys, g := a.Write.Rows.Keys, &a.Guard
+	if g.DryRun {
+		keys = a.Write.Deletes
+	}
 	if g.Since != 0 && (g.Strict || t > g.Since.Add(raceWindow)) {
 		if len(keys) > 0 && c.forgotten() > g.Since {
 			return true
@@ -41,7 +44,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 			_, repeated := c.find(g.Fingerprint, g.Since)
 			return repeated
 		}
-		if c.anyDeleted(keys, g.Since, 0) {
+		if slices.ContainsFunc(keys, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
 			return true
 		}
 	}
@@ -53,6 +56,21 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	// deletes that are known, or such a client could never insert anything.
 	oldest := t.Add(-protocol.SendTimeLife)
 	return sent >= oldest && c.forgotten() > sent || c.anyDeleted(keys, max(sent, oldest), sent)
+}
+
+// overtaken reports whether a delete of key stops an insert that would apply at t.
+//
+// While a shard has no leader, inserts and deletes wait alike, and they reach the next leader in any
+// order. So a delete that was sent at about the same time as the insert merely races it, provided that
+// the shard has not been taking writes for long since the delete.
+func (c *lateCheck) overtaken(key schema.Key, g *protocol.Guard, t hlc.Timestamp) bool {
+	times, found := c.find(key.Hash(), g.Since)
+	if !found || g.Strict {
+		return found
+	}
+	elected := c.leader.elected
+	raced := g.Since < elected && times.sent <= g.Since.Add(raceWindow) && t <= max(times.time, elected).Add(raceWindow)
+	return !raced
 }
 
 // anyDeleted reports whether any key's last delete was stamped after since and sent after sent.

@@ -33,6 +33,7 @@ type leader struct {
 	term    uint64
 	pacer   protocol.Pacer
 	stamped hlc.Timestamp // of the last entry proposed
+	elected hlc.Timestamp // when it took over
 	tickTo  hlc.Timestamp
 	ahead   time.Duration // since when the clock has been far ahead; 0 if it is not
 	reached time.Duration // when some gateway last showed that it hears this leader
@@ -96,7 +97,7 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 	for _, x := range r.retries {
 		l.ids[x.id] = x.time
 	}
-	l.proposedEpoch = r.epoch
+	l.proposedEpoch, l.elected = r.epoch, hlc.At(l.logClock(now))
 	if r.newest == 0 {
 		// The first entry of a new log may be proposed before the first call of tick.
 		// It must bear the wall clock's time, because queries will read at it.

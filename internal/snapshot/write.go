@@ -37,6 +37,8 @@ type Write struct {
 	Age time.Duration
 	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
 	Condition protocol.Condition
+	// DryRun only finds out whether some shard would refuse the rows because of Retry.
+	DryRun bool
 }
 
 // ErrSuperseded is matched by the error of a write that some shard refused because of its
@@ -57,6 +59,9 @@ type Retry struct {
 	Earliest    time.Time
 	Strict      bool
 	Fingerprint uint64
+	// CheckFirst is for an insert that will be sent again if it is superseded. Every shard is asked before any
+	// applies its part, since a part that had applied might be deleted before the next attempt, and so fail it.
+	CheckFirst bool
 }
 
 // life returns how long a shard must remember a write that has no Expiry.
@@ -71,6 +76,7 @@ func (r *Retry) life() time.Duration {
 type Call struct {
 	parts    []part
 	open     int // parts not yet ended
+	started  time.Duration
 	deadline time.Duration
 	guarded  bool
 	earliest time.Duration // when the call may have been sent, if it is guarded
@@ -98,13 +104,17 @@ type part struct {
 // Write starts w and calls done once, with its timestamp or an error. Any error
 // but failure.Unknown means that no part of it was applied, or ever will be.
 func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
-	c := &Call{parts: make([]part, 0, len(w.Parts)), deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
+	c := &Call{parts: make([]part, 0, len(w.Parts)), started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
 	for i, write := range w.Parts {
 		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
+			if w.DryRun {
+				write = schema.Write{Deletes: write.Rows.Keys}
+			}
 			c.parts = append(c.parts, part{
 				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], life: w.Retry.life(),
 			})
 			c.parts[len(c.parts)-1].Condition = w.Condition
+			c.parts[len(c.parts)-1].Guard.DryRun = w.DryRun
 		}
 	}
 	switch c.open = len(c.parts); {
@@ -194,6 +204,10 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		}
 		if p.call.guarded && p.attempts == 0 {
 			p.Guard.Since = l.logTimeAt(p.call.earliest)
+		}
+		if p.call.guarded && p.Takedown && p.Sent == 0 && now > p.call.started+busyPause {
+			// The delete has had to wait, so its timestamp will not show which inserts were sent along with it.
+			p.Sent = l.clock.Add(p.call.started - l.clockAt)
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3) + protocol.TransferTime(p.size)
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
