@@ -72,6 +72,8 @@ type proposal struct {
 	revoked []*gateway
 	fences  []fence
 	probes  []probe
+
+	hasKeyChunk bool // it holds part of a staged delete
 }
 
 // waiter is an attempt whose outcome will be true when its entry commits.
@@ -178,7 +180,7 @@ func (l *leader) round(now Now) {
 func (l *leader) propose(now Now) (size int, ok bool) {
 	e, p := entry{time: l.stamped, wall: hlc.At(l.clock.wall)}, proposal{}
 	l.admit(now, &e, &p)
-	p.writes = e.writes
+	p.writes, p.hasKeyChunk = e.writes, len(e.chunk.keys) > 0
 	e.epoch, p.fences, l.fences = max(l.proposedEpoch, l.publishedEpoch), l.fences, nil
 	for _, g := range l.gateways {
 		switch {
@@ -224,7 +226,7 @@ func (l *leader) withdraw(e *entry, p *proposal, why error) {
 	if errors.Is(why, shardlog.ErrBusy) {
 		verdict = protocol.Busy
 	}
-	l.staging.proposed -= len(e.chunk.data)
+	l.staging.proposed -= len(e.chunk.data) + len(e.chunk.keys)
 	for i := range e.writes {
 		delete(l.ids, e.writes[i].id)
 	}

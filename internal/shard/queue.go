@@ -35,11 +35,14 @@ type submission struct {
 func (s *submission) inserts() bool { return s.Write.Rows.Len() > 0 }
 
 // queued counts the bytes of each kind in the leader's queue.
-type queued struct{ inserts, deletes int }
+type queued struct{ inserts, deletes, largeDeletes int }
 
 func (q *queued) of(s *submission) *int {
 	if s.inserts() {
 		return &q.inserts
+	}
+	if s.largeDelete() {
+		return &q.largeDeletes
 	}
 	return &q.deletes
 }
@@ -57,7 +60,8 @@ func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 
 // hasWrites reports whether the next entry would take anything from the queue.
 func (l *leader) hasWrites() bool {
-	return l.queued.deletes > 0 || l.queued.inserts > 0 && l.proposedBytes < maxUncommittedInserts
+	return l.queued.deletes > 0 || l.queued.inserts > 0 && l.proposedBytes < maxUncommittedInserts ||
+		l.queued.largeDeletes > 0 && l.staging.remaining() == 0 && l.roomForKeys()
 }
 
 // batchable returns how many of the queued writes can share an entry. The pause after a round grows
@@ -74,22 +78,22 @@ func (l *leader) batchable() int {
 }
 
 // dequeue removes and yields the submissions that are to be judged for e at about t. It then adds to e
-// the next chunk of the insert that is being staged, even if the caller stopped early.
+// the next chunk of the write that is being staged, even if the caller stopped early.
 func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {
 	return func(yield func(submission) bool) {
 		open := l.proposedBytes < maxUncommittedInserts
-		mayStage, more := open, true
+		mayStage, more := true, true
 		var taken queued
 		l.queue = slices.DeleteFunc(l.queue, func(s submission) bool {
 			switch {
 			case !more, s.Attempt == l.staging.attempt && !l.staging.complete():
 				return false
 			case s.Attempt == l.staging.attempt:
-				// The next insert waits for the next entry, so that the log can be trimmed after this one.
+				// The next large write waits for the next entry, so that the log can be trimmed after this one.
 				s.staged, mayStage = true, false
 				l.staging = staging{}
 			case l.needsStaging(&s, t):
-				if mayStage && l.staging.attempt == nil && l.fits(s.size) {
+				if mayStage && l.staging.attempt == nil && (s.largeDelete() || open && l.fits(s.size)) {
 					l.staging = staging{attempt: s.Attempt}
 				}
 				return false
@@ -102,6 +106,10 @@ func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {
 			more = yield(s)
 			return true
 		})
+		if l.staging.deletes() {
+			e.chunk = l.staging.nextKeys(l.roomForKeys())
+			return
+		}
 		e.chunk = l.staging.next(open, l.ChunkBytes)
 		l.budget.admitted[0] += len(e.chunk.data)
 	}

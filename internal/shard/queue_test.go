@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,6 +144,37 @@ func TestALargeInsertAppliesOnceAndWholeWithoutHoldingUpOtherWrites(t *testing.T
 	changes := s.changes()
 	if last := changes[len(changes)-1]; len(changes) > 3 || !bytes.Equal(last.Rows.Attrs[0], large.Rows.Attrs[0]) {
 		t.Errorf("after a restart there are %d writes, and the last has %d bytes", len(changes), last.Size())
+	}
+}
+
+func TestALargeDeleteIsStagedAndAppliesWhole(t *testing.T) {
+	s, large := newSoloShard(t), schema.Write{Deletes: make([]schema.Key, 1_000_000)}
+	for i := range large.Deletes {
+		large.Deletes[i].Int = int64(i)
+	}
+	s.submit(1, large)
+	s.until(func() bool { return len(s.stagedKeys) > 0 })
+	s.restart()
+	s.runFor(time.Second)
+	if s.Staging() || len(s.changes()) > 0 {
+		t.Fatal("a half-staged delete outlived its leader")
+	}
+
+	s.SetRoom(0) // Deletes need none.
+	s.submit(1, large)
+	s.submit(1, large) // a repeat
+	s.step()
+	s.submit(2, oneDelete(-1))
+	s.until(func() bool {
+		if s.leader.proposedBytes > maxUncommittedKeyChunks*keyChunkBytes {
+			t.Fatalf("%d bytes were proposed at once", s.leader.proposedBytes)
+		}
+		return len(s.answered) == 3
+	})
+	s.restart()
+	changes := s.changes()
+	if s.answered[0] != 2 || len(changes) != 2 || !slices.Equal(changes[1].Deletes, large.Deletes) {
+		t.Errorf("answered %v, and after a restart there are %d writes", s.answered, len(changes))
 	}
 }
 

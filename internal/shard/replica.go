@@ -8,7 +8,7 @@
 //
 // The leader decides everything before it proposes, and an entry holds only
 // facts. Applying one cannot fail and depends on no earlier state but the chunks of
-// a staged insert, which lets a replica forget old retry IDs and deletes whenever it likes.
+// a staged write, which lets a replica forget old retry IDs and deletes whenever it likes.
 package shard
 
 import (

@@ -15,6 +15,10 @@ import (
 // apply, so it is as atomic as any other write. No entry, message or sync is therefore large,
 // and deletes and ticks commit while it is on its way. See journal/large-inserts.md.
 
+// A large delete is staged too. Its cost is in decoding its keys, so its chunks hold whole keys,
+// which replicas decode as they come, and only maxUncommittedKeyChunks are on their way at once.
+const keyChunkBytes, maxUncommittedKeyChunks = 1 << 20, 2
+
 // defaultChunkBytes is how much of a staged insert one entry holds. An insert is staged if it is over two chunks long.
 const defaultChunkBytes = maxEntryBytes / 2
 
@@ -24,6 +28,9 @@ const defaultChunkBytes = maxEntryBytes / 2
 type chunk struct {
 	total, offset int
 	data          []byte
+	// The chunk of a delete has keys in place of data, and total and offset count keys.
+	deletes bool
+	keys    []schema.Key
 }
 
 // Encode implements codec.Encoder.
@@ -32,6 +39,8 @@ func (c *chunk) Encode(w *codec.Writer) {
 	if c.total > 0 {
 		w.Count(c.offset)
 		w.Bytes(c.data)
+		w.Bool(c.deletes)
+		schema.EncodeKeys(w, c.keys)
 	}
 }
 
@@ -41,20 +50,28 @@ func (c *chunk) Decode(r *codec.Reader) {
 	if total > transport.MaxBody {
 		r.Fail("a staged write is too large")
 	} else if total > 0 {
-		*c = chunk{total: int(total), offset: int(r.Uint()), data: r.Bytes()}
+		*c = chunk{total: int(total), offset: int(r.Uint()), data: r.Bytes(), deletes: r.Bool(), keys: schema.DecodeKeys(r)}
 	}
 }
 
-// staging is the leader's progress with the one insert that it is staging, which stays in the queue.
+// staging is the leader's progress with the one write that it is staging, which stays in the queue.
 type staging struct {
 	attempt  *protocol.Attempt // nil if there is none
 	proposed int
 }
 
-func (s *staging) complete() bool { return s.proposed == len(s.attempt.Encoded) }
+func (s *staging) deletes() bool { return s.attempt != nil && len(s.attempt.Write.Deletes) > 0 }
 
+func (s *staging) complete() bool {
+	if s.deletes() {
+		return s.proposed == len(s.attempt.Write.Deletes)
+	}
+	return s.proposed == len(s.attempt.Encoded)
+}
+
+// remaining returns the bytes of inserts that are still to be proposed.
 func (s *staging) remaining() int {
-	if s.attempt == nil {
+	if s.attempt == nil || s.deletes() {
 		return 0
 	}
 	return len(s.attempt.Encoded) - s.proposed
@@ -73,24 +90,56 @@ func (s *staging) next(room bool, chunkBytes int) chunk {
 	return c
 }
 
-// large reports whether s is an insert that must be staged if it is to apply. A write that deletes
-// is never staged, so each delete can be read from a single entry.
+// nextKeys is next for a delete.
+func (s *staging) nextKeys(room bool) chunk {
+	keys := s.attempt.Write.Deletes
+	c := chunk{total: len(keys), offset: s.proposed, deletes: true}
+	for size := 0; room && size < keyChunkBytes && s.proposed < len(keys); s.proposed++ {
+		one := schema.Write{Deletes: keys[s.proposed : s.proposed+1]}
+		size += one.Size()
+	}
+	c.keys = keys[c.offset:s.proposed]
+	return c
+}
+
+// roomForKeys reports whether the next entry may hold a chunk of a delete.
+func (l *leader) roomForKeys() bool {
+	uncommitted := 0
+	for i := range l.proposals {
+		if l.proposals[i].hasKeyChunk {
+			uncommitted++
+		}
+	}
+	return uncommitted < maxUncommittedKeyChunks
+}
+
+// largeDelete reports whether s only deletes, and has more keys than a chunk holds.
+func (s *submission) largeDelete() bool {
+	return s.size > keyChunkBytes && !s.inserts() && len(s.Write.Deletes) > 0 && !s.Condition.Set() && !s.Guard.DryRun
+}
+
+// large reports whether s must be staged if it is to apply.
 func (l *leader) large(s *submission) bool {
-	return len(s.Encoded) > 2*l.ChunkBytes && s.inserts() && len(s.Write.Deletes) == 0
+	return s.largeDelete() || len(s.Encoded) > 2*l.ChunkBytes && s.inserts() && len(s.Write.Deletes) == 0
 }
 
-// needsStaging reports whether s is a large insert that is likely to apply at about t.
+// needsStaging reports whether s is a large write that is likely to apply at about t.
 func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
-	return l.large(s) && l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) && !l.overfull() && s.size <= l.budget.reported
+	return l.large(s) && l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) &&
+		(s.largeDelete() || !l.overfull() && s.size <= l.budget.reported)
 }
 
-// Staging reports whether the entries applied so far hold part of an insert that has not applied yet.
-func (r *Replica) Staging() bool { return r.staged != nil }
+// Staging reports whether the entries applied so far hold part of a write that has not applied yet.
+func (s *state) Staging() bool { return s.staged != nil || s.stagedKeys != nil }
 
 // unstage fills in the write of e that earlier entries hold, if any, and then keeps e's chunk.
 func (s *state) unstage(e *entry) error {
 	for i := range e.writes {
 		if !e.writes[i].staged {
+			continue
+		}
+		if s.stagedKeys != nil {
+			e.writes[i].Deletes = s.stagedKeys
 			continue
 		}
 		var w schema.Write
@@ -101,10 +150,14 @@ func (s *state) unstage(e *entry) error {
 	}
 	switch c := e.chunk; {
 	case c.total == 0:
-		s.staged = nil
+		s.staged, s.stagedKeys = nil, nil
+	case c.deletes && c.offset == 0:
+		s.staged, s.stagedKeys = nil, append(make([]schema.Key, 0, c.total), c.keys...)
+	case c.deletes && c.offset == len(s.stagedKeys):
+		s.stagedKeys = append(s.stagedKeys, c.keys...)
 	case c.offset == 0:
-		s.staged = append(make([]byte, 0, c.total), c.data...)
-	case c.offset == len(s.staged):
+		s.staged, s.stagedKeys = append(make([]byte, 0, c.total), c.data...), nil
+	case !c.deletes && c.offset == len(s.staged):
 		s.staged = append(s.staged, c.data...)
 	default:
 		return errors.New("a chunk of a staged write is out of order")

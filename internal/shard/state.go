@@ -22,6 +22,8 @@ type state struct {
 	marks    []mark
 	unmarked int    // bytes of the entries after the last mark
 	staged   []byte // the chunks so far of the write that is being staged, or nil
+	// stagedKeys takes the place of staged while that write is a delete.
+	stagedKeys []schema.Key
 	// loggedWall is the wall clock of the leader that proposed the last entry.
 	loggedWall hlc.Timestamp
 
@@ -86,7 +88,7 @@ func (s *state) apply(committed shardlog.Entry) error {
 		s.applyEntry(&e)
 	}
 	s.unmarked += len(committed.Data)
-	if s.staged == nil {
+	if !s.Staging() {
 		s.marks = append(s.marks, mark{committed.Index, s.newest, s.unmarked})
 		s.unmarked = 0
 	}
