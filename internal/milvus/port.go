@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -13,24 +15,27 @@ import (
 	"github.com/parcelbright/tidewater/internal/connlimit"
 )
 
-// port shares one listener between gRPC and REST. gRPC accepts every connection
-// and, on a goroutine of that connection's own and under a deadline, has port do
-// the handshake. To the HTTP server, port is a listener of those that speak HTTP/1.
+// handshakeTimeout is how long a client may take to show which protocol it speaks, and then to set up HTTP/2.
+const handshakeTimeout = 20 * time.Second
+
+// port shares one listener between gRPC and REST. It finds out which of them each connection
+// speaks before either server sees it, so that only one server ever sets a socket's deadlines.
 //
-// gRPC is left with the bare socket, or the TLS connection, as if it were alone.
+// gRPC gets the bare socket, or the TLS connection, as if it were alone.
 type port struct {
 	credentials.TransportCredentials // for the methods that only clients use
 
-	listener *connlimit.Listener
-	tls      *tls.Config // or nil
-	rest     chan net.Conn
+	listener  *connlimit.Listener
+	tls       *tls.Config // or nil
+	rpc, rest *protocolListener
 
 	open context.Context
 	shut context.CancelFunc
 }
 
 func newPort(ctx context.Context, listener *connlimit.Listener, config *tls.Config) *port {
-	p := &port{TransportCredentials: insecure.NewCredentials(), listener: listener, tls: config, rest: make(chan net.Conn)}
+	p := &port{TransportCredentials: insecure.NewCredentials(), listener: listener, tls: config}
+	p.rpc, p.rest = &protocolListener{p, make(chan accepted)}, &protocolListener{p, make(chan accepted)}
 	p.open, p.shut = context.WithCancel(ctx)
 	if config != nil {
 		// The server's order decides. curl and browsers offer both; gRPC offers only h2.
@@ -39,25 +44,47 @@ func newPort(ctx context.Context, listener *connlimit.Listener, config *tls.Conf
 	return p
 }
 
+// run accepts connections until the port is shut. The listener's errors go to the
+// gRPC server, which waits after a temporary one and stops after any other.
+func (p *port) run() {
+	var handshakes sync.WaitGroup
+	defer handshakes.Wait()
+	context.AfterFunc(p.open, func() { p.listener.Close() })
+	for p.open.Err() == nil {
+		socket, err := p.listener.Accept()
+		if err == nil {
+			handshakes.Go(func() { p.dispatch(socket) })
+		} else {
+			p.rpc.offer(accepted{err: err})
+		}
+	}
+}
+
+// dispatch passes a new connection to the server whose protocol it speaks.
+func (p *port) dispatch(socket net.Conn) {
+	keep := context.AfterFunc(p.open, func() { socket.Close() }) // or a silent client would hold up shutdown
+	socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn, http2, err := p.identify(socket)
+	socket.SetDeadline(time.Time{})
+	keep()
+	to := p.rest
+	if http2 {
+		to = p.rpc
+	}
+	if err != nil || !to.offer(accepted{conn: conn}) {
+		socket.Close()
+	}
+}
+
 // connInfo is how a gRPC call finds its connection.
 type connInfo struct{ conn *connlimit.Conn }
 
 // AuthType implements credentials.AuthInfo.
 func (connInfo) AuthType() string { return "token" }
 
-// ServerHandshake returns a connection that speaks gRPC, and passes any other to Accept.
-func (p *port) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	keep := context.AfterFunc(p.open, func() { socket.Close() }) // or a silent client would hold up shutdown
-	conn, http2, err := p.identify(socket)
-	if keep(); err != nil || http2 {
-		return conn, connInfo{p.listener.Find(socket)}, err
-	}
-	select {
-	case p.rest <- conn:
-		return nil, nil, credentials.ErrConnDispatched
-	case <-p.open.Done():
-		return nil, nil, net.ErrClosed
-	}
+// ServerHandshake implements credentials.TransportCredentials. Any TLS handshake is already done.
+func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return conn, connInfo{p.listener.Find(conn)}, nil
 }
 
 func (p *port) identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {
@@ -92,21 +119,45 @@ func peek(socket net.Conn, first []byte) error {
 	return err
 }
 
-// Accept returns the next connection that does not speak gRPC.
-func (p *port) Accept() (net.Conn, error) {
+// protocolListener is a net.Listener of a port's connections that speak one protocol.
+type protocolListener struct {
+	port *port
+	next chan accepted
+}
+
+type accepted struct {
+	conn net.Conn
+	err  error
+}
+
+// offer waits for a call of Accept to take a, and returns false if the port is shut first.
+func (l *protocolListener) offer(a accepted) bool {
+	if l.port.open.Err() != nil {
+		return false
+	}
 	select {
-	case conn := <-p.rest:
-		return conn, nil
-	case <-p.open.Done():
+	case l.next <- a:
+		return true
+	case <-l.port.open.Done():
+		return false
+	}
+}
+
+// Accept returns the next connection.
+func (l *protocolListener) Accept() (net.Conn, error) {
+	select {
+	case a := <-l.next:
+		return a.conn, a.err
+	case <-l.port.open.Done():
 		return nil, net.ErrClosed
 	}
 }
 
-// Close ends Accept, and every handshake.
-func (p *port) Close() error {
-	p.shut()
+// Close shuts the whole port, and ends every handshake.
+func (l *protocolListener) Close() error {
+	l.port.shut()
 	return nil
 }
 
 // Addr returns the address of the shared listener.
-func (p *port) Addr() net.Addr { return p.listener.Addr() }
+func (l *protocolListener) Addr() net.Addr { return l.port.listener.Addr() }

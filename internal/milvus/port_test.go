@@ -5,7 +5,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
@@ -80,11 +82,77 @@ func TestGRPCGetsTheBareSocket(t *testing.T) {
 		t.Fatal(err)
 	}
 	io.WriteString(client, "P")
-	socket, _ := listener.Accept()
-	defer socket.Close()
+	shared := newPort(t.Context(), limited(listener), nil)
+	go shared.run()
 	go func() { io.WriteString(client, "RI *"); client.Close() }()
-	conn, _, err := newPort(t.Context(), limited(listener), nil).ServerHandshake(socket)
-	if text, _ := io.ReadAll(socket); err != nil || conn != socket || string(text) != "PRI *" {
+	socket, err := shared.rpc.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	conn, _, err := shared.ServerHandshake(socket)
+	_, bare := conn.(*net.TCPConn)
+	if text, _ := io.ReadAll(socket); err != nil || !bare || string(text) != "PRI *" {
 		t.Errorf("gRPC got a %T that holds %q: %v", conn, text, err)
+	}
+}
+
+// watchedListener's connections count the calls of SetDeadline that follow one of SetReadDeadline.
+// Only the HTTP server calls the latter, to time a request's header.
+type watchedListener struct {
+	net.Listener
+	overridden atomic.Int64
+}
+
+type watchedConn struct {
+	*net.TCPConn
+	listener *watchedListener
+	timed    chan struct{}
+	once     atomic.Bool
+}
+
+func (l *watchedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &watchedConn{TCPConn: conn.(*net.TCPConn), listener: l, timed: make(chan struct{})}, nil
+}
+
+func (c *watchedConn) SetReadDeadline(t time.Time) error {
+	if !c.once.Swap(true) {
+		close(c.timed)
+	}
+	return c.TCPConn.SetReadDeadline(t)
+}
+
+func (c *watchedConn) SetDeadline(t time.Time) error {
+	select {
+	case <-c.timed:
+		c.listener.overridden.Add(1)
+	case <-time.After(100 * time.Millisecond): // If the HTTP server has the connection, let it win the race.
+	}
+	return c.TCPConn.SetDeadline(t)
+}
+
+func TestNothingClearsTheHeaderTimeoutOfREST(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, _ := newStub(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	watched, served := &watchedListener{Listener: listener}, make(chan error, 1)
+	go func() { served <- serve(ctx, watched, g, nil) }()
+	response, err := http.Post("http://"+listener.Addr().String()+restPrefix+"collections/list", "application/json", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	stop()
+	<-served
+	if watched.overridden.Load() > 0 {
+		t.Error("a deadline of the HTTP server was overridden")
 	}
 }

@@ -140,7 +140,7 @@ func (s *server) serveREST(listener *port) {
 		},
 	}
 	defer web.Close()
-	web.Serve(listener)
+	web.Serve(listener.rest)
 	ctx, cancel := context.WithTimeout(context.Background(), drainTime)
 	defer cancel()
 	web.Shutdown(ctx)

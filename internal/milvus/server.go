@@ -120,17 +120,19 @@ func (a *API) Problems() []protocol.Problem { return a.s.problems() }
 
 // Serve answers clients on listener until ctx ends, and then returns nil.
 func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
-	s, shared := a.s, newPort(ctx, listener, a.s.guard.Public())
 	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // Calls go on while the server drains.
+	// Stopping the gRPC server shuts the port.
+	s, shared := a.s, newPort(running, listener, a.s.guard.Public())
 	var detector sync.WaitGroup
 	detector.Go(func() { s.pauses.run(running) })
 	defer detector.Wait()
 	defer stop()
 	var rest sync.WaitGroup
+	rest.Go(shared.run)
 	rest.Go(func() { s.serveREST(shared) })
 	rest.Go(func() { s.expireStalled(shared.open) })
 	defer rest.Wait()
-	defer shared.Close()
+	defer shared.shut()
 
 	rpc := grpc.NewServer(
 		grpc.Creds(shared),
@@ -147,7 +149,7 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 		// are many more workers than cores; past them, calls get new goroutines.
 		grpc.NumStreamWorkers(128),
 		grpc.MaxHeaderListSize(16<<10),
-		grpc.ConnectionTimeout(20*time.Second), // for the handshake
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.InTapHandle(s.beginCall),
 		grpc.ForceServerCodecV2(replyCodec{encoding.GetCodecV2("proto")}),
 		grpc.UnknownServiceHandler(refuseUnknown),
@@ -156,7 +158,7 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	rpc.RegisterService(s.service(), nil)
 
 	served := make(chan error, 1)
-	go func() { served <- rpc.Serve(listener) }()
+	go func() { served <- rpc.Serve(shared.rpc) }()
 	select {
 	case err := <-served:
 		rpc.Stop()
