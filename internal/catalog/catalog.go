@@ -36,6 +36,8 @@ type Catalog struct {
 	Drained []transport.Addr
 	// FailedDisks are the stream nodes that last reported that they cannot write their logs.
 	FailedDisks []transport.Addr
+	// Drops are the latest calls to drop a collection, oldest first, whether or not there was one.
+	Drops []Drop
 }
 
 // Collection is one collection's definition.
@@ -44,6 +46,9 @@ type Collection struct {
 	Name   string
 	Schema schema.Schema
 	Epoch  Epoch `json:",omitempty"`
+	// Created is when the collection got its name, and Changed when its epoch was last raised by anything but
+	// a drop, or else Created. They are a gateway's wall-clock times, and let it stop a resent call.
+	Created, Changed hlc.Timestamp `json:",omitempty"`
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric
 	// Indexed names the fields whose scalar indexes are made before a filter needs them.

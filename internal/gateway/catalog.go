@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -161,6 +162,8 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 			alive = staying
 		}
 		def.ID, def.Epoch = catalog.ID(c.Version), 0
+		def.Created = hlc.At(failpoint.Wall())
+		def.Changed = def.Created
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead)
 		c.Collections = append(c.Collections, &def)
 		return nil
@@ -183,7 +186,11 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 			return failure.NotFound.Errorf("collection %q is being dropped", name)
 		}
 		before = def.Epoch
-		return edit(def)
+		err = edit(def)
+		if def.Epoch != before {
+			def.Changed = hlc.At(failpoint.Wall())
+		}
+		return err
 	})
 	if err != nil || def.Epoch == before {
 		return err
@@ -197,16 +204,27 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 // Drop removes a collection and everything in it. It is a takedown of every row, so it returns
 // only when the logs accept no more writes and no gateway that holds a lease can answer. Once
 // the catalog marks the collection, the coordinator finishes the drop if this call does not.
-func (g *Gateway) Drop(ctx context.Context, name string) error {
+// It first calls check with when the collection was created and the recent drops of its name, and stops at an error.
+// The call is recorded among those; see catalog.Drop.
+func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error {
 	if err := g.refresh(ctx); err != nil {
 		return err
 	}
-	def, err := find(g.State.Catalog(), name)
+	current := g.State.Catalog()
+	def, err := find(current, name)
 	if err != nil {
+		// This call too may be resent after somebody has taken the name. It has its answer even if the store is full.
+		_ = g.State.Update(ctx, func(c *catalog.Catalog) error {
+			c.RecordDrop(catalog.Drop{Name: name, Time: hlc.At(failpoint.Wall()), Call: call})
+			return nil
+		})
 		return err
 	}
 	if !def.Dropping() {
-		def, err = g.beginDrop(ctx, def)
+		err = check(def.Created, current.DropsOf(name))
+		if err == nil {
+			def, err = g.beginDrop(ctx, def, call)
+		}
 		if err != nil {
 			return err
 		}
@@ -225,7 +243,7 @@ func (g *Gateway) Drop(ctx context.Context, name string) error {
 // beginDrop marks a collection as being dropped, and returns its marked definition. It first
 // repeats the present epoch in the logs. A shard that has no majority thus gets the drop
 // refused with the collection intact, instead of leaving it half dropped.
-func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection) (marked *catalog.Collection, err error) {
+func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call uint64) (marked *catalog.Collection, err error) {
 	if err := g.Fence(ctx, def); err != nil {
 		return nil, err
 	}
@@ -235,6 +253,7 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection) (marke
 			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
 		}
 		marked.Epoch = catalog.DropEpoch
+		c.RecordDrop(catalog.Drop{Name: def.Name, Time: hlc.At(failpoint.Wall()), Call: call})
 		return nil
 	})
 	return marked, err

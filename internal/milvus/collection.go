@@ -30,6 +30,10 @@ const (
 	noteReleased = "released"    // present between a release and the next load
 	noteAutoIDs  = "auto_ids"    // the last block given out, and to whom
 	noteIndex    = "index/"      // and then the index's name
+
+	// Each of these is a catalog.Drop. See guardRemoval.
+	noteLastRelease   = "last_release"
+	noteLastIndexDrop = "last_index_drop"
 )
 
 // collection is a definition with its notes decoded. It is immutable.

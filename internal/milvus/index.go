@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -108,18 +109,24 @@ func (c *collection) indexNames(field, name string) []string {
 
 // dropIndex leaves the metric as it is, until another index sets it.
 func (s *server) dropIndex(ctx context.Context, r *milvuspb.DropIndexRequest) (*commonpb.Status, error) {
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
-		names := c.indexNames(r.FieldName, r.IndexName)
-		if len(names) > 1 {
-			return invalid("there are %d such indexes; give an index name", len(names))
-		}
-		for _, name := range names {
-			delete(c.Notes, noteIndex+name)
-			delete(c.indexes, name)
-		}
-		c.declareIndexed()
-		return nil
+	request := fmt.Sprintf("drop index %q %q %q", r.CollectionName, r.FieldName, r.IndexName)
+	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.dropIndex(r, attempt) })
 	})
+}
+
+func (c *collection) dropIndex(r *milvuspb.DropIndexRequest, attempt removal) error {
+	names := c.indexNames(r.FieldName, r.IndexName)
+	if len(names) > 1 {
+		return invalid("there are %d such indexes; give an index name", len(names))
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	delete(c.Notes, noteIndex+names[0])
+	delete(c.indexes, names[0])
+	c.declareIndexed()
+	return attempt.record(c, noteLastIndexDrop)
 }
 
 // describeIndex reports every index as finished, because every row can be

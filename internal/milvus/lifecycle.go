@@ -98,7 +98,9 @@ func declaredSchema(ctx context.Context, r *milvuspb.CreateCollectionRequest) (*
 func (s *server) dropCollection(ctx context.Context, r *milvuspb.DropCollectionRequest) (*commonpb.Status, error) {
 	err := schema.CheckName("collection", r.CollectionName)
 	if err == nil {
-		err = s.gateway.Drop(ctx, r.CollectionName)
+		err = s.guardRemoval(ctx, "drop "+r.CollectionName, func(attempt removal) error {
+			return s.gateway.Drop(ctx, r.CollectionName, attempt.nodeCall, attempt.check)
+		})
 	}
 	if errors.Is(err, failure.NotFound) {
 		err = nil
@@ -183,9 +185,14 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 
 // releaseCollection stops searches and queries until the next load. It frees no memory.
 func (s *server) releaseCollection(ctx context.Context, r *milvuspb.ReleaseCollectionRequest) (*commonpb.Status, error) {
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
-		c.Notes[noteReleased] = "true"
-		return nil
+	return success, s.guardRemoval(ctx, "release "+r.CollectionName, func(attempt removal) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error {
+			if c.released {
+				return nil
+			}
+			c.Notes[noteReleased] = "true"
+			return attempt.record(c, noteLastRelease)
+		})
 	})
 }
 

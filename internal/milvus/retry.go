@@ -49,6 +49,8 @@ const (
 type writeCall struct {
 	snapshot.Retry
 	arrived time.Time
+	// attemptSent is the earliest moment at which this attempt, rather than its call, may have been sent.
+	attemptSent time.Time
 	// resent says that an earlier attempt at this call is known or suspected.
 	resent bool
 	// idleSince, unless zero, is since when the connection of a REST request had been idle.
@@ -78,6 +80,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		// Its client may have timed out or resent it, and then it does not merely race the deletes since.
 		call.Strict = true
 	}
+	call.attemptSent = call.Earliest
 
 	switch agent := header(ctx, "user-agent"); {
 	case call.Expiry != 0: // The client's own ID settles everything.
@@ -201,7 +204,7 @@ func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error
 // call of its own: it arrived promptly, it is no retry, and its client is still waiting.
 func (s *server) merelySlow(ctx context.Context, call *writeCall) bool {
 	paused, _ := s.pauses.recent(time.Now())
-	return call.Fingerprint != 0 && !call.Strict && call.arrived.Sub(call.Earliest) < minPause && paused.IsZero() && ctx.Err() == nil
+	return call.Fingerprint != 0 && !call.Strict && call.arrived.Sub(call.attemptSent) < minPause && paused.IsZero() && ctx.Err() == nil
 }
 
 // finish returns the error to report for a write that ended with err.

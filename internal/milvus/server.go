@@ -37,7 +37,7 @@ type Gateway interface {
 	Catalog(ctx context.Context) *catalog.Catalog
 	Create(ctx context.Context, def catalog.Collection, shards int) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
-	Drop(ctx context.Context, name string) error
+	Drop(ctx context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)

@@ -13,6 +13,8 @@ const client = new MilvusClient({ address: process.env.TIDEWATER_GATEWAYS, logLe
 
 function call(verb, collection_name, argument) {
   if (verb === 'delete') return client.delete({ collection_name, filter: argument });
+  if (verb === 'drop') return client.dropCollection({ collection_name }).then(status => ({ status }));
+  if (verb === 'release') return client.releaseCollection({ collection_name }).then(status => ({ status }));
   const row = { vector: [1, 1], tag: Number(argument) };
   if (verb === 'auto') return client.insert({ collection_name, data: [row] });
   return client[verb]({ collection_name, data: [{ id: row.tag, ...row }] });

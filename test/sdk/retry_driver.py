@@ -38,7 +38,9 @@ else:
 for line in sys.stdin:
     verb, name, argument = line.strip().split(" ", 2)
     try:
-        if verb == "delete":
+        if verb in ("drop", "release"):
+            getattr(client, verb + "_collection")(name)
+        elif verb == "delete":
             call(verb, name, argument)
         else:
             key = {} if verb == "auto" else {"id": int(argument)}

@@ -61,6 +61,42 @@ func TestRetriesDoNotUndoLaterWrites(t *testing.T) {
 	}
 }
 
+// The reply to a drop or a release is lost, and somebody undoes it before the SDK resends it.
+func TestResentDropsAndReleasesSpareWhatCameSince(t *testing.T) {
+	require(t, python, nodeSDK)
+	if testing.Short() {
+		t.Skip("pymilvus takes 3.6 s to give up each retry")
+	}
+	gateways := localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1}).Gateways
+	for _, name := range []string{"pymilvus", "node", "node_slow", "node_fast"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSeller(t, gateways, name, drivers[name])
+			resend := func(verb string, meanwhile func()) {
+				s.relay.hold(replies, s.name)
+				s.send(verb, s.name, 0)
+				s.await("the "+verb, func() bool {
+					_, err := post(gateways[1], "entities/query", s.name, `"filter": "id == 0"`)
+					return err != nil
+				})
+				meanwhile()
+				s.list(1)
+				s.breakConnection()
+				s.expect(s.name, 1, 1, "a resent "+verb)
+			}
+			create := func() { s.rest("collections/create", s.name, `"dimension": 2`) }
+			resend("release", func() { s.rest("collections/load", s.name, `"dbName": ""`) })
+			resend("drop", create)
+			for range 2 {
+				s.must("drop", s.name, 0)
+				create()
+				s.expect(s.name, 1, 0, "a new drop")
+				s.list(1)
+			}
+		})
+	}
+}
+
 // Requests wait in the sockets of a stopped gateway while their keys are taken down.
 func TestPausedGatewayDoesNotUndoDeletes(t *testing.T) {
 	require(t, python, nodeSDK, goSDK)
