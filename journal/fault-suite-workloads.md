@@ -53,6 +53,10 @@ were found by reading. A storm could meet the first, and would then fail.
 The first run reported that a session's snapshot went back. The new clients had sent overlapping Session reads under one client
 number, and the checker takes those for one session. They now read at Strong, which is how such reads are served, or at Bounded.
 
+A reviewer confirmed that the test was wrong, and that its replacement is as strict. A read owes nothing to one that has not returned when it is sent. These
+clients send no session token, so the gateway gave their Session reads the Strong level anyway, and the checker now holds them to every acknowledged write
+rather than to one client's. Reads that do carry a token are still made only on the main collection, whose definition never changes.
+
 ## Every run
 
 Each had four cores to itself, on a machine whose load average was 35 to 90. Seed A is 1382989125862756321, and B is 764045060574011029.

@@ -69,6 +69,8 @@ The last load applied 7% fewer inserts, which may be the price of the smaller wi
 
 ## What is left
 
+Large deletes [are now staged too](review-of-retries-and-limits.md#large-deletes).
+
 - The feed has no gaps, so a delete that commits just after a large insert waits for that insert to reach the gateways, or for their leases.
 - Decoding a staged insert copies its vectors once on the Raft goroutine.
 - A call is still tried for only 5 s, so on a slow link the largest insert may end with an unknown outcome.

@@ -37,13 +37,13 @@ call at a time, on connections that were always under 10 s old, and waited a sec
 ## Staging in the simulator
 
 `TestStagedInserts` stages every insert of two rows or more on a shard, in chunks of 18 bytes. No run broke a promise about safety.
-The new test's own time limit was wrong at first, and was changed twice:
+The new test's time limit and load were changed after it failed:
 
 1. It held staged inserts to promise 9's 1.5 s at the usual load, and 2 of 50 seeds failed.
 2. With a limit of 5 s, 7 of 300 still failed, with inserts that expired in the queue. A shard stages one chunk a round, and the fastest load offers about that much.
 3. With 1.5 s and a third of that load in the runs that judge time, 1 of 150 failed, at 1.55 s. Staged inserts that wait out a fault then wait for each other.
 
-Staged inserts now have 3 s at that load, and all other calls keep their limits. All 150 seeds pass, with 56 elections and 173 trims in the middle of a staged insert.
+Staged inserts were then given 3 s at that load, and all 150 seeds passed. **That was a mistake**, as [the second review](#the-second-review) found: the test had been right.
 
 ## Attacks that failed
 
@@ -55,12 +55,75 @@ Staged inserts now have 3 s at that load, and all other calls keep their limits.
 
 ## Left as it is
 
-- Four clients that deleted a million keys a call slowed other takedowns to 1.8 s, and caused 2 elections in 10 s. None failed. A delete is never staged.
+- Four clients that deleted a million keys a call slowed other takedowns to 1.8 s, and caused 2 elections in 10 s. None failed. See [large deletes](#large-deletes).
 - A new leader took 4 to 6 ms to index 52,500 retry IDs, which is 7 s of calls at 7,500 a second on one shard. If all are Node's, which last 65 s, it takes 72 ms.
 - A suspected batch of 60,000 rows took 8 s to pass the backoff test. One that takes over 1.6 s to encode cannot pass.
-- A resent `drop_collection` is not guarded. [Compatibility](../docs/compatibility.md#what-cannot-be-told-apart) lists what else is open.
+- A resent `drop_collection` was not guarded. [It is now](#resent-drops). [Compatibility](../docs/compatibility.md#what-cannot-be-told-apart) lists what else is open.
 
 ## Tests that the fixes had changed
 
 The half of a pymilvus test that asserted a resurrection had been removed, and the hole was still there. It is back, and asserts that the row stays
 deleted. The other changes to existing tests follow new types and names, and are as strict as before.
+
+## The second review
+
+Somebody who had written none of the above checked it. Runs on real processes had four cores for the cluster and its clients, and each was made once.
+
+### The simulator was right
+
+The leader pauses after each round for 2.5 ms for each write in its queue, up to 10 ms, so that small writes gather. It counted inserts that were waiting to be staged.
+But those move one chunk a round, so four of them cut the rate of staging to a quarter. A backlog slowed its own draining, and inserts expired in it.
+They are no longer counted. With the first limit of 1.5 s and the full load restored, 7 of 300 seeds failed before that change, and none after it.
+The runs now have 30 elections in the middle of a staged insert, not 136, because staging takes less time. The simulator's chunks take no time to
+carry, so [promise 9](../docs/guarantees.md) now says that real ones do.
+
+### Resent drops
+
+A relay lost the reply to pymilvus's `drop_collection`, and another client created the collection and wrote to it. The retry dropped it. A resent release
+likewise undid a load. No test had resent anything but writes of rows. These calls and `drop_index` now take an insert's tests, against records in the catalog.
+
+- We first stopped any suspected drop of a collection that was younger than the SDK's retry window. That sent every new script's first drop through the backoff test,
+  and would fail a retry whose first attempt was lost. Now such a call is stopped only if the name was dropped in that window. A drop that finds nothing is recorded too.
+- We first judged Node by its send time alone. Its retry undid a load in all three runs of the new test, where the calls are milliseconds apart. So the records now
+  hold Node's idempotency key, and its retry succeeds and does nothing.
+- The time of creation is set by the gateway, and not copied from a backup, so a restored collection counts as new.
+
+### Large deletes
+
+With four clients that each deleted a million keys a call, steps of the Raft goroutine took up to 0.37 s, and a profile put most of its time in decoding keys.
+Splitting the call at the gateway would be simplest, but a write is promised to be atomic on its shard. Staging the bytes, as for an insert, would leave all the decoding
+in the last step. So a delete of over 1 MiB is staged in chunks of whole keys, which are decoded as they come. Two chunks at most are uncommitted.
+
+| | Large deletes applied in 10 s | Slowest small delete | Changes of leader |
+|---|--:|--:|--:|
+| Before | 15 | 1.94 s | 6 |
+| Before, with slow steps logged | 13 | 1.32 s | 3 |
+| After, with slow steps logged | 14 | 0.85 s | 2 |
+
+**The lead still moves.** The two changes that remain were not timeouts. They were [hand-overs](slow-nodes.md) of 70 to 90 ms, from a leader that was short of processor time
+because it was sealing millions of deletes. A replica that has handed over does not win the lead back that way for a minute. Steps of up to 0.25 s remain
+on these shared cores, and we did not find what they wait for. Only a unit test stages deletes; the simulator's are too small.
+
+### Writes that were refused wrongly
+
+Six pymilvus threads and four REST clients upserted and deleted pairs among 8 keys on 2 shards, on connections over 10 s old. Then a leader was killed.
+
+| Upserts that failed | 5685f9e | With the guards | Now |
+|---|--:|--:|--:|
+| Healthy | 0 of 1,529 | 4 of 1,552 | 0 of 1,480 |
+| Through the failover | 0 of 886 | 8 of 925 | 1 of 852 |
+
+The retry tests had no contention, and the fault suite counts a refusal as a valid outcome. There were two causes.
+
+- **An election made racing writes look late.** An insert and a delete both waited for a leader, and the delete was stamped first. A delete that has waited now says when it
+  arrived, and a new leader treats the two as a race if they were sent within 200 ms of each other. An insert that a later delete overtakes still fails, as promise 11 requires.
+- **A suspected insert applied on one shard before another found a conflict.** Any delete of that part then failed the call. Such an insert now first asks every shard, sending only its keys.
+  That costs one more round for a pymilvus insert that spans shards, in the first 10 s of a connection. We did not measure it.
+
+Sixteen threads on a new connection still failed 6 of 621 upserts, and one delete. A delete that had shown itself to be new was judged by when its first attempt
+had arrived, and no longer is; that may have been the cause, but it was not confirmed. Node and Go were not run under this contention. Reading the other fixes found no mistake.
+
+### The header timeout
+
+gRPC clears a socket's deadline when its handshake returns, and the handshake was where a socket passed to REST. If REST had set its header timeout by then, it was lost.
+The port now sorts connections before either server has them. A test that delays each `SetDeadline` failed before the change.
