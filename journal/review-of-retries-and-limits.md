@@ -121,7 +121,8 @@ The retry tests had no contention, and the fault suite counts a refusal as a val
   That costs one more round for a pymilvus insert that spans shards, in the first 10 s of a connection. We did not measure it.
 
 Sixteen threads on a new connection still failed 6 of 621 upserts, and one delete. A delete that had shown itself to be new was judged by when its first attempt
-had arrived, and no longer is; that may have been the cause, but it was not confirmed. Node and Go were not run under this contention. Reading the other fixes found no mistake.
+had arrived, and no longer is; in one more run, 4 of 658 upserts failed and no delete did. Four Node and four Go clients
+on 4 keys had no failure in 6,060 calls, through a failover too. Reading the other fixes found no mistake.
 
 ### The header timeout
 
