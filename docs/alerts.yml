@@ -113,7 +113,13 @@ groups:
         annotations: {summary: "{{ $value }} regions of {{ $labels.collection }} have one copy"}
 
       - alert: RecallLow # the gauge has a sampling error of about 0.01
-        expr: tidewater_search_recall{target="0.95"} < 0.94
+        expr: tidewater_search_recall{target="0.95", filter=""} < 0.94
+        for: 10m
+        labels: {severity: warning, promise: "8"}
+        annotations: {summary: "Recall in {{ $labels.collection }} is {{ $value }} at {{ $labels.instance }}, for a limit of about {{ $labels.limit }}"}
+
+      - alert: FilteredRecallLow
+        expr: tidewater_search_recall{target="0.95", filter!=""} < 0.94
         for: 10m
         labels: {severity: warning, promise: "12"}
         annotations: {summary: "Recall in {{ $labels.collection }} is {{ $value }} at {{ $labels.instance }}, for the filter '{{ $labels.filter }}' and a limit of about {{ $labels.limit }}"}

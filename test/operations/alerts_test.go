@@ -17,11 +17,13 @@ const rulesFile = "../../docs/alerts.yml"
 func TestAlertsUseMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
 	s := start(t, small)
-	s.fill(s.create("listings"), 100)
+	listings := s.create("listings")
+	s.fill(listings, 30_000)                                    // A smaller collection is searched exhaustively, and its recall is not sampled.
 	_, _ = client.Open[int64](t.Context(), s.client, "missing") // failures are exported once there is one
 	rules, err := os.ReadFile(rulesFile)
 	s.check(err)
 	s.until(patience, func() (missing []string) {
+		_, _ = listings.Search(t.Context(), []float32{0, 1, 0, 1}, 10, client.Options{})
 		exported := s.metrics()
 		for _, use := range regexp.MustCompile(`(tidewater_\w+)(\{.*?\})?`).FindAllStringSubmatch(string(rules), -1) {
 			series := regexp.MustCompile(`(?m)^` + use[1] + `[{ ].*`).FindString(exported)
