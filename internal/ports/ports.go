@@ -6,9 +6,12 @@
 package ports
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
+	"sync"
 )
 
 const (
@@ -18,8 +21,26 @@ const (
 	blockPorts = 64
 	// Blocks lie above the ports at which browsers refuse to open the console, and below
 	// the range of outgoing connections, one of which could take a port that is not in use.
-	firstBlock, lastBlock = 10112 / blockPorts, 32000 / blockPorts
+	// That range begins just above usualLimit unless the machine has been told otherwise.
+	firstBlock, usualLimit = 10112 / blockPorts, 32000
+	// fewestBlocks is the least that is worth having below the range of outgoing connections.
+	fewestBlocks = 32
 )
+
+var lastBlock = sync.OnceValue(func() int {
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Only Linux has it.
+	return lastBlockBelow(string(outgoing))
+})
+
+// lastBlockBelow returns the end of the blocks, given the range of outgoing ports as Linux prints it.
+func lastBlockBelow(outgoing string) int {
+	var first int
+	_, err := fmt.Sscan(outgoing, &first)
+	if err != nil || first/blockPorts < firstBlock+fewestBlocks {
+		return usualLimit / blockPorts
+	}
+	return min(first, usualLimit) / blockPorts
+}
 
 // Claims are the blocks of ports that somebody has for themselves. Others cannot tell
 // that by trying the ports, so the owner listens on the first of each block. The zero
@@ -38,7 +59,7 @@ func (c *Claims) Claim(port int) {
 func (c *Claims) Take(n int, taken func(port int) bool) int {
 	for i := 0; ; i++ {
 		for i == len(*c) {
-			if block := blockPorts * (firstBlock + rand.IntN(lastBlock-firstBlock)); !taken(block) {
+			if block := blockPorts * (firstBlock + rand.IntN(lastBlock()-firstBlock)); !taken(block) {
 				c.Claim(block)
 			}
 		}
