@@ -3,7 +3,7 @@
 Outside measurements of `tidewater up` found four things. Loading 2.6 GB of vectors took 20 GB of memory. A backfill spoiled searches.
 The index reported nothing pending while minutes of splitting remained. And after a load there was no compaction for a long time, and then a wave.
 The goals were 10M rows of 128 dimensions within 10 GB of memory and 15 GB of disk, and searches that keep their p99 while a collection doubles.
-**The memory and the p99 were met, in one run each. The disk was not.**
+**The memory and the p99 were met, in two runs each. The disk was not.**
 
 The earlier tests missed all this because [the bulk load](bulk-load.md) was tuned for speed on 28 machines, with a role to each, and its limits were
 per process or per core. Nobody added them up for thirteen processes on one machine. The benchmark also searches only after a load has finished.
@@ -45,13 +45,16 @@ That machine's host was contended in both runs, so the times are rough.
 | Last row acknowledged; last compaction | 87 s; 127 s | 79 s; 117 s |
 | CPU of all nodes | 1,615 s | 1,219 s |
 
+A second run, with every change here and other work of the same day, peaked at 9.3 GB of memory and 24.6 GB of disk (query nodes 12.8, store 11.4), and was done in 103 s.
+It rewrote each row 2.6 times, and the first 2.4.
+
 ## Disk
 
 Two float32 copies on the query nodes and one in the store are 15.5 GB, so the goal cannot be met until the query nodes' copies shrink. The store's peak was 6.1 GB of base files,
 4.8 of deltas and 0.6 of remnants, for 5.2 GB of rows. A delta stays until every region has been rewritten past it, and replaced files stay for 5 to 10 s more.
 
 Seal files and remnants waited that long too, although no view names them. They were 1.1 to 1.3 GB in most of the runs at 3M rows. A load's are now deleted when their view is published.
-That came after the table above. Rewriting old deltas without their obsolete sections would save more, at the price of more writes. It was not built.
+That came after the tables above, and did not lower the peak at 10M rows, which falls after the last seal. Rewriting old deltas without their obsolete sections would save more, at the price of more writes. It was not built.
 
 ## A backfill
 
@@ -68,6 +71,7 @@ The window is the backfill and about 15 s more. Without a backfill the p99s were
 We had guessed that a shorter backlog might be enough, since searches scan it. It made things worse, because the overload lasted longer. So a gateway that is
 serving 50 reads a second now makes inserts of 100 rows or more wait their turn. Waiting is cheaper than refusing, which has the client send the rows again.
 The p99 still doubles, but stays under half of its limit of 80 ms. Halving the rate bought little.
+A second run at 2 MiB/s, on a later build, had p99s of 26, 13 and 34 ms and no failure.
 
 The rate is fixed. One that followed the searches' latency could use an idle cluster better and protect a nearly full one, but slow exact searches would starve the backfill, and
 compaction's cost arrives too late to steer by. So a cluster with less than about a fifth of its cores to spare may still miss its p99. A backfill in small calls, or through a gateway
