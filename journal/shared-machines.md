@@ -58,6 +58,19 @@ The preference for the local query node made no difference that these runs can s
 
 A second series, at lower rates, was spoilt by our own set-up. Three clusters shared one disk, and began at most 12 s after their loads. Every run refused calls, at 5685f9e too, and the deletes' p99 was over a second in all 18. We draw nothing from it.
 
+## Below saturation
+
+These are 3,000 queries/s for 20 s at 1M rows, on four pinned cores of a busy machine, with folders in memory. The builds alternated, twice. f2059d5 has other changes too, and it compacted
+three or four regions in each window, where 5685f9e compacted none.
+
+| | CPU a query at 5685f9e, ms | At f2059d5 | Strong p99 at 5685f9e, ms | At f2059d5 |
+|---|---|---|---|---|
+| `tidewater up` | 0.83, 0.77 | 0.75, 0.87 | 19, 20 | 18, 20 |
+| Three nodes with every role | 0.78, 0.66 | 0.78, 0.71 | 39, 23 | 21, 21 |
+
+They show no difference beyond the noise. With every role, visits rose from 1.4 to 1.7 a query, probably from the preference for the local node, which should be tried again on a real network.
+We have not measured the highest passing rate at 10M rows, nor repeated the run on seven machines.
+
 ## Failures of `slow-machine`
 
 The scenario failed three times while we tested these changes, for two reasons. Neither lay in the changes, and each needs a coincidence.
