@@ -124,6 +124,11 @@ Sixteen threads on a new connection still failed 6 of 621 upserts, and one delet
 had arrived, and no longer is; in one more run, 4 of 658 upserts failed and no delete did. Four Node and four Go clients
 on 4 keys had no failure in 6,060 calls, through a failover too. Reading the other fixes found no mistake.
 
+**The exception for elections was too wide.** A third reader found that it did not ask which leader had stamped the delete. Suppose that an insert is stuck on its way to the
+leader, and a delete sent 50 ms after it is acknowledged. If the lead moves seconds later, the gateway sends the insert to the new leader at once, and it was applied.
+The tests had sent every delete to the new leader. A unit test now shows the case, and the exception covers only deletes that the new leader stamped. It cannot know which of
+its predecessor's were acknowledged, so a few more upserts may fail through a failover than the table says. We did not measure that again.
+
 ### The header timeout
 
 gRPC clears a socket's deadline when its handshake returns, and the handshake was where a socket passed to REST. If REST had set its header timeout by then, it was lost.

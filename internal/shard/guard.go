@@ -62,14 +62,15 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 //
 // While a shard has no leader, inserts and deletes wait alike, and they reach the next leader in any
 // order. So a delete that was sent at about the same time as the insert merely races it, provided that
-// the shard has not been taking writes for long since the delete.
+// this leader has only just stamped the delete. An earlier leader may have acknowledged one long ago.
 func (c *lateCheck) overtaken(key schema.Key, g *protocol.Guard, t hlc.Timestamp) bool {
 	times, found := c.find(key.Hash(), g.Since)
 	if !found || g.Strict {
 		return found
 	}
 	elected := c.leader.elected
-	raced := g.Since < elected && times.sent <= g.Since.Add(raceWindow) && t <= max(times.time, elected).Add(raceWindow)
+	bothWaited := g.Since < elected && times.time >= elected
+	raced := bothWaited && times.sent <= g.Since.Add(raceWindow) && t <= times.time.Add(raceWindow)
 	return !raced
 }
 

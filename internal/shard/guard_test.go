@@ -46,3 +46,18 @@ func TestADryRunChangesNothing(t *testing.T) {
 		t.Errorf("the verdicts are %v, and %d writes applied", s.verdicts, len(s.changes()))
 	}
 }
+
+func TestAnElectionDoesNotLetAnInsertUndoAnEarlierTakedown(t *testing.T) {
+	s := newSoloShard(t)
+	sent := hlc.At(s.now.Wall)
+	s.runFor(50 * time.Millisecond)
+	s.submit(1, oneDelete(1))
+	s.until(func() bool { return len(s.answered) == 1 })
+	s.runFor(4 * time.Second)
+	s.restart()
+	s.submitAttempt(protocol.Attempt{Number: 2, Write: wideRow(1, 1), Guard: protocol.Guard{Since: sent}})
+	s.until(func() bool { return len(s.answered) == 2 })
+	if s.verdicts[1] != protocol.Applied || s.verdicts[2] != protocol.Superseded {
+		t.Errorf("the delete's verdict is %v and the insert's is %v", s.verdicts[1], s.verdicts[2])
+	}
+}
