@@ -97,6 +97,15 @@ func (c *Column) Add(group int, mark uint16) {
 	c.groups[group] = append(marks, mark)
 }
 
+// PrefetchBounds starts to load the bounds that give the marks of a test's two ends. Call it for
+// each level below BoundLevels in turn. The column may be nil.
+func (c *Column) PrefetchBounds(t *Test, level int) {
+	if c != nil && len(t.may) > 0 {
+		c.prefetch(t.may[0].low, level)
+		c.prefetch(t.may[len(t.may)-1].high, level)
+	}
+}
+
 // PrefetchGroup starts to load what PrefetchMarks will need. The column may be nil.
 func (c *Column) PrefetchGroup(group int) {
 	if c != nil {

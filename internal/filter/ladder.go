@@ -3,6 +3,8 @@ package filter
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // rungs is two cache lines of ranks, and mostBounds is as many as three steps can find.
@@ -43,6 +45,24 @@ func (l *ladder) below(rank Rank) int {
 	i := countBelow(&l.top, rank)
 	i = rungs*i + countBelow((*[8]Rank)(l.middle[rungs*i:]), rank) + countBelow((*[8]Rank)(l.middle[rungs*i+8:]), rank)
 	return rungs*i + countBelow((*[8]Rank)(l.bounds[rungs*i:]), rank) + countBelow((*[8]Rank)(l.bounds[rungs*i+8:]), rank)
+}
+
+// BoundLevels is how many levels a ladder has.
+const BoundLevels = 3
+
+// prefetch starts to load what below will read at one level. It reads the levels above that.
+func (l *ladder) prefetch(rank Rank, level int) {
+	if level == 0 {
+		kernel.Prefetch(l.top[:])
+		return
+	}
+	i := rungs * countBelow(&l.top, rank)
+	if level == 1 {
+		kernel.Prefetch(l.middle[i:][:rungs])
+		return
+	}
+	i += countBelow((*[8]Rank)(l.middle[i:]), rank) + countBelow((*[8]Rank)(l.middle[i+8:]), rank)
+	kernel.Prefetch(l.bounds[rungs*i:][:rungs])
 }
 
 // countBelow has no branches, which it could not predict.

@@ -26,6 +26,8 @@ type Sieve struct {
 	Tests []*Test
 	// Required has the positions of those tests that a row must pass, whatever the others say.
 	Required []int
+	// Complete says that the filter has no condition beyond the required tests.
+	Complete bool
 	root     mesh
 }
 
@@ -71,6 +73,7 @@ func newSieve(root *node) *Sieve {
 			s.Required = append(s.Required, m.test.place)
 		}
 	}
+	s.Complete = len(s.Required) == len(conjuncts)
 	return s
 }
 

@@ -78,6 +78,22 @@ func (c *columns) prefetch(row uint32) {
 	kernel.Prefetch(w[row/chunkWords][row%chunkWords:][:1])
 }
 
+// prefetchStart starts to load what row and prefetchRecord will read first.
+func (c *columns) prefetchStart(row uint32) {
+	c.prefetch(row)
+	if c.hasRecords {
+		kernel.Prefetch(c.starts[row/chunkWords][row%chunkWords:][:1])
+	}
+}
+
+// prefetchRecord starts to load the beginning of a row's record.
+func (c *columns) prefetchRecord(row uint32) {
+	if c.hasRecords {
+		start := c.starts.at(row)
+		kernel.Prefetch(c.records[start>>32][uint32(start):][:1])
+	}
+}
+
 // key returns a row's key, which like row's results points into the region.
 func (c *columns) key(row uint32) schema.Key {
 	if !c.stringKeys {

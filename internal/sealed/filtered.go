@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/filter"
 )
 
@@ -35,11 +36,25 @@ const (
 	quickMatches = 1 << 16
 )
 
+// Under a broad filter, nearly every row that the marks let through passes. The search is then
+// optimistic: it matches only the rows of its result, and is repeated if one of those fails.
+const (
+	// The marks of a range let through about one row in 30,000 that fails. So if one row in
+	// optimisticShare passes for each row asked for, under 2% of searches are repeated.
+	optimisticShare = 500
+	// Marks can be much coarser than that, as for values above all those that the index was made
+	// from. So after a repeat, a Reader lets optimisticBackoff such searches match as they go.
+	optimisticBackoff = 16
+)
+
 // filtering is the working memory of a read that uses the scalar indexes.
 type filtering struct {
 	cells   []sourceCell // to probe
 	listed  []*source    // whose lists are to be scanned
 	matches int          // rows tested against the filter itself
+
+	optimistic bool // the searcher does not match rows
+	backoff    int  // how many more searches must not be optimistic; it outlasts the read
 }
 
 // sourceCell is a cell of one of Reader.scanned.
@@ -85,6 +100,13 @@ func (r *Reader) openIndexes() {
 			s.byCell = append(s.byCell, column)
 		}
 	}
+	for level := range filter.BoundLevels {
+		for _, s := range sources {
+			for i, column := range s.byCell {
+				column.PrefetchBounds(sieve.Tests[i], level)
+			}
+		}
+	}
 	for _, s := range sources {
 		s.sifter.Reset(sieve, s.byCell)
 	}
@@ -124,6 +146,10 @@ func (r *Reader) filtered() error {
 	w := &r.filtering
 	r.openIndexes()
 	w.cells, w.listed = w.cells[:0], w.listed[:0]
+	w.optimistic = r.marksNearlyDecide()
+	if w.optimistic && w.backoff > 0 {
+		w.optimistic, w.backoff = false, w.backoff-1
+	}
 	takeOffers := r.offersAreCheap()
 	for _, s := range r.sources[:r.asked] {
 		if err := r.plan(s, takeOffers); err != nil {
@@ -137,6 +163,50 @@ func (r *Reader) filtered() error {
 	if !r.Patient && cost > quickCost {
 		return ErrSlow
 	}
+	probed := len(r.scanned)
+	hits, err := r.runPlan(cost)
+	if err == nil && w.optimistic && !r.allPass(hits) {
+		w.optimistic, w.backoff = false, optimisticBackoff
+		r.resetSearcher()
+		r.scanned = r.scanned[:probed]
+		for _, s := range r.scanned {
+			r.searcher.Scan(s.codes.Index, nil, s.matches)
+		}
+		hits, err = r.runPlan(cost)
+	}
+	if err == nil {
+		r.offerHits(hits)
+	}
+	return err
+}
+
+// marksNearlyDecide reports whether the rows of a result found by marks alone are likely to pass.
+func (r *Reader) marksNearlyDecide() bool {
+	listed, rows := 0, 0
+	for _, s := range r.sources[:r.asked] {
+		if s.driver == nil || slices.Contains(s.byCell, nil) {
+			return false
+		}
+		listed, rows = listed+s.entries, rows+s.count
+	}
+	return r.q.Filter.Sieve().Complete && listed*optimisticShare >= rows*r.q.Limit
+}
+
+// allPass matches some rows against the filter. It takes one step towards the attributes of all
+// of them before the next, so that their cache misses overlap.
+func (r *Reader) allPass(hits []cell.Hit) bool {
+	for _, hit := range hits {
+		r.scanned[hit.Source].columns.prefetchStart(hit.Row)
+	}
+	for _, hit := range hits {
+		r.scanned[hit.Source].columns.prefetchRecord(hit.Row)
+	}
+	return !slices.ContainsFunc(hits, func(hit cell.Hit) bool { return !r.scanned[hit.Source].matches(hit.Row) })
+}
+
+// runPlan searches the cells and the lists that were planned, which have some cost in all.
+func (r *Reader) runPlan(cost int) ([]cell.Hit, error) {
+	w := &r.filtering
 	if cost <= thoroughCost && slices.ContainsFunc(r.sources[:r.asked], (*source).askedWhole) {
 		r.searcher.Insist()
 	}
@@ -147,10 +217,10 @@ func (r *Reader) filtered() error {
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return r.collect()
+	return r.searcher.Finish(r.original)
 }
 
 func (s *source) askedWhole() bool { return len(s.cells) == 0 && s.ifCheap == 0 }
@@ -239,9 +309,14 @@ func (s *source) indexed() bool {
 }
 
 // addToSearch returns the number by which the searcher will know a source. Marks only rule rows
-// out, so the searcher matches each row that is near enough to be kept.
+// out, so unless the search is optimistic, the searcher matches each row that is near enough to
+// be kept.
 func (r *Reader) addToSearch(s *source) int {
-	r.searcher.Scan(s.codes.Index, nil, s.matches)
+	accept := s.matches
+	if r.filtering.optimistic {
+		accept = s.shows
+	}
+	r.searcher.Scan(s.codes.Index, nil, accept)
 	r.scanned = append(r.scanned, s)
 	return len(r.scanned) - 1
 }

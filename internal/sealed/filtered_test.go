@@ -91,3 +91,51 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 		snapshots = []*Snapshot{snapshots[len(snapshots)-1], shelf.Snapshot(regions, &v)}
 	}
 }
+
+// Keys far above those that an index was made from share a mark, so the marks let through rows that fail.
+func TestAnOptimisticSearchIsRepeatedIfARowOfItsResultFails(t *testing.T) {
+	const base, added = 6000, 1000
+	store, def := blob.NewMemory(), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: dim}
+	shelf := NewHost(store, t.TempDir()).NewShelf(def)
+	v := view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "a", Base: 1}}}
+	must(t, segment.WriteBase(t.Context(), store, "a", &segment.Region{Centres: rows(0, 1).Vectors, Block: rows(0, base)}))
+	region, err := shelf.Load(t.Context(), &v.Regions[0], vector.L2)
+	must(t, err)
+	regions := []*Region{region}
+	defer shelf.Close(regions)
+	search := func(r *Reader, mode read.Mode, where string, query uint64) (keys []int64) {
+		e, err := filter.Parse(where, def, nil)
+		must(t, err)
+		request := read.Request{Mode: mode, Vector: data.Query(query), Limit: 10, Filter: e}
+		result, err := r.Read(t.Context(), shelf.Snapshot(regions, &v), &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: request})
+		must(t, err)
+		for _, hit := range result.Hits {
+			keys = append(keys, hit.Key.Int)
+		}
+		slices.Sort(keys)
+		return keys
+	}
+	search(&Reader{Patient: true}, read.Nearest, "id > 5", 0)
+	shelf.Index(region)
+	must(t, segment.WriteDelta(t.Context(), store, "d", nil, []segment.Section{{Region: 1, Block: rows(base, base+added)}}))
+	v.Frontier, v.Deltas = 2, []view.Delta{{File: "d", After: 1, Through: 2}}
+	must(t, shelf.Advance(t.Context(), regions, &v, 2))
+
+	// The first two filters have their lists scanned, and the last has the cell probed.
+	for where, wantRepeats := range map[string]bool{"id < 1000": false, "id > 6900": true, "id < 6100": true} {
+		repeats := 0
+		for query := range uint64(20) {
+			r := &Reader{Patient: true}
+			got, want := search(r, read.Nearest, where, query), search(&Reader{Patient: true}, read.Exact, where, query)
+			if !slices.Equal(got, want) {
+				t.Errorf("%s finds %v, want %v", where, got, want)
+			}
+			if r.filtering.backoff > 0 {
+				repeats++
+			}
+		}
+		if repeats > 0 != wantRepeats {
+			t.Errorf("%s was repeated %d times", where, repeats)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package sealed
 import (
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/read"
 )
@@ -15,13 +16,7 @@ func (r *Reader) nearest() error {
 	if r.original == nil {
 		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
 	}
-	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
-	if r.q.MaxDistance.Set {
-		r.searcher.SetMaxDistance(r.q.MaxDistance.Distance)
-	}
-	if r.q.Precise {
-		r.searcher.SetPrecise()
-	}
+	r.resetSearcher()
 	r.scanned = r.scanned[:0]
 	if r.q.Filter != nil {
 		return r.filtered()
@@ -52,6 +47,16 @@ func (r *Reader) nearest() error {
 	return r.collect()
 }
 
+func (r *Reader) resetSearcher() {
+	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
+	if r.q.MaxDistance.Set {
+		r.searcher.SetMaxDistance(r.q.MaxDistance.Distance)
+	}
+	if r.q.Precise {
+		r.searcher.SetPrecise()
+	}
+}
+
 // scanWhole compares the query with every row of a region whose codes were made for another metric.
 func (r *Reader) scanWhole(s *source) error {
 	r.complete = append(r.complete, uint32(s.id))
@@ -61,13 +66,17 @@ func (r *Reader) scanWhole(s *source) error {
 // collect offers the rows that the searcher finds.
 func (r *Reader) collect() error {
 	hits, err := r.searcher.Finish(r.original)
+	r.offerHits(hits)
+	return err
+}
+
+func (r *Reader) offerHits(hits []cell.Hit) {
 	for _, hit := range hits {
 		r.scanned[hit.Source].columns.prefetch(hit.Row)
 	}
 	for _, hit := range hits {
 		r.offer(r.scanned[hit.Source], hit.Row, read.Hit{Distance: hit.Distance, CentroidDistance: hit.CentroidDistance, Residual: hit.Residual})
 	}
-	return err
 }
 
 // finishSlice does the work that the searcher has put off so far.
