@@ -25,7 +25,7 @@ When the next round would be very wide, the gateway instead offers the nodes eve
 - **Two fields.** The field that fewer rows pass supplies the lists. The other field's marks are kept a second time, in the order of those
   lists, once a filter has combined the two. An `or` of different fields has no lists, and probes cells.
 - **Marks only rule rows out.** A row is matched against the real filter when it is near enough to be kept. So nothing has to know whether a mark
-  is certain, and a filter with no index at all takes the same path.
+  is certain, and a filter with no index at all takes the same path. Under a [broad filter](#broad-filters) only the rows of the result are matched.
 - **Counts, queries and deletes by filter** read the same lists. The table of counts for each cell is deleted.
 - **Growing rows** are tested before their distance is computed. If few pass, all of those are searched, whatever their cells.
 
@@ -118,7 +118,43 @@ of 0.948 while overloaded. We also began the main runs on a growing collection, 
 What is left:
 
 - **Broad filters**, which lists do not help. A cell under a filter costs its marks as well as its codes, and the search needs more cells. `price` 50% also had a recall of 0.982 or more where 0.95 was asked,
-  so the stopping rule may have cells to spare there. We did not look into it.
+  but the [trials below](#broad-filters) found little that the stopping rule could safely give back.
 - **`opposite` 10%** scans nearly all the million rows that pass. It needs a way to rule out whole regions that are rich and far.
 - A sweep asks every region, and a sample of a swept search reads every region. Neither has been run above 11.4M rows.
 - The costs that choose between lists and cells were fitted on one synthetic data set, at 128 dimensions.
+
+## Broad filters
+
+We then profiled the six filters that missed their rate, with 4M rows in 89 regions, on four cores of a busy machine. No one cost stood out. Matching rows against the filter was 12% of the CPU of
+`price` 50%, and 6% to 9% of that of `other` and `opposite` 10%, because each match waits for the row's key, the start of its record and the record. Finding the filter's two ends among each region's bounds was 3% to 4%.
+We had suspected the marks of the cells, the gateway's maps and the decoding of the filter, but each was about 3% or less. Reranking the entries of lists was 10% to 23%.
+
+Separate runs differed by a fifth or more, which hid gains of this size. So we switched between the variants every 200 searches within one process, with a temporary change to `TestCostOfFilters`.
+Each figure is from 3,000 searches after 8,000 that calibrated the rule, with recall from 1,500. A cell gives the microseconds of CPU in all, and then those on the query nodes. Each column includes the changes to its left.
+
+| Filter | Before | Optimistic matching | Prefetched bounds (kept) | Recall in those three | A lighter prior | 50% second rounds |
+|---|---|---|---|---|---|---|
+| `price` 50% | 698, 355 | 654, 300 | 640, 290 | 0.969 | 650, 290; 0.968 | 662, 279; 0.963 |
+| `price` 10% | 740, 381 | 688, 331 | 671, 315 | 0.978 | 663, 309; 0.979 | 713, 314; 0.976 |
+| `other` 50% | 1,520, 903 | 1,425, 829 | 1,419, 818 | 0.973 | 1,271, 711; 0.965 | 1,280, 661; 0.968 |
+| `other` 10% | 1,403, 795 | 1,355, 738 | 1,334, 725 | 0.974 | 1,387, 783; 0.979 | 1,490, 762; 0.975 |
+| `opposite` 50% | 1,234, 663 | 1,145, 587 | 1,138, 582 | 0.972 | 1,200, 575; 0.970 | 1,391, 658; 0.976 |
+| `opposite` 10% | 2,078, 1,230 | 2,101, 1,226 | 2,066, 1,173 | 0.977 | 2,015, 1,173; 0.975 | 2,056, 1,112; 0.972 |
+
+**Optimistic matching** finds the result by marks alone, and then matches its rows together, so that their cache misses overlap. If one fails, the node repeats the search and matches as it goes, so the answer is
+the same either way. It is tried only when indexed tests make up the whole filter and many rows pass, and a reader that has had to repeat a search does without it for the next sixteen. We also considered trusting
+the marks that lie wholly inside a range. But strings are ranked by a hash, and a mistake there would return a row that fails the filter. With the prefetches, five filters take 5% to 9% less CPU, and `opposite` 10% gains nothing.
+
+These were tried and not kept:
+
+- **A lighter prior.** Much of the spare recall is that of a young kind: `price` 50% had 0.985 in its first hundred searches, 0.975 up to 500 and 0.969 after 8,000. The rest is in easy classes, for which the first round is
+  more than enough. For `other` 50%, a class also starts from a correction of about ten, which still outweighed 140 samples. Bounding that weight saved it a tenth, and helped no other filter clearly. But it cost 0.008 of recall,
+  and on the whole cluster that filter had only 0.961 to 0.972.
+- **Other shares of second rounds** than 30%. Half is in the table. With 15%, in a separate run, `other` 50% probed 450 cells in place of 360, and no filter was cheaper.
+- **Other prices of a cell.** At 500, `price` 50% and `other` 50% took a tenth less, but `opposite` 10% took 12% more and fell to 0.968. At 2,000, `other` 10% took 11% less and `opposite` 10% 7% less, but `price` 50% took 4% more.
+  Using 500 where over a quarter of a region passes and 2,000 elsewhere saved 1% to 3% for both `price` filters and `other` 50%, and 9% for `other` 10%. It was not measured for `opposite`, and may be worth another trial.
+- **Bounds at 1.5 standard errors in lists** saved 11% for `opposite` 10%, about 5% for `other` and nothing for `price` 50%, and lost up to 0.002. More cells cannot mend that loss where regions are searched whole.
+- **Reranking 48 entries together** in place of 16 ranged from 6% less to 2% more.
+
+Samples are not in those figures. Of a kind's first 8,000 searches, 7% were sampled with no filter, 8% to 12% under five of these filters, and 22% under `opposite` 10%, whose searches fell into 53 classes. A sample took 1.5 to 3 ms.
+We did not change that, and did not try leaving out weak owners, which two nodes cannot show.
