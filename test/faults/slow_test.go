@@ -55,13 +55,13 @@ func lateTowards(role string) harm {
 func slowScenarios() []scenario {
 	shared := local.Options{Machines: 3}
 	list := []scenario{
-		{name: "slow-leader-stays-out", shards: manyShards, play: slowLeaderStaysOut},
-		{name: "slow-leader", play: staysPrompt(cross([]harm{sendsLate, receivesLate, slightlyLate, delay, lossy}, leader)...)},
-		{name: "slow-leader-in-part", play: staysPrompt(cross([]harm{lateTowards("stream"), lateTowards("gateway"), sluggishDisk, starved}, leader)...)},
-		{name: "slow-gateway", play: staysPrompt(cross([]harm{sendsLate, delay, lossy, starved}, gateway)...)},
-		{name: "slow-others", play: staysPrompt(cross([]harm{sendsLate}, follower, queryNode, coordinator, indexNode)...)},
-		{name: "slow-query-node", play: staysPrompt(cross([]harm{slightlyLate, delay, lossy, starved}, queryNode)...)},
-		{name: "slow-machine", options: shared, play: staysPrompt(cross([]harm{sendsLate, delay, lossy, sluggishDisk, starved}, leader)...)},
+		{name: "slow-leader-stays-out", alone: true, shards: manyShards, play: slowLeaderStaysOut},
+		{name: "slow-leader", alone: true, play: staysPrompt(cross([]harm{sendsLate, receivesLate, slightlyLate, delay, lossy}, leader)...)},
+		{name: "slow-leader-in-part", alone: true, play: staysPrompt(cross([]harm{lateTowards("stream"), lateTowards("gateway"), sluggishDisk, starved}, leader)...)},
+		{name: "slow-gateway", alone: true, play: staysPrompt(cross([]harm{sendsLate, delay, lossy, starved}, gateway)...)},
+		{name: "slow-others", alone: true, play: staysPrompt(cross([]harm{sendsLate}, follower, queryNode, coordinator, indexNode)...)},
+		{name: "slow-query-node", alone: true, play: staysPrompt(cross([]harm{slightlyLate, delay, lossy, starved}, queryNode)...)},
+		{name: "slow-machine", alone: true, options: shared, play: staysPrompt(cross([]harm{sendsLate, delay, lossy, sluggishDisk, starved}, leader)...)},
 		{name: "slow-everywhere", play: slowEverywhere},
 		{name: "lost-machine", options: shared, play: inTurn(cross([]harm{kill, pause, cutOff}, leader, coordinator)...)},
 	}

@@ -43,6 +43,7 @@ const manyCalls = 30_000
 type scenario struct {
 	name    string
 	quick   bool // CI runs it
+	alone   bool // it judges a 99th percentile, so no other cluster may run beside it
 	options local.Options
 	seal    string     // a value for TIDEWATER_SEAL; tinySeals if empty
 	rows    int        // live in the collection; a few thousand if zero
@@ -74,7 +75,7 @@ func TestFaults(t *testing.T) {
 	totals, slots := &totals{gaps: map[string]history.Gaps{}, times: map[string]int{}}, make(chan struct{}, *clusters)
 	var running sync.WaitGroup
 	for _, s := range scenarios() {
-		if s.in(*suite) {
+		if s.in(*suite) && !s.alone {
 			slots <- struct{}{}
 			running.Go(func() {
 				defer func() { <-slots }()
@@ -83,6 +84,12 @@ func TestFaults(t *testing.T) {
 		}
 	}
 	running.Wait()
+	// A neighbouring cluster's load can break the limits on latency even with no fault. See journal/slow-nodes.md.
+	for _, s := range scenarios() {
+		if s.in(*suite) && s.alone {
+			t.Run(s.name, func(t *testing.T) { perform(t, s, totals) })
+		}
+	}
 	fmt.Print(totals)
 	if totals.calls > manyCalls && slices.Contains(totals.varieties[:], 0) {
 		t.Errorf("a variety of call never succeeded, so it went unchecked: %v", totals.varieties)
