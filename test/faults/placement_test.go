@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -60,6 +62,7 @@ func cutFromPeers(r *run) {
 }
 
 // briefAndLongCuts requires that a query node keeps its regions through 10 s of silence, and loses them in 20 s.
+// A node that was given up must be given regions again when it returns.
 func briefAndLongCuts(r *run) {
 	for _, h := range []harm{cutOff, pause} {
 		for _, length := range []time.Duration{10 * time.Second, 20 * time.Second} {
@@ -67,15 +70,36 @@ func briefAndLongCuts(r *run) {
 			f.name += " for " + length.String()
 			f.victims = func(*run) nodes { return victim }
 			r.await(victim[0].Name+" to own a region", func() bool { return r.owns(victim[0]) })
-			lost := false
+			lost, before := false, r.timesGivenUp(victim[0])
 			stop := repeat(100*time.Millisecond, func() { lost = lost || !r.owns(victim[0]) })
 			r.suffer(length, f)
 			stop()
 			if lost != (length > 10*time.Second) {
 				r.Errorf("BROKEN placement: during %q, whether %s lost its regions was %t", f.name, victim[0].Name, lost)
 			}
+			// Compaction too can take regions from a silent node, so their loss does not prove that it was given up.
+			givenUp := r.timesGivenUp(victim[0]) > before
+			if givenUp != (length > 10*time.Second) {
+				r.Errorf("BROKEN placement: during %q, whether %s was given up was %t", f.name, victim[0].Name, givenUp)
+			}
+			r.await(victim[0].Name+" to own a region after its return", func() bool { return r.owns(victim[0]) })
 		}
 	}
+}
+
+// timesGivenUp counts how often a coordinator has logged that a query node is gone or down.
+func (r *run) timesGivenUp(n *local.Node) (count int) {
+	for _, coordinator := range r.WithRole("meta") {
+		log, err := os.ReadFile(filepath.Join(r.dir, "logs", coordinator.Name+".log"))
+		r.must(err)
+		for line := range strings.Lines(string(log)) {
+			givenUp := strings.Contains(line, "query node is gone") || strings.Contains(line, `"down":true`)
+			if givenUp && strings.Contains(line, `"node":"`+n.Addr+`"`) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // owns reports whether the newest view gives a node any region. It errs towards yes if that cannot be read.
