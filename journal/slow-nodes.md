@@ -71,11 +71,59 @@ The slowest case to mend is 300 ms of delay each way, since every sample and eve
 
 ## What failed on the way
 
-- **Two scenarios failed on a disk that other work was using.** In `slow-leader` the inserts' p99 was 151 ms, against the limit of 150, from two short stalls of commits, the first over 2 s after the lead had moved.
-  They look like slow syncs, but we had not recorded those, and the scenarios now do. In `slow-leader-in-part` it reached 451 ms, while 458 log syncs took over 64 ms and
-  the suite's own one-byte syncs took up to 343. With one node slow, as with one dead, each commit needs both other disks. We changed no limit, and ran them again with folders in memory.
-  They need a disk of their own.
+- **Two scenarios failed on a machine that other work was using**, at load averages of 76 and 160. Their author ran them again with folders in memory, a fresh seed and a later
+  commit. They passed, but that says nothing about the failures, so somebody else then read the kept histories. In both, the leads had moved within 1 s and bounded queries kept a p99 under 10 ms,
+  so what stalled was commits. With one node slow, as with one dead, each commit needs both other disks.
+  - In `slow-leader-in-part` (seed 6722317446398267539), with 100 ms towards the gateways, the p99 was 451 ms for inserts, 459 for deletes, 428 for strong and 334 for session queries. **The disk explains this.**
+    The suite's own one-byte syncs took 246 to 343 ms at the moments of the worst calls, and about 458 log syncs took over 64 ms. That count was then made from two readings, and could be out by some tens.
+  - The same run also failed its next fault, slow syncs on the leader, with 179 ms for inserts, 176 for deletes and 130 for strong queries. **The disk is the likely cause.** There were 215 slow syncs, where the fault
+    alone made 150 in another run, but the one slow sync that the suite saw for itself came 2 s before the slow calls.
+  - In `slow-leader` (seed 16193857909323714394) the inserts' p99 was 151 ms, from stalls of up to 191 ms at 3 s and 9 s into the fault. **The disk is plausible, but not proved.** Slow log syncs were not yet counted, and the suite notes its own only above 200 ms.
 - **A gateway exited without a word** in one run of `slow-gateway`, while the test had it stopped. That was in the same second as the shell that had started the test ended, which we take to be the cause, but did not prove. It has not recurred.
 - **On shared machines, deletes came close to the limit**, at 143 ms with 300 ms of delay, because the new leader let the slow machine's gateway hold up two more. So a link that slow now needs no such proof.
 - **That change broke promise 9** in three of 1,200 simulator seeds. A gateway that woke from a pause had one late ping in its window, and so went without leases for 3 s. If a leader
   failed just then, its bounded queries waited. A mean is now taken over at least three samples.
+
+## Two failures beside another cluster
+
+The whole suite was then run at eaf4d8c on virtual machines of eight cores, with two clusters at a time on each. Two of these scenarios failed. No log sync took over 64 ms in either fault.
+
+| Scenario and seed | Fault | p99, ms | The leads had moved after | The neighbour |
+|---|---|---|---|---|
+| `slow-leader`, 3215210481169676545 | 15 ms each way | Strong 80.9 | 1.1 s | `every-workload-overlapping` |
+| `slow-leader-in-part`, 10134376841299250054 | 100 ms towards the stream nodes | Bounded 83, with inserts at 83 and strong at 72 | 0.75 s | The end of `fail-at-each-step` |
+
+Our first guess was a late hand-over, but the logs show that no lead moved late or came back. Our second was that each neighbour had restarted all its nodes in the judged window.
+That was wrong too, as the second row below shows. These are all the runs that we made to find the cause, on two other machines of that size, with folders on disk and the failed runs' seeds.
+
+| What was judged | Beside it | Worst p99 of a query in each window, ms |
+|---|---|---|
+| Both scenarios, unchanged | Nothing | 17 to 22 |
+| No fault | A cluster that restarts all its nodes every 6 s or so | 16 to 32 |
+| No fault | A cluster that by turns fails every read and restarts | 16 to 34 |
+| No fault | `every-workload-overlapping` | 71, **82**, 30 and 60; then 15, 18 and 18 once it had ended |
+| 100 ms towards the stream nodes, in six fresh clusters | Nothing | 17 to 19, and bounded 4 or 5 |
+| The same, seven times in one cluster | `fail-at-each-step` | 20 to 33; then 43, with bounded at 40, as it ended; then 17 |
+
+**The neighbour caused the first failure.** Beside it, a cluster with no fault at all broke the same limit, with the machine under a fifth idle. In the failed run, too, strong queries
+took 35, 50 and 81 ms in the three faults that had that neighbour, and 18 and 19 in the two harsher ones that had none.
+
+**The neighbour probably caused the second, but we did not reproduce a failure.** Its history was not brought back from the machine. Bounded queries do not wait for a commit, yet were as slow as inserts, which points to a stall of the machine or of the
+test's own process. The same shape came back, at half the size, in the one window in which `fail-at-each-step` ended. All its probes that took over 45 ms were sent within 0.2 s, at about the time when that scenario's
+history was being checked, which happens in the process that also times the calls.
+
+The promise is for a cluster that met the limits before the fault, and these runs did not give it one. So the suite now runs the seven scenarios that judge a p99 one at a time, after all the others.
+We changed nothing in the system, and no limit, timing, load or seed. It adds about eight minutes to a full run. It does not protect them from other programs on the machine.
+
+With that change, each of the two was run once with its seed and its former neighbour selected, and once with the seed that had failed on the busy disk, all with folders on disk.
+All four passed. The worst p99 was 45 ms for queries and 54 for writes. The other five scenarios were not run again.
+
+## A check of the scenarios for silent query nodes
+
+`brief-and-long-cuts` requires that a query node still owns a region throughout 10 s of silence. Compaction places its outputs only on nodes that answer, so it could empty that node and fail a correct system, though we have not seen that since the
+[planner was fixed](after-a-fault.md#regions-moved-away-and-back). It was proposed to require instead that the coordinator does not log the node as gone or down. **That is less strict, so we did not make the replacement.**
+We planted a bug that takes a silent node's regions at its first failed call without giving the node up. The existing check failed on both 10 s faults, and the proposed one passed.
+A replacement as strict would have to follow each region through the views, and excuse only those that were compacted. It is not written.
+
+The same scenario covers a query node that is given up and then returns, by its cut and its pause of 20 s. The older scenarios' 15 s only just pass the 13 or 14 s that giving up takes, and we do not count on them.
+But it inferred the giving up from the loss of regions, and did not require that the node was used again. It now also requires the coordinator's log line after 20 s and none after 10 s, and that the node owns a region after its return. It passed its one run with those checks.
