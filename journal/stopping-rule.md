@@ -140,9 +140,50 @@ of a rare kind that we cannot recognise.
 - We first rested the sampler for twice a sample's duration. Under overload that would have slowed learning just when the extra cells hurt, so the rest goes by cells.
 - In a model where the real misses are ten times the prediction, the first hundred searches that asked for 0.99 got 0.987. Six times is met. The worst class that we measured was about five.
 
+## On real clusters
+
+These are single runs of `tidewater bench --workload marketplace` at 8a998a7, under churn, after the [review](review-of-the-search-path.md) and with the [new layout](filter-layout.md).
+Each has thirteen kinds of search. Vague and keyword queries are 2% of the traffic. [The old figures](marketplace-workload.md) are of 5685f9e.
+
+| Data | Lowest recall of any kind | Lowest in a first hundred | Vague or keyword queries: before, now | Greatest error of the metric |
+|---|---|---|---|---|
+| Synthetic, 1M rows | 0.970 | 0.981 | 0.901, 0.980 | 0.005 |
+| The same, asking for 0.99 | 0.997 | 0.997 | | 0.002 |
+| WordLlama, 500,000 rows | 0.983 | 0.986 | 0.921, 0.984 | 0.005 |
+| MiniLM, 100,000 rows | 0.986 | 0.989 | 0.934, 0.987 | 0.004 |
+
+On 100,000 rows that were all near-copies, the first hundred searches had 0.993 for "another product", 0.997 and 0.996 for filters that pass 10% and 1%, 0.996 for k = 1,000, and 0.989 for
+random queries after easy ones. That run was of an earlier build, just after the fix to close calls.
+
+### The standard workload is slower
+
+The aim was to be no slower than 5685f9e, and **it is missed by about a tenth**. These are microseconds of CPU for each query, in all roles, with the old and new builds alternating on an otherwise idle machine.
+The cluster had six cores and 2M rows, and each window was 45 s after 25 s of warm-up. The new build, 2917f09, also has everything else that changed meanwhile.
+
+| Rate | 5685f9e | 2917f09 | Recall, old and new |
+|---|---|---|---|
+| 4,000 a second | 1,009, 957, 834 | 1,083, 1,044, 1,113 | 0.960 to 0.965; 0.969 to 0.974 |
+| 7,000 a second | 785, 757, 682 | 834, 844, 825 | 0.963 to 0.965; 0.968 to 0.974 |
+
+At 7,000 the old build passed once in three, and the new one never. In a pair of profiles at 5,000 a second (619 and 670 µs), index nodes took 16 µs more, because the planner now
+[rewrites some regions early](load-memory.md) and the old build had hardly begun to compact. Gateways took 17 more and query nodes 13. Second rounds explain most of those two: each costs about 300 µs with its cells.
+
+The old tuner met the target on average by letting hard queries fall well below it. Holding each class to the target raises the mean recall by about 0.007, and that takes more cells.
+We tried four other settings, one run each beside the old build, and none closed the gap:
+
+| Setting | CPU, µs | The old build beside it | nprobe | Recall |
+|---|---|---|---|---|
+| Second rounds for 4% of searches, and a least correction of 1/8 | 765 | 711 | 110 | 0.967 |
+| That, with a visit priced at 80 cells and short codes bounded at 1.75 standard errors | 779 | 711 | 123 | 0.970 |
+| Second rounds for 5%, a least correction of 1/10, classes common from 5%, and a budget of 90% | 785 | 634, in a run that stalled | 125 | 0.973 |
+| That, with fewer classes counted as flat and a visit priced at 25 cells | 772 | the same | 113 | 0.969 |
+
+Fewer second rounds only bought a larger first one. We did not compare the builds at 10M rows or in a long steady state, where compaction would be equal and more classes would have their samples.
+
 ## What is left
 
 - A kind that looks like a common one in every feature, and is much harder, gets that one's calibration. Keywords have about 0.01 to spare.
 - The metric's labels are the kind, so it averages keywords with other unfiltered searches.
+- The standard workload pays for the promise, as above. A second round routes again from the start and builds two maps, which could be avoided.
 - Each gateway learns alone, and forgets when it restarts.
 - The reference misses too, so on very hard data the metric is high by about a tenth of the misses.
