@@ -107,3 +107,23 @@ Each run had the fuzzer and the fixes above as they stood at the time, on top of
 | 9eca142 | 6 | 1 min | Passed on two cores. This is the part that CI runs |
 | 9eca142 | 34 | 2 min | Passed on two cores |
 | 9b4c8d0 | 35 to 37 | 6 min | Passed |
+
+## The closing check
+
+Eight fuzzers ran once at 83b3017, for up to 9 minutes each, on four cores apiece of four virtual machines. Each stops at its first failure.
+None saw a wrong answer, a hang or a crash, but **six failed**. The rounds that passed came to 30 minutes, and not the hour that we had planned.
+
+| Seeds | Ran for | Result |
+|---|---|---|
+| 157578167 to 157578171 | 9 min | Passed |
+| 946257395 to 946257399 | 9 min | Passed |
+| 271022315 to 271022319 | 8 min, and 34 s | A drop of an index was refused in the last round |
+| 925099765 to 925099767 | 4 min, and 2 s | The same |
+| 304214422 | 34 s | The same |
+| 219446853 | 9 s | The same |
+| 455222591 | 8 s | The same |
+| 723766198 | 56 s | The fuzzer's mistake: a default value of 65,535 bytes took the schema over its limit, which the documents had not listed |
+
+**The refused drops.** Drops and releases [have been guarded](review-of-retries-and-limits.md#resent-drops) since 38cdfab, which is later than every run above. For a second after a gateway has not run for 125 ms,
+it takes a gRPC call that has no send time to be as old as that pause. The fuzzer's calls have none, and it changes a collection several times a second. Its model allowed such a refusal for writes only.
+We read the calls of the three that failed first. In each, the gateway had answered nothing for 0.12 to 0.17 s within the second before. Stopping the gateways for 200 ms on purpose, with seed 455222591, failed at the same call.

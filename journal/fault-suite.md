@@ -46,8 +46,10 @@ That is why most writes go to keys never used before.
 | 35ebda1 | That one, same seed | 8 | Passed |
 | 35ebda1 | The second closing check: every scenario, with TLS | 871 | All 52 passed |
 | c25bf73 to e87b82f | [After revocation and detours](#after-revocation-and-detours) | 1,215 | Passed |
-| 0d47658 | [The closing check](../docs/guarantees.md#the-closing-check): every scenario, with TLS | 914 | All 58 passed |
+| 0d47658 | [The third closing check](#the-third-closing-check): every scenario, with TLS | 914 | All 58 passed |
 | 0d47658 | `hand-over-heir` five times more, after [a near miss](#the-third-closing-check) | 50 | Passed |
+| eaf4d8c | Every scenario, two at a time on each of ten machines | | 77 of 80 passed; [three **failed**](#the-fourth-closing-check) |
+| 83b3017 | [The fourth closing check](#the-fourth-closing-check): every scenario, with TLS | 1,154 | 79 of 80 passed; `back-pressure` **failed** |
 
 The first closing check made 1,706,522 calls with seed 10787508756220509828, and no reply broke a promise. With it
 10,000 simulator seeds passed, from 1074409573, and the 27 bugs then planted in real processes were all caught.
@@ -98,7 +100,16 @@ served; it seems to have fallen behind in taking up views. That is not fixed.
 
 Another reader went through the changes from c25bf73 to 0d47658, and found nothing to fix. The reused buffers were the
 likeliest to lose data: a region copies all that it keeps of a streamed block, and a reply is copied to its connection before its memory is reused.
-The counts are in [docs/guarantees.md](../docs/guarantees.md#the-closing-check).
+These then ran, once each, on 32 cores at a load average of 30 to 134. No reply broke a promise, and nothing failed.
+
+| What ran | Seed | Faults | Calls |
+|---|---|--:|--:|
+| The 23 longest scenarios, with TLS and tokens, six clusters at a time | 4942823416702610990 | 565 | 1,496,937 |
+| The other 35, likewise | 6832838073695898290 | 349 | 804,963 |
+| The simulator | 10,000, from 1094417155 | 345,492 | 6.2 million writes and 6.7 million answers |
+
+All 232,809 searches for a just-written row found it. In the simulator the slowest calls with one fault took 0.95 s (strong),
+0.024 s (bounded), 1.13 s (insert) and 1.21 s (delete).
 
 **Does the valve refuse calls because of a fault?** An election holds up half a second of strong queries and then lets them all go, which
 might look like overload. No scenario has the load to show that. So the benchmark ran for 65 s, from 300,000 rows, with `tidewater check` beside it.
@@ -118,6 +129,42 @@ last rows showed nothing either way, since our script struck before the load beg
 suite, with six clusters running and the load average rising from 70 to 90. The scenario passed, so the nodes' logs were not kept. Five more runs, side by side
 and with fresh seeds, gave 0.39 to 0.48 s for strong queries and 0.44 to 0.56 for inserts. Whether it was a second election or a
 starved machine we do not know. Keeping the logs of a scenario that comes close to a limit would have told us.
+
+## The fourth closing check
+
+Somebody who had written none of the code listed the promises again, and read the changes since 5685f9e that no reviewer had seen.
+
+| Change | What could have gone wrong | Finding |
+|---|---|---|
+| An insert may race a delete across an election (755af0b) | A request undoes a takedown that was sent after it | **It could.** The delete might have been acknowledged by the previous leader, any time before. [Fixed](review-of-retries-and-limits.md#writes-that-were-refused-wrongly) in 0dd0333, and what remains is [listed](../docs/compatibility.md#what-cannot-be-told-apart) |
+| Vectors point into the log's entries (d904944) | A buffer is reused | No. A leader copies each entry that it proposes, each frame has a body of its own, and attributes were already shared in this way |
+| A node calls itself without a socket (a3ff06a) | Shared bodies, or a deadlock | No. Bodies are copied both ways, and the handlers and callbacks that now run on the sender's goroutine only put work in a bounded queue |
+| Byte codes rule out growing rows (2f0f71e) | A nearest row is dropped | No. The bound allows half a step in each dimension, and lengths that float32 cannot square turn it off. Exact mode does not use it |
+| Slow gateways lose their leases sooner (560ce5f, 0767c81) | A delete is acknowledged too soon | No. They change when a revocation is proposed, and not how long the leader then waits |
+| A search falls back to the last view (268690b) | A stale answer, or a failure | No. It takes the existing path to an older view, and only on a search's first attempt |
+| The query node's model test accepts `Complete` (6e72425) | The test is weaker | A region reported as searched whole is held to all its rows, which is stricter. The test would not notice a node that searched whole regions needlessly, which costs only time |
+
+The same reader checked two changes to the suite. One (9a5ffd1) only adds checks. The other (a2c1924) runs the scenarios that judge a p99 alone. Their limits,
+timing and load are the same, though they no longer bear a neighbour's load, which the promise never covered.
+
+**An earlier run,** at eaf4d8c, had two scenarios at a time on each of ten virtual machines of eight cores, and passed 77 of 80. `one-of-each` could not start, because an
+address was already in use; 8a998a7 addresses that. `slow-leader` and `slow-leader-in-part` missed the p99 of 80 ms, at 80.9 and 83, which
+[has its own account](slow-nodes.md#two-failures-beside-another-cluster).
+
+**The closing run,** at 83b3017, had one scenario at a time on each of twelve such machines, and took seven minutes. [The guarantees](../docs/guarantees.md#the-closing-check) have the counts.
+The seeds were 10684489018733173541, 14951465526426293060, 15917209966272631781, 388966359105398995, 7366225268853899205, 4250264019908744036,
+5429158681717833327, 6129299258582701244, 7546815342837132550, 2927198637930377894, 2214094612497513001 and 17386294465705991823.
+
+### A slow store stopped every read
+
+In `back-pressure` (seed 6129299258582701244), every call to the object store took 1 s on every node. From 4.0 s into that fault, reads of every kind stopped at both gateways, while writes went on.
+They resumed 4 s later, at the moment when both gateways logged that a round of reading the store had timed out, and began another.
+
+The times fit this cause, though the logs do not name the views. A view that was being published as the fault began took 1 s to write. Query nodes hear of a view from the meta nodes, and stop
+serving the one before it 3 s later. Gateways read views from the store, in several calls one after another, and give up a round after 5 s. So they were left with only a view that nobody served.
+
+Earlier runs of this fault stalled nothing for over 0.3 s. It takes a view that is published just then, and query nodes that hear of it from the coordinator itself. A fault of the store on one gateway alone is held for
+3.5 s, which is hardly longer than the old view is served.
 
 ## Bugs in the system
 
