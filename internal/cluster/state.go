@@ -74,6 +74,12 @@ func (s *State) Catalog() *catalog.Catalog { return s.known.Load().catalog }
 // View returns the newest view seen of a collection, or nil before the first.
 func (s *State) View(id catalog.ID) *view.View { return s.known.Load().views[id] }
 
+// Announced returns the number of the newest view of a collection that this node has heard of, but perhaps not read.
+func (s *State) Announced(id catalog.ID) view.Number {
+	heard, _ := s.notices.Notices()
+	return view.Number(heard[viewTopic(id)])
+}
+
 // Views returns the node's one ledger of a collection, which rarely has to read a whole view.
 func (s *State) Views(id catalog.ID) *view.Ledger {
 	ledger, _ := s.ledgers.LoadOrStore(id, view.NewLedger(s.store, id))

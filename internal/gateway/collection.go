@@ -55,6 +55,7 @@ type heldView struct {
 	readers                 atomic.Int32
 	adopted                 int64        // when
 	replaced                atomic.Int64 // when the next was adopted, or 0
+	outdated                time.Time    // when keepViews first saw that a newer one was announced, or zero
 }
 
 // views returns the views that a read may use, newest first.

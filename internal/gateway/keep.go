@@ -102,12 +102,26 @@ func (g *Gateway) keepViews(ctx context.Context) {
 	}
 }
 
-// viewsToKeep expires pins, and returns the views that the remaining pins and the long reads use.
+// stuck reports whether the gateway has been unable for some time to adopt a view that it has heard
+// of, as when the object store is slow. Query nodes get views from the meta nodes instead, and would
+// stop serving the only ones that this gateway has. Only keepViews may call it.
+func (c *collection) stuck(newest *heldView, now time.Time) bool {
+	if newest.outdated.IsZero() && c.g.State.Announced(newest.Collection) > newest.Number {
+		newest.outdated = now
+	}
+	behind := now.Sub(newest.outdated)
+	return !newest.outdated.IsZero() && behind > longReadAfter && behind < maxLongRead
+}
+
+// viewsToKeep expires pins, and returns the views that the remaining pins and the long reads
+// use, and those of a collection that is stuck.
 func (g *Gateway) viewsToKeep(now time.Time) map[*collection][]*view.View {
 	open, views := *g.open.Load(), map[*collection][]*view.View{}
 	for _, c := range open {
-		for _, v := range c.views() {
-			if v.replacedFor() > longReadAfter && v.readers.Load() > 0 {
+		held := c.views()
+		stuck := len(held) > 0 && c.stuck(held[0], now)
+		for _, v := range held {
+			if stuck || v.replacedFor() > longReadAfter && v.readers.Load() > 0 {
 				views[c] = append(views[c], v.View)
 			}
 		}
