@@ -232,8 +232,19 @@ func (c *caller) write(k call, kind writeKind, apply func(*outcome) error) *outc
 }
 
 // alter makes a call that changes the collection's settings. Only the worker may.
+//
+// The fuzzer's calls have no send time. So for a second after a gateway has paused, it refuses
+// to drop or release what has changed since the pause began. Such a call is made again after that
+// second. The model keeps the old settings meanwhile, so the refusal must have changed nothing.
 func (c *caller) alter(k call, change func(*settings)) error {
-	o, next := c.send(k), c.model.settings().clone()
+	const maxRefusals, afterPause = 5, 1500 * time.Millisecond
+	o := c.send(k)
+	for refusals := 1; isDelayed(o.err) && refusals < maxRefusals; refusals++ {
+		c.round.count(promptYetDelayed, 1)
+		time.Sleep(afterPause)
+		o = c.send(k)
+	}
+	next := c.model.settings().clone()
 	change(&next)
 	c.model.changes = append(c.model.changes, settingsChange{next, o})
 	return o.failure()

@@ -18,6 +18,8 @@ import (
 const (
 	keyField    = "pk"
 	vectorField = "vec"
+	// maxDefaultBytes keeps twelve fields with default values within the limit of 64 KiB on a schema.
+	maxDefaultBytes = 4096
 )
 
 // dynamicFields are the names that rows may use without declaring them.
@@ -77,6 +79,9 @@ func randomSpec(r *rand.Rand) *spec {
 		f := field{name: fmt.Sprint("f", i), kind: pick(r, scalarTypes...), maxLength: pick(r, 16, 200, 65535), nullable: oneIn(r, 3)}
 		if oneIn(r, 4) {
 			f.defaultValue = f.random(r)
+		}
+		if text, ok := f.defaultValue.(string); ok && len(text) > maxDefaultBytes {
+			f.defaultValue = text[:maxDefaultBytes]
 		}
 		s.fields = append(s.fields, f)
 	}
