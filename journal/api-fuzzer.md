@@ -127,3 +127,6 @@ None saw a wrong answer, a hang or a crash, but **six failed**. The rounds that 
 **The refused drops.** Drops and releases [have been guarded](review-of-retries-and-limits.md#resent-drops) since 38cdfab, which is later than every run above. For a second after a gateway has not run for 125 ms,
 it takes a gRPC call that has no send time to be as old as that pause. The fuzzer's calls have none, and it changes a collection several times a second. Its model allowed such a refusal for writes only.
 We read the calls of the three that failed first. In each, the gateway had answered nothing for 0.12 to 0.17 s within the second before. Stopping the gateways for 200 ms on purpose, with seed 455222591, failed at the same call.
+
+The refusal is safe and intended, so the fuzzer changed. It counts one against the round's existing limit of 20, waits, and makes a new call. Default values are cut to 4 KiB.
+With the gateways stopped every 4 s as before, it ran its 45 s with no unexpected error, and then failed on that limit, with 85 refusals, as so many pauses should make it.

@@ -166,6 +166,10 @@ serving the one before it 3 s later. Gateways read views from the store, in seve
 Earlier runs of this fault stalled nothing for over 0.3 s. It takes a view that is published just then, and query nodes that hear of it from the coordinator itself. A fault of the store on one gateway alone is held for
 3.5 s, which is hardly longer than the old view is served.
 
+A gateway that has heard of a newer view for a second, and still lacks it, now asks the query nodes to keep the views that it has, for up to 5 minutes, as it does for a long read.
+A longer grace on query nodes would have cost memory all the time, and only moved the limit. A new test fails one gateway's reads of the store while a view is published. It fails without the change and passes with it.
+`back-pressure` and `store-faults` then passed once with the failed seed, which says little, since the failure depends on timing.
+
 ## Bugs in the system
 
 **A. A hedge read a request that the search was changing.** Once the sealed side had answered, a search reused its
