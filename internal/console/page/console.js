@@ -40,7 +40,7 @@ function showHealth({nodes, collections}) {
   showVerdict([
     ...stalled.map(shard => `Shard ${shard.name} is stalled.`),
     ...absent.slice(0, 5).map(node => `${node.name} is ${node.state}.`),
-    ...now.nodes.flatMap(node => (node.vitals?.problems ?? []).map(problem => `${node.name}: ${problem.detail}.`)).slice(0, 5),
+    ...nodes.flatMap(node => (node.vitals?.problems ?? []).map(problem => `${node.name}: ${problem.detail}.`)).slice(0, 5),
   ], `All ${nodes.length} nodes are up, and every shard is ticking.`);
 }
 
