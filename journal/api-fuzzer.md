@@ -130,3 +130,7 @@ We read the calls of the three that failed first. In each, the gateway had answe
 
 The refusal is safe and intended, so the fuzzer changed. It counts one against the round's existing limit of 20, waits, and makes a new call. Default values are cut to 4 KiB.
 With the gateways stopped every 4 s as before, it ran its 45 s with no unexpected error, and then failed on that limit, with 85 refusals, as so many pauses should make it.
+
+## The closing check, repeated
+
+Eight fuzzers ran at 46e79b4 in the same way, and all passed their 9 minutes, which makes 72 in all. Each ran five rounds with consecutive seeds, from 958340115, 539178814, 146080022, 365332332, 141370672, 392027142, 520546541, 619001998.

@@ -170,6 +170,11 @@ A gateway that has heard of a newer view for a second, and still lacks it, now a
 A longer grace on query nodes would have cost memory all the time, and only moved the limit. A new test fails one gateway's reads of the store while a view is published. It fails without the change and passes with it.
 `back-pressure` and `store-faults` then passed once with the failed seed, which says little, since the failure depends on timing.
 
+## The fourth closing check, repeated
+
+After the fix for the slow store, all 80 scenarios ran once more at 46e79b4, with TLS and tokens, one at a time on each of twelve 8-core virtual machines. All passed, through 1,160 faults and 3,256,041 calls.
+The machines' seeds were 14566994861087512727, 4771452961818035460, 2059353180314441540, 5190447526442493914, 2609078575614240351, 11319667027126042941, 10117514955349941634, 1481492614639447725, 2035321592785027745, 7344551581432448817, 4623927388097563416, 2491002495037484224.
+
 ## Bugs in the system
 
 **A. A hedge read a request that the search was changing.** Once the sealed side had answered, a search reused its

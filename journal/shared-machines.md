@@ -81,7 +81,7 @@ The scenario failed three times while we tested these changes, for two reasons. 
   copy refused, and the search waited out its 400 ms timeout on the slow one. A first attempt now tries the previous view before it turns to a node that is suspected of being slow.
 
 `slow-gateway` also failed once, with inserts and deletes alike at 215 ms. Other work was using the disk: 241 log syncs took over 64 ms during and just after that fault. In the same run `slow-machine` failed a fourth time, on two stalls of
-inserts and deletes alike, over 7 s after the leads had moved, with 33 such syncs. We ran neither again, so **`slow-machine` has yet to pass with these fixes**.
+inserts and deletes alike, over 7 s after the leads had moved, with 33 such syncs. We ran neither again, so `slow-machine` had yet to pass with these fixes. It and `slow-gateway` later passed in [both runs of the closing check](fault-suite.md#the-fourth-closing-check), each on a machine of its own.
 
 ## Not done
 
