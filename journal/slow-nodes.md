@@ -127,3 +127,11 @@ A replacement as strict would have to follow each region through the views, and 
 
 The same scenario covers a query node that is given up and then returns, by its cut and its pause of 20 s. The older scenarios' 15 s only just pass the 13 or 14 s that giving up takes, and we do not count on them.
 But it inferred the giving up from the loss of regions, and did not require that the node was used again. It now also requires the coordinator's log line after 20 s and none after 10 s, and that the node owns a region after its return. It passed its one run with those checks.
+
+## A large insert looked like a slow leader
+
+At 46e79b4, a test that sends five inserts of 60 MB to a healthy shard, and allows no election, failed in one run of three on an idle machine. The leader's log says why: its figure was 20.5 ms against
+a follower's 4.0, so it handed over, which took 3 ms. The write itself had kept it busy, and would have done the same to any leader. No scenario for slow nodes sends large writes, and the tests of large writes are older than the hand-over.
+
+For 2.5 s after it stages part of a write, a leader now discounts its own figure by 60 ms. Never handing over while staging would have let a stream of large inserts keep a really slow leader in place.
+The price is that under such a stream a leader with 5% loss, or a few tens of milliseconds of delay, may keep its lead. We did not measure that.

@@ -180,6 +180,9 @@ func (l *leader) round(now Now) {
 func (l *leader) propose(now Now) (size int, ok bool) {
 	e, p := entry{time: l.stamped, wall: hlc.At(l.clock.wall)}, proposal{}
 	l.admit(now, &e, &p)
+	if l.staging.attempt != nil {
+		l.slowness.stagedUntil = now.Elapsed + stagingEffect
+	}
 	p.writes, p.hasKeyChunk = e.writes, len(e.chunk.keys) > 0
 	e.epoch, p.fences, l.fences = max(l.proposedEpoch, l.publishedEpoch), l.fences, nil
 	for _, g := range l.gateways {

@@ -25,6 +25,10 @@ const (
 	// slowFor is how long a leader must have been far worse before it hands over. It covers the
 	// time that the follower's figure takes to reflect a fault that they share.
 	slowFor = 250 * time.Millisecond
+	// Staging a large write keeps a leader busy enough to delay its pings, and would do the same to
+	// any other. So until those pings have stopped counting, which takes stagingEffect, its figure
+	// is discounted by stagingAllowance. That is far below what 100 ms of delay adds.
+	stagingEffect, stagingAllowance = 2500 * time.Millisecond, 60 * time.Millisecond
 	// reportLife is how long a peer's figure counts.
 	reportLife = time.Second
 	// transferTimeout is how long a slow leader refuses writes while a follower draws level.
@@ -66,6 +70,7 @@ type comparison struct {
 type slowness struct {
 	comparisons []*comparison // in the order of the members
 	slowUntil   time.Duration // healthyFor after this replica was last slow
+	stagedUntil time.Duration // stagingEffect after it last staged part of a write
 
 	// yieldedAt is when this replica last began to hand over for being slow, and yieldedDelay was
 	// its figure then. The figure is zero once it no longer counts.
@@ -121,7 +126,7 @@ func (r *Replica) compare(now Now) {
 			c.theirsWorseUntil = now.Elapsed + healthyFor
 		}
 		switch {
-		case !fresh || !farWorse(c.ours.Delay, c.theirs.Delay) || c.theirs.Down > c.ours.Down:
+		case !fresh || !farWorse(s.discounted(now, c.ours.Delay), c.theirs.Delay) || c.theirs.Down > c.ours.Down:
 			c.oursWorseSince = 0
 		case c.oursWorseSince == 0:
 			c.oursWorseSince = now.Elapsed
@@ -135,6 +140,14 @@ func (r *Replica) compare(now Now) {
 	if sinceYield >= holdDown || sinceYield >= settleTime && slow && r.leader == nil {
 		s.yieldedDelay = 0
 	}
+}
+
+// discounted returns this replica's figure, less what its own staging may have added.
+func (s *slowness) discounted(now Now, delay time.Duration) time.Duration {
+	if now.Elapsed < s.stagedUntil {
+		return delay - stagingAllowance
+	}
+	return delay
 }
 
 func (c *comparison) peerIsFaster(now Now) bool {
