@@ -52,10 +52,30 @@ meanwhile. The catalog therefore notes when the restore finished, and nothing ea
 
 The command must now keep each row's key and not only its digest, which is 24 more bytes a row and the string, if the key is one.
 
+## The moment of opening
+
+I first left one gap on purpose: a delete acknowledged between the last replay and the opening reached the copy just after it opened. I thought that no client
+could tell that delete from one made after the restore. The `every-workload` scenario showed otherwise, once in many runs (seed 14729273026978344811). Two rows were
+deleted in the original, a read was then told that the copy was still being restored, and a strong read a millisecond later found both rows in it. The checker was right, and is unchanged.
+
+The cause is that the refusal tells the client something: that the restore is still following deletes. No number of replays before the opening makes that true, since there is always a
+moment after the last. The choices were these.
+
+- *Hold the original's deletes while the copy opens.* A paused gateway would then block takedowns.
+- *Have every read of a new copy consult the original's log for a while.* That puts a second collection on the read path, and "a while" has no safe length.
+- *Stop refusing before the last replay* is what I built. The catalog has a third phase, opening, in which calls wait. The last replay starts after that phase is stored, so it includes every delete that
+  was acknowledged before any refusal. It costs a restore one more change of the catalog.
+
+The new test holds the gateway up for 300 ms in each replay, and my first version then never finished. The original's deletes were sealed out of the gateway's mirror between two replays, and each
+repeat of the step began again from its first. A repeat now resumes from the phase in the catalog.
+
+There was a second hole of the same kind, found while reading for the first. A gateway refused from its cached catalog, so one that had missed the news could go on saying "being restored" after the copy
+had opened. It now reads the catalog before it refuses.
+
 ## What is left
 
-- A delete acknowledged in the source between the last replay and the opening reaches the copy just after it opens, so the copy can show
-  that row for the length of one catalog change and one delete. If the gateway dies in that moment, the command fails and says to drop the copy.
+- A delete acknowledged while the copy is opening may reach it just after it opens, or not at all. No client can then have seen the restore still running, except by the command not having exited.
+  If the gateway dies in that phase, the command repeats the step, or fails and says to drop the copy.
 - The restore ends at its last look at the source's logs, and the command exits a little later. I ran four restores of 100,000 rows while
   four clients deleted from the source without pause. Each restore met 209 to 247 deletes, and missed 7 to 14, all acknowledged in the
   last 32 ms before the exit. The command now prints its cut-off for each live relative. I considered having the gateway go on replaying after its

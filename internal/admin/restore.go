@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -23,6 +24,8 @@ const (
 
 // errBehind means that the caller of FinishRestore must replay more deletes from the store.
 var errBehind = errors.New("the gateway's mirrors lack some deletes that have not been replayed")
+
+var errDroppedDuringRestore = failure.NotFound.Errorf("the collection was dropped during its restore")
 
 // Finish asks a gateway to open a restored collection to clients.
 type Finish struct {
@@ -58,18 +61,41 @@ func (c Client) FinishRestore(ctx context.Context, f Finish) (finished Finished,
 func (s *Server) finishRestore(ctx context.Context, f Finish, out reply) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
 	defer cancel()
-	_, err := s.replayRecent(ctx, f)
-	if err == nil {
-		err = s.openRestored(ctx, f)
-	}
-	// Deletes that were acknowledged while the catalog changed must hold too.
-	for round, found := 0, true; err == nil && found && round < maxFinalRounds; round++ {
-		found, err = s.replayRecent(ctx, f)
-	}
+	err := s.replayAndOpen(ctx, f)
 	if err != nil && !errors.Is(err, errBehind) {
 		return err
 	}
 	return out.answer(Finished{err == nil, f.Positions})
+}
+
+// replayAndOpen takes the target through the phases that remain, and replays deletes before and
+// after each change. A repeated call resumes from the phase that an earlier one reached.
+func (s *Server) replayAndOpen(ctx context.Context, f Finish) error {
+	for {
+		def := s.State.Catalog().Get(f.Target)
+		if def == nil {
+			return errDroppedDuringRestore
+		}
+		if !def.Restoring() {
+			break
+		}
+		_, err := s.replayRecent(ctx, f)
+		if err == nil {
+			err = s.leavePhase(ctx, f, def)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// An operator sees the restore end only when the command exits. Following the deletes a little
+	// longer keeps the cut-off close to that, even if this gateway was held up before the opening.
+	for range maxFinalRounds {
+		found, err := s.replayRecent(ctx, f)
+		if err != nil || !found {
+			return err
+		}
+	}
+	return nil
 }
 
 // replayRecent applies to the target the relatives' deletes since their positions, which it
@@ -103,6 +129,10 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 			f.Replayed[id] = f.Positions[id]
 		}
 	}
+	err = failpoint.Hit("restore/replay")
+	if err != nil {
+		return false, err
+	}
 	for batch := range slices.Chunk(keys, keysPerDelete) {
 		_, err := s.Gateway.Write(ctx, f.Target, gateway.Mutation{Deletes: batch, Restore: true})
 		if err != nil {
@@ -112,15 +142,11 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 	return len(keys) > 0, nil
 }
 
-// openRestored lets clients use the target, unless they already can.
-func (s *Server) openRestored(ctx context.Context, f Finish) error {
-	dropped := failure.NotFound.Errorf("the collection was dropped during its restore")
-	def := s.State.Catalog().Get(f.Target)
-	if def == nil {
-		return dropped
-	}
-	if !def.Restoring() {
-		return nil
+// leavePhase moves the target on from the phase that def shows, unless it has moved on already.
+func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collection) error {
+	next := catalog.RestoreDone
+	if def.Origin.Phase == catalog.RestoreLoading {
+		next = catalog.RestoreOpening
 	}
 	logs, err := s.recentDeletes(ctx, f.Target, hlc.Max)
 	if err != nil {
@@ -128,10 +154,10 @@ func (s *Server) openRestored(ctx context.Context, f Finish) error {
 	}
 	return s.Gateway.Alter(ctx, def.Name, func(newest *catalog.Collection) error {
 		if newest.ID != f.Target {
-			return dropped
+			return errDroppedDuringRestore
 		}
-		if newest.Restoring() {
-			newest.Origin = &catalog.Origin{Root: newest.Origin.Root, Opened: logs.Through, Replayed: f.Replayed}
+		if newest.Origin.Phase == def.Origin.Phase {
+			newest.Origin = &catalog.Origin{Root: newest.Origin.Root, Phase: next, Opened: logs.Through, Replayed: f.Replayed}
 		}
 		return nil
 	})

@@ -26,7 +26,7 @@ const (
 // write the collection for anybody else, so no client sees it half full or with a deleted row.
 // To call it is to accept the plan's gaps.
 func (j Job) Restore(ctx context.Context, p *Plan) error {
-	origin := &catalog.Origin{Root: p.Collection.Root(p.Cluster), Incomplete: true}
+	origin := &catalog.Origin{Root: p.Collection.Root(p.Cluster), Phase: catalog.RestoreLoading}
 	def, err := j.Gateway.Create(ctx, j.Collection, *p.Collection, origin)
 	if err != nil {
 		return err

@@ -66,15 +66,30 @@ type Origin struct {
 	// Root is the collection that the rows were first written to, however many
 	// backups and restores ago.
 	Root GlobalID
-	// Incomplete is true until the restore has finished. Meanwhile gateways refuse
-	// every read and write but the restore's own.
-	Incomplete bool `json:",omitempty"`
+	// Phase says how far the restore has got.
+	Phase RestorePhase `json:",omitempty"`
 	// Opened is the time in this collection's logs when the restore finished.
 	// Earlier deletes were replayed by the restore, and not sent by a client.
 	Opened hlc.Timestamp `json:",omitempty"`
 	// Replayed says, for each related collection, up to when its deletes are reflected here.
 	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
 }
+
+// RestorePhase is a step in restoring a collection. The steps are loading, opening and done.
+//
+// A client that is told that a collection is still being restored may conclude that the deletes
+// acknowledged until then, in the original, will hold in the copy. The restore's last replay of
+// deletes therefore begins only when no client can be told so any more.
+type RestorePhase string
+
+const (
+	// RestoreLoading means that gateways refuse every read and write but the restore's own.
+	RestoreLoading RestorePhase = "loading"
+	// RestoreOpening means that the last deletes are being replayed, and that clients' calls wait.
+	RestoreOpening RestorePhase = "opening"
+	// RestoreDone means that the collection is like any other.
+	RestoreDone RestorePhase = ""
+)
 
 // GlobalID identifies a collection among those of all clusters.
 type GlobalID string
@@ -91,7 +106,7 @@ func (c *Collection) Root(cluster string) GlobalID {
 }
 
 // Restoring reports whether a restore into c is running, or was interrupted.
-func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Incomplete }
+func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Phase != RestoreDone }
 
 // Shard says where one log lives.
 type Shard struct {

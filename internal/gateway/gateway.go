@@ -117,6 +117,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 }
 
+// openingPollInterval is how often a waiting call looks whether a restored collection has opened.
+const openingPollInterval = 10 * time.Millisecond
+
 // staleDefinitionAfter is several times what it takes to read the catalog once the logs have told of a change.
 const staleDefinitionAfter = 2 * time.Second
 
@@ -166,9 +169,40 @@ func (g *Gateway) follow(context.Context) {
 func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, error) {
 	c, err := g.awaitCollection(ctx, id)
 	if err == nil && c.def.Load().Restoring() {
-		return nil, failure.Unavailable.Errorf("collection %q is being restored; if that restore was interrupted, drop the collection and restore again", c.def.Load().Name)
+		err = g.awaitRestore(ctx, id)
 	}
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// awaitRestore refuses a call while a restore is loading the collection, and waits while it is
+// opening it. A refusal must be true when it is given (see catalog.RestorePhase), so it never
+// rests on this gateway's cached catalog.
+func (g *Gateway) awaitRestore(ctx context.Context, id catalog.ID) error {
+	err := g.refresh(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for {
+		def := g.State.Catalog().Get(id)
+		switch {
+		case def == nil:
+			return ErrDropped
+		case !def.Restoring():
+			return nil
+		case def.Origin.Phase == catalog.RestoreLoading:
+			return failure.Unavailable.Errorf("collection %q is being restored; if that restore was interrupted, drop the collection and restore again", def.Name)
+		}
+		g.State.Poll()
+		err = wait.Sleep(ctx, openingPollInterval)
+		if err != nil {
+			return failure.Unavailable.Errorf("collection %q may no longer follow the deletes in its original, but has not opened yet; if its restore was interrupted, drop the collection and restore again", def.Name)
+		}
+	}
 }
 
 // awaitCollection waits, if need be, for the first view of a collection that is new here.

@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"context"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/admin"
@@ -185,6 +187,62 @@ func TestDeletesDuringARestoreHold(t *testing.T) {
 		t.Fatalf("the restore should have followed a, and only a, past %d: %v", written, through)
 	}
 	s.restoreAs("a", place, "d", want.less(3))
+}
+
+// The gateway is held up between reading the original's deletes and applying them, so that more arrive meanwhile.
+func TestADeleteHoldsIfTheCopyIsStillClosedAfterIt(t *testing.T) {
+	t.Parallel()
+	options := small
+	options.Env = []string{"TIDEWATER_FAILPOINTS=1"}
+	s, place := start(t, options), t.TempDir()
+	const filled = 2000
+	s.fill(s.create("a"), filled)
+	s.run("backup", "a", place)
+	for _, n := range s.WithRole("gateway") {
+		s.setFailpoint(n, "restore/replay", "sleep 300ms")
+	}
+	store, err := blob.Open(place)
+	s.check(err)
+	backups, err := backup.List(t.Context(), store, "a")
+	s.check(err)
+	job := backup.Job{Gateway: admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller), Collection: "b"}
+	plan, err := job.Plan(t.Context(), store, backups[0], backup.Options{Until: hlc.Max})
+	s.check(err)
+	loaded, done := make(chan struct{}), make(chan error, 1)
+	job.Progress = func(_ int64, share float64) {
+		if share == 1 {
+			close(loaded)
+		}
+	}
+	go func() { done <- job.Restore(t.Context(), plan) }()
+	select {
+	case <-loaded:
+	case err := <-done:
+		t.Fatal(err)
+	}
+
+	// Every key in owed was deleted from the original before the copy refused a read.
+	var owed []int64
+	copied := s.open("b")
+	for key := int64(1); ; key++ {
+		s.delete("a", key)
+		brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond) // or the client would retry until the copy opens
+		found, err := copied.Get(brief, append([]int64{-1}, owed...), client.Options{Level: client.Strong})
+		cancel()
+		if err == nil && len(found.Hits) > 0 {
+			t.Fatalf("the copy opened with %d of the %d rows that were deleted while it was closed", len(found.Hits), len(owed))
+		}
+		if err == nil {
+			break
+		}
+		if strings.Contains(err.Error(), "being restored") {
+			owed = append(owed, key)
+		}
+		if len(done) > 0 {
+			break
+		}
+	}
+	s.check(<-done)
 }
 
 func TestARestoreRefusesAnIncompleteRecord(t *testing.T) {
