@@ -34,6 +34,7 @@ type Index struct {
 	origin  []float32
 	centres []float32 // rotated
 	cells   []cell
+	radii   []atomic.Uint32 // see radius
 	closed  atomic.Bool
 
 	// These belong to the writer.
@@ -61,7 +62,7 @@ func New(metric vector.Metric, dim int, centres []float32) *Index {
 	l, n := newLayout(dim), len(centres)/dim
 	x := &Index{
 		layout: l, metric: metric, rotation: vector.RotationOf(l.width),
-		origin: make([]float32, l.width), centres: make([]float32, n*l.width), cells: make([]cell, n),
+		origin: make([]float32, l.width), centres: make([]float32, n*l.width), cells: make([]cell, n), radii: make([]atomic.Uint32, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}
 	x.arena.large = n >= largeCells
@@ -117,6 +118,7 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 	if r.row = row; directionless {
 		r.step = noDirection
 	}
+	x.extendRadius(cell, kernel.LaneNorm(block, lane))
 	c.rows.Store(int32(n + 1))
 }
 
@@ -153,7 +155,7 @@ func (a *arena) runFor(l layout, c *cell, n int) run {
 
 // Bytes returns the memory that the index holds.
 func (x *Index) Bytes() int64 {
-	return x.arena.bytes.Load() + int64(4*(len(x.centres)+3*x.width)+len(x.cells)*int(unsafe.Sizeof(cell{})))
+	return x.arena.bytes.Load() + int64(4*(len(x.centres)+len(x.radii)+3*x.width)+len(x.cells)*int(unsafe.Sizeof(cell{})))
 }
 
 // Close frees the index's memory for reuse at once, so every search that

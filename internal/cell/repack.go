@@ -12,7 +12,7 @@ import (
 func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	x.mustBeOpen()
 	packed := &Index{
-		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centres: x.centres,
+		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centres: x.centres, radii: x.radii,
 		cells: make([]cell, len(x.cells)), residual: make([]float32, x.width), scratch: make([]float32, x.width),
 	}
 	packed.arena.large = x.arena.large

@@ -18,7 +18,7 @@ type Mode uint8
 // The modes.
 const (
 	Nearest Mode = iota // the Limit rows nearest Vector, approximately
-	Exact               // the same, from every row's original vector
+	Exact               // the same, as a comparison with every row's original vector would give them
 	Scan                // the Limit rows with the lowest keys
 	Count               // how many rows there are
 )
@@ -46,7 +46,7 @@ type Request struct {
 	Vector []float32
 	Limit  int
 	Filter *filter.Expr
-	// MaxDistance lets a Nearest leave out the rows that are farther.
+	// MaxDistance lets a Nearest or an Exact leave out the rows that are farther.
 	MaxDistance Bound
 	// Precise has a Nearest rank its rows by their raw vectors, and prune less by their codes.
 	Precise bool

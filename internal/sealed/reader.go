@@ -62,6 +62,8 @@ type Reader struct {
 	places    []place
 	rows      []uint32
 	floats    []float32
+
+	exactSearch exactSearch
 }
 
 // source is a region as one read sees it.
@@ -197,7 +199,10 @@ func (r *Reader) gather() error {
 	if r.q.Mode == read.Nearest {
 		return r.nearest()
 	}
-	if r.q.Mode != read.Exact && r.q.Filter != nil { // an exact search stays a check on the indexes
+	if r.q.Mode == read.Exact { // It uses no scalar index, so that it can serve as a check on them.
+		return r.exact()
+	}
+	if r.q.Filter != nil {
 		return r.scanSifted()
 	}
 	for _, s := range r.sources[:r.asked] {

@@ -58,7 +58,6 @@ func (r *Reader) scan(s *source) error {
 	if !r.Patient {
 		return ErrSlow
 	}
-	stride := s.region.originals.stride()
 	run := r.rows[:0]
 	for row := range s.visible.all() {
 		// Once a scan has its limit of rows, most of the rest can be ruled out by their keys alone.
@@ -73,7 +72,7 @@ func (r *Reader) scan(s *source) error {
 			r.offer(s, row, read.Hit{})
 			continue
 		}
-		if len(run) > 0 && (int(row-run[0])*stride >= runFloats || int(row-run[len(run)-1]-1)*stride > gapFloats) {
+		if endsRun(s, run, row) {
 			if err := r.score(s, run); err != nil {
 				return err
 			}
@@ -89,6 +88,12 @@ func (r *Reader) scan(s *source) error {
 	return r.meter.Check()
 }
 
+// endsRun reports whether a later row is too far from a run of rows to be read with them.
+func endsRun(s *source, run []uint32, row uint32) bool {
+	stride := s.region.originals.stride()
+	return len(run) > 0 && (int(row-run[0])*stride >= runFloats || int(row-run[len(run)-1]-1)*stride > gapFloats)
+}
+
 // score offers some rows, which are near each other and rising, at their exact distances.
 func (r *Reader) score(s *source, run []uint32) error {
 	if err := r.fetch(s, run[0], run[len(run)-1]); err != nil {
@@ -99,7 +104,7 @@ func (r *Reader) score(s *source, run []uint32) error {
 		if err != nil {
 			return s.region.damage(err)
 		}
-		r.offer(s, row, read.Hit{Distance: r.q.Metric.Distance(r.q.Vector, vec)})
+		r.offer(s, row, read.Hit{Distance: distanceTo(r.q.Metric, r.q.Vector, vec)})
 	}
 	return nil
 }
