@@ -60,9 +60,9 @@ func (s *search) startEarly(ctx context.Context, target float64) *headStart {
 		return nil
 	}
 	head := &headStart{view: s.view}
-	if head.err = s.g.gate.enter(ctx); head.err == nil {
-		s.gated = true
-		defer s.leaveGate()
+	if head.err = s.g.searches.Acquire(ctx); head.err == nil {
+		s.hasSlot = true
+		defer s.releaseSlot()
 		request := s.request
 		request.Limit = firstAsk(request.Limit)
 		head.sealed, head.err = s.askSealed(ctx, request)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -94,11 +95,11 @@ func testHeadStart(t *testing.T, s *earlyShop) {
 	want, err := s.finish(t, nil)
 	must(t, err)
 
-	t.Run("changes no answer, and keeps no turn at the gate", func(t *testing.T) {
+	t.Run("changes no answer, and keeps no slot", func(t *testing.T) {
 		head := s.start(t, s.view)
 		got, err := s.finish(t, head)
-		if must(t, err); head.nprobe == 0 || len(got) != 10 || !reflect.DeepEqual(got, want) || s.g.gate.inside != 0 {
-			t.Errorf("at nprobe %v, with %d inside the gate: got %v, want %v", head.nprobe, s.g.gate.inside, got, want)
+		if must(t, err); head.nprobe == 0 || len(got) != 10 || !reflect.DeepEqual(got, want) || s.g.searches.Running() != 0 {
+			t.Errorf("at nprobe %v, with %d slots taken: got %v, want %v", head.nprobe, s.g.searches.Running(), got, want)
 		}
 	})
 	t.Run("passes through the mask, and is not used again", func(t *testing.T) {
@@ -111,10 +112,10 @@ func testHeadStart(t *testing.T, s *earlyShop) {
 		}
 	})
 	t.Run("stands for the first ask of its own view, and of no other", func(t *testing.T) {
-		if _, err := s.finish(t, &headStart{view: s.view, err: errCrowded}); !errors.Is(err, errCrowded) {
+		if _, err := s.finish(t, &headStart{view: s.view, err: admission.ErrTooManySearches}); !errors.Is(err, admission.ErrTooManySearches) {
 			t.Errorf("its failure became %v", err)
 		}
-		got, err := s.finish(t, &headStart{view: &heldView{}, err: errCrowded})
+		got, err := s.finish(t, &headStart{view: &heldView{}, err: admission.ErrTooManySearches})
 		if must(t, err); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v, want %v", got, want)
 		}

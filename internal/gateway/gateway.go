@@ -19,12 +19,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/directory"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -46,9 +44,9 @@ type Gateway struct {
 	samples      chan sample // has room for the one that may be sent once samplerIdle has been taken
 	firstSamples chan sample // of kinds that have had few, sent while the sampler was busy
 	samplerIdle  atomic.Bool
-	slowReads    *semaphore.Weighted
-	bulkyReads   *semaphore.Weighted
-	gate         gate
+	slowReads    *admission.Queue
+	bulkyReads   *admission.Queue
+	searches     admission.SearchQueue
 	pins         pinTable
 	peers        peers // query nodes
 	holders      peers // other gateways
@@ -67,8 +65,8 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
 		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, 1),
 		firstSamples: make(chan sample, maxFirstSamples),
-		slowReads:    semaphore.NewWeighted(int64(max(1, cpu.Cores()/4))), keeper: directory.NewKeeper(node),
-		bulkyReads: semaphore.NewWeighted(1), startedAt: node.State.Catalog().Version,
+		slowReads:    admission.NewGrowingScanQueue(), keeper: directory.NewKeeper(node),
+		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread

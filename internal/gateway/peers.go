@@ -106,7 +106,7 @@ type hedgeBudget struct{ calls atomic.Int64 }
 
 const (
 	callsPerHedge = 20
-	// hedgeBurst may be saved up: about one for each search that the gate lets in.
+	// hedgeBurst may be saved up: about one for each search that can be under way.
 	hedgeBurst = 200
 )
 

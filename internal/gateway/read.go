@@ -224,19 +224,19 @@ func (s *search) receive(replies [][]byte) error {
 	return s.size.report()
 }
 
-// answer runs the search for a recall, when the gate lets it.
+// answer runs the search for a recall, once it has a slot.
 func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
-	if s.head != nil { // it has been planned, and through the gate
+	if s.head != nil { // it has been planned, and admitted
 		s.nprobe, s.calibration, s.request.Precise = s.head.nprobe, s.head.calibration, s.head.precise
 		return s.run(ctx)
 	}
 	s.plan(target)
 	if s.pace() == quick {
-		if err := s.g.gate.enter(ctx); err != nil {
+		if err := s.g.searches.Acquire(ctx); err != nil {
 			return read.Result{}, err
 		}
-		s.gated = true
-		defer s.leaveGate()
+		s.hasSlot = true
+		defer s.releaseSlot()
 	}
 	return s.run(ctx)
 }

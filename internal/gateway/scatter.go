@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/read"
@@ -202,8 +203,8 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 			return replies, nil
 		}
 		if late {
-			if f.search != nil && time.Duration(elapsed()-f.start) > longestTurn {
-				f.search.leaveGate()
+			if f.search != nil && time.Duration(elapsed()-f.start) > admission.MaxSearchSlotTime {
+				f.search.releaseSlot()
 			}
 			if err := f.chase(ctx, left); err != nil {
 				return nil, err

@@ -29,7 +29,7 @@ type search struct {
 	patience time.Duration // as in Query
 	head     *headStart    // until the first ask takes it, if there is one
 	located  []part        // as in Query
-	gated    bool          // it holds a turn at the gate
+	hasSlot  bool          // it holds a slot in Gateway.searches
 	size     *resultSize   // of its Query, or nil
 	received int64         // the bytes that it has added to size.replies
 }
@@ -44,11 +44,11 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 	if !errors.Is(err, failure.TooLarge) {
 		return result, err
 	}
-	s.leaveGate()
-	if err := s.g.bulkyReads.Acquire(ctx, 1); err != nil {
+	s.releaseSlot()
+	if err := s.g.bulkyReads.Acquire(ctx, 0); err != nil {
 		return read.Result{}, err
 	}
-	defer s.g.bulkyReads.Release(1)
+	defer s.g.bulkyReads.Release()
 	s.bulky = true
 	return s.converge(ctx)
 }
@@ -132,7 +132,7 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 	}
 	pace.patience = max(pace.patience, s.patience)
 	if pace.lane != quick.lane {
-		s.leaveGate()
+		s.releaseSlot()
 	}
 	scatter := s.g.scatter(s.view, request, pace)
 	scatter.asker = s

@@ -16,6 +16,15 @@ const (
 	timeSlice = 10 * time.Millisecond
 )
 
+// releaseSlot gives up the search's slot in Gateway.searches, if it has one. A search that proves
+// slow does so early, or a few hundred of them would keep every quick search waiting.
+func (s *search) releaseSlot() {
+	if s.hasSlot {
+		s.hasSlot = false
+		s.g.searches.Release()
+	}
+}
+
 // growingTurn schedules one read of the gateway's growing rows. Slow reads share the slots
 // of Gateway.slowReads round robin, so they use a bounded part of the gateway's cores, and
 // a long one cannot hold up a shorter one.
@@ -37,8 +46,8 @@ func (t *growingTurn) pause() error {
 		t.release()
 		runtime.Gosched()
 	}
-	t.search.leaveGate()
-	if err := t.search.g.slowReads.Acquire(t.ctx, 1); err != nil {
+	t.search.releaseSlot()
+	if err := t.search.g.slowReads.Acquire(t.ctx, 0); err != nil {
 		return err
 	}
 	t.since = time.Now()
@@ -48,6 +57,6 @@ func (t *growingTurn) pause() error {
 func (t *growingTurn) release() {
 	if !t.since.IsZero() {
 		t.since = time.Time{}
-		t.search.g.slowReads.Release(1)
+		t.search.g.slowReads.Release()
 	}
 }

@@ -3,7 +3,6 @@ package milvus
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -18,68 +17,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
-
-type fakeTransfer struct{ aborted bool }
-
-func (t *fakeTransfer) abort()         { t.aborted = true }
-func (t *fakeTransfer) orphaned() bool { return false }
-
-// waiting adds a call that holds some bytes and has waited for its client for some time.
-// Calls must be added oldest first.
-func waiting(t *testing.T, b *budget, bytes int64, idle time.Duration) *fakeTransfer {
-	h, transfer := &hold{budget: b}, &fakeTransfer{}
-	if err := h.grow(bytes); err != nil {
-		t.Fatal(err)
-	}
-	h.await(transfer)
-	h.progress = time.Now().Add(-idle)
-	return transfer
-}
-
-func TestStalledCallsMakeRoomForSmallOnes(t *testing.T) {
-	b := &newBudgets().deletes
-	var stalled []*fakeTransfer
-	for range b.maxBytes / callBytes {
-		stalled = append(stalled, waiting(t, b, callBytes, 0))
-	}
-	if err := (&hold{budget: b}).grow(callBytes); err != nil || !stalled[0].aborted || stalled[1].aborted {
-		t.Errorf("got %v, with the two oldest aborted: %v and %v", err, stalled[0].aborted, stalled[1].aborted)
-	}
-	b.expire(time.Now().Add(stallTimeout))
-	if b.bytes != callBytes {
-		t.Errorf("%d bytes are held after the stalled calls expired", b.bytes)
-	}
-}
-
-func TestLargeCallsLeaveTheReserve(t *testing.T) {
-	b := &newBudgets().deletes
-	for (&hold{budget: b}).grow(2*smallCall) == nil {
-	}
-	if err := (&hold{budget: b}).grow(smallCall); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestTheUploadThatIsFurthestAlongWins(t *testing.T) {
-	const active = -time.Hour // so that it does not stall, however slow the test is
-	b := &newBudgets().inserts
-	behind := waiting(t, b, 16<<20, active)
-	ahead := waiting(t, b, 208<<20, active)
-	h := &hold{budget: b, bulky: true}
-	if err := h.grow(32 << 20); err != nil || behind.aborted {
-		t.Fatal(err)
-	}
-	if err := h.grow(48 << 20); err != nil || !behind.aborted {
-		t.Errorf("got %v, and an upload that was behind was aborted: %v", err, behind.aborted)
-	}
-	if err := h.grow(64 << 20); !errors.Is(err, failure.Overloaded) || ahead.aborted {
-		t.Errorf("got %v, and an upload that was ahead was aborted: %v", err, ahead.aborted)
-	}
-}
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
@@ -127,7 +68,7 @@ func TestRepliesAreChargedUntilTheyAreRead(t *testing.T) {
 	} {
 		for _, ending := range []string{"read", "cancelled", "evicted"} {
 			response := call(name, body)
-			eventually(t, "the unread reply is charged", func() bool { return s.results.usage(time.Now()).stalled == 1 })
+			eventually(t, "the unread reply is charged", func() bool { return s.budgets.Results.Usage(time.Now()).Stalled == 1 })
 			switch ending {
 			case "read":
 				if n, err := io.Copy(io.Discard, response.Body); err != nil || n < 500*60_000 {
@@ -135,7 +76,7 @@ func TestRepliesAreChargedUntilTheyAreRead(t *testing.T) {
 				}
 			case "evicted":
 				eventually(t, "it is evicted", func() bool {
-					s.results.expire(time.Now().Add(stallTimeout))
+					s.budgets.Results.Expire(time.Now().Add(admission.StallTimeout))
 					return charged(s) == 0
 				})
 				if _, err := io.Copy(io.Discard, response.Body); err == nil {
@@ -153,11 +94,11 @@ func TestDeletesByFilterLeaveTheBudgetOfDeletes(t *testing.T) {
 	s, call := startAPI(t, g)
 	held := make(chan [2]int64, 1)
 	g.onWrite = func(gateway.Mutation) error {
-		held <- [2]int64{s.deletes.usageNow().bytes, s.filterDeletes.usageNow().bytes}
+		held <- [2]int64{s.budgets.Deletes.Usage(time.Now()).Bytes, s.budgets.FilterDeletes.Usage(time.Now()).Bytes}
 		return nil
 	}
 	call("Delete", marshal(&milvuspb.DeleteRequest{CollectionName: "items", Expr: "id > 5"})).Body.Close()
-	if got := <-held; got != [2]int64{0, scanBytes} {
+	if got := <-held; got != [2]int64{0, admission.ScanBytes} {
 		t.Errorf("the budgets of deletes and of deletes by filter held %v", got)
 	}
 }
@@ -197,5 +138,38 @@ func TestATemplateCannotMultiplyARequest(t *testing.T) {
 	})
 	if err == nil || !strings.Contains(err.Error(), "templates add over") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestSaturatedGatewayStillTakesDeletes(t *testing.T) {
+	_, s := newStub(t)
+	// The reads that fill the limiter never leave. It is asked about a time far ahead, so that
+	// inserts stay rationed however slowly the test runs.
+	later := time.Now().Add(time.Hour)
+	for s.limiter.Enter(admission.Read, later) == nil {
+	}
+	s.limiter.Charge(1<<30, later)
+	for _, call := range []struct {
+		route, body string
+		code        int
+	}{
+		{"insert", `"data":{"id":1,"vector":[1,2]}`, 8},
+		{"upsert", `"data":{"id":1,"vector":[1,2]}`, 8},
+		{"search", `"data":[[1,2]]`, 8},
+		{"get", `"id":1`, 8},
+		{"delete", `"filter":"id in [1]"`, 0},
+	} {
+		if _, reply := post(t, s, "entities/"+call.route, `{@`+call.body+`}`); int(reply.Code) != call.code {
+			t.Errorf("%s: %+v", call.route, reply)
+		}
+	}
+}
+
+func TestEncodedRefusalIsAnOrdinaryReply(t *testing.T) {
+	want, got := &milvuspb.MutationResult{}, &milvuspb.MutationResult{}
+	e := &endpoint{reply: want.ProtoReflect().Type()}
+	want.Status = statusOf(admission.ErrSaturated, true)
+	if err := proto.Unmarshal(marshal(encoded(e.replyOf(admission.ErrSaturated))), got); err != nil || !proto.Equal(got, want) {
+		t.Errorf("got %v, %v; want %v", got, err, want)
 	}
 }

@@ -120,7 +120,7 @@ var errRedefined = failure.Unavailable.Errorf("the collection's definition chang
 func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
 	call := callOf(ctx)
 	if mayRunLong(&q.Requests[0]) {
-		if err := call.moveTo(&s.scans); err != nil {
+		if err := call.moveTo(&s.budgets.Scans); err != nil {
 			return gateway.Answer{}, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -35,7 +36,7 @@ func decode(ctx context.Context, body []byte, into proto.Message) error {
 		if err := size.add(body, kind, maxNesting); err != nil {
 			return err
 		}
-		if size.bytes > callBytes {
+		if size.bytes > admission.CallBytes {
 			if err := callOf(ctx).reserve(size.bytes); err != nil {
 				return err
 			}

@@ -40,7 +40,7 @@ type filterDelete struct {
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time.
 func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
-	if err := callOf(ctx).moveTo(&s.filterDeletes); err != nil {
+	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
 	if retry.Strict || !retry.Earliest.IsZero() && time.Since(retry.Earliest) > minPause {

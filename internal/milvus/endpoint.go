@@ -15,11 +15,12 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
 // maxRequest is Milvus's default, to which tools size their batches.
-const maxRequest = 64 << 20
+const maxRequest = admission.MaxRequestBytes
 
 // endpoint takes one RPC from the wire to its handler and back.
 type endpoint struct {
@@ -28,7 +29,7 @@ type endpoint struct {
 	name   string
 	need   access.Level
 	reply  protoreflect.MessageType
-	// saturated is the reply to a call that the valve refuses, as most calls may be.
+	// saturated is the reply to a call that the limiter refuses, as most calls may be.
 	saturated proto.Message
 
 	first   sync.Once // so that RPCs that nobody calls have no series
@@ -62,11 +63,11 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 
 func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ proto.Message, err error) {
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
-	body, err := e.server.valve.admit(e.flow, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
+	body, err := e.server.limiter.Admit(e.kind, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
 	if err != nil {
 		return nil, err
 	}
-	defer e.server.valve.leave(e.flow)
+	defer e.server.limiter.Leave(e.kind)
 	return e.run(ctx, body)
 }
 
@@ -82,7 +83,7 @@ func (e *endpoint) authorize(ctx context.Context) error {
 // failed returns a reply that holds nothing but err.
 func (e *endpoint) failed(err error) proto.Message {
 	e.server.countFailure(e.name, err)
-	if err == errSaturated {
+	if err == admission.ErrSaturated {
 		return e.saturated
 	}
 	return e.replyOf(err)

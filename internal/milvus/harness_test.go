@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/connlimit"
@@ -233,8 +234,24 @@ func validSearch(edit func(*milvuspb.SearchRequest), params ...string) *milvuspb
 
 // charged returns the bytes held in all of a server's budgets.
 func charged(s *server) (bytes int64) {
-	for _, b := range s.all() {
-		bytes += b.usageNow().bytes
+	for _, b := range s.budgets.All() {
+		bytes += b.Usage(time.Now()).Bytes
 	}
 	return bytes
+}
+
+// fill takes all of a budget, and returns a hold on the last so many bytes of it.
+func fill(b *admission.Budget, last int64) *admission.Hold {
+	take := func(bytes int64) (*admission.Hold, error) {
+		h := &admission.Hold{}
+		h.Use(b)
+		return h, h.Grow(bytes)
+	}
+	spare, _ := take(last)
+	for bytes := int64(1 << 20); bytes > 0; {
+		if _, err := take(bytes); err != nil {
+			bytes /= 2
+		}
+	}
+	return spare
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
@@ -20,8 +21,8 @@ const serviceName = "milvus.proto.milvus.MilvusService"
 
 // handler is one RPC. It returns a reply, Status and all, or else an error.
 type handler struct {
-	budget  *budget
-	flow    flow
+	budget  *admission.Budget
+	kind    admission.Kind
 	bulky   bool // its request carries rows, vectors or filters
 	changes bool // a failure may leave its outcome unknown
 	run     func(ctx context.Context, request []byte) (proto.Message, error)
@@ -30,45 +31,45 @@ type handler struct {
 // handlers lists every RPC that is supported.
 func (s *server) handlers() map[string]handler {
 	return map[string]handler{
-		"Search": asks(&s.reads, s.search).bulk(reading),
-		"Query":  asks(&s.reads, s.query).bulk(reading),
-		"Insert": changes(&s.inserts, s.insert).bulk(inserting),
-		"Upsert": changes(&s.inserts, s.upsert).bulk(inserting),
-		"Delete": changes(&s.deletes, s.delete).bulk(free),
+		"Search": asks(&s.budgets.Reads, s.search).bulk(admission.Read),
+		"Query":  asks(&s.budgets.Reads, s.query).bulk(admission.Read),
+		"Insert": changes(&s.budgets.Inserts, s.insert).bulk(admission.Insert),
+		"Upsert": changes(&s.budgets.Inserts, s.upsert).bulk(admission.Insert),
+		"Delete": changes(&s.budgets.Deletes, s.delete).bulk(admission.Unlimited),
 
-		"CreateCollection":        changes(&s.others, s.createCollection),
-		"DropCollection":          changes(&s.others, s.dropCollection),
-		"LoadCollection":          changes(&s.others, s.loadCollection),
-		"ReleaseCollection":       changes(&s.others, s.releaseCollection),
-		"DescribeCollection":      asks(&s.others, s.describeCollection),
-		"HasCollection":           asks(&s.others, s.hasCollection),
-		"ShowCollections":         asks(&s.others, s.showCollections),
-		"GetLoadingProgress":      asks(&s.others, s.loadingProgress),
-		"GetLoadState":            asks(&s.others, s.loadState),
-		"GetCollectionStatistics": asks(&s.reads, s.statistics),
+		"CreateCollection":        changes(&s.budgets.Others, s.createCollection),
+		"DropCollection":          changes(&s.budgets.Others, s.dropCollection),
+		"LoadCollection":          changes(&s.budgets.Others, s.loadCollection),
+		"ReleaseCollection":       changes(&s.budgets.Others, s.releaseCollection),
+		"DescribeCollection":      asks(&s.budgets.Others, s.describeCollection),
+		"HasCollection":           asks(&s.budgets.Others, s.hasCollection),
+		"ShowCollections":         asks(&s.budgets.Others, s.showCollections),
+		"GetLoadingProgress":      asks(&s.budgets.Others, s.loadingProgress),
+		"GetLoadState":            asks(&s.budgets.Others, s.loadState),
+		"GetCollectionStatistics": asks(&s.budgets.Reads, s.statistics),
 
-		"CreateIndex":           changes(&s.others, s.createIndex),
-		"DropIndex":             changes(&s.others, s.dropIndex),
-		"DescribeIndex":         asks(&s.reads, s.describeIndex),
-		"GetIndexState":         asks(&s.reads, s.indexState),
-		"GetIndexBuildProgress": asks(&s.reads, s.indexProgress),
+		"CreateIndex":           changes(&s.budgets.Others, s.createIndex),
+		"DropIndex":             changes(&s.budgets.Others, s.dropIndex),
+		"DescribeIndex":         asks(&s.budgets.Reads, s.describeIndex),
+		"GetIndexState":         asks(&s.budgets.Reads, s.indexState),
+		"GetIndexBuildProgress": asks(&s.budgets.Reads, s.indexProgress),
 
-		"Flush":                       asks(&s.others, s.flush),
-		"GetFlushState":               asks(&s.others, s.flushState),
-		"ManualCompaction":            asks(&s.others, s.compact),
-		"GetCompactionState":          asks(&s.others, s.compactionState),
-		"GetCompactionStateWithPlans": asks(&s.others, s.compactionPlans),
-		"GetPersistentSegmentInfo":    asks(&s.others, s.persistentSegments),
-		"GetQuerySegmentInfo":         asks(&s.others, s.querySegments),
+		"Flush":                       asks(&s.budgets.Others, s.flush),
+		"GetFlushState":               asks(&s.budgets.Others, s.flushState),
+		"ManualCompaction":            asks(&s.budgets.Others, s.compact),
+		"GetCompactionState":          asks(&s.budgets.Others, s.compactionState),
+		"GetCompactionStateWithPlans": asks(&s.budgets.Others, s.compactionPlans),
+		"GetPersistentSegmentInfo":    asks(&s.budgets.Others, s.persistentSegments),
+		"GetQuerySegmentInfo":         asks(&s.budgets.Others, s.querySegments),
 
-		"Connect":        asks(&s.others, s.connect),
-		"GetVersion":     asks(&s.others, getVersion),
-		"AllocTimestamp": asks(&s.others, allocTimestamp),
-		"ListDatabases":  asks(&s.others, listDatabases),
-		"CheckHealth":    asks(&s.others, s.checkHealth),
-		"ListAliases":    asks(&s.others, listAliases),
-		"ShowPartitions": asks(&s.others, s.showPartitions),
-		"HasPartition":   asks(&s.others, s.hasPartition),
+		"Connect":        asks(&s.budgets.Others, s.connect),
+		"GetVersion":     asks(&s.budgets.Others, getVersion),
+		"AllocTimestamp": asks(&s.budgets.Others, allocTimestamp),
+		"ListDatabases":  asks(&s.budgets.Others, listDatabases),
+		"CheckHealth":    asks(&s.budgets.Others, s.checkHealth),
+		"ListAliases":    asks(&s.budgets.Others, listAliases),
+		"ShowPartitions": asks(&s.budgets.Others, s.showPartitions),
+		"HasPartition":   asks(&s.budgets.Others, s.hasPartition),
 	}
 }
 
@@ -92,7 +93,7 @@ type message[T any] interface {
 	proto.Message
 }
 
-func asks[T any, Request message[T], Reply proto.Message](budget *budget, f func(context.Context, Request) (Reply, error)) handler {
+func asks[T any, Request message[T], Reply proto.Message](budget *admission.Budget, f func(context.Context, Request) (Reply, error)) handler {
 	return handler{budget: budget, run: func(ctx context.Context, body []byte) (proto.Message, error) {
 		request := Request(new(T))
 		if err := decode(ctx, body, request); err != nil {
@@ -105,15 +106,15 @@ func asks[T any, Request message[T], Reply proto.Message](budget *budget, f func
 	}}
 }
 
-func changes[T any, Request message[T], Reply proto.Message](budget *budget, f func(context.Context, Request) (Reply, error)) handler {
+func changes[T any, Request message[T], Reply proto.Message](budget *admission.Budget, f func(context.Context, Request) (Reply, error)) handler {
 	h := asks(budget, f)
 	h.changes = true
 	return h
 }
 
-// bulk marks a handler whose requests may be large, and says how the valve treats it.
-func (h handler) bulk(f flow) handler {
-	h.flow, h.bulky = f, true
+// bulk marks a handler whose requests may be large, and says how the limiter treats it.
+func (h handler) bulk(kind admission.Kind) handler {
+	h.kind, h.bulky = kind, true
 	return h
 }
 
@@ -142,9 +143,9 @@ func (s *server) service() *grpc.ServiceDesc {
 			continue
 		}
 		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
-		e.saturated = encoded(e.replyOf(errSaturated))
+		e.saturated = encoded(e.replyOf(admission.ErrSaturated))
 		if e.run == nil {
-			e.handler = handler{budget: &s.others, bulky: true, run: func(context.Context, []byte) (proto.Message, error) {
+			e.handler = handler{budget: &s.budgets.Others, bulky: true, run: func(context.Context, []byte) (proto.Message, error) {
 				return nil, unsupported("%s", name)
 			}}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -235,7 +236,7 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 	if listed > filter.MaxValues {
 		return nil, invalid("the filter's templates list over %d values", filter.MaxValues)
 	}
-	if bytes := int64(listed) * filter.ValueBytes; bytes > callBytes {
+	if bytes := int64(listed) * filter.ValueBytes; bytes > admission.CallBytes {
 		if err := call.reserve(bytes); err != nil {
 			return nil, err
 		}

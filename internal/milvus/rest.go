@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
@@ -78,7 +79,7 @@ type inCollection struct {
 
 func takes[Request any](rpc string, f func(context.Context, Request) (restReply, error)) route {
 	return route{rpc, func(ctx context.Context, body []byte) (restReply, error) {
-		if bytes := decodedJSONBytes(body); bytes > callBytes {
+		if bytes := decodedJSONBytes(body); bytes > admission.CallBytes {
 			if err := callOf(ctx).reserve(bytes); err != nil {
 				return restReply{}, err
 			}
@@ -151,7 +152,7 @@ func (s *server) restHandler() http.Handler {
 	for path, route := range s.routes() {
 		h := handlers[route.rpc]
 		mux.Handle("POST "+restPrefix+path, &restEndpoint{
-			route: route, server: s, budget: h.budget, flow: h.flow, changes: h.changes, need: need(route.rpc, h), maxBody: h.maxBody(),
+			route: route, server: s, budget: h.budget, kind: h.kind, changes: h.changes, need: need(route.rpc, h), maxBody: h.maxBody(),
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -170,8 +171,8 @@ func (s *server) restHandler() http.Handler {
 type restEndpoint struct {
 	route
 	server  *server
-	budget  *budget
-	flow    flow
+	budget  *admission.Budget
+	kind    admission.Kind
 	need    access.Level
 	changes bool
 	maxBody int
@@ -183,14 +184,14 @@ type restTransfer struct {
 	reply bool
 }
 
-func (t restTransfer) abort() {
+func (t restTransfer) Abort() {
 	t.SetReadDeadline(time.Now()) // Before it replies, net/http reads what is left of a request.
 	if t.reply {
 		t.SetWriteDeadline(time.Now())
 	}
 }
 
-func (restTransfer) orphaned() bool { return false }
+func (restTransfer) Orphaned() bool { return false }
 
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
@@ -203,10 +204,10 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		status, text = refusal(err, e.changes)
 	}
 	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
-	var held hold
-	e.server.holdReply(&held, len(text), errors.Is(err, access.ErrStranger), restTransfer{http.NewResponseController(w), true})
-	defer held.release()
-	send(w, status, text, held.advance)
+	var held admission.Hold
+	e.server.budgets.HoldReply(&held, len(text), errors.Is(err, access.ErrStranger), restTransfer{http.NewResponseController(w), true})
+	defer held.Release()
+	send(w, status, text, held.Advance)
 }
 
 // answer returns the text of a successful reply.
@@ -228,11 +229,11 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	}
 	c := &call{}
 	defer c.release()
-	body, err := e.server.valve.admit(e.flow, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
+	body, err := e.server.limiter.Admit(e.kind, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
 	if err != nil {
 		return nil, err
 	}
-	defer e.server.valve.leave(e.flow)
+	defer e.server.limiter.Leave(e.kind)
 	headers := metadata.Pairs("dbname", r.Header.Get("DB-Name"))
 	for name, values := range r.Header {
 		headers.Append(name, values...)
@@ -288,7 +289,7 @@ func send(w http.ResponseWriter, status int, text []byte, progress func()) {
 	w.Header().Set("Content-Type", "application/json")
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTime))
 	w.WriteHeader(status)
-	for piece := range slices.Chunk(text, pieceBytes) {
+	for piece := range slices.Chunk(text, admission.PieceBytes) {
 		if _, err := w.Write(piece); err != nil {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -114,12 +115,12 @@ func TestRESTReadsAtTheLevelAsked(t *testing.T) {
 
 func TestRESTSharesLanesAndOutcomes(t *testing.T) {
 	g, s := newStub(t)
-	s.inserts.bytes = s.inserts.maxBytes
+	fill(&s.budgets.Inserts, 1)
 	if _, reply := post(t, s, "entities/insert", `{@"data":{"id":1,"vector":[1,2]}}`); reply.Code != 8 {
 		t.Errorf("an insert into a full lane: %+v", reply)
 	}
-	g.hits = oneHit(`{"n":"` + strings.Repeat("x", 2*callBytes) + `"}`)
-	s.results.bytes = s.results.maxBytes - 500 // room for the hit as a search guesses it, but not for its text
+	g.hits = oneHit(`{"n":"` + strings.Repeat("x", 2*admission.CallBytes) + `"}`)
+	fill(&s.budgets.Results, 500).Release() // room for the hit as a search guesses it, but not for its text
 	if _, reply := post(t, s, "entities/search", `{@"data":[[1,2]],"limit":1,"outputFields":["n"]}`); reply.Code != 8 {
 		t.Errorf("a reply with no room: %+v", reply)
 	}

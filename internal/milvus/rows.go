@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -24,7 +25,7 @@ func (c *collection) reserveRows(ctx context.Context, n int) error {
 		each += len(c.fields[i].fallback.Bytes)
 	}
 	bytes := min(int64(min(n, maxBatch))*int64(each), 2*maxRequest)
-	if bytes <= callBytes {
+	if bytes <= admission.CallBytes {
 		return nil
 	}
 	return callOf(ctx).reserve(bytes)

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/gateway"
@@ -60,8 +61,8 @@ type server struct {
 	panics       *panics.Monitor
 	loopbackOnly bool // see Config
 
-	*budgets
-	valve *valve
+	budgets *admission.Budgets
+	limiter *admission.Limiter
 
 	collections memo[*catalog.Collection, *collection]
 	params      memo[string, []param]
@@ -77,14 +78,14 @@ type server struct {
 }
 
 func newServer(g Gateway, guard *access.Guard, log *slog.Logger, metrics prometheus.Registerer) *server {
-	budgets := newBudgets()
-	budgets.register(metrics)
+	budgets := admission.NewBudgets()
+	budgets.Register(metrics)
 	return &server{
 		gateway: g,
 		guard:   guard,
 		log:     log,
 		budgets: budgets,
-		valve:   newValve(),
+		limiter: admission.NewLimiter(),
 		latency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tidewater_api_seconds", Help: "Time to answer a client's call.",
 			Buckets: prometheus.ExponentialBuckets(0.000625, 2, 14), // one edge is the 80 ms target
@@ -116,7 +117,7 @@ func New(g Gateway, c Config) *API {
 }
 
 // Problems reports the budgets that are full, and the calls that have stalled.
-func (a *API) Problems() []protocol.Problem { return a.s.problems() }
+func (a *API) Problems() []protocol.Problem { return a.s.budgets.Problems() }
 
 // Serve answers clients on listener until ctx ends, and then returns nil.
 func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
@@ -130,7 +131,7 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	var rest sync.WaitGroup
 	rest.Go(shared.run)
 	rest.Go(func() { s.serveREST(shared) })
-	rest.Go(func() { s.expireStalled(shared.open) })
+	rest.Go(func() { s.budgets.ExpireStalled(shared.open) })
 	defer rest.Wait()
 	defer shared.shut()
 

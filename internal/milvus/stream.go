@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 )
 
@@ -47,10 +48,10 @@ func (s *server) beginCall(ctx context.Context, _ *tap.Info) (context.Context, e
 	return c, nil
 }
 
-// abort interrupts the reading of the request. A reply can still be sent.
-func (c *grpcCall) abort() { c.cancel() }
+// Abort interrupts the reading of the request. A reply can still be sent.
+func (c *grpcCall) Abort() { c.cancel() }
 
-func (c *grpcCall) orphaned() bool { return false }
+func (c *grpcCall) Orphaned() bool { return false }
 
 // rawStream is the stream under grpc.ServerStream, which is not part of gRPC's public API.
 // RecvMsg buffers a whole message out of sight, so nothing built on it can bound memory;
@@ -75,14 +76,14 @@ func (r streamReader) Read(p []byte) (int, error) {
 }
 
 // receiveMessage reads the call's request, which may have limit bytes.
-func (c *grpcCall) receiveMessage(ctx context.Context, b *budget, limit int) ([]byte, error) {
+func (c *grpcCall) receiveMessage(ctx context.Context, b *admission.Budget, limit int) ([]byte, error) {
 	source := streamReader{grpc.ServerTransportStreamFromContext(ctx).(rawStream)}
 	if err := c.admit(b, c); err != nil {
 		return nil, err
 	}
 	prefix := c.prefix[:]
 	if _, err := source.Read(prefix); err != nil {
-		return nil, cmp.Or(c.request.resume(), invalid("the call has no request: %v", err))
+		return nil, cmp.Or(c.request.Resume(), invalid("the call has no request: %v", err))
 	}
 	size := int64(binary.BigEndian.Uint32(prefix[1:]))
 	switch {
@@ -98,7 +99,7 @@ func (c *grpcCall) receiveMessage(ctx context.Context, b *budget, limit int) ([]
 // the message for as long as the client declines to read it. To learn when it has gone,
 // the reply poses as the pool of its own buffers, to which gRPC returns each as it is sent.
 type grpcReply struct {
-	hold
+	hold   admission.Hold
 	conn   *connlimit.Conn
 	pieces mem.BufferSlice
 	unsent atomic.Int32 // pieces
@@ -126,19 +127,19 @@ func (c *grpcCall) send(stream grpc.ServerStream, m proto.Message, stranger bool
 	if err != nil {
 		return err
 	}
-	for ; len(body) > 0; body = body[min(len(body), pieceBytes):] {
-		piece := body[:min(len(body), pieceBytes)]
+	for ; len(body) > 0; body = body[min(len(body), admission.PieceBytes):] {
+		piece := body[:min(len(body), admission.PieceBytes)]
 		r.pieces = append(r.pieces, mem.NewBuffer(&piece, r))
 	}
 	r.unsent.Store(int32(len(r.pieces)))
 	if size == 0 {
 		return stream.SendMsg(r)
 	}
-	c.budgets.holdReply(&r.hold, size, stranger, r)
+	c.budgets.HoldReply(&r.hold, size, stranger, r)
 	err = stream.SendMsg(r)
 	if err != nil || c.stream.Err() != nil {
 		// The stream has been reset, and gRPC may drop the pieces without returning them.
-		r.release()
+		r.hold.Release()
 	}
 	return err
 }
@@ -149,20 +150,20 @@ func (r *grpcReply) Get(length int) *[]byte { return mem.NopBufferPool{}.Get(len
 // Put implements mem.BufferPool. It is called when a piece has been sent or discarded.
 func (r *grpcReply) Put(*[]byte) {
 	if r.unsent.Add(-1) > 0 {
-		r.advance()
+		r.hold.Advance()
 		return
 	}
-	r.release()
+	r.hold.Release()
 	if r.pooled != nil {
 		mem.DefaultBufferPool().Put(r.pooled)
 	}
 }
 
-// abort closes the connection. gRPC gives a server no way to reset a single stream.
-func (r *grpcReply) abort() { r.conn.Close() }
+// Abort closes the connection. gRPC gives a server no way to reset a single stream.
+func (r *grpcReply) Abort() { r.conn.Close() }
 
-// orphaned is needed because gRPC does not return the buffers of a closed connection.
-func (r *grpcReply) orphaned() bool { return r.conn.Closed() }
+// Orphaned is needed because gRPC does not return the buffers of a closed connection.
+func (r *grpcReply) Orphaned() bool { return r.conn.Closed() }
 
 // replyCodec lets gRPC send a grpcReply, which is encoded already.
 type replyCodec struct{ encoding.CodecV2 }

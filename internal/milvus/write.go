@@ -72,11 +72,11 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if err != nil {
 		return nil, err
 	}
-	err = s.valve.pace(ctx, &rows)
+	err = s.limiter.Pace(ctx, &rows)
 	if err != nil {
 		return nil, call.finish(err)
 	}
-	s.valve.charge(rows.Len(), time.Now())
+	s.limiter.Charge(rows.Len(), time.Now())
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),
 		IDs: idsOf(c.key.Type, rows.Keys, itself), SuccIndex: make([]uint32, rows.Len()),

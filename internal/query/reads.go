@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/cpu"
@@ -20,10 +21,6 @@ import (
 )
 
 const (
-	// A full queue refuses at once. A read that has waited longer than quickPatience is
-	// refused unread, because its gateway has turned elsewhere by then.
-	quickQueuePerCore = 512
-	quickPatience     = 500 * time.Millisecond
 	// A quick worker does not even decode a request of over quickRequestBytes. A filter
 	// that lists a million values would take it tens of milliseconds.
 	quickRequestBytes = 64 << 10
@@ -52,9 +49,8 @@ type task struct {
 }
 
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
-	r := &reads{follower: follower, metrics: m, quick: make(chan task, quickQueuePerCore*cpu.Cores())}
-	r.slow, r.heavy, r.long = newClass("slow"), newClass("heavy"), newClass("long")
-	r.search, r.longSearch = newClass("search"), newClass("long_search")
+	r := &reads{follower: follower, metrics: m, quick: make(chan task, admission.InboxSize())}
+	r.queues = admission.NewSlowQueues()
 	return r
 }
 
@@ -63,7 +59,7 @@ func (r *reads) accept(request transport.Request) {
 	select {
 	case r.quick <- t:
 	default:
-		r.fail(t, failure.Overloaded.Errorf("%d reads are already waiting on this query node", cap(r.quick)))
+		r.fail(t, admission.ErrInboxFull)
 	}
 }
 
@@ -123,8 +119,8 @@ func (w *worker) run(ctx context.Context) {
 
 func (w *worker) serve(ctx context.Context, t task, m meter) {
 	start := time.Now()
-	if waited := start.Sub(t.arrived); waited > quickPatience {
-		w.fail(t, failure.Overloaded.Errorf("the read waited %v on this query node", waited.Round(time.Millisecond)))
+	if err := admission.CheckInboxWait(start.Sub(t.arrived)); err != nil {
+		w.fail(t, err)
 		return
 	}
 	if t.request.Cancelled() {
@@ -132,7 +128,7 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 		return
 	}
 	if len(t.request.Body) > quickRequestBytes {
-		w.passOn(t, w.heavy)
+		w.passOn(t, w.queues.Heavy)
 		return
 	}
 	defer w.reset()
@@ -140,7 +136,7 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 	case err == nil:
 		w.send(&t, m, start)
 	case errors.Is(err, sealed.ErrSlow):
-		w.passOn(t, w.classOf(&w.message.Request))
+		w.passOn(t, w.queues.First(&w.message.Request))
 	case ctx.Err() != nil:
 		w.fail(t, errStopping)
 	default:
@@ -148,7 +144,7 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 	}
 }
 
-func (w *worker) passOn(t task, c *class) {
+func (w *worker) passOn(t task, c *admission.Queue) {
 	w.running.Go(func() { w.serveSlowly(t, c) })
 }
 

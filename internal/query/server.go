@@ -50,7 +50,7 @@ func New(node cluster.Node) *Server {
 	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal()}
 	s.reads = newReads(s.follower, s.metrics)
 	s.reads.panics = node.Panics
-	s.reads.register(node.Metrics)
+	s.reads.queues.Register(node.Metrics)
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.Net.Handle(protocol.KindKeepViews, s.keepViews)
 	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)

@@ -1,4 +1,4 @@
-package milvus
+package admission
 
 import (
 	"sync"
@@ -13,27 +13,27 @@ const (
 	smallCall    = 1 << 20
 	reserveBytes = 32 << 20
 	// A transfer has stalled if it has not moved a whole piece in stallTime. A piece is at
-	// most pieceBytes, so a client that trickles bytes stalls just as a silent one does.
+	// most PieceBytes, so a client that trickles bytes stalls just as a silent one does.
 	stallTime  = time.Second
-	pieceBytes = 1 << 20
+	PieceBytes = 1 << 20
 	// A large call cannot evict a small one until that has made no progress for smallGrace.
 	smallGrace = 100 * time.Millisecond
-	// stallTimeout is how long a stalled transfer lasts if nobody needs its memory.
-	stallTimeout = 30 * time.Second
+	// StallTimeout is how long a stalled transfer lasts if nobody needs its memory.
+	StallTimeout = 30 * time.Second
 	// A request is bulky if it may be longer than bulkyRequest.
 	bulkyRequest = 8 << 20
 )
 
 var errEvicted = failure.Overloaded.Errorf("the request was arriving too slowly, and this gateway needed its memory; retry later")
 
-// budget bounds the memory of one kind of call.
+// Budget bounds the memory of one kind of call.
 //
 // A call waits either for the cluster or for its client, which may never send the rest of
 // a request or read a reply. When the budget is full, calls that wait for their clients
 // are evicted to make room, beginning with the one that has gone longest without progress.
 // Only if that is not enough is the new call refused, in a way that stock clients retry.
 // So a client cannot keep memory from others by doing nothing.
-type budget struct {
+type Budget struct {
 	name     string
 	maxBytes int64
 	// replyGrace is how long a reply must have made no progress before it may be evicted.
@@ -42,23 +42,23 @@ type budget struct {
 
 	mu             sync.Mutex // guards the fields below, and those of its holds
 	bytes          int64
-	oldest, newest *hold // of those that wait for a client, by their last progress
+	oldest, newest *Hold // of those that wait for a client, by their last progress
 	refusals       int64
 	evictions      int64
 	lastFull       time.Time // when a call was last refused or evicted to make room
 }
 
-// transfer is a request or a reply on its way.
-type transfer interface {
-	// abort ends the transfer, without blocking.
-	abort()
-	// orphaned reports whether its connection has closed, with nobody left to release it.
-	orphaned() bool
+// Transfer is a request or a reply on its way.
+type Transfer interface {
+	// Abort ends the transfer, without blocking.
+	Abort()
+	// Orphaned reports whether its connection has closed, with nobody left to release it.
+	Orphaned() bool
 }
 
-// hold is the memory that one call has taken from one budget.
-type hold struct {
-	budget *budget
+// Hold is the memory that one call has taken from one budget.
+type Hold struct {
+	budget *Budget
 	bytes  int64
 	// bulky says that it is for a large request that is still arriving.
 	bulky bool
@@ -66,14 +66,29 @@ type hold struct {
 	reply   bool
 	evicted bool
 
-	transfer     transfer  // or nil, unless the call waits for its client
+	transfer     Transfer  // or nil, unless the call waits for its client
 	progress     time.Time // of the transfer, most recently
-	older, newer *hold
+	older, newer *Hold
 }
 
-// grow raises the hold to total bytes, if it is less. A call whose estimate exceeds the
+// Use gives back all that h holds, and has it draw on b from now on.
+func (h *Hold) Use(b *Budget) {
+	h.Release()
+	h.budget = b
+}
+
+// Budget returns the budget that h draws on, or nil.
+func (h *Hold) Budget() *Budget { return h.budget }
+
+// Bytes returns how much h holds. It must not be called while h waits for a client, or is growing.
+func (h *Hold) Bytes() int64 { return h.bytes }
+
+// Expect says that h is for a request of up to limit bytes, which is about to be read.
+func (h *Hold) Expect(limit int) { h.bulky = limit > bulkyRequest }
+
+// Grow raises the hold to total bytes, if it is less. A call whose estimate exceeds the
 // budget is charged nearly all of it, so that it can still run, with no other large call.
-func (h *hold) grow(total int64) error {
+func (h *Hold) Grow(total int64) error {
 	b := h.budget
 	limit := b.maxBytes
 	if total > smallCall {
@@ -98,7 +113,7 @@ func (h *hold) grow(total int64) error {
 
 // force sets the hold to total bytes, even if that overfills the budget. It is for a reply,
 // which cannot be refused, since its write may have been applied.
-func (h *hold) force(total int64) {
+func (h *Hold) force(total int64) {
 	b := h.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -109,7 +124,7 @@ func (h *hold) force(total int64) {
 
 // makeRoom evicts calls until h can hold total bytes with the budget no fuller than
 // limit, and reports whether it got there. The caller holds mu.
-func (b *budget) makeRoom(h *hold, total, limit int64) bool {
+func (b *Budget) makeRoom(h *Hold, total, limit int64) bool {
 	target := limit - (total - h.bytes)
 	if b.bytes <= target {
 		return true
@@ -132,35 +147,38 @@ func (b *budget) makeRoom(h *hold, total, limit int64) bool {
 	return b.bytes <= target
 }
 
-func (b *budget) evict(h *hold) {
-	h.transfer.abort()
+func (b *Budget) evict(h *Hold) {
+	h.transfer.Abort()
 	h.evicted = true
 	b.evictions++
 	b.drop(h)
 }
 
-func (b *budget) drop(h *hold) {
+func (b *Budget) drop(h *Hold) {
 	b.unlink(h)
 	b.bytes -= h.bytes
 	h.bytes = 0
 }
 
-// release gives back all that h holds. It may be called more than once.
-func (h *hold) release() {
+// Release gives back all that h holds. It may be called more than once.
+func (h *Hold) Release() {
+	if h.budget == nil {
+		return
+	}
 	h.budget.mu.Lock()
 	defer h.budget.mu.Unlock()
 	h.budget.drop(h)
 }
 
-// await records that the call now waits for its client, and so may be evicted.
-func (h *hold) await(t transfer) {
+// Await records that the call now waits for its client, and so may be evicted.
+func (h *Hold) Await(t Transfer) {
 	h.budget.mu.Lock()
 	defer h.budget.mu.Unlock()
 	h.budget.link(h, t)
 }
 
-// advance records that the transfer has moved another piece, unless it has ended.
-func (h *hold) advance() {
+// Advance records that the transfer has moved another piece, unless it has ended.
+func (h *Hold) Advance() {
 	b := h.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -170,8 +188,8 @@ func (h *hold) advance() {
 	}
 }
 
-// resume ends the wait for the client. It fails if the call has been evicted.
-func (h *hold) resume() error {
+// Resume ends the wait for the client. It fails if the call has been evicted.
+func (h *Hold) Resume() error {
 	h.budget.mu.Lock()
 	defer h.budget.mu.Unlock()
 	h.budget.unlink(h)
@@ -182,7 +200,7 @@ func (h *hold) resume() error {
 	return nil
 }
 
-func (b *budget) link(h *hold, t transfer) {
+func (b *Budget) link(h *Hold, t Transfer) {
 	h.transfer, h.progress, h.older = t, time.Now(), b.newest
 	if b.newest == nil {
 		b.oldest = h
@@ -192,7 +210,7 @@ func (b *budget) link(h *hold, t transfer) {
 	b.newest = h
 }
 
-func (b *budget) unlink(h *hold) {
+func (b *Budget) unlink(h *Hold) {
 	if h.transfer == nil {
 		return
 	}
@@ -209,35 +227,35 @@ func (b *budget) unlink(h *hold) {
 	h.transfer, h.older, h.newer = nil, nil, nil
 }
 
-// expire evicts the transfers that have stalled for stallTimeout, and releases orphaned ones.
-func (b *budget) expire(now time.Time) {
+// Expire evicts the transfers that have stalled for StallTimeout, and releases orphaned ones.
+func (b *Budget) Expire(now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for h := b.oldest; h != nil && now.Sub(h.progress) >= stallTime; {
 		next := h.newer
-		if h.transfer.orphaned() {
+		if h.transfer.Orphaned() {
 			b.drop(h)
-		} else if now.Sub(h.progress) >= stallTimeout {
+		} else if now.Sub(h.progress) >= StallTimeout {
 			b.evict(h)
 		}
 		h = next
 	}
 }
 
-// usage is the state of a budget at one moment.
-type usage struct {
-	bytes, refusals, evictions int64
-	stalled                    int // calls
+// Usage is the state of a budget at one moment.
+type Usage struct {
+	Bytes, Refusals, Evictions int64
+	Stalled                    int // calls
 	lastFull                   time.Time
 }
 
-// usage counts as stalled the transfers that have made no progress since a time.
-func (b *budget) usage(stalledBefore time.Time) usage {
+// Usage counts as stalled the transfers that have made no progress since a time.
+func (b *Budget) Usage(stalledBefore time.Time) Usage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	u := usage{bytes: b.bytes, refusals: b.refusals, evictions: b.evictions, lastFull: b.lastFull}
+	u := Usage{Bytes: b.bytes, Refusals: b.refusals, Evictions: b.evictions, lastFull: b.lastFull}
 	for h := b.oldest; h != nil && h.progress.Before(stalledBefore); h = h.newer {
-		u.stalled++
+		u.Stalled++
 	}
 	return u
 }

@@ -1,4 +1,4 @@
-package milvus
+package admission
 
 import (
 	"errors"
@@ -7,19 +7,19 @@ import (
 )
 
 func TestBulkInsertsArePacedOnlyWhileReadsAreServed(t *testing.T) {
-	v, now := newValve(), time.Unix(1e9, 0)
-	second := bulkBytesPerCore * v.processors
+	l, now := NewLimiter(), time.Unix(1e9, 0)
+	second := bulkBytesPerCore * l.processors
 	expect := func(bytes int, want time.Duration, wantErr error) {
 		t.Helper()
-		got, err := v.bookBulk(bytes, now)
+		got, err := l.bookBulk(bytes, now)
 		if got != want || !errors.Is(err, wantErr) {
 			t.Fatalf("an insert must wait %v, %v; want %v, %v", got, err, want, wantErr)
 		}
 	}
 	read := func(n int) {
 		for range n {
-			_ = v.enter(reading, now)
-			v.leave(reading)
+			_ = l.Enter(Read, now)
+			l.Leave(Read)
 		}
 	}
 	read(servingReads - 1)

@@ -1,4 +1,4 @@
-package milvus
+package admission
 
 import (
 	"context"
@@ -26,7 +26,7 @@ const (
 
 var errBulkQueueFull = failure.Overloaded.Errorf("this gateway is pacing bulk inserts to protect searches, and too many are waiting; retry later")
 
-// bulkPace is the valve's schedule of bulk inserts. The valve's mutex guards it.
+// bulkPace is the limiter's schedule of bulk inserts. The limiter's mutex guards it.
 type bulkPace struct {
 	reads        int       // admitted since countedFrom
 	countedFrom  time.Time // at most about a second ago
@@ -45,27 +45,27 @@ func (b *bulkPace) noteRead(now time.Time) {
 }
 
 // bookBulk gives a bulk insert the next turn, and returns how long it must wait for it.
-func (v *valve) bookBulk(bytes int, now time.Time) (time.Duration, error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if now.After(v.bulk.servingUntil) {
+func (l *Limiter) bookBulk(bytes int, now time.Time) (time.Duration, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.After(l.bulk.servingUntil) {
 		return 0, nil
 	}
-	delay := max(0, v.bulk.next.Sub(now))
+	delay := max(0, l.bulk.next.Sub(now))
 	if delay > maxBulkWait {
 		return 0, errBulkQueueFull
 	}
-	cost := time.Duration(bytes) * time.Second / time.Duration(bulkBytesPerCore*v.processors)
-	v.bulk.next = now.Add(delay + min(cost, maxBulkWait))
+	cost := time.Duration(bytes) * time.Second / time.Duration(bulkBytesPerCore*l.processors)
+	l.bulk.next = now.Add(delay + min(cost, maxBulkWait))
 	return delay, nil
 }
 
-// pace returns when rows may be written.
-func (v *valve) pace(ctx context.Context, rows *schema.Rows) error {
+// Pace returns when rows may be written.
+func (l *Limiter) Pace(ctx context.Context, rows *schema.Rows) error {
 	if rows.Len() < bulkRows {
 		return nil
 	}
-	delay, err := v.bookBulk(rows.Size(), time.Now())
+	delay, err := l.bookBulk(rows.Size(), time.Now())
 	if delay > 0 && wait.Sleep(ctx, delay) != nil {
 		return errBulkQueueFull
 	}

@@ -1,0 +1,118 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// rig is a limiter of one processor, with a run queue and a clock that the test sets.
+type rig struct {
+	*Limiter
+	queue int
+	now   time.Time
+}
+
+func newRig() *rig {
+	r := &rig{Limiter: NewLimiter(), now: time.Unix(1, 0)}
+	r.processors, r.runnable = 1, func() int { return r.queue }
+	return r
+}
+
+func (r *rig) admits(kind Kind) bool { return r.Enter(kind, r.now) == nil }
+
+// offer tops up the reads inside to so many at every look, and counts the looks with a refusal.
+func (r *rig) offer(reads int, length time.Duration) (refusals int) {
+	for range length / sampleEvery {
+		if r.now = r.now.Add(sampleEvery); r.reads > 0 {
+			r.Leave(Read)
+		}
+		for r.reads < reads && r.admits(Read) {
+		}
+		if r.reads < reads {
+			refusals++
+		}
+		for r.reads > int(r.limit) {
+			r.Leave(Read)
+		}
+	}
+	return refusals
+}
+
+func saturatedRig() *rig {
+	r := newRig()
+	r.queue = 10 * longRunQueue
+	r.offer(1000, 2*time.Second)
+	return r
+}
+
+func TestLimiterRefusesNothingShortOfOverload(t *testing.T) {
+	for name, story := range map[string]func(*rig) int{
+		"thousands wait for a new leader": func(r *rig) int { return r.offer(5000, 3*time.Second) },
+		"a burst of 0.4 s": func(r *rig) int {
+			r.queue = 1000
+			return r.offer(500, 400*time.Millisecond)
+		},
+		"a pause, and the calls that it held up": func(r *rig) int {
+			r.offer(100, time.Second)
+			r.queue, r.now = 1000, r.now.Add(10*time.Second)
+			return r.offer(2000, 200*time.Millisecond)
+		},
+		"a few reads beside a bulk load, and then a burst": func(r *rig) int {
+			r.queue = 1000
+			return r.offer(minReadsPerCore/4, time.Minute) + r.offer(500, 400*time.Millisecond)
+		},
+	} {
+		r := newRig()
+		if refusals := story(r); refusals > 0 {
+			t.Errorf("%s: %d refusals", name, refusals)
+		}
+		if r.Charge(1e6, r.now); !r.admits(Insert) {
+			t.Errorf("%s: an insert was refused", name)
+		}
+	}
+}
+
+func TestLimiterClosesUnderOverloadAndOpensAfter(t *testing.T) {
+	r := saturatedRig()
+	if r.reads != minReadsPerCore || r.admits(Read) || !r.admits(Unlimited) {
+		t.Fatalf("%d reads are inside, and the limit is %.0f", r.reads, r.limit)
+	}
+	r.queue = 0
+	r.offer(minReadsPerCore, 500*time.Millisecond)
+	r.queue = 1000
+	if r.offer(2*minReadsPerCore, 2*halving) == 0 {
+		t.Error("a short lull let the queue build again")
+	}
+	r.queue = 0
+	if r.offer(minReadsPerCore, time.Second); r.offer(5000, time.Second) > 0 {
+		t.Errorf("a second after the overload the limit is %.0f", r.limit)
+	}
+}
+
+func TestLimiterRationsInsertsOnlyWhileItRefusesReads(t *testing.T) {
+	const looks = 10_000 // each lets one read in
+	taken := func(rowsOffered int) (rows int) {
+		r := saturatedRig()
+		for range looks {
+			if r.offer(1000, sampleEvery); r.admits(Insert) {
+				r.Charge(rowsOffered, r.now)
+				rows += rowsOffered
+			}
+		}
+		if r.now = r.now.Add(rationing); !r.admits(Insert) {
+			t.Errorf("at %d rows a read, inserts are still refused when reads no longer are", rowsOffered)
+		}
+		return rows
+	}
+	for _, offered := range []int{rowsPerRead, 10, 5000} {
+		if rows, share := taken(offered), rowsPerRead*looks; rows < share || rows > share+maxRowTokens+offered {
+			t.Errorf("offered %d rows a read, it took %d in %d reads", offered, rows, looks)
+		}
+	}
+}
+
+func TestLimiterReadsTheRunQueue(t *testing.T) {
+	if n := NewLimiter().runnable(); n < 0 { // it panics if the runtime has no such metric
+		t.Errorf("%d goroutines are runnable", n)
+	}
+}
