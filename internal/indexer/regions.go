@@ -19,11 +19,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-func newBlock(rows, dim int) segment.Block {
-	return segment.Block{
-		Rows:  schema.Rows{Keys: make([]schema.Key, 0, rows), Vectors: make([]float32, 0, rows*dim), Attrs: make([][]byte, 0, rows)},
-		Cells: make([]uint32, 0, rows),
-	}
+func newBlock(rows, dim int) (b segment.Block) {
+	b.Grow(rows, dim)
+	return b
 }
 
 // minCellsPerRegion keeps every cell well below a region's limit in bytes, since a split moves whole cells.
@@ -95,13 +93,14 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 }
 
 // split divides cells into the fewest groups of neighbours that each fit a region.
+// The parts take over the memory of the whole.
 func split(job protocol.Job, whole *segment.Region) []*segment.Region {
 	parts := make([]*segment.Region, int(math.Ceil(totalWeight(job, whole)/float64(job.RegionRows))))
 	if len(parts) <= 1 {
 		return []*segment.Region{whole}[:len(parts)]
 	}
 	for i := range parts {
-		parts[i] = &segment.Region{Block: newBlock(whole.Len()/len(parts)*6/5, job.Dim)}
+		parts[i] = &segment.Region{}
 	}
 	groups := router.Group(whole.Centres, job.Dim, cellWeights(job, whole), len(parts))
 	numbers := make([]uint32, len(groups))
@@ -110,8 +109,30 @@ func split(job protocol.Job, whole *segment.Region) []*segment.Region {
 		numbers[cell] = uint32(len(part.Centres) / job.Dim)
 		part.Centres = append(part.Centres, whole.Centres[cell*job.Dim:][:job.Dim]...)
 	}
-	for i, cell := range whole.Cells {
-		parts[groups[cell]].Add(whole.Row(i), numbers[cell])
+	// Each part's rows are swapped into a stretch of the whole's memory, since new pages cost more than moving rows.
+	starts := make([]int, len(parts)+1)
+	for _, cell := range whole.Cells {
+		starts[groups[cell]+1]++
+	}
+	for group := range parts {
+		starts[group+1] += starts[group]
+	}
+	next := slices.Clone(starts)
+	for group, part := range parts {
+		for next[group] < starts[group+1] {
+			belongs := groups[whole.Cells[next[group]]]
+			for belongs != group && groups[whole.Cells[next[belongs]]] == belongs {
+				next[belongs]++
+			}
+			if belongs != group {
+				whole.Swap(next[group], next[belongs])
+			}
+			next[belongs]++
+		}
+		part.Block = whole.Slice(starts[group], starts[group+1])
+		for i, cell := range part.Cells {
+			part.Cells[i] = numbers[cell]
+		}
 	}
 	return slices.DeleteFunc(parts, func(part *segment.Region) bool { return part.Len() == 0 })
 }

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -51,8 +52,10 @@ func (k Key) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (k *Key) Decode(r *codec.Reader) {
-	if *k = (Key{Str: r.Text()}); k.Str == "" {
-		k.Int = r.Int()
+	if length := r.Uint(); length == 0 {
+		*k = Key{Int: r.Int()}
+	} else {
+		*k = Key{Str: string(r.Take(int(min(length, math.MaxInt32))))}
 	}
 }
 

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"slices"
 	"unsafe"
 
@@ -33,7 +32,53 @@ func (b *Block) Retain(keep func(i int) bool) {
 			n++
 		}
 	}
+	b.truncate(n, dim)
+}
+
+// Grow makes room for n more rows of a dimension.
+func (b *Block) Grow(n, dim int) {
+	b.Keys, b.Attrs, b.Cells = slices.Grow(b.Keys, n), slices.Grow(b.Attrs, n), slices.Grow(b.Cells, n)
+	if size := len(b.Vectors) + n*dim; size > cap(b.Vectors) {
+		b.Vectors = append(make([]float32, 0, size), b.Vectors...) // slices.Grow would clear new pages again.
+	}
+}
+
+// Swap exchanges two rows.
+func (b *Block) Swap(i, j int) {
+	b.Keys[i], b.Keys[j] = b.Keys[j], b.Keys[i]
+	b.Attrs[i], b.Attrs[j] = b.Attrs[j], b.Attrs[i]
+	b.Cells[i], b.Cells[j] = b.Cells[j], b.Cells[i]
+	var held [128]float32
+	for x, y := b.Row(i).Vector, b.Row(j).Vector; len(x) > 0; {
+		n := copy(held[:], x)
+		copy(x, y[:n])
+		copy(y, held[:n])
+		x, y = x[n:], y[n:]
+	}
+}
+
+// remove drops row i, and puts the last row in its place.
+func (b *Block) remove(i int) {
+	last, dim := b.Len()-1, b.Dim()
+	b.Keys[i], b.Attrs[i], b.Cells[i] = b.Keys[last], b.Attrs[last], b.Cells[last]
+	copy(b.Vectors[i*dim:], b.Vectors[last*dim:])
+	b.truncate(last, dim)
+}
+
+func (b *Block) truncate(n, dim int) {
 	b.Keys, b.Attrs, b.Cells, b.Vectors = b.Keys[:n], b.Attrs[:n], b.Cells[:n], b.Vectors[:n*dim]
+}
+
+// Slice returns the rows from i up to j. It shares their memory, but none beyond them.
+func (b *Block) Slice(i, j int) Block {
+	dim := b.Dim()
+	return Block{schema.Rows{Keys: b.Keys[i:j:j], Vectors: b.Vectors[i*dim : j*dim : j*dim], Attrs: b.Attrs[i:j:j]}, b.Cells[i:j:j]}
+}
+
+// addCopy is Add for a row whose memory must not be kept.
+func (b *Block) addCopy(row schema.Row, cell uint32) {
+	row.Attrs = slices.Clone(row.Attrs)
+	b.Add(row, cell)
 }
 
 // encodedSize returns a little more than the bytes that b takes in a file.
@@ -42,10 +87,21 @@ func (b *Block) encodedSize() int { return b.Size() + 8*b.Len() }
 // byCell returns the positions of b's rows in the order in which they are stored.
 func (b *Block) byCell() []int32 {
 	order := make([]int32, b.Len())
-	for i := range order {
-		order[i] = int32(i)
+	if len(order) == 0 {
+		return order
 	}
-	slices.SortFunc(order, func(i, j int32) int { return cmp.Or(cmp.Compare(b.Cells[i], b.Cells[j]), cmp.Compare(i, j)) })
+	// This is a counting sort, in which next holds the next position of each cell.
+	next := make([]int32, slices.Max(b.Cells)+2)
+	for _, cell := range b.Cells {
+		next[cell+1]++
+	}
+	for cell := 1; cell < len(next); cell++ {
+		next[cell] += next[cell-1]
+	}
+	for i, cell := range b.Cells {
+		order[next[cell]] = int32(i)
+		next[cell]++
+	}
 	return order
 }
 
@@ -131,9 +187,23 @@ func decodeChanged(r *codec.Reader) []Changed {
 	changed := make([]Changed, r.Count(3))
 	var last hlc.Timestamp
 	for i := range changed {
-		changed[i].Key.Decode(r)
-		last += hlc.Timestamp(r.Int())
-		changed[i].Time = last
+		changed[i].decode(r, &last)
 	}
 	return changed
+}
+
+// visitChanged is decodeChanged for a reader that keeps few of the keys, and allocates no list of them.
+func visitChanged(r *codec.Reader, visit func(*Changed)) {
+	var c Changed
+	var last hlc.Timestamp
+	for range r.Count(3) {
+		c.decode(r, &last)
+		visit(&c)
+	}
+}
+
+func (c *Changed) decode(r *codec.Reader, last *hlc.Timestamp) {
+	c.Key.Decode(r)
+	*last += hlc.Timestamp(r.Int())
+	c.Time = *last
 }

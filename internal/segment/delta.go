@@ -53,19 +53,41 @@ type Share struct {
 
 // ReadShare reads a delta's changed keys, and the sections that want approves.
 func ReadShare(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*Share, error) {
+	d, err := readDelta(ctx, store, name, want)
+	if err != nil {
+		return nil, err
+	}
+	s := &Share{Sections: d.sections}
+	for _, list := range d.lists {
+		s.Changed = append(s.Changed, decodeChanged(list))
+		if err := d.file.finish(list); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// rawShare is a Share whose lists of keys have been verified, but not yet decoded.
+type rawShare struct {
+	file     *file
+	lists    []*codec.Reader
+	sections []Section
+}
+
+func readDelta(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*rawShare, error) {
 	f, err := open(ctx, store, name, deltaFile)
 	if err != nil {
 		return nil, err
 	}
-	var s Share
+	s := &rawShare{file: f}
 	parts := slices.DeleteFunc(f.parts, func(p part) bool { return p.label != changedLabel && !want(view.RegionID(p.label)) })
 	err = f.read(ctx, parts, func(p part, r *codec.Reader) error {
 		if p.label == changedLabel {
-			s.Changed = append(s.Changed, decodeChanged(r))
-		} else {
-			s.Sections = append(s.Sections, Section{view.RegionID(p.label), *decodeBlock(r)})
+			s.lists = append(s.lists, r)
+			return nil
 		}
+		s.sections = append(s.sections, Section{view.RegionID(p.label), *decodeBlock(r)})
 		return f.finish(r)
 	})
-	return &s, err
+	return s, err
 }

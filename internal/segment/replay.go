@@ -2,10 +2,10 @@ package segment
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -24,14 +24,11 @@ type Holding struct {
 func Replay(ctx context.Context, store blob.Store, regions []view.Region, deltas []view.Delta) ([]*Holding, error) {
 	var holdings []*Holding
 	p := newReplay(regions)
-	fetch := func(ctx context.Context, region view.Region) (wholeBase, error) {
-		return readBase(ctx, store, region.File)
-	}
-	if err := Ahead(ctx, regions, fetchesAtOnce, fetch, func(_ view.Region, base wholeBase, err error) error {
-		for _, b := range base.blocks {
-			p.add(len(holdings), b)
-		}
-		holdings = append(holdings, &Holding{Region: Region{Centres: base.centres}})
+	fetch := func(ctx context.Context, region view.Region) (Region, error) { return readBase(ctx, store, region) }
+	if err := Ahead(ctx, regions, fetchesAtOnce, fetch, func(_ view.Region, base Region, err error) error {
+		p.add(len(holdings), base.Keys)
+		p.tracks[len(holdings)].rows = base.Block
+		holdings = append(holdings, &Holding{Region: Region{Centres: base.Centres}})
 		return err
 	}); err != nil {
 		return nil, err
@@ -39,7 +36,7 @@ func Replay(ctx context.Context, store blob.Store, regions []view.Region, deltas
 	deltas = slices.DeleteFunc(slices.Clone(deltas), func(d view.Delta) bool {
 		return !slices.ContainsFunc(regions, func(r view.Region) bool { return d.Through > r.Base })
 	})
-	if err := p.apply(ctx, store, deltas, func([]Changed) {}); err != nil {
+	if err := p.apply(ctx, store, deltas, nil); err != nil {
 		return nil, err
 	}
 	for i, h := range holdings {
@@ -48,18 +45,22 @@ func Replay(ctx context.Context, store blob.Store, regions []view.Region, deltas
 	return holdings, nil
 }
 
-type wholeBase struct {
-	centres []float32
-	blocks  []*Block
-}
-
-func readBase(ctx context.Context, store blob.Store, name string) (whole wholeBase, err error) {
-	base, err := OpenBase(ctx, store, name)
+// readBase returns a region's base file in one block, which has room for the rows added since.
+func readBase(ctx context.Context, store blob.Store, region view.Region) (whole Region, err error) {
+	base, err := OpenBase(ctx, store, region.File)
 	if err != nil {
 		return whole, err
 	}
-	whole.centres = base.Centres
-	err = base.Blocks(ctx, func(b *Block) error { whole.blocks = append(whole.blocks, b); return nil })
+	whole.Centres = base.Centres
+	err = base.Stream(ctx, func(b *Block) error {
+		if whole.Len() == 0 {
+			whole.Grow(region.Rows+region.Added, b.Dim())
+		}
+		for i := range b.Len() {
+			whole.addCopy(b.Row(i), b.Cells[i])
+		}
+		return nil
+	})
 	return whole, err
 }
 
@@ -68,15 +69,11 @@ func readBase(ctx context.Context, store blob.Store, name string) (whole wholeBa
 // in the order of the regions.
 func MergeDeltas(ctx context.Context, store blob.Store, regions []view.Region, deltas []view.Delta) ([]Changed, []Section, error) {
 	var changed []Changed
-	position := map[schema.Key]int{}
-	note := func(batch []Changed) {
-		for _, c := range batch {
-			if i, ok := position[c.Key]; ok {
-				changed[i].Time = max(changed[i].Time, c.Time)
-			} else {
-				position[c.Key], changed = len(changed), append(changed, c)
-			}
+	note := func(c *Changed) {
+		if len(changed) == cap(changed) {
+			changed = slices.Grow(changed, len(changed)) // append would grow it by only a quarter
 		}
+		changed = append(changed, *c)
 	}
 	p := newReplay(regions)
 	if err := p.apply(ctx, store, deltas, note); err != nil {
@@ -87,5 +84,25 @@ func MergeDeltas(ctx context.Context, store blob.Store, regions []view.Region, d
 		sections[i].Region = region.ID
 		sections[i].Block, _ = p.tracks[i].survivors()
 	}
-	return changed, sections, nil
+	return latest(changed), sections, nil
+}
+
+// latest leaves, in place, one entry for each key: where it first appears, with its latest time.
+func latest(changed []Changed) []Changed {
+	// This is a hash table with linear probing, of positions in kept counted from 1.
+	slots, kept := make([]int32, 2<<bits.Len(uint(len(changed)))), changed[:0]
+	mask := uint64(len(slots) - 1)
+	for _, c := range changed {
+		at := c.Key.Hash() & mask
+		for slots[at] != 0 && kept[slots[at]-1].Key != c.Key {
+			at = (at + 1) & mask
+		}
+		if slots[at] == 0 {
+			kept = append(kept, c)
+			slots[at] = int32(len(kept))
+		}
+		first := &kept[slots[at]-1]
+		first.Time = max(first.Time, c.Time)
+	}
+	return kept
 }
