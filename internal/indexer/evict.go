@@ -6,6 +6,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	// rounding is the share of a vector's squared length within which distances
 	// are noise. Without it, regions would pass identical rows round for ever.
 	rounding = 1e-6
+	// rowsAhead is how many rows the prefetches run ahead of the work.
+	rowsAhead = 2
 )
 
 // evict takes out of a region the rows that have a nearer cell next door, and
@@ -34,7 +37,10 @@ func evict(job protocol.Job, region *segment.Region, neighbours *atlas.Atlas, ev
 	var around router.Vicinity
 	for cell, rows := range rowsByCell(region, len(sizes)) {
 		around.Reset(neighbours.Table, centre(uint32(cell)))
-		for _, i := range rows {
+		for n, i := range rows {
+			if n+rowsAhead < len(rows) {
+				kernel.Prefetch(region.Row(rows[n+rowsAhead]).Vector)
+			}
 			job.Metric.Place(point, region.Row(i).Vector)
 			home, nextDoor := vector.SquaredL2(point, centre(uint32(cell))), around.Distance(point)+rounding*vector.Dot(point, point)
 			misplaced[i], ties[cell] = nextDoor < home, ties[cell]+nextDoor-homesick*home

@@ -76,8 +76,6 @@ func (p *Piece) coded(cell int) kernel.Coded {
 
 // centre sets dst to a cell's centre, rotated, as nearly as its code tells.
 func (p *Piece) centre(dst []float32, cell int) {
-	step := p.steps[cell]
-	for i, c := range p.code(cell) {
-		dst[i] = p.origin[i] + step*float32(c)
-	}
+	copy(dst, p.origin)
+	kernel.AddCode(dst, p.code(cell), p.steps[cell])
 }

@@ -6,12 +6,18 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
+// pointsAhead is how many points the prefetches run ahead of the sum.
+const pointsAhead = 4
+
 // Mean sets dst to the mean of n points, at least one. It sums their differences
 // from the first, so that data far from zero keeps its precision.
 func Mean(dst []float32, n int, point func(i int) []float32) {
 	first, difference := point(0), make([]float32, len(dst))
 	clear(dst)
 	for i := range n {
+		if i+pointsAhead < n {
+			kernel.Prefetch(point(i + pointsAhead))
+		}
 		kernel.AddScaled(difference, point(i), first, -1)
 		kernel.AddScaled(dst, dst, difference, 1/float32(n))
 	}

@@ -64,6 +64,19 @@ func (s isa) codeL2() {
 	})
 }
 
+func (s isa) addCode() {
+	s.function("addCode", "func(v []float32, code []int8, step float32)")
+	v, code, n, i, step := base("v"), base("code"), length("code"), counter(), s.scalar("step")
+	loop("whole", i, n, s.lanes, func() {
+		x := s.vec()
+		VPMOVSXBD(at(code, i, 1), x)
+		VCVTDQ2PS(x, x)
+		VFMADD213PS(at(v, i, 4), step, x)
+		VMOVUPS(x, at(v, i, 4))
+	})
+	finish()
+}
+
 // codesL2 is codeL2 for a list of kernel.Coded, which is three pointers.
 func (s isa) codesL2() {
 	s.function("codesL2", "func(out, v []float32, list, ahead *byte)")

@@ -23,6 +23,7 @@ func main() {
 		set.quantize()
 		set.codeDot()
 		set.codeL2()
+		set.addCode()
 		set.codesL2()
 		set.scorePanels("scorePanels", 8)
 		set.scorePanels("scoreSketches", 4)

@@ -71,6 +71,21 @@ func CodeL2(v, centre []float32, code []int8, step float32) (sum float32) {
 	return sum
 }
 
+// AddCode adds step*code to v. The code's length is a multiple of 32.
+func AddCode(v []float32, code []int8, step float32) {
+	v = v[:len(code)]
+	switch isa {
+	case avx512:
+		addCodeAVX512(v, code, step)
+	case avx2:
+		addCodeAVX2(v, code, step)
+	default:
+		for i, c := range code {
+			v[i] += step * float32(c)
+		}
+	}
+}
+
 // Coded points to the last three arguments of CodeL2.
 type Coded struct {
 	Centre *float32

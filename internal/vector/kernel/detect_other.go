@@ -20,6 +20,7 @@ var (
 	quantizeAVX2, quantizeAVX512           func(dst []int8, v []float32, scale float32) (sum float32, squares float32)
 	codeDotAVX2, codeDotAVX512             func(v []float32, code []int8) float32
 	codeL2AVX2, codeL2AVX512               func(v []float32, centre []float32, code []int8, step float32) float32
+	addCodeAVX2, addCodeAVX512             func(v []float32, code []int8, step float32)
 	codesL2AVX2, codesL2AVX512             func(out []float32, v []float32, list *byte, ahead *byte)
 	scorePanelsAVX2, scorePanelsAVX512     func(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 	scoreSketchesAVX2, scoreSketchesAVX512 func(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)

@@ -36,6 +36,9 @@ func codeDotAVX2(v []float32, code []int8) float32
 func codeL2AVX2(v []float32, centre []float32, code []int8, step float32) float32
 
 //go:noescape
+func addCodeAVX2(v []float32, code []int8, step float32)
+
+//go:noescape
 func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
 
 //go:noescape
@@ -79,6 +82,9 @@ func codeDotAVX512(v []float32, code []int8) float32
 
 //go:noescape
 func codeL2AVX512(v []float32, centre []float32, code []int8, step float32) float32
+
+//go:noescape
+func addCodeAVX512(v []float32, code []int8, step float32)
 
 //go:noescape
 func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)

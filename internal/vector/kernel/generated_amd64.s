@@ -891,6 +891,30 @@ pair_test:
 	MOVSS        X1, ret+80(FP)
 	RET
 
+// func addCodeAVX2(v []float32, code []int8, step float32)
+// Requires: AVX, AVX2, FMA3
+TEXT ·addCodeAVX2(SB), NOSPLIT, $0-52
+	MOVQ         v_base+0(FP), AX
+	MOVQ         code_base+24(FP), CX
+	MOVQ         code_len+32(FP), DX
+	XORQ         BX, BX
+	VBROADCASTSS step+48(FP), Y0
+	LEAQ         -8(DX), DX
+	JMP          whole_test
+
+whole:
+	VPMOVSXBD   (CX)(BX*1), Y1
+	VCVTDQ2PS   Y1, Y1
+	VFMADD213PS (AX)(BX*4), Y0, Y1
+	VMOVUPS     Y1, (AX)(BX*4)
+	ADDQ        $0x00000008, BX
+
+whole_test:
+	CMPQ BX, DX
+	JLE  whole
+	VZEROUPPER
+	RET
+
 // func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
 // Requires: AVX, AVX2, FMA3, MMX+
 TEXT ·codesL2AVX2(SB), NOSPLIT, $0-64
@@ -1917,6 +1941,30 @@ pair_test:
 	VADDPS        X0, X1, X1
 	VZEROUPPER
 	MOVSS         X1, ret+80(FP)
+	RET
+
+// func addCodeAVX512(v []float32, code []int8, step float32)
+// Requires: AVX, AVX512F
+TEXT ·addCodeAVX512(SB), NOSPLIT, $0-52
+	MOVQ         v_base+0(FP), AX
+	MOVQ         code_base+24(FP), CX
+	MOVQ         code_len+32(FP), DX
+	XORQ         BX, BX
+	VBROADCASTSS step+48(FP), Z0
+	LEAQ         -16(DX), DX
+	JMP          whole_test
+
+whole:
+	VPMOVSXBD   (CX)(BX*1), Z1
+	VCVTDQ2PS   Z1, Z1
+	VFMADD213PS (AX)(BX*4), Z0, Z1
+	VMOVUPS     Z1, (AX)(BX*4)
+	ADDQ        $0x00000010, BX
+
+whole_test:
+	CMPQ BX, DX
+	JLE  whole
+	VZEROUPPER
 	RET
 
 // func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)

@@ -199,6 +199,18 @@ func TestScoreSketches(t *testing.T) {
 	})
 }
 
+func TestAddCode(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		got = normals(r, n)
+		code, _ := extremes(r, n, BytePeak, false)
+		for i, c := range code {
+			want = append(want, got[i]+float32(c)/64)
+		}
+		AddCode(got, code, 1.0/64)
+		return got, want
+	})
+}
+
 func TestCodesL2(t *testing.T) {
 	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		v, list := normals(r, n), make([]Coded, 5)

@@ -3,6 +3,7 @@ package kernel
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 )
 
 // A panel holds the 8-bit codes of Lanes vectors, laid out so that one query
@@ -24,9 +25,17 @@ func PanelBytes(width int) int { return panelHeader + Lanes*width }
 func SetPanel(panel []byte, lane int, code []int8, step, square float32) {
 	binary.NativeEndian.PutUint32(panel[4*lane:], math.Float32bits(step))
 	binary.NativeEndian.PutUint32(panel[4*(Lanes+lane):], math.Float32bits(square))
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(code))), len(code))
 	for i := 0; i < len(code); i += 4 {
-		to, from := panel[panelHeader+Lanes*i+4*lane:][:4], code[i:][:4]
-		to[0], to[1], to[2], to[3] = byte(from[0])+128, byte(from[1])+128, byte(from[2])+128, byte(from[3])+128
+		four := binary.NativeEndian.Uint32(bytes[i:])
+		binary.NativeEndian.PutUint32(panel[panelHeader+Lanes*i+4*lane:], four^0x80808080) // adds 128 to each
+	}
+}
+
+// CopyPanelLane copies one vector from a lane of src to a lane of dst, which is exactly one panel.
+func CopyPanelLane(dst []byte, to int, src []byte, from int) {
+	for i := 0; i < len(dst); i += 4 * Lanes {
+		*(*[4]byte)(dst[i+4*to:]) = [4]byte(src[i+4*from:])
 	}
 }
 
