@@ -121,6 +121,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.DurationVar(&o.load.Interval, "interval", 5*time.Second, "step of the time series")
 	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force (in a marketplace, of each kind), or 0 for none")
 	flags.IntVar(&o.load.Audit, "audit", 0, "afterwards count the rows, and read back about this many written `keys`")
+	flags.DurationVar(&o.load.FullReads, "full-reads", 0, "also send an exact search and a query(limit=10) once in every such `period`, and check and time them")
 	flags.BoolVar(&o.config.Failover, "failover", false, "move a call to another gateway if its own dies, as the Go client does")
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
 	flags.BoolVar(&o.json, "json", false, "print JSON instead of a table")

@@ -11,7 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
-var shortLoad = Load{Rate: 200, K: 10, Duration: 1500 * time.Millisecond, Interval: 500 * time.Millisecond, RecallSamples: 1000, Audit: 10_000}
+var shortLoad = Load{Rate: 200, K: 10, Duration: 1500 * time.Millisecond, Interval: 500 * time.Millisecond, RecallSamples: 1000, Audit: 10_000, FullReads: 300 * time.Millisecond}
 
 func smallConfig(t *testing.T, metric vector.Metric, planted bugs) Config {
 	return Config{

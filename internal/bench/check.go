@@ -25,6 +25,7 @@ const (
 	unsorted      = "unsorted scores"
 	wrongScore    = "wrong score"
 	filteredRow   = "row that fails the filter"
+	omittedRow    = "row left out of a full read"
 	lostWrite     = "acknowledged write lost"
 	missedRow     = "just-written row not found"
 )
@@ -77,6 +78,19 @@ func (r *run) found(problem string, e *exchange, format string, args ...any) {
 
 // check holds an answer against the promises.
 func (r *run) check(e *exchange, withScores bool) {
+	r.checkList(e)
+	metric := r.config.Catalogue.Metric
+	for i := range e.ids {
+		// Score is its own inverse, so it turns scores back into distances.
+		if i > 0 && metric.Score(e.scores[i]) < metric.Score(e.scores[i-1]) {
+			r.found(unsorted, e, "scores %v", e.scores)
+		}
+	}
+	r.checkRows(e, withScores)
+}
+
+// checkList makes the checks that need neither scores nor the ledger.
+func (r *run) checkList(e *exchange) {
 	if e.snapshot != 0 && e.snapshot < e.floor {
 		r.found(staleSnapshot, e, "it was owed %v", e.floor)
 	}
@@ -86,14 +100,6 @@ func (r *run) check(e *exchange, withScores bool) {
 	if len(slices.Compact(slices.Sorted(slices.Values(e.ids)))) < len(e.ids) {
 		r.found(duplicateID, e, "IDs %v", e.ids)
 	}
-	metric := r.config.Catalogue.Metric
-	for i := range e.ids {
-		// Score is its own inverse, so it turns scores back into distances.
-		if i > 0 && metric.Score(e.scores[i]) < metric.Score(e.scores[i-1]) {
-			r.found(unsorted, e, "scores %v", e.scores)
-		}
-	}
-	r.checkRows(e, withScores)
 }
 
 // mayBeShort reports whether an answer has fewer than k rows, and that may be right.
@@ -147,7 +153,11 @@ func (r *run) checkScore(e *exchange, i int) {
 	if metric != vector.Cosine {
 		rounding *= float64(vector.Dot(e.query, e.query))
 	}
-	if !(math.Abs(float64(e.scores[i])-want) <= scoreTolerance*math.Abs(want)+rounding) {
+	tolerance := scoreTolerance
+	if e.use.Exact {
+		tolerance = exactScoreTolerance
+	}
+	if !(math.Abs(float64(e.scores[i])-want) <= tolerance*math.Abs(want)+rounding) {
 		r.found(wrongScore, e, "ID %d scored %v, not %v", e.ids[i], e.scores[i], want)
 	}
 }

@@ -113,6 +113,19 @@ func (d *driver) get(ctx context.Context, keys []int64, withVectors bool) (map[i
 	return rows, failure(reply.GetStatus(), err)
 }
 
+// lowestKeys is a Strong query with a limit and no filter. Its answer has no scores.
+func (d *driver) lowestKeys(ctx context.Context, limit int) (answer, error) {
+	reply, err := d.stub().Query(ctx, &milvuspb.QueryRequest{
+		CollectionName: d.config.Collection, OutputFields: []string{idField}, ConsistencyLevel: commonpb.ConsistencyLevel_Strong,
+		QueryParams: []*commonpb.KeyValuePair{{Key: "limit", Value: strconv.Itoa(limit)}},
+	})
+	a := answer{snapshot: hlc.Timestamp(reply.GetSessionTs())}
+	for _, column := range reply.GetFieldsData() {
+		a.ids = append(a.ids, column.GetScalars().GetLongData().GetData()...)
+	}
+	return a, failure(reply.GetStatus(), err)
+}
+
 // answer is the result of one search.
 type answer struct {
 	ids    []int64
@@ -133,6 +146,17 @@ func (d *driver) search(ctx context.Context, query []float32, filter workload.Pr
 	case boundedQuery:
 		consistency, guarantee = commonpb.ConsistencyLevel_Bounded, 2
 	}
+	return d.searchWith(ctx, query, filter, k, consistency, guarantee, params)
+}
+
+// exactSearch is a Strong search in exact mode.
+func (d *driver) exactSearch(ctx context.Context, query []float32, k int) (answer, error) {
+	return d.searchWith(ctx, query, nil, k, commonpb.ConsistencyLevel_Strong, 0, `{"exact":true}`)
+}
+
+func (d *driver) searchWith(ctx context.Context, query []float32, filter workload.Predicate, k int,
+	consistency commonpb.ConsistencyLevel, guarantee hlc.Timestamp, params string,
+) (answer, error) {
 	group, err := placeholderGroup(query)
 	if err != nil {
 		return answer{}, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -25,7 +26,7 @@ import (
 
 // bugs are faults to plant in a fake server.
 type bugs struct {
-	keepsDeleted, keepsReplaced, losesInserts, ignoresFilters bool
+	keepsDeleted, keepsReplaced, losesInserts, ignoresFilters, skipsLowKeys bool
 	// forgets every n'th write altogether, once it is serving.
 	forgets int
 	// refusesEvery n'th write, having applied it all the same.
@@ -203,6 +204,9 @@ func (f *fake) GetCollectionStatistics(context.Context, *pb.GetCollectionStatist
 }
 
 func (f *fake) Query(_ context.Context, r *pb.QueryRequest) (*pb.QueryResults, error) {
+	if r.Expr == "" {
+		return f.lowestKeys(), nil
+	}
 	var ids []int64
 	err := json.Unmarshal([]byte(strings.TrimPrefix(r.Expr, "id in ")), &ids)
 	f.mu.Lock()
@@ -215,6 +219,16 @@ func (f *fake) Query(_ context.Context, r *pb.QueryRequest) (*pb.QueryResults, e
 	return &pb.QueryResults{FieldsData: []*schemapb.FieldData{integers(idField, ids), {
 		Field: &schemapb.FieldData_Vectors{Vectors: &schemapb.VectorField{Data: &schemapb.VectorField_FloatVector{FloatVector: vectors}}},
 	}}}, err
+}
+
+func (f *fake) lowestKeys() *pb.QueryResults {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ids := slices.Sorted(maps.Keys(f.rows))
+	if f.skipsLowKeys {
+		ids = ids[3:]
+	}
+	return &pb.QueryResults{FieldsData: []*schemapb.FieldData{integers(idField, ids[:min(len(ids), scanRows)])}, SessionTs: uint64(f.now)}
 }
 
 // The fake has no background work, so the remaining calls succeed at once.

@@ -190,6 +190,11 @@ func (l *ledger) surelyLive(h horizon, n uint32) bool {
 	return l.owes(h, l.rows[n].Put) && !l.mayShow(h, l.end(n))
 }
 
+// surelyListed reports whether a query had to consider some row of id, whichever that was.
+func (l *ledger) surelyListed(h horizon, id uint32) bool {
+	return l.isID(int64(id)) && l.owes(h, l.rows[id].Put) && !l.mayShow(h, l.end(l.latest(id)))
+}
+
 // possiblyLive yields the rows of id that a query was allowed to return.
 func (l *ledger) possiblyLive(h horizon, id uint32) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {

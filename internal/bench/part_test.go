@@ -64,6 +64,23 @@ func TestPartsCatchPlantedBugs(t *testing.T) {
 	}
 }
 
+func TestFullReadsAreTimedAndChecked(t *testing.T) {
+	t.Parallel()
+	full := runInParts(t, smallConfig(t, vector.L2, bugs{}))[1].FullReads
+	if full.Exact.Count != 5 || full.Compared != 5 || full.Scan.Count != 5 {
+		t.Errorf("five of each were due, but the report has %+v", full)
+	}
+	for name, planted := range map[string]bugs{
+		"an exact search":      {spoil: func(h []hit) []hit { return slices.Delete(h, 2, 4) }},
+		"a query with a limit": {skipsLowKeys: true},
+	} {
+		report := runInParts(t, smallConfig(t, vector.L2, planted))[2]
+		if report.Findings[omittedRow].Count == 0 || verdictOf(report, "answers") != Missed {
+			t.Errorf("%s left rows out, yet:\n%v", name, report)
+		}
+	}
+}
+
 func TestAnInterruptedLoadIsResumed(t *testing.T) {
 	t.Parallel()
 	config := smallConfig(t, vector.L2, bugs{})

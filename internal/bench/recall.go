@@ -24,12 +24,17 @@ type sample struct {
 	Use                        use
 }
 
+func (e *exchange) sample() sample {
+	h := e.horizon
+	return sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter, e.k, e.use}
+}
+
 // exchange returns the sample as a part sees it whose run began up to skew
 // sooner or later than the sender's.
 func (s sample) exchange(skew time.Duration) *exchange {
 	return &exchange{
 		answer: answer{ids: s.Keys, scores: s.Scores, snapshot: s.Snapshot},
-		level:  s.Level, query: s.Query, filter: s.Filter, k: s.K, sent: s.Sent - skew,
+		level:  s.Level, query: s.Query, filter: s.Filter, k: s.K, sent: s.Sent - skew, use: s.Use,
 		horizon: horizon{ackedBefore: s.AckedBefore - skew, snapshot: s.Snapshot, replied: s.Replied + skew},
 	}
 }
@@ -41,6 +46,8 @@ type use struct {
 	// InWindow and InFirst choose the figures of a marketplace's Kind.
 	InWindow, InFirst bool
 	Kind              int
+	// Exact is set for an exact search, which counts towards none but must miss nothing.
+	Exact bool
 }
 
 // sampleEvery returns the spacing of the samples of a share of the window's queries.
@@ -51,7 +58,7 @@ func (r *run) sampleEvery(share float64) uint64 {
 // keep sets a query aside for the brute force after the run, if a figure needs its
 // recall. It also keeps up to RecallSamples short answers, to see if they were complete.
 func (r *run) keep(e *exchange) {
-	scored := e.use.Overall || e.use.InWindow || e.use.InFirst
+	scored := e.use.Overall || e.use.InWindow || e.use.InFirst || e.use.Exact
 	if r.load.RecallSamples == 0 || !scored && !r.mayBeShort(e) {
 		return
 	}
@@ -63,8 +70,7 @@ func (r *run) keep(e *exchange) {
 		}
 		r.keptShort++
 	}
-	h := e.horizon
-	r.kept = append(r.kept, sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter, e.k, e.use})
+	r.kept = append(r.kept, e.sample())
 }
 
 // A score is a sample's recall, and when it was sent.
@@ -115,6 +121,9 @@ func (r *run) scoreRecall(ctx context.Context) error {
 			all.Returned = append(all.Returned, part[i].Returned...)
 		}
 		r.scores[i].recall = all.recall()
+		if r.part.first() && e.use.Exact && r.scores[i].recall < 1 {
+			r.found(omittedRow, e, "an exact search has a recall of %.2f", r.scores[i].recall)
+		}
 		if r.part.first() && r.mayBeShort(e) && len(all.Nearest) > len(e.ids) {
 			r.found(wrongCount, e, "%d rows, but at least %d pass %s", len(e.ids), len(all.Nearest), r.config.Catalogue.expression(e.filter))
 		}

@@ -41,6 +41,8 @@ type Report struct {
 	Spells []Stretch `json:"spells"`
 	Calm   Stretch   `json:"calm"`
 	Audit  *Audit    `json:"audit,omitempty"`
+	// FullReads is nil unless the load had any.
+	FullReads *FullReads `json:"full_reads,omitempty"`
 	// Visibility runs from an insert's acknowledgement to the first Bounded reply that has it.
 	Visibility Latency `json:"visibility"`
 	// SnapshotAge is how far a query's snapshot lay behind its sending, by the two clocks.
@@ -98,7 +100,7 @@ func (r *run) summarise(series []Interval, all totals, audit *Audit, byKind []Ki
 	report := &Report{
 		Catalogue: r.config.Catalogue, Metric: r.config.Catalogue.Metric.String(), K: r.load.K,
 		Filter: r.load.Filter, OfferedRate: r.load.Rate,
-		Failover: r.config.Failover, Stopped: r.stopped, Audit: audit, Kinds: byKind,
+		Failover: r.config.Failover, Stopped: r.stopped, Audit: audit, Kinds: byKind, FullReads: r.fullReads(all),
 		Machines:           r.watcher.target.machines(),
 		CoresGiven:         r.config.Target.cores() + series[len(series)-1].CoresJoined,
 		WriteAmplification: r.written / r.insertedBytes(),

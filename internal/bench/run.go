@@ -42,6 +42,8 @@ type Load struct {
 	// Audit, unless zero, is about how many written keys are read back afterwards.
 	// The rows are then counted too.
 	Audit int
+	// FullReads, unless zero, is how often an exact search and a query with a limit are sent.
+	FullReads time.Duration
 	// Soak deletes as many listings as it adds, and requires the last third of
 	// the window to look like the first.
 	Soak bool
@@ -56,7 +58,7 @@ func (l Load) SoakDuration(rows int) time.Duration {
 }
 
 func (l Load) validate() error {
-	if l.Rate <= 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 {
+	if l.Rate <= 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 || l.FullReads < 0 {
 		return fmt.Errorf("rate, k, duration and interval must be positive, and nothing negative: %+v", l)
 	}
 	return checkWaivers(l.Waive)
@@ -84,7 +86,8 @@ type run struct {
 	lastInsert, lastDelete atomic.Pointer[call]
 	nextVisibilityProbe    atomic.Int64 // a time.Duration
 
-	mu        sync.Mutex // guards kept and keptShort
+	mu        sync.Mutex // guards scanned, kept and keptShort
+	scanned   []sample   // the queries with a limit
 	kept      []sample
 	keptShort int     // how many were kept only for having fewer than k rows
 	scores    []score // of every part's samples, once the run is over
@@ -146,6 +149,10 @@ func (r *run) conclude(ctx context.Context, series []Interval) (*Report, error) 
 	if err := r.scoreRecall(ctx); err != nil {
 		return nil, err
 	}
+	err = r.checkScans(ctx)
+	if err != nil {
+		return nil, err
+	}
 	found, err := meeting.Pool(ctx, r.meeting, r.findings.byProblem)
 	if err != nil {
 		return nil, err
@@ -185,6 +192,10 @@ func (r *run) drive(ctx context.Context, s *schedule) (series []Interval, err er
 	monitor.Go(func() (err error) {
 		series, err = r.monitor(ctx, first)
 		return err
+	})
+	monitor.Go(func() error {
+		r.sendFullReads(ctx)
+		return nil
 	})
 	r.dispatch(ctx, s)
 	err = monitor.Wait()

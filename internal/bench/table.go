@@ -145,13 +145,18 @@ func (r *Report) writeSpells(w *tabwriter.Writer) {
 func (r *Report) writeLatencies(w *tabwriter.Writer) {
 	fmt.Fprintln(w, "milliseconds\tcount\tfailed\tp50\tp99\tp99.9\tmax")
 	l := r.Window.Latencies
-	for _, line := range []struct {
+	type namedLatency struct {
 		name string
 		Latency
-	}{
+	}
+	lines := []namedLatency{
 		{"strong", l.Strong}, {"session", l.Session}, {"bounded", l.Bounded}, {"inserts", l.Inserts}, {"deletes", l.Deletes},
 		{"acknowledged to visible", r.Visibility}, {"snapshot age", r.SnapshotAge}, {"generator lateness", r.Lateness},
-	} {
+	}
+	if full := r.FullReads; full != nil {
+		lines = append(lines, namedLatency{"exact search", full.Exact}, namedLatency{fmt.Sprintf("query(limit=%d)", scanRows), full.Scan})
+	}
+	for _, line := range lines {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", line.name, line.Count, line.Failed, line.P50, line.P99, line.P999, line.Max)
 	}
 }

@@ -164,6 +164,7 @@ type tally struct {
 	window, recent histograms
 
 	visibility, snapshotAge, lateness, recentLateness *histogram
+	exact, scans                                      *histogram // the full reads
 	freshSought                                       atomic.Int64
 }
 
@@ -171,6 +172,7 @@ func newTally() *tally {
 	return &tally{
 		window: newHistograms(), recent: newHistograms(),
 		visibility: newHistogram(), snapshotAge: newHistogram(), lateness: newHistogram(), recentLateness: newHistogram(),
+		exact: newHistogram(), scans: newHistogram(),
 	}
 }
 
@@ -186,15 +188,16 @@ type totals struct {
 	Calls                             timingsByKind
 	Visibility, SnapshotAge, Lateness timings
 	FreshSought                       int64
+	Exact, Scans                      timings
 }
 
 func (t *tally) totals() totals {
-	return totals{t.window.drain(), t.visibility.drain(), t.snapshotAge.drain(), t.lateness.drain(), t.freshSought.Load()}
+	return totals{t.window.drain(), t.visibility.drain(), t.snapshotAge.drain(), t.lateness.drain(), t.freshSought.Load(), t.exact.drain(), t.scans.drain()}
 }
 
 func (t totals) plus(u totals) totals {
 	return totals{
 		t.Calls.plus(u.Calls), sumOf(t.Visibility, u.Visibility), sumOf(t.SnapshotAge, u.SnapshotAge),
-		sumOf(t.Lateness, u.Lateness), t.FreshSought + u.FreshSought,
+		sumOf(t.Lateness, u.Lateness), t.FreshSought + u.FreshSought, sumOf(t.Exact, u.Exact), sumOf(t.Scans, u.Scans),
 	}
 }
