@@ -134,7 +134,13 @@ func (p *prober) round(ctx context.Context, ring []router.Probe, parts []part, m
 	scatter := p.scatter(p.asking, pace)
 	// A filter may reject the rows of the likely cells, so then none is known to be unlikely.
 	scatter.thrifty = mayPrune && p.asking.Filter == nil
-	results, err := scatter.ask(ctx, parts)
+	var results []read.Result
+	var err error
+	if wantsCeiling(&p.asking) {
+		results, err = scatter.askLikeliestFirst(ctx, p.asking, parts)
+	} else {
+		results, err = scatter.ask(ctx, parts)
+	}
 	if err != nil {
 		return err
 	}

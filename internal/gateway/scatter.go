@@ -104,7 +104,10 @@ var errNoOwner = failure.NotServed.Errorf("no replica is left to ask")
 
 // ask returns results that together cover parts.
 func (s *scatter) ask(ctx context.Context, parts []part) ([]read.Result, error) {
-	replies, err := s.collect(ctx, parts, nil)
+	return decodeResults(s.collect(ctx, parts, nil))
+}
+
+func decodeResults(replies [][]byte, err error) ([]read.Result, error) {
 	results := make([]read.Result, len(replies))
 	for i := 0; i < len(replies) && err == nil; i++ {
 		err = codec.Unmarshal(replies[i], &results[i])
@@ -121,6 +124,11 @@ func (s *scatter) collect(ctx context.Context, parts []part, avoid []*peer) ([][
 	if avoid == nil {
 		s.shares = shares
 	}
+	return s.call(ctx, shares, avoid)
+}
+
+// call asks each node for its share, and the other owners, except those in avoid, if it fails.
+func (s *scatter) call(ctx context.Context, shares []share, avoid []*peer) ([][]byte, error) {
 	if len(shares) == 0 {
 		return nil, nil
 	}
