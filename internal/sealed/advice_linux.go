@@ -2,6 +2,7 @@ package sealed
 
 import (
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,4 +16,14 @@ func readAhead(f *os.File, offset, length int64) {
 // writeBehind starts to write a file's changed pages to disk, and does not wait for that.
 func writeBehind(f *os.File) {
 	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// readCached fills buf from the page cache, and reports false if that cannot be done without
+// waiting, or at all. The call never blocks, so the scheduler need not be told of it.
+func readCached(f *os.File, buf []byte, offset int64) bool {
+	vec := unix.Iovec{Base: unsafe.SliceData(buf)}
+	vec.SetLen(len(buf))
+	low, high := uintptr(offset), uintptr(offset>>32) // A 64-bit kernel ignores the high half.
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&vec)), 1, low, high, unix.RWF_NOWAIT)
+	return errno == 0 && int(n) == len(buf)
 }

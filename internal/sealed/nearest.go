@@ -30,6 +30,9 @@ func (r *Reader) nearest() error {
 			continue
 		}
 		s.codes = s.region.pinCodes()
+		if !r.Patient && s.codes.Wide() && r.q.Limit > quickExpectedRows {
+			return ErrSlow // It would otherwise find that out after most of the work.
+		}
 		cells, err := r.cellsOf(s)
 		if err != nil {
 			return err
@@ -118,5 +121,5 @@ func (r *Reader) readOriginal(source int, row uint32, dst []float32) error {
 }
 
 func (r *Reader) expectOriginal(source int, row uint32) {
-	r.scanned[source].region.originals.expect(row)
+	r.readAhead.add(r.scanned[source].region.originals, row)
 }

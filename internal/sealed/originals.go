@@ -70,6 +70,11 @@ func (o *originals) verify(first, row uint32, buf []float32) ([]float32, error) 
 	return stored[:o.dim], nil
 }
 
+// readCached is like read, but reports false instead of waiting for the disk or failing.
+func (o *originals) readCached(first uint32, buf []float32) bool {
+	return readCached(o.file, codec.FloatBytes(buf), o.offset(first))
+}
+
 // remove has no use for errors: whatever it leaves goes at the next start.
 func (o *originals) remove() {
 	_ = o.file.Close()

@@ -59,6 +59,7 @@ type Reader struct {
 	cells     []uint32 // 0, 1, 2 and so on
 	named     bitmap   // of cells
 	filtering filtering
+	readAhead readAheadQueue
 	places    []place
 	rows      []uint32
 	floats    []float32
@@ -157,6 +158,7 @@ func (r *Reader) forget() {
 		r.bySlot[s.region.slot], s.part, s.visible, s.codes = nil, nil, nil, nil
 	}
 	r.asked, r.q, r.ctx = 0, nil, nil
+	r.readAhead.reset()
 }
 
 // pause is the meter's Pause. It decides whether the read goes on.

@@ -122,13 +122,14 @@ func (r *Reader) vector(s *source, row uint32) ([]float32, error) {
 }
 
 func (r *Reader) fetch(s *source, first, last uint32) error {
-	if r.fetches++; !r.Patient && r.fetches > quickFetches {
+	r.fetches++
+	if !r.Patient && r.fetches > quickFetches+min(r.readAhead.expected, quickExpectedRows) {
 		return ErrSlow
 	}
 	r.step()
 	n := int(last-first+1) * s.region.originals.stride()
 	r.floats = slices.Grow(r.floats[:0], n)[:n]
-	if err := s.region.originals.read(first, r.floats); err != nil {
+	if err := r.readAhead.read(s.region.originals, first, r.floats); err != nil {
 		return s.region.damage(err)
 	}
 	return nil
