@@ -102,7 +102,11 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 		return found, err
 	}
 	request.Exclude = excludeGrown
-	found.grown, err = s.askGrowing(ctx, &request, found.sealed.cells, found.reach(), pace)
+	reach := found.reach()
+	if request.MaxDistance.Set {
+		reach = min(reach, request.MaxDistance.Distance)
+	}
+	found.grown, err = s.askGrowing(ctx, &request, found.sealed.cells, reach, pace)
 	return found, err
 }
 
