@@ -1,9 +1,11 @@
 package cpu
 
 import (
+	"errors"
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // threadNiceness undoes the system call's encoding, which is 20 less the niceness.
@@ -12,30 +14,58 @@ func threadNiceness() int {
 	return 20 - priority
 }
 
-func TestBackgroundWorkHasItsOwnProcessorAndPriority(t *testing.T) {
+// computeUntilLowered keeps its thread busy until Run has lowered its priority.
+func computeUntilLowered() error {
+	deadline := time.Now().Add(time.Minute)
+	for runtime.GOMAXPROCS(0) == Cores() || threadNiceness() < Compaction.niceness {
+		if time.Now().After(deadline) {
+			return errors.New("a long job kept its priority, or got no processor")
+		}
+	}
+	return nil
+}
+
+func TestALongJobGetsALowPriorityAndItsOwnProcessor(t *testing.T) {
 	SetCores(2)
 	usual := threadNiceness()
-	Background(func() {
-		if runtime.GOMAXPROCS(0) != 3 || Cores() != 2 || threadNiceness() < niceness {
-			t.Errorf("%d processors and %d cores, at a niceness of %d", runtime.GOMAXPROCS(0), Cores(), threadNiceness())
-		}
+	err := Run(Compaction, func() error {
+		err := computeUntilLowered()
 		started := make(chan int)
 		go func() { started <- threadNiceness() }()
 		if got := <-started; got != usual {
 			t.Errorf("another goroutine runs at a niceness of %d", got)
 		}
+		return err
 	})
-	if runtime.GOMAXPROCS(0) != 2 || threadNiceness() != usual {
-		t.Errorf("afterwards, %d processors at a niceness of %d", runtime.GOMAXPROCS(0), threadNiceness())
+	if err != nil || runtime.GOMAXPROCS(0) != 2 || threadNiceness() != usual {
+		t.Errorf("got %v, and afterwards %d processors at a niceness of %d", err, runtime.GOMAXPROCS(0), threadNiceness())
 	}
 }
 
-func TestABackgroundPanicReachesTheCaller(t *testing.T) {
+func TestAJobThatOnlyWaitsKeepsItsPriority(t *testing.T) {
+	SetCores(2)
+	usual, planted := threadNiceness(), errors.New("planted")
+	err := Run(LongRead, func() error {
+		time.Sleep(3 * LongRead.after)
+		if runtime.GOMAXPROCS(0) != 2 || threadNiceness() != usual {
+			t.Errorf("%d processors, at a niceness of %d", runtime.GOMAXPROCS(0), threadNiceness())
+		}
+		return planted
+	})
+	if err != planted {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAJobsPanicReachesTheCaller(t *testing.T) {
 	SetCores(2)
 	defer func() {
 		if recover() == nil || runtime.GOMAXPROCS(0) != 2 {
 			t.Errorf("no panic, or %d processors left", runtime.GOMAXPROCS(0))
 		}
 	}()
-	Background(func() { panic("planted") })
+	_ = Run(Compaction, func() error {
+		_ = computeUntilLowered()
+		panic("planted")
+	})
 }

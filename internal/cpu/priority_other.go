@@ -2,5 +2,15 @@
 
 package cpu
 
-// lowerThreadPriority does nothing, since other systems would lower the whole process.
-func lowerThreadPriority() {}
+import "time"
+
+// Other systems would lower the priority of the whole process. There a job that lasts, whether
+// it computes or waits, gets only its additional processor.
+
+var processStart = time.Now()
+
+func currentThread() thread { return thread{began: time.Since(processStart)} }
+
+func (thread) processorTime() time.Duration { return time.Since(processStart) }
+
+func (thread) setNiceness(int) {}

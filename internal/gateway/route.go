@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/read"
@@ -102,10 +103,11 @@ func (v *heldView) fileAhead(last *heldView) {
 	var shards panics.Group
 	for i := range v.grown {
 		if cells := last.grown[i].Load(); cells != nil {
-			shards.Go(func() error {
+			file := func() error {
 				v.grown[i].Store(cells.Next(v.Frontier, v))
 				return nil
-			})
+			}
+			shards.Go(func() error { return cpu.Run(cpu.Handoff, file) })
 		}
 	}
 	_ = shards.Wait()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/parcelbright/tidewater/internal/atlas"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/placement"
@@ -86,7 +87,9 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 			File: fmt.Sprintf("%s-%d.base", job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
 			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(atlas.Middle(part.Centres, job.Dim)),
 		}
-		writes.Go(func() error { return segment.WriteBase(ctx, w.store, r.File, part) })
+		writes.Go(func() error {
+			return cpu.Run(cpu.Compaction, func() error { return segment.WriteBase(ctx, w.store, r.File, part) })
+		})
 		regions = append(regions, r)
 	}
 	return regions, writes.Wait()

@@ -125,7 +125,7 @@ func route(a *atlas.Atlas, rows []arrival, dim int) []segment.Section {
 	share := max(rowsPerRouter, len(rows)/cpu.Cores()+1)
 	var routers panics.Group
 	for from := 0; from < len(rows); from += share {
-		routers.Go(func() error {
+		routeShare := func() error {
 			for i := from; i < min(from+share, len(rows)); i++ {
 				var tagged bool
 				if cells[i], tagged = a.Find(rows[i].tag); !tagged {
@@ -133,7 +133,8 @@ func route(a *atlas.Atlas, rows []arrival, dim int) []segment.Section {
 				}
 			}
 			return nil
-		})
+		}
+		routers.Go(func() error { return cpu.Run(cpu.Handoff, routeShare) })
 	}
 	_ = routers.Wait()
 

@@ -71,9 +71,9 @@ func New(node cluster.Node) *Server {
 		}
 		return result, err
 	}
-	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, handler(s, "seal", w.Seal))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", inBackground(compact)))
-	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", inBackground(w.Merge)))
+	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, handler(s, "seal", atPriority(cpu.Handoff, w.Seal)))
+	protocol.Answer(node.Net, protocol.KindCompactJob, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", atPriority(cpu.Compaction, compact)))
+	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", atPriority(cpu.Compaction, w.Merge)))
 	node.Net.Serve(protocol.KindParcel, maxParcelCalls, s.courier.parcel)
 	return s
 }
@@ -108,11 +108,13 @@ func (s *Server) Run(ctx context.Context) error {
 // Ready is always true: there is nothing to catch up on.
 func (s *Server) Ready() bool { return true }
 
-// inBackground runs a kind of job at low priority. Seals are left out: they are short, and
-// every search gets dearer while they are late.
-func inBackground[Job, Result any](run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
+// atPriority runs a kind of job below the priority of searches.
+func atPriority[Job, Result any](p cpu.Priority, run func(context.Context, Job) (Result, error)) func(context.Context, Job) (Result, error) {
 	return func(ctx context.Context, job Job) (result Result, err error) {
-		cpu.Background(func() { result, err = run(ctx, job) })
+		err = cpu.Run(p, func() (err error) {
+			result, err = run(ctx, job)
+			return err
+		})
 		return result, err
 	}
 }

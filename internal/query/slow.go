@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/admission"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/sealed"
 )
@@ -87,7 +88,8 @@ func (r *reads) attempt(ctx context.Context, t *task, c *admission.Queue) error 
 		c = long
 		return nil
 	}
-	if err := w.answer(ctx, t, start); err != nil {
+	err := cpu.Run(cpu.LongRead, func() error { return w.answer(ctx, t, start) })
+	if err != nil {
 		return err
 	}
 	w.send(t, r.metrics.meter(c.Name()), start)

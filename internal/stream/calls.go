@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -99,7 +100,9 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 		sealed := takedown.Interval{After: seal.After, Through: seal.Through}
 		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(ctx, r.id.Index, sealed, takedowns(changes))
 	})
-	writes.Go(func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
+	writes.Go(func() error {
+		return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
+	})
 	if err := writes.Wait(); err != nil {
 		return none, err
 	}
