@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -26,9 +25,6 @@ const (
 	quickRequestBytes = 64 << 10
 	// keptReplyBytes is the most that a worker holds on to after a large reply.
 	keptReplyBytes = 1 << 20
-	// yieldEvery is how long a worker may keep its core while reads wait. Go would leave it
-	// there for 10 or 20 ms, with its replies unsent, and gateways would take the node for stopped.
-	yieldEvery = time.Millisecond
 )
 
 // reads answers ReadSealed. Every read goes to a quick worker, one for each core, in
@@ -78,7 +74,12 @@ func (r *reads) fail(t task, err error) {
 func (r *reads) run(ctx context.Context) {
 	var group sync.WaitGroup
 	for range cpu.Cores() {
-		group.Go(func() { (&worker{reads: r}).run(ctx) })
+		group.Go(func() {
+			_ = cpu.Run(cpu.Search, func() error {
+				(&worker{reads: r}).run(ctx)
+				return nil
+			})
+		})
 	}
 	group.Wait()
 	r.stopping.Store(true)
@@ -100,17 +101,11 @@ type worker struct {
 
 // run serves the quick queue.
 func (w *worker) run(ctx context.Context) {
-	yielded, meter := time.Now(), w.metrics.meter("quick")
+	meter := w.metrics.meter("quick")
 	for {
 		select {
 		case t := <-w.quick:
 			w.serve(ctx, t, meter)
-			if len(w.quick) == 0 {
-				yielded = time.Now()
-			} else if time.Since(yielded) > yieldEvery {
-				runtime.Gosched()
-				yielded = time.Now()
-			}
 		case <-ctx.Done():
 			return
 		}
