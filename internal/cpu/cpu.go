@@ -6,11 +6,11 @@
 //
 //  1. Ordinary goroutines run briefly and then block: the log, barriers, feeds, links, and the
 //     gateway's part of each call.
-//  2. A query node's workers could scan without a break, so they pause to let
+//  2. A query node's workers could scan without a break, so they use a [TimeSlice] to let
 //     level 1 go first between searches.
 //  3. Long jobs go through [Run], which hands them to the kernel's scheduler at a lower priority.
 //
-// No level can starve a lower one completely.
+// No level can starve a lower one completely. journal/priorities.md has the measurements.
 //
 // Invariant: a job that has lost priority never reduces the processors that other goroutines have.
 package cpu

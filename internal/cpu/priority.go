@@ -18,8 +18,6 @@ type Priority struct {
 // On a core that one other thread wants too, niceness 5 gets a quarter, and 10 gets a tenth.
 // At 19, a job could keep the garbage collector waiting for over 70 ms.
 var (
-	// Search is for a query node's workers.
-	Search = Priority{niceness: 3, after: 4 * time.Millisecond}
 	// Handoff is for the steps that move rows from the logs to the sealed side. They must keep
 	// up even under overload, because every search gets dearer while they are late.
 	Handoff = Priority{niceness: 5, after: 4 * time.Millisecond}

@@ -74,12 +74,7 @@ func (r *reads) fail(t task, err error) {
 func (r *reads) run(ctx context.Context) {
 	var group sync.WaitGroup
 	for range cpu.Cores() {
-		group.Go(func() {
-			_ = cpu.Run(cpu.Search, func() error {
-				(&worker{reads: r}).run(ctx)
-				return nil
-			})
-		})
+		group.Go(func() { (&worker{reads: r}).run(ctx) })
 	}
 	group.Wait()
 	r.stopping.Store(true)
@@ -99,12 +94,21 @@ type worker struct {
 	reply   codec.Writer
 }
 
-// run serves the quick queue.
+// run serves the quick queue. While reads are waiting the worker never blocks, so it must give way
+// to the log and the links. Otherwise its own replies would stay unsent for 10 ms or more.
 func (w *worker) run(ctx context.Context) {
+	var slice cpu.TimeSlice
 	meter := w.metrics.meter("quick")
 	for {
+		idle := len(w.quick) == 0
+		if !idle {
+			slice.YieldIfOver()
+		}
 		select {
 		case t := <-w.quick:
+			if idle {
+				slice.Start()
+			}
 			w.serve(ctx, t, meter)
 		case <-ctx.Done():
 			return
