@@ -165,6 +165,12 @@ groups:
         labels: {severity: warning, promise: "13"}
         annotations: {summary: "{{ $labels.queue }} reads are waiting on {{ $labels.instance }}"}
 
+      - alert: VectorReadsFailing
+        expr: rate(tidewater_query_failures_total{at="store"}[1m]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Reads on {{ $labels.instance }} cannot get their vectors from the object store"}
+
       - alert: ClockJumped
         expr: max by (shard) (abs(tidewater_stream_clock_offset_seconds)) > 2
         labels: {severity: warning}

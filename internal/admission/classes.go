@@ -53,6 +53,8 @@ const (
 	slowQueueReads   = 512
 	slowQueueBytes   = 128 << 20
 	slowQueueTimeout = 20 * time.Second
+	// storeSlots allows about 3,000 reads a second from a store that answers in 20 ms.
+	storeSlots = 64
 	// A queue is reported as a problem once its reads have waited for backedUpAfter.
 	backedUpAfter = 5 * time.Second
 )
@@ -69,9 +71,11 @@ type SlowQueues struct {
 	// Heavy is for batches, complex filters and large requests. It does not run them, but lets
 	// a few at a time into Slow, so that hundreds cannot delay a plain read.
 	Heavy *Queue
+	// Store is for reads that are quick but for their wait for the object store, so it has many slots.
+	Store *Queue
 }
 
-// NewSlowQueues returns empty queues, each with a slot for every two cores.
+// NewSlowQueues returns empty queues, which apart from Store have a slot for every two cores.
 func NewSlowQueues() SlowQueues {
 	queue := func(name string) *Queue {
 		return &Queue{policy: queuePolicy{
@@ -80,9 +84,11 @@ func NewSlowQueues() SlowQueues {
 			refusal: failure.Overloaded.Errorf("too many %s reads are already waiting on this query node", name),
 		}}
 	}
+	store := queue("store")
+	store.policy.slots = storeSlots
 	return SlowQueues{
 		Slow: queue("slow"), Long: queue("long"), Heavy: queue("heavy"),
-		Search: queue("search"), LongSearch: queue("long_search"),
+		Search: queue("search"), LongSearch: queue("long_search"), Store: store,
 	}
 }
 
@@ -103,6 +109,9 @@ func (s *SlowQueues) First(q *read.Request) *Queue {
 
 // LongFor returns the queue to which a read that began in q moves after LongAfter.
 func (s *SlowQueues) LongFor(q *Queue) *Queue {
+	if q == s.Store {
+		return q
+	}
 	if q == s.Search || q == s.LongSearch {
 		return s.LongSearch
 	}
@@ -110,7 +119,7 @@ func (s *SlowQueues) LongFor(q *Queue) *Queue {
 }
 
 func (s *SlowQueues) all() []*Queue {
-	return []*Queue{s.Search, s.LongSearch, s.Slow, s.Heavy, s.Long}
+	return []*Queue{s.Search, s.LongSearch, s.Slow, s.Heavy, s.Long, s.Store}
 }
 
 // Register exports the longest wait in each queue.

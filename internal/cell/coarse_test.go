@@ -38,6 +38,7 @@ func TestWideScoresAreExactAndTheirReadsForetold(t *testing.T) {
 	for _, metric := range metrics {
 		r, zero := rand.New(rand.NewPCG(3, 4)), make([]float32, wideDim)
 		w := newWorld(t, metric, around(r, 2000, zero, 1))
+		clear(w.refinements)
 		var expected []uint32
 		w.s.Expect = func(_ int, row uint32) { expected = append(expected, row) }
 		queries := around(r, 20, zero, 1)

@@ -91,16 +91,13 @@ func (x *Index) Wide() bool { return x.wide }
 // Cells returns the number of cells.
 func (x *Index) Cells() int { return len(x.cells) }
 
-// Add encodes vec, an original vector under any metric, into a cell. The row
-// number means nothing to the index, which only hands it back. Searches are
+// Add encodes vec, an original vector under any metric, into a cell. Row
+// numbers must rise within a cell if refinements are used. Searches are
 // fastest when a batch of rows is added cell by cell.
 func (x *Index) Add(cell int, row uint32, vec []float32) {
 	x.mustBeOpen()
 	residual, centre := x.residual, x.centre(cell)
-	x.metric.Place(residual, vec)
-	directionless := x.metric == vector.Cosine && kernel.Dot(residual, residual) == 0
-	x.rotate(residual, residual, x.scratch)
-	kernel.AddScaled(residual, residual, centre, -1)
+	directionless := x.setResidual(cell, vec)
 
 	c := &x.cells[cell]
 	n := int(c.rows.Load())
@@ -120,6 +117,15 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 	}
 	x.extendRadius(cell, kernel.LaneNorm(block, lane))
 	c.rows.Store(int32(n + 1))
+}
+
+// setResidual sets x.residual, and reports whether vec is a zero vector under Cosine.
+func (x *Index) setResidual(cell int, vec []float32) (directionless bool) {
+	x.metric.Place(x.residual, vec)
+	directionless = x.metric == vector.Cosine && kernel.Dot(x.residual, x.residual) == 0
+	x.rotate(x.residual, x.residual, x.scratch)
+	kernel.AddScaled(x.residual, x.residual, x.centre(cell), -1)
+	return directionless
 }
 
 // setSigns stores the short code of x.residual, given its squared length.

@@ -103,24 +103,59 @@ const overflow = math.MaxFloat32 / 2
 func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.best.drain()
 	closeCall := s.closeCall(contenders)
-	s.foretold = 0
+	s.foretold, s.doubtful = 0, s.doubtful[:0]
 	for i, c := range contenders {
-		if !s.best.wants(c) || s.metric != vector.IP && s.best.limit == 0 {
+		if !s.mayPlace(c) {
 			continue
 		}
-		if c.sigma > 0 && (c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
+		if !c.settled() && (c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
 			if s.wide {
 				s.foretell(contenders, i)
 			}
-			original := s.scratch[:len(s.query)]
-			if err := read(int(c.source), c.row, original); err != nil {
+			if err := s.improve(&c, read); err != nil {
 				return err
 			}
-			s.work.Read++
-			s.makeExact(&c, original)
+			if !c.settled() {
+				s.doubtful = append(s.doubtful, c)
+				continue
+			}
 		}
 		s.best.add(c)
 	}
+	return s.settleFromOriginals(read)
+}
+
+// settled reports whether the local disk has nothing more to say about a candidate.
+func (c candidate) settled() bool { return c.sigma == 0 || c.refined != 0 }
+
+// mayPlace reports whether a candidate could still enter the result.
+func (s *Searcher) mayPlace(c candidate) bool {
+	return s.best.wants(c) && (s.metric == vector.IP || s.best.limit != 0)
+}
+
+// improve scores a candidate from the local disk, which has its refinement or its original.
+func (s *Searcher) improve(c *candidate, read ReadOriginal) error {
+	if s.Stored != nil {
+		refinement, err := s.Stored.Refinement(int(c.source), c.row)
+		if err != nil {
+			return err
+		}
+		if refinement != nil {
+			s.work.Read++
+			s.refine(c, refinement)
+			return nil
+		}
+	}
+	return s.readExact(c, read)
+}
+
+func (s *Searcher) readExact(c *candidate, read ReadOriginal) error {
+	original := s.scratch[:len(s.query)]
+	if err := read(int(c.source), c.row, original); err != nil {
+		return err
+	}
+	s.work.Read++
+	s.makeExact(c, original)
 	return nil
 }
 

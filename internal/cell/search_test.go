@@ -22,6 +22,9 @@ type world struct {
 	entries [][worldLists]int
 	probe   []uint32
 	s       Searcher
+
+	refinements []Refinement
+	expected    map[uint32]bool // the refined rows whose originals were announced
 }
 
 const worldLists = 3
@@ -53,8 +56,15 @@ func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
 		w.indexes = append(w.indexes, x)
 	}
 	for i, row := range rows {
+		var refinement Refinement
+		if i%3 != 2 { // A third of the rows have their originals at hand instead.
+			refinement = make(Refinement, RefinementLen(dim))
+			w.indexes[i%2].Refine(refinement, i/2%len(allCells), row)
+		}
+		w.refinements = append(w.refinements, refinement)
 		w.indexes[i%2].Add(i/2%len(allCells), uint32(i), row)
 	}
+	w.s.Stored, w.expected = w, map[uint32]bool{}
 	for _, x := range w.indexes {
 		l, sizes := x.NewLists(worldLists, len(rows)/2), [worldLists]int{}
 		t.Cleanup(l.Close)
@@ -69,15 +79,23 @@ func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
 	return w
 }
 
+func (w *world) Refinement(_ int, row uint32) (Refinement, error) { return w.refinements[row], nil }
+
+func (w *world) ExpectOriginal(_ int, row uint32) { w.expected[row] = true }
+
 func (w *world) read(source int, row uint32, dst []float32) error {
 	if source != int(row%2) {
 		return fmt.Errorf("row %d is not in source %d", row, source)
+	}
+	if w.refinements[row] != nil && !w.expected[row] {
+		return fmt.Errorf("the original of row %d was read without notice", row)
 	}
 	copy(dst, w.rows[row])
 	return nil
 }
 
 func (w *world) search(t *testing.T, query []float32, k int, accept func(uint32) bool) []Hit {
+	clear(w.expected)
 	w.s.Reset(query, w.metric, k)
 	for _, x := range w.indexes {
 		w.s.Scan(x, w.probe, accept)
@@ -201,7 +219,15 @@ func TestBurstsOfDuplicates(t *testing.T) {
 			rows := around(r, 2000, make([]float32, shape.dim), 1)
 			burst := around(r, 1500, rows[99], spread)
 			w := newWorld(t, metric, append(rows, burst...))
-			for _, query := range append(around(r, 5, rows[99], 0.5), burst[:20]...) {
+			queries, refined := append(around(r, 5, rows[99], 0.5), burst[:20]...), 0.0
+			for _, query := range queries {
+				refined += w.check(t, query, 10, nil) / float64(len(queries))
+			}
+			if refined < 0.98 {
+				t.Errorf("%v, %+v: recall %.3f with refinements", metric, shape, refined)
+			}
+			clear(w.refinements)
+			for _, query := range queries {
 				if recall := w.check(t, query, 10, nil); recall < 1 {
 					t.Errorf("%v, %+v: recall %.1f", metric, shape, recall)
 				}

@@ -21,11 +21,19 @@ type Hit struct {
 // ReadOriginal fills dst with the original vector of a row.
 type ReadOriginal func(source int, row uint32, dst []float32) error
 
+// Stored is for rows whose originals are far away, and that have a Refinement close at hand.
+type Stored interface {
+	// Refinement returns nil if the row's original is as cheap to read. The result is valid until the next call.
+	Refinement(source int, row uint32) (Refinement, error)
+	// ExpectOriginal is told of all the refined rows whose originals may be read, before the first is.
+	ExpectOriginal(source int, row uint32)
+}
+
 // Work counts what a search has done.
 type Work struct {
 	Scanned  int // short codes
 	Reranked int // fine or coarse codes
-	Read     int // original vectors
+	Read     int // original vectors or refinements
 }
 
 // Searcher finds the nearest rows in chosen cells of several indexes. The zero
@@ -35,6 +43,8 @@ type Searcher struct {
 	// Expect, if set, is told of originals that Finish is about to read one by one,
 	// so that a disk can fetch them together.
 	Expect func(source int, row uint32)
+	// Stored, if set, is tried before any original is read.
+	Stored Stored
 
 	layout
 	metric   vector.Metric
@@ -61,6 +71,8 @@ type Searcher struct {
 	foretold int    // how many of the contenders being settled foretell has looked at
 	expanded []int8 // a coarse code
 	scratch  []float32
+	zeros    []float32
+	doubtful []candidate // even after their refinements
 	hits     []Hit
 }
 

@@ -15,6 +15,8 @@ type candidate struct {
 	source                     int32
 	row                        uint32
 	centroidDistance, residual float32 // as in Hit
+	// refined is not zero once a refinement has scored the row well enough. It is then part of the vector's hash.
+	refined uint32
 }
 
 // shortlist keeps the candidates that may yet be among the k nearest.

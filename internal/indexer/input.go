@@ -11,9 +11,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -53,21 +53,32 @@ func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Re
 
 // borrow returns a region's rows if at least the needed number of owners lend them, and all
 // that do give the very same rows. It leaves every row in cell zero, since compaction draws
-// the cells again.
+// the cells again. Where an owner has only a vector's hash, the vector is read from the region's files.
 func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int, v *view.View, r view.Region, dim int) (*segment.Holding, error) {
 	ask := protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: r.ID}
 	var rows segment.Block
+	var wants []segment.Want
+	var wanted []int // the position in rows of each of wants
+	files, blank := &segment.Files{Region: r.ID, Base: r.File, Deltas: [][]view.Delta{v.Deltas}}, make([]float32, dim)
 	var agreed []uint64
 	var failures error
 	// Only the first owner's rows are kept. If it fails, the next one takes its place.
 	for ; len(owners) >= needed && agreed == nil; owners = owners[1:] {
-		rows = newBlock(r.Rows+r.Added, dim)
+		rows, wants, wanted = newBlock(r.Rows+r.Added, dim), nil, nil
 		digests, errs := make([]uint64, len(owners)), make([]error, len(owners))
 		var reads panics.Group
 		for i, owner := range owners {
 			reads.Go(func() error {
-				digests[i], errs[i] = w.readPages(ctx, owner, ask, func(row schema.Row) {
-					if i == 0 {
+				digests[i], errs[i] = w.readPages(ctx, owner, ask, func(page *protocol.Page) {
+					if i > 0 {
+						return
+					}
+					for j := range page.Rows.Len() {
+						row := page.Rows.Row(j)
+						if len(page.Hashes) > 0 {
+							wants = append(wants, segment.Want{Files: files, Key: row.Key, Origin: segment.Origin(page.Origins[j]), Hash: page.Hashes[j]})
+							wanted, row.Vector = append(wanted, rows.Len()), blank
+						}
 						rows.Add(row, 0)
 					}
 				})
@@ -90,6 +101,12 @@ func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int
 	if len(slices.Compact(agreed)) > 1 {
 		return nil, errors.New("its owners hold different rows")
 	}
+	for i, position := range wanted {
+		wants[i].Vector = rows.Vectors[position*dim:][:dim]
+	}
+	if err := w.fetcher.Fetch(ctx, wants); err != nil {
+		return nil, err
+	}
 	h := &segment.Holding{Region: segment.Region{Block: rows}, Dropped: max(0, r.Rows+r.Added-rows.Len())}
 	base, err := segment.OpenBase(ctx, w.store, r.File)
 	if err == nil {
@@ -100,8 +117,8 @@ func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int
 	return h, nil
 }
 
-// readPages passes an owner's rows to take, and returns a digest that ignores their order.
-func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protocol.AskPage, take func(schema.Row)) (digest uint64, err error) {
+// readPages passes an owner's pages to take, and returns a digest of their rows that ignores their order.
+func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protocol.AskPage, take func(*protocol.Page)) (digest uint64, err error) {
 	var encoded codec.Writer
 	for {
 		page, err := w.Lender(ctx, owner, ask)
@@ -112,11 +129,15 @@ func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protoc
 			row := page.Rows.Row(i)
 			encoded.Buf = encoded.Buf[:0]
 			row.Key.Encode(&encoded)
-			encoded.Floats(row.Vector)
+			if len(page.Hashes) > 0 {
+				encoded.Uint64(page.Hashes[i])
+			} else {
+				encoded.Uint64(vector.Hash(row.Vector))
+			}
 			encoded.Bytes(row.Attrs)
 			digest += xxhash.Sum64(encoded.Buf)
-			take(row)
 		}
+		take(&page)
 		if ask.Cursor = page.Next; ask.Cursor == 0 {
 			return digest, nil
 		}

@@ -19,11 +19,12 @@ type Worker struct {
 	Lender  Lender
 	store   blob.Store
 	atlases *atlas.Cache
+	fetcher *segment.Fetcher
 }
 
 // NewWorker returns a worker with a cold cache.
 func NewWorker(store blob.Store) *Worker {
-	return &Worker{store: store, atlases: atlas.NewCache(store)}
+	return &Worker{store: store, atlases: atlas.NewCache(store), fetcher: segment.NewFetcher(store)}
 }
 
 // Merge writes one delta in place of several. It leaves out the rows that died

@@ -57,7 +57,7 @@ func (w Discard) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error
 	return deleteFiles(ctx, store, w.Files, 1)
 }
 
-// ErrHeld means that Collect left the files alone, because a backup is reading them.
+// ErrHeld means that Collect left some files alone, because a backup or a long read needs them.
 var ErrHeld = errors.New("the files are held")
 
 // ErrOrphans means that files remain which only a further view can condemn.
@@ -77,17 +77,35 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	var expired []string
 	for i, object := range objects {
 		files[i] = object.Name
-		if until, isHold := view.HeldUntil(w.Collection, object.Name); isHold && w.Now.Before(until) {
-			return ErrHeld
-		} else if isHold {
+		until, isHold := view.HeldUntil(w.Collection, object.Name)
+		if !isHold {
+			continue
+		}
+		switch from := view.HeldFrom(w.Collection, object.Name); {
+		case !w.Now.Before(until):
 			expired = append(expired, object.Name)
+		case from == 0:
+			return ErrHeld
+		case from < keep.Number:
+			older, err := views.Get(ctx, from)
+			if err == nil {
+				keep = older
+			} else if !errors.Is(err, blob.ErrNotFound) { // A hold on a view that is gone came too late.
+				return err
+			}
 		}
 	}
 	if err := deleteFiles(ctx, store, append(expired, keep.Condemns(files)...), w.AtOnce); err != nil {
 		return err
 	}
-	if err := views.Prune(ctx, w.Keep); err != nil || !w.Idle {
+	if err := views.Prune(ctx, keep.Number); err != nil {
 		return err
+	}
+	if keep.Number < w.Keep {
+		return ErrHeld
+	}
+	if !w.Idle {
+		return nil
 	}
 	named := keep.Files()
 	young := func(file string) bool {

@@ -68,7 +68,9 @@ func FuzzFeed(f *testing.F) {
 
 func FuzzAskPage(f *testing.F) { fuzzMessage(f, &AskPage{1, 2, 3, 4, true}) }
 
-func FuzzPage(f *testing.F) { fuzzMessage(f, &Page{sampleWrite.Rows, 1, []uint32{2, 3}, 4}) }
+func FuzzPage(f *testing.F) {
+	fuzzMessage(f, &Page{Rows: sampleWrite.Rows, Hashes: []uint64{}, Origins: []uint64{9, 5}, Next: 1, Cells: []uint32{2, 3}, Dead: 4})
+}
 
 func FuzzAskParcel(f *testing.F) {
 	fuzzMessage(f, &AskParcel{view.Delta{File: "f", Bytes: 1}, []view.RegionID{2}})

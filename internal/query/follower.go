@@ -29,18 +29,19 @@ const (
 // follower keeps one collection's regions at the views that matter. Callers state
 // what they want, in this file, and the follower's goroutine makes it so.
 type follower struct {
-	id          catalog.ID
-	name        string
-	dim         int
-	node        cluster.Node
-	log         *slog.Logger
-	metrics     *metrics
-	shelf       *sealed.Shelf
-	parallelism int
-	views       views
-	wake        wait.Signal
-	chores      sync.WaitGroup // loading and closing regions
-	metDamage   atomic.Bool    // in the store, since the coordinator last asked
+	id           catalog.ID
+	name         string
+	dim          int
+	node         cluster.Node
+	log          *slog.Logger
+	metrics      *metrics
+	shelf        *sealed.Shelf
+	parallelism  int
+	views        views
+	wake         wait.Signal
+	chores       sync.WaitGroup // loading and closing regions
+	metDamage    atomic.Bool    // in the store, since the coordinator last asked
+	storeFailure atomic.Pointer[storeFailure]
 	// crashed says that the follower's work has panicked. It then serves nothing, and closes.
 	crashed atomic.Bool
 	// loadFailures and applyFailures count consecutive failures, to back off.
@@ -60,6 +61,7 @@ type follower struct {
 	progress  chan struct{}             // closed and replaced after each step
 
 	discarded []*sealed.Region // to be closed when no view has them; the goroutine's own
+	hold      fileHold         // the goroutine's own too
 }
 
 type preload struct {

@@ -32,6 +32,7 @@ func (s *Server) keepViews(request transport.Request) {
 	f := s.follower(m.Collection)
 	if f != nil {
 		f.views.keep(m.Stamps, time.Now().Add(protocol.ViewLease))
+		f.wake.Raise() // to hold their files
 	}
 }
 

@@ -12,6 +12,7 @@ type metrics struct {
 	waitSeconds, fetches, refused, failures *prometheus.CounterVec
 	loadedRows, loadSeconds, applySeconds   prometheus.Counter
 	borrowed, parcels, evictedViews         prometheus.Counter
+	storeFetches                            prometheus.Counter
 	rows, regions, memory, view, keptViews  *prometheus.GaugeVec
 }
 
@@ -30,9 +31,10 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(50e-6, 3, 12),
 		}, []string{"queue"}),
 		waitSeconds:  counters("read_wait_seconds_total", "Time that answered reads spent waiting.", "queue"),
-		fetches:      counters("disk_reads_total", "Reads of original vectors from the local disk.", "queue"),
+		fetches:      counters("disk_reads_total", "Reads of vectors or their refinements from the local disk.", "queue"),
+		storeFetches: counters("store_vectors_total", "Vectors that reads took from the object store.").WithLabelValues(),
 		refused:      counters("refused_total", "Reads that were not answered.", "reason"),
-		failures:     counters("failures_total", "Failures to load a region, apply a delta or read the local disk.", "at"),
+		failures:     counters("failures_total", "Failures to load a region, apply a delta, or read the local disk or the store.", "at"),
 		loadedRows:   counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
 		loadSeconds:  counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
 		borrowed:     counters("borrowed_total", "Regions loaded from another owner.").WithLabelValues(),

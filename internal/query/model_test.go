@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -153,7 +154,14 @@ func (h *harness) checkPages(w *world, region view.RegionID) {
 		var page protocol.Page
 		h.must(codec.Unmarshal(body, &page))
 		for i := range page.Rows.Len() {
-			got.Hits = append(got.Hits, read.Hit{Row: page.Rows.Row(i)})
+			row := page.Rows.Row(i)
+			if len(page.Hashes) > 0 {
+				files := &segment.Files{Region: region, Base: w.Region(region).File, Deltas: [][]view.Delta{w.Deltas}}
+				row.Vector = make([]float32, dim)
+				want := segment.Want{Files: files, Key: row.Key, Origin: segment.Origin(page.Origins[i]), Hash: page.Hashes[i], Vector: row.Vector}
+				h.must(segment.NewFetcher(h.node.Store).Fetch(h.Context(), []segment.Want{want}))
+			}
+			got.Hits = append(got.Hits, read.Hit{Row: row})
 		}
 		if ask.Cursor = page.Next; ask.Cursor == 0 {
 			break

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -57,11 +58,33 @@ func (f *follower) pin(stamp uint64) (*servedView, error) {
 	return nil, failure.NotServed.Errorf("the collection has no view here with stamp %x", stamp)
 }
 
-// noteFailure has a region loaded afresh if a read has found it damaged.
+// noteFailure has a region loaded afresh if a read has found it damaged, and records a failure of the store.
 func (f *follower) noteFailure(err error) {
 	if f != nil && errors.Is(err, sealed.ErrBadDisk) {
 		f.log.Error("loading a region afresh", "error", err)
 		f.metrics.failures.WithLabelValues("disk").Inc()
 		f.wake.Raise()
 	}
+	if f != nil && errors.Is(err, sealed.ErrBadStore) {
+		f.countFailure("store", err)
+		f.storeFailure.Store(&storeFailure{err, time.Now()})
+	}
+}
+
+// storeFailure is the last time that a read could not get its vectors from the object store.
+type storeFailure struct {
+	err error
+	at  time.Time
+}
+
+// storeFailureShown is how long such a failure is reported as a problem.
+const storeFailureShown = 15 * time.Second
+
+func (s *Server) storeProblems() (problems []protocol.Problem) {
+	for _, f := range s.allFollowers() {
+		if last := f.storeFailure.Load(); last != nil && time.Since(last.at) < storeFailureShown {
+			problems = append(problems, protocol.Problem{Kind: "vector_reads_failing", Detail: fmt.Sprintf("collection %s: %v", f.name, last.err)})
+		}
+	}
+	return problems
 }

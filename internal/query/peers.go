@@ -52,7 +52,7 @@ func (f *follower) borrow(ctx context.Context, spec view.Region, v *view.View, m
 		if owner == f.node.Net.Self() {
 			continue
 		}
-		r, err := f.shelf.Borrow(ctx, &spec, v.Frontier, metric, func(cursor uint64) (page protocol.Page, err error) {
+		r, err := f.shelf.Borrow(ctx, &spec, v, metric, func(cursor uint64) (page protocol.Page, err error) {
 			ask := &protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: spec.ID, Cursor: cursor, Cells: cursor == 0}
 			body, err := f.call(ctx, owner, pagePatience, protocol.KindPage, ask)
 			if err == nil {

@@ -134,6 +134,8 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 	switch err := w.answer(ctx, &t, start); {
 	case err == nil:
 		w.send(&t, m, start)
+	case errors.Is(err, sealed.ErrNeedsStore):
+		w.passOn(t, w.queues.Store)
 	case errors.Is(err, sealed.ErrSlow):
 		w.passOn(t, w.queues.First(&w.message.Request))
 	case ctx.Err() != nil:
@@ -152,6 +154,9 @@ func (w *worker) send(t *task, m meter, start time.Time) {
 	t.view.unpin()
 	t.request.Reply(w.reply.Buf)
 	m.observe(start.Sub(t.arrived), time.Since(start), w.reader.Fetches())
+	if n := w.reader.StoreFetches(); n > 0 {
+		w.metrics.storeFetches.Add(float64(n))
+	}
 }
 
 // reset lets go of a large filter or reply.

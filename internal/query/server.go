@@ -8,8 +8,10 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +65,16 @@ func New(node cluster.Node) *Server {
 
 // Run serves until ctx ends. It begins by emptying the node's folder: everything
 // there is a cache, so an old or damaged disk is as good as a new one.
+//
+// TIDEWATER_VECTOR_CACHE_MB in the environment replaces sealed.DefaultVectorCache.
 func (s *Server) Run(ctx context.Context) error {
+	if text := os.Getenv("TIDEWATER_VECTOR_CACHE_MB"); text != "" {
+		megabytes, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return fmt.Errorf("TIDEWATER_VECTOR_CACHE_MB: %q is not a number of megabytes", text)
+		}
+		s.host.VectorCache = int64(megabytes) << 20
+	}
 	if err := os.RemoveAll(s.node.Dir); err != nil {
 		s.node.Log.Warn("cannot empty the query node's folder", "error", err)
 	}

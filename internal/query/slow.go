@@ -27,8 +27,10 @@ type slowReads struct {
 	workers  sync.Pool // of *worker, for their memory
 }
 
-// Problems reports the classes of reads that have a standing queue.
-func (s *Server) Problems() []protocol.Problem { return s.reads.queues.Problems() }
+// Problems reports the classes of reads that have a standing queue, and failures to read vectors.
+func (s *Server) Problems() []protocol.Problem {
+	return append(s.reads.queues.Problems(), s.storeProblems()...)
+}
 
 // serveSlowly answers a read that a quick worker has passed on. It ends as soon as
 // the gateway cancels the read, whether that is waiting or running.

@@ -71,6 +71,8 @@ type plan struct {
 // step does what can be done now, and reports whether anything is left for later.
 func (f *follower) step(ctx context.Context) (more bool) {
 	p := f.plan(ctx, time.Now())
+	f.views.notePublished(p.published)
+	f.holdFiles(ctx, time.Now())
 	applying, cancel := context.WithTimeout(ctx, applyPatience)
 	defer cancel()
 	for _, v := range append([]*view.View{p.published}, p.prepared...) {
@@ -177,7 +179,9 @@ func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	}
 	err := f.advance(ctx, regions, v, p.published)
 	if !served {
-		f.views.install(v, f.shelf.Snapshot(regions, v))
+		snapshot := f.shelf.Snapshot(regions, v)
+		snapshot.NotePublished(p.published)
+		f.views.install(v, snapshot)
 	}
 	return err
 }

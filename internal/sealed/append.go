@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // appender adds rows to regions, where no version shows them yet.
@@ -21,7 +22,7 @@ type appender struct {
 const floatsPerWrite = 1 << 16
 
 // append adds all of b, or none of it.
-func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err error) {
+func (a *appender) append(ctx context.Context, r *Region, b *segment.Block, origins []segment.Origin) error {
 	dim, first, codes := r.originals.dim, r.columns.rows, r.codes.Load()
 	switch {
 	case ctx.Err() != nil || b.Len() == 0:
@@ -31,21 +32,8 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err
 	case int(first)+b.Len() > maxRows:
 		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
 	}
-	if err := disk.CheckRoom(r.originals.file.Name(), 4*len(b.Vectors)); err != nil {
+	if err := a.writeRecords(r, b, origins); err != nil {
 		return err
-	}
-	next := first
-	for vectors := range slices.Chunk(b.Vectors, floatsPerWrite/dim*dim) {
-		if a.buf, err = r.originals.write(next, vectors, a.buf); err != nil {
-			return err
-		}
-		// Left alone, the kernel writes every region's file at once each half minute, and
-		// holds up any log on the same disk. A bulk load would rather have the page cache.
-		if r.shelf.host.searched() {
-			writeBehind(r.originals.file)
-		}
-		next += uint32(len(vectors) / dim)
-		a.pause()
 	}
 	for i, key := range b.Keys {
 		if i%keysAhead == 0 {
@@ -56,6 +44,48 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block) (err
 		codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
 		r.shelf.keys.add(key, placeOf(r.slot, row))
 		a.step()
+	}
+	return nil
+}
+
+// writeRecords writes b's rows to the region's local file: their vectors if the collection's
+// vector cache has room for them, and otherwise their refinements.
+func (a *appender) writeRecords(r *Region, b *segment.Block, origins []segment.Origin) error {
+	o, first, codes, host := r.originals, r.columns.rows, r.codes.Load(), r.shelf.host
+	vectorBytes := 4 * int64(b.Len()*o.stride())
+	if o.hasVector(first) && r.shelf.cachedBytes.Load()+vectorBytes > host.VectorCache {
+		o.firstRefined.Store(first)
+	}
+	whole, length := o.hasVector(first), o.length(first, first+1)
+	if err := disk.CheckRoom(o.file.Name(), 4*length*b.Len()); err != nil {
+		return err
+	}
+	for start, perWrite := 0, floatsPerWrite/o.dim; start < b.Len(); start += perWrite {
+		a.buf = vector.Resize(a.buf, min(perWrite, b.Len()-start)*length)
+		i := start
+		for record := range slices.Chunk(a.buf, length) {
+			vec := b.Vectors[i*o.dim:][:o.dim]
+			if whole {
+				copy(record, vec)
+			} else {
+				codes.Refine(record[:o.refinementLen], int(b.Cells[i]), vec)
+			}
+			o.seal(first+uint32(i), record, origins[i])
+			i++
+		}
+		if err := o.write(first+uint32(start), a.buf); err != nil {
+			return err
+		}
+		// Left alone, the kernel writes every region's file at once each half minute, and
+		// holds up any log on the same disk. A bulk load would rather have the page cache.
+		if host.searched() {
+			writeBehind(o.file)
+		}
+		a.pause()
+	}
+	if whole {
+		o.cachedBytes += vectorBytes
+		r.shelf.cachedBytes.Add(vectorBytes)
 	}
 	return nil
 }

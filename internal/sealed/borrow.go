@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -14,16 +13,20 @@ import (
 // Pager returns a page of a region's rows. The first, at cursor 0, must list the cells.
 type Pager func(cursor uint64) (protocol.Page, error)
 
-// Borrow is Load from another node's pages of a published view with that frontier,
-// which is where the region then is.
-func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, frontier hlc.Timestamp, metric vector.Metric, page Pager) (*Region, error) {
+// Borrow is Load from another node's pages of a published view, which is where the region
+// then is. Vectors that the lender does not have are read from the view's files.
+func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, v *view.View, metric vector.Metric, page Pager) (*Region, error) {
 	first, err := page(0) // before the store is troubled
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.load(ctx, spec, frontier, metric, func(_ *segment.Base, add func(*segment.Block) error) (err error) {
+	r, err := s.load(ctx, spec, v.Frontier, metric, func(_ *segment.Base, add addRows) (err error) {
 		for p, cells := first, first.Cells; p.Rows.Len() <= len(cells); {
-			if err := add(&segment.Block{Rows: p.Rows, Cells: cells[:p.Rows.Len()]}); err != nil {
+			origins, err := s.completePage(ctx, &p, &segment.Files{Region: spec.ID, Base: spec.File, Deltas: [][]view.Delta{v.Deltas}})
+			if err != nil {
+				return err
+			}
+			if err := add(&segment.Block{Rows: p.Rows, Cells: cells[:p.Rows.Len()]}, origins); err != nil {
 				return err
 			}
 			if cells = cells[p.Rows.Len():]; p.Next == 0 && len(cells) == 0 {
@@ -41,6 +44,26 @@ func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, frontier hlc.Time
 		r.buried = first.Dead
 	}
 	return r, err
+}
+
+// completePage fetches the vectors of a page that has only their hashes, and returns its rows' origins.
+func (s *Shelf) completePage(ctx context.Context, p *protocol.Page, files *segment.Files) ([]segment.Origin, error) {
+	if len(p.Origins) != p.Rows.Len() {
+		return nil, fmt.Errorf("a page of region %d has %d rows and %d origins", files.Region, p.Rows.Len(), len(p.Origins))
+	}
+	origins := make([]segment.Origin, len(p.Origins))
+	for i, origin := range p.Origins {
+		origins[i] = segment.Origin(origin)
+	}
+	if len(p.Hashes) == 0 {
+		return origins, nil
+	}
+	dim, wants := s.schema.Dim, make([]segment.Want, len(p.Hashes))
+	p.Rows.Vectors = make([]float32, len(wants)*dim)
+	for i, hash := range p.Hashes {
+		wants[i] = segment.Want{Files: files, Key: p.Rows.Keys[i], Origin: origins[i], Hash: hash, Vector: p.Rows.Vectors[i*dim:][:dim]}
+	}
+	return origins, s.host.fetcher.Fetch(ctx, wants)
 }
 
 // Cells adds to a region's first page what a node needs to Borrow it.

@@ -196,7 +196,7 @@ func (r *Reader) scoreBatch(batch []finalist) error {
 			return err
 		}
 	}
-	return nil
+	return r.scoreStored()
 }
 
 // distanceTo returns the distance from the query to an original. An inner product in which

@@ -15,6 +15,7 @@ const sliceCells = 2048
 func (r *Reader) nearest() error {
 	if r.original == nil {
 		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
+		r.searcher.Stored = (*searchedRows)(r)
 	}
 	r.resetSearcher()
 	r.scanned = r.scanned[:0]

@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -26,8 +27,13 @@ func (s *Snapshot) Page(id view.RegionID, cursor uint64, room *PageBuffer) (page
 	if cursor != 0 && (uint32(cursor>>32) != originals.salt || first >= p.columns.rows) {
 		return page, failure.NotServed.Errorf("region %d has been loaded again since the last page", id)
 	}
-	end := min(p.columns.rows, first+uint32(pageBytes/4/originals.stride()))
-	buf := room[:int(end-first)*originals.stride()]
+	// A page has either vectors or hashes, so it ends where the records change.
+	whole := originals.hasVector(first)
+	end := min(p.columns.rows, first+uint32(len(room)/originals.length(first, first+1)))
+	if whole {
+		end = min(end, originals.firstRefined.Load())
+	}
+	buf := room[:originals.length(first, end)]
 	if cursor != 0 { // A small region is not worth a turn.
 		s.shelf.host.awaitTurn()
 	}
@@ -41,10 +47,14 @@ func (s *Snapshot) Page(id view.RegionID, cursor uint64, room *PageBuffer) (page
 		if !p.live.has(row) {
 			continue
 		}
-		vec, err := originals.verify(first, row, buf)
+		vec, origin, err := originals.verify(first, row, buf)
 		if err != nil {
 			return protocol.Page{}, p.region.damage(err)
 		}
+		if !whole {
+			page.Hashes, vec = append(page.Hashes, cell.Refinement(vec).Hash()), nil
+		}
+		page.Origins = append(page.Origins, uint64(origin))
 		key, attrs := p.columns.row(row)
 		page.Rows.Append(schema.Row{Key: key, Vector: vec, Attrs: attrs})
 		attrBytes += len(key.Str) + len(attrs)

@@ -43,6 +43,8 @@ type Reader struct {
 	ctx      context.Context // of the read in hand
 	meter    filter.Meter
 	shelf    *Shelf
+	snapshot *Snapshot
+	stored   storedVectors
 	q        *read.Request
 	pacer    pacer
 	sources  []*source // the first asked of them are the regions of the read in hand
@@ -87,7 +89,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
 	r.filtering.matches, r.complete = 0, r.complete[:0]
 	r.top.Reset(max(q.Limit, 1))
-	r.ctx = ctx
+	r.ctx, r.snapshot, r.stored = ctx, snap, storedVectors{}
 	if r.meter.Pause == nil {
 		r.meter.Pause = r.pause
 	}
@@ -110,6 +112,9 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, ErrSlow
 	}
 	if err := cmp.Or(r.gather(), r.meter.Err()); err != nil {
+		return read.Result{}, err
+	}
+	if err := r.scoreStored(); err != nil {
 		return read.Result{}, err
 	}
 	hits := r.top.Hits()
@@ -159,6 +164,7 @@ func (r *Reader) forget() {
 	}
 	r.asked, r.q, r.ctx = 0, nil, nil
 	r.readAhead.reset()
+	r.snapshot, r.stored = nil, storedVectors{count: r.stored.count}
 }
 
 // pause is the meter's Pause. It decides whether the read goes on.
@@ -275,6 +281,12 @@ func (r *Reader) offer(s *source, row uint32, hit read.Hit) {
 func (r *Reader) fillVectors(hits []read.Hit) error {
 	if !r.q.WantVector {
 		return nil
+	}
+	for i := range hits {
+		r.expectVector(r.locate(hits[i].Key))
+	}
+	if !r.Patient && len(r.stored.expected) > 0 {
+		return ErrNeedsStore
 	}
 	for i := range hits {
 		if err := r.checkEvery(i); err != nil {

@@ -44,13 +44,16 @@ type Region struct {
 // Load reads a region's base file, and encodes it for the collection's metric. The
 // region is then at its Base, and the caller must close it.
 func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
-	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add func(*segment.Block) error) error {
-		return base.Stream(ctx, add)
+	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add addRows) error {
+		return base.Stream(ctx, func(b *segment.Block, first segment.Origin) error { return add(b, first.Run(b)) })
 	})
 }
 
 // rowSource passes a region's rows to add, a block at a time.
-type rowSource func(base *segment.Base, add func(*segment.Block) error) error
+type rowSource func(base *segment.Base, add addRows) error
+
+// addRows takes some rows, and the origin of each.
+type addRows func(*segment.Block, []segment.Origin) error
 
 // load makes a region of the base file's cells, and of the rows that were live at a time.
 func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, metric vector.Metric, rows rowSource) (*Region, error) {
@@ -71,11 +74,11 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
 		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
 	}
-	err = rows(base, func(b *segment.Block) error {
+	err = rows(base, func(b *segment.Block, origins []segment.Origin) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
 		defer a.ration(time.Now(), 4*len(b.Vectors))
-		return a.append(ctx, r, b)
+		return a.append(ctx, r, b, origins)
 	})
 	if err != nil {
 		return nil, err
@@ -162,4 +165,5 @@ func (r *Region) free() {
 	r.codes.Load().close()
 	r.columns.free()
 	r.originals.remove()
+	r.shelf.cachedBytes.Add(-r.originals.cachedBytes)
 }

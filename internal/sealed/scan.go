@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
 )
 
 // A scan reads the originals in runs of at most runFloats. It starts a new run
@@ -96,11 +97,20 @@ func endsRun(s *source, run []uint32, row uint32) bool {
 
 // score offers some rows, which are near each other and rising, at their exact distances.
 func (r *Reader) score(s *source, run []uint32) error {
+	for len(run) > 0 && !s.region.originals.hasVector(run[len(run)-1]) {
+		if err := r.scoreLater(s, run[len(run)-1]); err != nil {
+			return err
+		}
+		run = run[:len(run)-1]
+	}
+	if len(run) == 0 {
+		return nil
+	}
 	if err := r.fetch(s, run[0], run[len(run)-1]); err != nil {
 		return err
 	}
 	for _, row := range run {
-		vec, err := s.region.originals.verify(run[0], row, r.floats)
+		vec, _, err := s.region.originals.verify(run[0], row, r.floats)
 		if err != nil {
 			return s.region.damage(err)
 		}
@@ -109,16 +119,26 @@ func (r *Reader) score(s *source, run []uint32) error {
 	return nil
 }
 
-// vector returns a row's original vector, which is valid until the next fetch.
+// vector returns a row's original vector, which is valid until the next fetch. A caller that
+// wants several should first name them all to expectVector.
 func (r *Reader) vector(s *source, row uint32) ([]float32, error) {
+	if !s.region.originals.hasVector(row) {
+		return r.storedVector(s, row)
+	}
+	vec, _, err := r.record(s, row)
+	return vec, err
+}
+
+// record returns what the local disk has of a row, which is valid until the next fetch.
+func (r *Reader) record(s *source, row uint32) ([]float32, segment.Origin, error) {
 	if err := r.fetch(s, row, row); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	vec, err := s.region.originals.verify(row, row, r.floats)
+	body, origin, err := s.region.originals.verify(row, row, r.floats)
 	if err != nil {
-		return nil, s.region.damage(err)
+		return nil, 0, s.region.damage(err)
 	}
-	return vec, nil
+	return body, origin, nil
 }
 
 func (r *Reader) fetch(s *source, first, last uint32) error {
@@ -127,7 +147,7 @@ func (r *Reader) fetch(s *source, first, last uint32) error {
 		return ErrSlow
 	}
 	r.step()
-	n := int(last-first+1) * s.region.originals.stride()
+	n := s.region.originals.length(first, last+1)
 	r.floats = slices.Grow(r.floats[:0], n)[:n]
 	if err := r.readAhead.read(s.region.originals, first, r.floats); err != nil {
 		return s.region.damage(err)

@@ -19,10 +19,16 @@ import (
 	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
 )
 
 // Host is what all the collections on a node share: a disk and some cores.
 type Host struct {
+	// VectorCache is how many bytes of each collection's float32 vectors are kept on the local
+	// disk. It may be changed before the host is used.
+	VectorCache int64
+
+	fetcher    *segment.Fetcher
 	store      blob.Store
 	dir        string
 	files      atomic.Uint64 // how many have been made in dir
@@ -32,10 +38,17 @@ type Host struct {
 	turns      turns
 }
 
-// NewHost returns a Host that keeps original vectors in dir. It never reads a file
+// DefaultVectorCache holds a million rows of 128 dimensions. A collection that fits never needs the
+// object store for a read, and for one that does not the cache is a small share of its disk.
+const DefaultVectorCache = 512 << 20
+
+// NewHost returns a Host that keeps its regions' files in dir. It never reads a file
 // that it did not write itself.
 func NewHost(store blob.Store, dir string) *Host {
-	h := &Host{store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2))}
+	h := &Host{
+		VectorCache: DefaultVectorCache, fetcher: segment.NewFetcher(store),
+		store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2)),
+	}
 	h.lastSearch.Store(-quietAfter)
 	return h
 }
@@ -60,6 +73,8 @@ type Shelf struct {
 	keys   keyIndex
 	steps  atomic.Uint64
 	demand demand
+	// cachedBytes is how much of Host.VectorCache the regions use.
+	cachedBytes atomic.Int64
 
 	mu    sync.Mutex // guards the fields below
 	taken []bool     // by slot

@@ -91,7 +91,7 @@ func TestALoanOfWrongRowsShowsInTheDigests(t *testing.T) {
 		lender := shelf.Snapshot(regions, v)
 		slip(lender.byID[1])
 		other := shelf.host.NewShelf(shelf.schema)
-		r, err := other.Borrow(t.Context(), v.Region(1), v.Frontier, vector.L2, func(cursor uint64) (protocol.Page, error) {
+		r, err := other.Borrow(t.Context(), v.Region(1), v, vector.L2, func(cursor uint64) (protocol.Page, error) {
 			page, err := lender.Page(1, cursor, new(PageBuffer))
 			lender.Cells(1, &page)
 			return page, err

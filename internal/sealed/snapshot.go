@@ -2,6 +2,8 @@ package sealed
 
 import (
 	"iter"
+	"slices"
+	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -11,9 +13,30 @@ import (
 // Snapshot is some regions, exactly as one view has them. It is immutable, and may
 // be read until one of its regions is closed.
 type Snapshot struct {
-	shelf *Shelf
-	parts []part // by rising ID
-	byID  map[view.RegionID]*part
+	shelf  *Shelf
+	number view.Number
+	parts  []part // by rising ID
+	byID   map[view.RegionID]*part
+	// deltas are the lists in which to look for a row's file; see NotePublished.
+	deltas    atomic.Pointer[[][]view.Delta]
+	published bool
+}
+
+// NotePublished gives the snapshot the deltas of a published view. A view that is only being prepared
+// lists just its newest deltas, so its snapshot is told of the published view before it, and later of
+// the first that is not before it. Further views are ignored. Calls must not run at once.
+func (s *Snapshot) NotePublished(v *view.View) {
+	if !s.published {
+		s.published = v.Number >= s.number
+		s.deltas.Store(new(append([][]view.Delta{v.Deltas}, *s.deltas.Load()...)))
+	}
+}
+
+// NeedsStore reports whether some of the snapshot's vectors are only in the object store.
+func (s *Snapshot) NeedsStore() bool {
+	return slices.ContainsFunc(s.parts, func(p part) bool {
+		return p.columns.rows > 0 && !p.region.originals.hasVector(p.columns.rows-1)
+	})
 }
 
 // part is one region of a snapshot.
@@ -31,7 +54,8 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	for _, r := range regions {
 		byFile[r.file] = r
 	}
-	snap := &Snapshot{shelf: s, byID: make(map[view.RegionID]*part, len(regions))}
+	snap := &Snapshot{shelf: s, number: v.Number, byID: make(map[view.RegionID]*part, len(regions))}
+	snap.deltas.Store(&[][]view.Delta{v.Deltas})
 	for _, spec := range v.Regions {
 		if r := byFile[spec.File]; r != nil {
 			if at := r.ancestor(v); at != nil && at.through == v.Frontier {

@@ -57,20 +57,21 @@ func OpenBase(ctx context.Context, store blob.Store, name string) (*Base, error)
 // Blocks passes the rows to visit, which owns them, a block at a time and in
 // order of cell. It stops at the first error.
 func (b *Base) Blocks(ctx context.Context, visit func(*Block) error) error {
-	return b.file.read(ctx, b.file.parts[1:], b.decoder(visit))
+	return b.file.read(ctx, b.file.parts[1:], b.decoder(func(block *Block, _ Origin) error { return visit(block) }))
 }
 
-// Stream is Blocks for a visit that keeps nothing of them. It reuses their memory.
-func (b *Base) Stream(ctx context.Context, visit func(*Block) error) error {
+// Stream is Blocks for a visit that keeps nothing of them. It reuses their memory, and
+// gives the origin of each block's first row.
+func (b *Base) Stream(ctx context.Context, visit func(*Block, Origin) error) error {
 	return b.file.stream(ctx, b.file.parts[1:], b.decoder(visit))
 }
 
-func (b *Base) decoder(visit func(*Block) error) func(part, *codec.Reader) error {
-	return func(_ part, r *codec.Reader) error {
+func (b *Base) decoder(visit func(*Block, Origin) error) func(part, *codec.Reader) error {
+	return func(p part, r *codec.Reader) error {
 		block := decodeBlock(r)
 		if err := b.file.finish(r); err != nil {
 			return err
 		}
-		return visit(block)
+		return visit(block, inBase|Origin(p.offset+rowsHeader))
 	}
 }

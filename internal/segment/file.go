@@ -4,7 +4,7 @@
 // region's cells as compaction left them. A delta file says what happened to
 // every region over an interval. All hold original vectors, never codes.
 //
-// Invariant: no byte reaches a caller before its checksum has been verified.
+// Invariant: no byte reaches a caller before its checksum, or its vector's hash, has been verified.
 package segment
 
 import (

@@ -52,7 +52,7 @@ func readBase(ctx context.Context, store blob.Store, region view.Region) (whole 
 		return whole, err
 	}
 	whole.Centres = base.Centres
-	err = base.Stream(ctx, func(b *Block) error {
+	err = base.Stream(ctx, func(b *Block, _ Origin) error {
 		if whole.Len() == 0 {
 			whole.Grow(region.Rows+region.Added, b.Dim())
 		}

@@ -111,7 +111,7 @@ func TestStreamsThatShareMemoryEachGiveTheirOwnRows(t *testing.T) {
 		must(t, err)
 		streams.Go(func() {
 			seen := 0
-			err := base.Stream(t.Context(), func(b *Block) error {
+			err := base.Stream(t.Context(), func(b *Block, _ Origin) error {
 				if !slices.Equal(b.Vectors, region.Vectors[seen*dim:][:b.Len()*dim]) {
 					return errors.New("garbled")
 				}

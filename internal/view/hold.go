@@ -24,3 +24,14 @@ func HeldUntil(id catalog.ID, file string) (until time.Time, ok bool) {
 	_, err := fmt.Sscanf(file, FileFolder(id)+holdFormat, &seconds, new(uint64))
 	return time.Unix(seconds, 0), err == nil
 }
+
+// HoldFileFrom returns the name of a hold that spares only the files of one view and of those after it.
+func HoldFileFrom(id catalog.ID, from Number, until time.Time, holder uint64) string {
+	return fmt.Sprintf("%s-%d", HoldFile(id, until, holder), from)
+}
+
+// HeldFrom returns the oldest view that a hold spares, or 0 if it spares every file.
+func HeldFrom(id catalog.ID, file string) (from Number) {
+	_, _ = fmt.Sscanf(file, FileFolder(id)+holdFormat+"-%d", new(int64), new(uint64), &from)
+	return from
+}
