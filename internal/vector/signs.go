@@ -22,52 +22,84 @@ func CodeWidth(dim int) int { return max(64, (dim+31)/32*32) }
 // Breadth returns how many rows of 128 dimensions, at which costs were measured, a row counts for.
 func Breadth(dim int) int { return max(1, dim/128) }
 
-// SignScanner bounds the distances from a query to blocks of residuals, of
-// which it knows only the signs, the norm, and one other number, the bias.
-type SignScanner struct {
-	u        []float32
+// SignQuery is a query that has been prepared for the residuals from one centroid. Preparing
+// is apart from scanning so that a search can prepare for one cell while it scans another.
+type SignQuery struct {
 	code     []int8
-	tables   []byte
 	sum      float32
 	estimate kernel.Estimate
 }
 
-// AimL2 prepares for residuals r from a centre c whose bias is |r|², by
+// SetL2 prepares for residuals r from a centroid c whose bias is |r|², by
 //
 //	|q-c-r|² = |u|² + |r|² - 2 u·r     where u = q - c.
 //
-// Each bound lies sigmas standard errors below the estimate.
-func (s *SignScanner) AimL2(query, centre []float32, sigmas float32) {
-	s.estimate.Base = s.aim(query, centre, 1, 2, sigmas)
-	s.estimate.BiasWeight = 1 - 1.0/256 // less the rounding of the bias
+// Each bound lies sigmas standard errors below the estimate. It keeps code, which is memory
+// as long as the query, and returns the squared distance to the centroid.
+func (q *SignQuery) SetL2(code []int8, query, centroid []float32, sigmas float32) float32 {
+	q.estimate.Base = q.set(code, query, centroid, 1, 2, sigmas)
+	q.estimate.BiasWeight = 1 - 1.0/256 // less the rounding of the bias
+	return q.estimate.Base
 }
 
-// AimIP is like AimL2, for residuals whose bias is c·r, by
+// SetIP is like SetL2, for residuals whose bias is c·r, by
 //
 //	-q·(c+r) = -q·c - a c·r - u·r      where u = q - a c, at right angles to c.
-func (s *SignScanner) AimIP(query, centre []float32, sigmas float32) {
-	dot := Dot(query, centre)
-	along := dot / max(Dot(centre, centre), 1e-30)
-	s.aim(query, centre, along, 1, sigmas)
-	s.estimate.Base, s.estimate.BiasWeight = -dot, -along
+//
+// It returns -q·c.
+func (q *SignQuery) SetIP(code []int8, query, centroid []float32, sigmas float32) float32 {
+	dot := Dot(query, centroid)
+	along := dot / max(Dot(centroid, centroid), 1e-30)
+	q.set(code, query, centroid, along, 1, sigmas)
+	q.estimate.Base, q.estimate.BiasWeight = -dot, -along
+	return -dot
 }
 
-// aim sets up the estimate of -weight u·r, and returns |u|².
-func (s *SignScanner) aim(query, centre []float32, along, weight, sigmas float32) float32 {
-	if width := len(query); len(s.u) != width {
-		s.u, s.code, s.tables = make([]float32, width), make([]int8, width), make([]byte, kernel.TableBytes(width))
-	}
-	kernel.AddScaled(s.u, query, centre, -along)
-	u := kernel.Encode(s.code, s.u, kernel.TablePeak)
-	kernel.BuildTables(s.tables, s.code)
+// set sets up the estimate of -weight u·r, and returns |u|².
+func (q *SignQuery) set(code []int8, query, centroid []float32, along, weight, sigmas float32) float32 {
+	u := kernel.EncodeSum(code, query, centroid, -along, kernel.TablePeak)
 	weight /= float32(math.Sqrt(float64(len(query))))
-	s.sum, s.estimate.Slope = u.Sum, -weight*u.Step/signCosine
-	s.estimate.Intercept = -weight * sigmas * signTangent * float32(math.Sqrt(float64(u.Exact)))
+	q.code, q.sum, q.estimate.Slope = code[:len(query)], u.Sum, -weight*u.Step*(1/signCosine)
+	q.estimate.Intercept = -weight * sigmas * signTangent * float32(math.Sqrt(float64(u.Exact)))
 	return u.Exact
+}
+
+// SignScanner bounds the distances from a query to blocks of residuals, of
+// which it knows only the signs, the norm, and one other number, the bias.
+type SignScanner struct {
+	query  SignQuery
+	code   []int8
+	tables []byte
+}
+
+// Load builds the lookup tables of a prepared query.
+func (s *SignScanner) Load(q *SignQuery) {
+	s.query, s.tables = *q, Resize(s.tables, kernel.TableBytes(len(q.code)))
+	kernel.BuildTables(s.tables, q.code)
+}
+
+// AimL2 prepares a query with SetL2, and loads it.
+func (s *SignScanner) AimL2(query, centroid []float32, sigmas float32) {
+	s.code = Resize(s.code, len(query))
+	s.query.SetL2(s.code, query, centroid, sigmas)
+	s.Load(&s.query)
+}
+
+// AimIP prepares a query with SetIP, and loads it.
+func (s *SignScanner) AimIP(query, centroid []float32, sigmas float32) {
+	s.code = Resize(s.code, len(query))
+	s.query.SetIP(s.code, query, centroid, sigmas)
+	s.Load(&s.query)
 }
 
 // Scan fills out with a bound for each lane of blocks. While it reads blocks[i]
 // it prefetches ahead[i].
 func (s *SignScanner) Scan(out []float32, blocks, ahead []*byte) {
-	kernel.ScanBlocks(out, blocks, ahead, s.tables, s.sum, s.estimate)
+	kernel.ScanBlocks(out, blocks, ahead, s.tables, s.query.sum, s.query.estimate)
+}
+
+// Select is like Scan, but lists only the bounds that are less than limit, and in rows the
+// numbers of their lanes, counting from first. It returns how many. See kernel.SelectBlocks.
+func (s *SignScanner) Select(out []float32, rows []uint32, blocks, ahead []*byte, limit float32, first uint32) int {
+	return kernel.SelectBlocks(out, rows, blocks, ahead, s.tables, s.query.sum, s.query.estimate, limit, first)
 }

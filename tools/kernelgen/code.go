@@ -17,17 +17,59 @@ func (s isa) quantize() {
 		VCVTDQ2PS(x, rounded)
 		VADDPS(rounded, sum, sum)
 		VFMADD231PS(rounded, rounded, squares)
-		if s == avx512 {
-			VPMOVSDB(x, at(dst, i, 1))
-			return
-		}
-		narrow := XMM()
-		VEXTRACTI128(U8(1), x, narrow)
-		VPACKSSDW(narrow, x.AsX(), narrow)
-		VPACKSSWB(narrow, narrow, narrow)
-		VMOVQ(narrow, at(dst, i, 1))
+		s.storeBytes(x, at(dst, i, 1))
 	})
 	finish(s.reduce(VADDPS, sum), s.reduce(VADDPS, squares))
+}
+
+// storeBytes stores the 32-bit integers of x as bytes, with saturation.
+func (s isa) storeBytes(x vec, to Mem) {
+	if s == avx512 {
+		VPMOVSDB(x, to)
+		return
+	}
+	narrow := XMM()
+	VEXTRACTI128(U8(1), x, narrow)
+	VPACKSSDW(narrow, x.AsX(), narrow)
+	VPACKSSWB(narrow, narrow, narrow)
+	VMOVQ(narrow, to)
+}
+
+// encodeSum computes a + scale*b twice, to measure it and then to round it, which is
+// cheaper than storing it.
+func (s isa) encodeSum() {
+	s.function("encodeSum", "func(dst []int8, a, b []float32, scale, peak, smallest float32) (largest, sum, exact float32)")
+	dst, a, b, n := base("dst"), base("a"), base("b"), length("a")
+	scale, largest, magnitude := s.scalar("scale"), s.scalar("smallest"), s.splat(allButSign)
+	each := func(label string, use func(x vec, half int, to Mem)) {
+		i := counter()
+		loop(label, i, n, 2*s.lanes, func() {
+			for half := range 2 {
+				x := s.load(at(a, i, 4).Offset(half * s.bytes()))
+				VFMADD231PS(at(b, i, 4).Offset(half*s.bytes()), scale, x)
+				use(x, half, at(dst, i, 1).Offset(half*s.lanes))
+			}
+		})
+	}
+	squares := []vec{s.zero(), s.zero()}
+	each("measure", func(x vec, half int, _ Mem) {
+		VFMADD231PS(x, x, squares[half])
+		VANDPS(magnitude, x, x)
+		VMAXPS(largest, x, largest)
+	})
+	VADDPS(squares[1], squares[0], squares[0])
+	greatest, stretch, sum := s.reduce(VMAXPS, largest), s.scalar("peak"), s.zero()
+	VDIVSS(greatest, stretch.AsX(), stretch.AsX())
+	VBROADCASTSS(stretch.AsX(), stretch)
+	each("round", func(x vec, _ int, to Mem) {
+		VMULPS(stretch, x, x)
+		VCVTPS2DQ(x, x)
+		VPADDD(x, sum, sum)
+		s.storeBytes(x, to)
+	})
+	total := s.reduce(VPADDD, sum)
+	VCVTDQ2PS(total, total)
+	finish(greatest, total, s.reduce(VADDPS, squares[0]))
 }
 
 // sumOverCode runs term over the parameter "code", a register at a time, and

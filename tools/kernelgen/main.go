@@ -21,6 +21,7 @@ func main() {
 		set.countBelow()
 		set.below()
 		set.quantize()
+		set.encodeSum()
 		set.codeDot()
 		set.codeL2()
 		set.addCode()
@@ -28,6 +29,7 @@ func main() {
 		set.scorePanels("scorePanels", 8)
 		set.scorePanels("scoreSketches", 4)
 		set.scanBlocks()
+		set.selectBlocks()
 	}
 	mix()
 	signs()
@@ -165,9 +167,15 @@ func loop(label string, i, n reg.Register, step int, body func()) {
 	JLE(LabelRef(label))
 }
 
-// table puts bytes in read-only memory.
+var emitted = map[string]Mem{}
+
+// table puts bytes in read-only memory, once for each name.
 func table(name string, n int, value func(i int) byte) Mem {
+	if m, ok := emitted[name]; ok {
+		return m
+	}
 	m := GLOBL(name, RODATA|NOPTR)
+	emitted[name] = m
 	for word := 0; word < n; word += 8 {
 		var v uint64
 		for i := range 8 {

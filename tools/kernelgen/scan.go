@@ -56,7 +56,43 @@ func buildTables() {
 
 func (s isa) scanBlocks() {
 	s.function("scanBlocks", "func(out []float32, blocks, ahead []*byte, tables []byte, base, biasWeight, slope, intercept float32)")
-	out, blocks, ahead, n, b := base("out"), base("blocks"), base("ahead"), length("blocks"), counter()
+	out := base("out")
+	s.scoreBlocks(func(scores vec) {
+		VMOVUPS(scores, Mem{Base: out})
+		ADDQ(U8(s.bytes()), out)
+	})
+	finish()
+}
+
+// selectBlocks stores a whole register for each register of scores, with those that
+// pass packed at its front, so it has no branch that depends on the data.
+func (s isa) selectBlocks() {
+	const largest = 0x7f7fffff
+	s.function("selectBlocks", "func(out []float32, rows []uint32, blocks, ahead []*byte, tables []byte, base, biasWeight, slope, intercept, limit float32, first uint32) int")
+	out, rows, count, setLanes := base("out"), base("rows"), counter(), s.setLanes()
+	first, limit := s.scalar("first"), s.scalar("limit")
+	constant := func(name string, bits uint32) Mem { // AVX2 has no registers to spare
+		return table(name+s.name, s.bytes(), func(i int) byte { return byte(bits >> (i % 4 * 8)) })
+	}
+	ceiling, stride := constant("largest", largest), constant("stride", uint32(s.lanes))
+	s.scoreBlocks(func(scores vec) {
+		VMINPS(ceiling, scores, scores) // in this order a NaN is replaced
+		mask := s.lessMask(scores, limit)
+		lanes := setLanes(mask)
+		VPERMPS(scores, lanes, scores)
+		VMOVUPS(scores, at(out, count, 4))
+		VPADDD(first, lanes, lanes)
+		VMOVUPS(lanes, at(rows, count, 4))
+		VPADDD(stride, first, first)
+		POPCNTL(mask, mask)
+		ADDL(mask, count.As32())
+	})
+	finish(count)
+}
+
+// scoreBlocks emits the loop over blocks, which hands use their scores, a register at a time.
+func (s isa) scoreBlocks(use func(scores vec)) {
+	blocks, ahead, n, b := base("blocks"), base("ahead"), length("blocks"), counter()
 	tables, size := base("tables"), length("tables")
 	SHRQ(U8(1), size) // of a block's codes
 	offset, biasWeight, slope, intercept := s.scalar("base"), s.scalar("biasWeight"), s.scalar("slope"), s.scalar("intercept")
@@ -77,11 +113,9 @@ func (s isa) scanBlocks() {
 			VFMADD213PS(intercept, slope, x)
 			VFMADD213PS(offset, biasWeight, bias)
 			VFMADD213PS(bias, norm, x)
-			VMOVUPS(x, Mem{Base: out, Disp: 32 * half})
+			use(x)
 		}
-		ADDQ(U8(64), out)
 	})
-	finish()
 }
 
 // scanner emits the table look-ups of scanBlocks.

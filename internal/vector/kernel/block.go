@@ -92,14 +92,19 @@ func tableOffset(n int) int { return n/4*128 + n%4*16 }
 //	Base + BiasWeight*bias + norm*(Slope*(signs · query) + Intercept)
 type Estimate struct{ Base, BiasWeight, Slope, Intercept float32 }
 
+// ofTableSums returns the slope and intercept that apply to a sum of table entries. The
+// tables add up the coordinates whose sign is negative, and a bias.
+func (e Estimate) ofTableSums(querySum float32, width int) (slope, intercept float32) {
+	return -2 * e.Slope, e.Intercept + e.Slope*(querySum+float32(2*tableBias*width/4))
+}
+
 // ScanBlocks scores Lanes vectors of each block into out, given the tables of a
 // query and the sum of its coordinates. While it reads blocks[i] it prefetches
 // ahead[i].
 func ScanBlocks(out []float32, blocks, ahead []*byte, tables []byte, querySum float32, e Estimate) {
 	out, ahead = out[:Lanes*len(blocks)], ahead[:len(blocks)]
-	// The tables add up the coordinates whose sign is negative, and a bias.
 	width := len(tables) / 4
-	slope, intercept := -2*e.Slope, e.Intercept+e.Slope*(querySum+float32(2*tableBias*width/4))
+	slope, intercept := e.ofTableSums(querySum, width)
 	switch isa {
 	case avx512:
 		scanBlocksAVX512(out, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept)
@@ -119,10 +124,39 @@ func ScanBlocks(out []float32, blocks, ahead []*byte, tables []byte, querySum fl
 	}
 }
 
+// SelectBlocks is ScanBlocks followed by Below. It lists in out the scores that are less than
+// limit, and in rows the numbers of their vectors, counting from first, and returns how many.
+// A score that is NaN or +Inf counts as the largest float32, so an infinite limit selects every
+// vector. It may write on as much of out and rows as there are vectors.
+func SelectBlocks(out []float32, rows []uint32, blocks, ahead []*byte, tables []byte, querySum float32, e Estimate, limit float32, first uint32) (n int) {
+	out, rows, ahead = out[:Lanes*len(blocks)], rows[:Lanes*len(blocks)], ahead[:len(blocks)]
+	slope, intercept := e.ofTableSums(querySum, len(tables)/4)
+	switch isa {
+	case avx512:
+		return selectBlocksAVX512(out, rows, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept, limit, first)
+	case avx2:
+		return selectBlocksAVX2(out, rows, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept, limit, first)
+	}
+	ScanBlocks(out, blocks, ahead, tables, querySum, e)
+	for i, score := range out {
+		if !(score < math.MaxFloat32) {
+			score = math.MaxFloat32
+		}
+		if score < limit {
+			out[n], rows[n] = score, first+uint32(i)
+			n++
+		}
+	}
+	return n
+}
+
 // Prefetch asks for s, which is not empty, to be brought into the cache.
 func Prefetch[T any](s []T) {
 	prefetch((*byte)(unsafe.Pointer(&s[0])), len(s)*int(unsafe.Sizeof(s[0])))
 }
+
+// PrefetchValue is Prefetch for one value.
+func PrefetchValue[T any](p *T) { prefetch((*byte)(unsafe.Pointer(p)), int(unsafe.Sizeof(*p))) }
 
 // PrefetchEarly brings s no nearer than the second level, which can wait for more at once.
 func PrefetchEarly[T any](s []T) {

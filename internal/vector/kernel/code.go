@@ -15,13 +15,40 @@ type Code struct {
 // BytePeak is the greatest peak that a code can have.
 const BytePeak = math.MaxInt8
 
+// smallest is the magnitude below which the reciprocal of a step could overflow.
+const smallest = 1e-35
+
 // Encode rounds whole lanes to integers of magnitude up to peak.
 func Encode(dst []int8, v []float32, peak float32) (c Code) {
-	// Below this, the reciprocal of the step could overflow.
-	const smallest = 1e-35
 	exact, largest := measure(v)
 	c.Step, c.Exact = max(largest, smallest)/peak, exact
 	c.Sum, c.Squares = quantize(dst[:len(v)], v, 1/c.Step)
+	return c
+}
+
+// EncodeSum is Encode for the vector a + scale*b, whose length is a multiple of 32. It
+// does not compute Squares.
+func EncodeSum(dst []int8, a, b []float32, scale, peak float32) (c Code) {
+	dst, b = dst[:len(a)], b[:len(a)]
+	var largest float32
+	switch isa {
+	case avx512:
+		largest, c.Sum, c.Exact = encodeSumAVX512(dst, a, b, scale, peak, smallest)
+	case avx2:
+		largest, c.Sum, c.Exact = encodeSumAVX2(dst, a, b, scale, peak, smallest)
+	default:
+		largest = smallest
+		for i := range a {
+			x := a[i] + scale*b[i]
+			largest, c.Exact = max(largest, x, -x), c.Exact+x*x
+		}
+		stretch := peak / largest
+		for i := range a {
+			x := float32(math.RoundToEven(float64((a[i] + scale*b[i]) * stretch)))
+			dst[i], c.Sum = int8(x), c.Sum+x
+		}
+	}
+	c.Step = largest / peak
 	return c
 }
 

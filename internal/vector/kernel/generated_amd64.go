@@ -30,6 +30,9 @@ func belowAVX2(dst []uint32, v []float32, limit float32) int
 func quantizeAVX2(dst []int8, v []float32, scale float32) (sum float32, squares float32)
 
 //go:noescape
+func encodeSumAVX2(dst []int8, a []float32, b []float32, scale float32, peak float32, smallest float32) (largest float32, sum float32, exact float32)
+
+//go:noescape
 func codeDotAVX2(v []float32, code []int8) float32
 
 //go:noescape
@@ -49,6 +52,9 @@ func scoreSketchesAVX2(out []float32, panels []byte, query []int8, start int32, 
 
 //go:noescape
 func scanBlocksAVX2(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
+
+//go:noescape
+func selectBlocksAVX2(out []float32, rows []uint32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32, limit float32, first uint32) int
 
 //go:noescape
 func dotAVX512(a []float32, b []float32) float32
@@ -78,6 +84,9 @@ func belowAVX512(dst []uint32, v []float32, limit float32) int
 func quantizeAVX512(dst []int8, v []float32, scale float32) (sum float32, squares float32)
 
 //go:noescape
+func encodeSumAVX512(dst []int8, a []float32, b []float32, scale float32, peak float32, smallest float32) (largest float32, sum float32, exact float32)
+
+//go:noescape
 func codeDotAVX512(v []float32, code []int8) float32
 
 //go:noescape
@@ -97,6 +106,9 @@ func scoreSketchesAVX512(out []float32, panels []byte, query []int8, start int32
 
 //go:noescape
 func scanBlocksAVX512(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
+
+//go:noescape
+func selectBlocksAVX512(out []float32, rows []uint32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32, limit float32, first uint32) int
 
 //go:noescape
 func mixAVX2(dst []float32, src []float32, weights []float32)

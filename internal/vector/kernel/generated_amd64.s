@@ -813,6 +813,98 @@ whole_test:
 	MOVSS        X2, squares+60(FP)
 	RET
 
+// func encodeSumAVX2(dst []int8, a []float32, b []float32, scale float32, peak float32, smallest float32) (largest float32, sum float32, exact float32)
+// Requires: AVX, AVX2, FMA3, SSE
+TEXT ·encodeSumAVX2(SB), NOSPLIT, $0-100
+	MOVQ         dst_base+0(FP), AX
+	MOVQ         a_base+24(FP), CX
+	MOVQ         b_base+48(FP), DX
+	MOVQ         a_len+32(FP), BX
+	VBROADCASTSS scale+72(FP), Y0
+	VBROADCASTSS smallest+80(FP), Y1
+	MOVL         $0x7fffffff, SI
+	VMOVD        SI, X2
+	VBROADCASTSS X2, Y2
+	VXORPS       Y3, Y3, Y3
+	VXORPS       Y4, Y4, Y4
+	XORQ         SI, SI
+	LEAQ         -16(BX), DI
+	JMP          measure_test
+
+measure:
+	VMOVUPS     (CX)(SI*4), Y5
+	VFMADD231PS (DX)(SI*4), Y0, Y5
+	VFMADD231PS Y5, Y5, Y3
+	VANDPS      Y2, Y5, Y5
+	VMAXPS      Y1, Y5, Y1
+	VMOVUPS     32(CX)(SI*4), Y5
+	VFMADD231PS 32(DX)(SI*4), Y0, Y5
+	VFMADD231PS Y5, Y5, Y4
+	VANDPS      Y2, Y5, Y5
+	VMAXPS      Y1, Y5, Y1
+	ADDQ        $0x00000010, SI
+
+measure_test:
+	CMPQ         SI, DI
+	JLE          measure
+	VADDPS       Y4, Y3, Y3
+	VEXTRACTF128 $0x01, Y1, X2
+	VMAXPS       X2, X1, X1
+	VPERMILPS    $0x4e, X1, X2
+	VMAXPS       X2, X1, X1
+	VPERMILPS    $0xb1, X1, X2
+	VMAXPS       X2, X1, X1
+	VBROADCASTSS peak+76(FP), Y2
+	VXORPS       Y4, Y4, Y4
+	VDIVSS       X1, X2, X2
+	VBROADCASTSS X2, Y2
+	XORQ         SI, SI
+	LEAQ         -16(BX), BX
+	JMP          round_test
+
+round:
+	VMOVUPS      (CX)(SI*4), Y5
+	VFMADD231PS  (DX)(SI*4), Y0, Y5
+	VMULPS       Y2, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VPADDD       Y5, Y4, Y4
+	VEXTRACTI128 $0x01, Y5, X6
+	VPACKSSDW    X6, X5, X6
+	VPACKSSWB    X6, X6, X6
+	VMOVQ        X6, (AX)(SI*1)
+	VMOVUPS      32(CX)(SI*4), Y5
+	VFMADD231PS  32(DX)(SI*4), Y0, Y5
+	VMULPS       Y2, Y5, Y5
+	VCVTPS2DQ    Y5, Y5
+	VPADDD       Y5, Y4, Y4
+	VEXTRACTI128 $0x01, Y5, X6
+	VPACKSSDW    X6, X5, X6
+	VPACKSSWB    X6, X6, X6
+	VMOVQ        X6, 8(AX)(SI*1)
+	ADDQ         $0x00000010, SI
+
+round_test:
+	CMPQ         SI, BX
+	JLE          round
+	VEXTRACTF128 $0x01, Y4, X0
+	VPADDD       X0, X4, X4
+	VPERMILPS    $0x4e, X4, X0
+	VPADDD       X0, X4, X4
+	VPERMILPS    $0xb1, X4, X0
+	VPADDD       X0, X4, X4
+	VCVTDQ2PS    X4, X4
+	VEXTRACTF128 $0x01, Y3, X0
+	VADDPS       X0, X3, X3
+	VPERMILPS    $0x4e, X3, X0
+	VADDPS       X0, X3, X3
+	VPERMILPS    $0xb1, X3, X0
+	VADDPS       X0, X3, X3
+	VZEROUPPER
+	MOVSS        X1, largest+88(FP)
+	MOVSS        X4, sum+92(FP)
+	MOVSS        X3, exact+96(FP)
+	RET
+
 // func codeDotAVX2(v []float32, code []int8) float32
 // Requires: AVX, AVX2, FMA3, SSE
 TEXT ·codeDotAVX2(SB), NOSPLIT, $0-52
@@ -1273,14 +1365,15 @@ line_test:
 	VFMADD213PS  Y0, Y1, Y6
 	VFMADD213PS  Y6, Y7, Y8
 	VMOVUPS      Y8, (AX)
+	ADDQ         $0x20, AX
 	VMOVUPS      32(R9), Y6
 	VPSLLD       $0x10, Y6, Y7
 	VCVTDQ2PS    Y5, Y5
 	VFMADD213PS  Y3, Y2, Y5
 	VFMADD213PS  Y0, Y1, Y6
 	VFMADD213PS  Y6, Y7, Y5
-	VMOVUPS      Y5, 32(AX)
-	ADDQ         $0x40, AX
+	VMOVUPS      Y5, (AX)
+	ADDQ         $0x20, AX
 	ADDQ         $0x00000001, SI
 
 block_test:
@@ -1288,6 +1381,140 @@ block_test:
 	JLE  block
 	VZEROUPPER
 	RET
+
+// func selectBlocksAVX2(out []float32, rows []uint32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32, limit float32, first uint32) int
+// Requires: AVX, AVX2, FMA3, MMX+, POPCNT
+TEXT ·selectBlocksAVX2(SB), NOSPLIT, $0-152
+	MOVQ         out_base+0(FP), AX
+	MOVQ         rows_base+24(FP), CX
+	XORQ         DX, DX
+	LEAQ         setBits<>+0(SB), BX
+	VBROADCASTSS first+140(FP), Y0
+	VBROADCASTSS limit+136(FP), Y1
+	MOVQ         blocks_base+48(FP), SI
+	MOVQ         ahead_base+72(FP), DI
+	MOVQ         blocks_len+56(FP), R8
+	XORQ         R9, R9
+	MOVQ         tables_base+96(FP), R10
+	MOVQ         tables_len+104(FP), R11
+	SHRQ         $0x01, R11
+	VBROADCASTSS base+120(FP), Y2
+	VBROADCASTSS biasWeight+124(FP), Y3
+	VBROADCASTSS slope+128(FP), Y4
+	VBROADCASTSS intercept+132(FP), Y5
+	MOVL         $0x0f0f0f0f, R12
+	VMOVD        R12, X6
+	VBROADCASTSS X6, Y6
+	LEAQ         -1(R8), R8
+	JMP          block_test
+
+block:
+	MOVQ       (SI)(R9*8), R12
+	MOVQ       (DI)(R9*8), R13
+	PREFETCHT1 (R13)
+	VXORPS     Y7, Y7, Y7
+	VXORPS     Y8, Y8, Y8
+	XORQ       R14, R14
+	LEAQ       -64(R11), R15
+	JMP        line_test
+
+line:
+	PREFETCHT1 64(R13)(R14*1)
+	VMOVUPS    64(R12)(R14*1), Y9
+	VPSRLW     $0x04, Y9, Y10
+	VANDPS     Y6, Y9, Y9
+	VMOVUPS    (R10)(R14*2), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VANDPS     Y6, Y10, Y10
+	VMOVUPS    64(R10)(R14*2), Y11
+	VPSHUFB    Y10, Y11, Y10
+	VPADDB     Y10, Y9, Y9
+	VPADDW     Y9, Y7, Y7
+	VPSRLW     $0x08, Y9, Y9
+	VPADDW     Y9, Y8, Y8
+	VMOVUPS    96(R12)(R14*1), Y9
+	VPSRLW     $0x04, Y9, Y10
+	VANDPS     Y6, Y9, Y9
+	VMOVUPS    32(R10)(R14*2), Y11
+	VPSHUFB    Y9, Y11, Y9
+	VANDPS     Y6, Y10, Y10
+	VMOVUPS    96(R10)(R14*2), Y11
+	VPSHUFB    Y10, Y11, Y10
+	VPADDB     Y10, Y9, Y9
+	VPADDW     Y9, Y7, Y7
+	VPSRLW     $0x08, Y9, Y9
+	VPADDW     Y9, Y8, Y8
+	ADDQ       $0x00000040, R14
+
+line_test:
+	CMPQ         R14, R15
+	JLE          line
+	VPSLLW       $0x08, Y8, Y9
+	VPSUBW       Y9, Y7, Y7
+	VPUNPCKLWD   Y8, Y7, Y10
+	VPUNPCKHWD   Y8, Y7, Y7
+	VEXTRACTI128 $0x01, Y10, X9
+	VPMOVZXWD    X9, Y9
+	VPMOVZXWD    X10, Y10
+	VPADDD       Y9, Y10, Y10
+	VEXTRACTI128 $0x01, Y7, X9
+	VPMOVZXWD    X9, Y9
+	VPMOVZXWD    X7, Y7
+	VPADDD       Y9, Y7, Y7
+	VMOVUPS      (R12), Y8
+	VPSLLD       $0x10, Y8, Y9
+	VCVTDQ2PS    Y10, Y10
+	VFMADD213PS  Y5, Y4, Y10
+	VFMADD213PS  Y2, Y3, Y8
+	VFMADD213PS  Y8, Y9, Y10
+	VMINPS       largestAVX2<>+0(SB), Y10, Y10
+	VCMPPS       $0x01, Y1, Y10, Y8
+	VMOVMSKPS    Y8, R13
+	VPMOVZXBD    (BX)(R13*8), Y8
+	VPERMPS      Y10, Y8, Y10
+	VMOVUPS      Y10, (AX)(DX*4)
+	VPADDD       Y0, Y8, Y8
+	VMOVUPS      Y8, (CX)(DX*4)
+	VPADDD       strideAVX2<>+0(SB), Y0, Y0
+	POPCNTL      R13, R13
+	ADDL         R13, DX
+	VMOVUPS      32(R12), Y8
+	VPSLLD       $0x10, Y8, Y9
+	VCVTDQ2PS    Y7, Y7
+	VFMADD213PS  Y5, Y4, Y7
+	VFMADD213PS  Y2, Y3, Y8
+	VFMADD213PS  Y8, Y9, Y7
+	VMINPS       largestAVX2<>+0(SB), Y7, Y7
+	VCMPPS       $0x01, Y1, Y7, Y8
+	VMOVMSKPS    Y8, R12
+	VPMOVZXBD    (BX)(R12*8), Y8
+	VPERMPS      Y7, Y8, Y7
+	VMOVUPS      Y7, (AX)(DX*4)
+	VPADDD       Y0, Y8, Y8
+	VMOVUPS      Y8, (CX)(DX*4)
+	VPADDD       strideAVX2<>+0(SB), Y0, Y0
+	POPCNTL      R12, R12
+	ADDL         R12, DX
+	ADDQ         $0x00000001, R9
+
+block_test:
+	CMPQ R9, R8
+	JLE  block
+	VZEROUPPER
+	MOVQ DX, ret+144(FP)
+	RET
+
+DATA largestAVX2<>+0(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX2<>+8(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX2<>+16(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX2<>+24(SB)/8, $0x7f7fffff7f7fffff
+GLOBL largestAVX2<>(SB), RODATA|NOPTR, $32
+
+DATA strideAVX2<>+0(SB)/8, $0x0000000800000008
+DATA strideAVX2<>+8(SB)/8, $0x0000000800000008
+DATA strideAVX2<>+16(SB)/8, $0x0000000800000008
+DATA strideAVX2<>+24(SB)/8, $0x0000000800000008
+GLOBL strideAVX2<>(SB), RODATA|NOPTR, $32
 
 // func dotAVX512(a []float32, b []float32) float32
 // Requires: AVX, AVX512DQ, AVX512F, SSE
@@ -1861,6 +2088,98 @@ whole_test:
 	MOVSS         X2, squares+60(FP)
 	RET
 
+// func encodeSumAVX512(dst []int8, a []float32, b []float32, scale float32, peak float32, smallest float32) (largest float32, sum float32, exact float32)
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, SSE
+TEXT ·encodeSumAVX512(SB), NOSPLIT, $0-100
+	MOVQ         dst_base+0(FP), AX
+	MOVQ         a_base+24(FP), CX
+	MOVQ         b_base+48(FP), DX
+	MOVQ         a_len+32(FP), BX
+	VBROADCASTSS scale+72(FP), Z0
+	VBROADCASTSS smallest+80(FP), Z1
+	MOVL         $0x7fffffff, SI
+	VMOVD        SI, X2
+	VBROADCASTSS X2, Z2
+	VXORPS       Z3, Z3, Z3
+	VXORPS       Z4, Z4, Z4
+	XORQ         SI, SI
+	LEAQ         -32(BX), DI
+	JMP          measure_test
+
+measure:
+	VMOVUPS     (CX)(SI*4), Z5
+	VFMADD231PS (DX)(SI*4), Z0, Z5
+	VFMADD231PS Z5, Z5, Z3
+	VANDPS      Z2, Z5, Z5
+	VMAXPS      Z1, Z5, Z1
+	VMOVUPS     64(CX)(SI*4), Z5
+	VFMADD231PS 64(DX)(SI*4), Z0, Z5
+	VFMADD231PS Z5, Z5, Z4
+	VANDPS      Z2, Z5, Z5
+	VMAXPS      Z1, Z5, Z1
+	ADDQ        $0x00000020, SI
+
+measure_test:
+	CMPQ          SI, DI
+	JLE           measure
+	VADDPS        Z4, Z3, Z3
+	VEXTRACTF64X4 $0x01, Z1, Y2
+	VMAXPS        Y2, Y1, Y1
+	VEXTRACTF128  $0x01, Y1, X2
+	VMAXPS        X2, X1, X1
+	VPERMILPS     $0x4e, X1, X2
+	VMAXPS        X2, X1, X1
+	VPERMILPS     $0xb1, X1, X2
+	VMAXPS        X2, X1, X1
+	VBROADCASTSS  peak+76(FP), Z2
+	VXORPS        Z4, Z4, Z4
+	VDIVSS        X1, X2, X2
+	VBROADCASTSS  X2, Z2
+	XORQ          SI, SI
+	LEAQ          -32(BX), BX
+	JMP           round_test
+
+round:
+	VMOVUPS     (CX)(SI*4), Z5
+	VFMADD231PS (DX)(SI*4), Z0, Z5
+	VMULPS      Z2, Z5, Z5
+	VCVTPS2DQ   Z5, Z5
+	VPADDD      Z5, Z4, Z4
+	VPMOVSDB    Z5, (AX)(SI*1)
+	VMOVUPS     64(CX)(SI*4), Z5
+	VFMADD231PS 64(DX)(SI*4), Z0, Z5
+	VMULPS      Z2, Z5, Z5
+	VCVTPS2DQ   Z5, Z5
+	VPADDD      Z5, Z4, Z4
+	VPMOVSDB    Z5, 16(AX)(SI*1)
+	ADDQ        $0x00000020, SI
+
+round_test:
+	CMPQ          SI, BX
+	JLE           round
+	VEXTRACTF64X4 $0x01, Z4, Y0
+	VPADDD        Y0, Y4, Y4
+	VEXTRACTF128  $0x01, Y4, X0
+	VPADDD        X0, X4, X4
+	VPERMILPS     $0x4e, X4, X0
+	VPADDD        X0, X4, X4
+	VPERMILPS     $0xb1, X4, X0
+	VPADDD        X0, X4, X4
+	VCVTDQ2PS     X4, X4
+	VEXTRACTF64X4 $0x01, Z3, Y0
+	VADDPS        Y0, Y3, Y3
+	VEXTRACTF128  $0x01, Y3, X0
+	VADDPS        X0, X3, X3
+	VPERMILPS     $0x4e, X3, X0
+	VADDPS        X0, X3, X3
+	VPERMILPS     $0xb1, X3, X0
+	VADDPS        X0, X3, X3
+	VZEROUPPER
+	MOVSS         X1, largest+88(FP)
+	MOVSS         X4, sum+92(FP)
+	MOVSS         X3, exact+96(FP)
+	RET
+
 // func codeDotAVX512(v []float32, code []int8) float32
 // Requires: AVX, AVX512DQ, AVX512F, SSE
 TEXT ·codeDotAVX512(SB), NOSPLIT, $0-52
@@ -2245,6 +2564,110 @@ DATA byRow<>+40(SB)/8, $0x3b2b1b0b3a2a1a0a
 DATA byRow<>+48(SB)/8, $0x3d2d1d0d3c2c1c0c
 DATA byRow<>+56(SB)/8, $0x3f2f1f0f3e2e1e0e
 GLOBL byRow<>(SB), RODATA|NOPTR, $64
+
+// func selectBlocksAVX512(out []float32, rows []uint32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32, limit float32, first uint32) int
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VNNI, MMX+, POPCNT
+TEXT ·selectBlocksAVX512(SB), NOSPLIT, $0-152
+	MOVQ         out_base+0(FP), AX
+	MOVQ         rows_base+24(FP), CX
+	XORQ         DX, DX
+	VPMOVZXBD    laneNumbers<>+0(SB), Z0
+	VBROADCASTSS first+140(FP), Z1
+	VBROADCASTSS limit+136(FP), Z2
+	MOVQ         blocks_base+48(FP), BX
+	MOVQ         ahead_base+72(FP), SI
+	MOVQ         blocks_len+56(FP), DI
+	XORQ         R8, R8
+	MOVQ         tables_base+96(FP), R9
+	MOVQ         tables_len+104(FP), R10
+	SHRQ         $0x01, R10
+	VBROADCASTSS base+120(FP), Z3
+	VBROADCASTSS biasWeight+124(FP), Z4
+	VBROADCASTSS slope+128(FP), Z5
+	VBROADCASTSS intercept+132(FP), Z6
+	MOVL         $0x0f0f0f0f, R11
+	VMOVD        R11, X7
+	VBROADCASTSS X7, Z7
+	MOVL         $0x01010101, R11
+	VMOVD        R11, X8
+	VBROADCASTSS X8, Z8
+	VMOVUPS      byRow<>+0(SB), Z9
+	LEAQ         -1(DI), DI
+	JMP          block_test
+
+block:
+	MOVQ       (BX)(R8*8), R11
+	MOVQ       (SI)(R8*8), R12
+	PREFETCHT1 (R12)
+	VXORPS     Z10, Z10, Z10
+	XORQ       R13, R13
+	LEAQ       -64(R10), R14
+	JMP        line_test
+
+line:
+	PREFETCHT1 64(R12)(R13*1)
+	VMOVUPS    64(R11)(R13*1), Z11
+	VPSRLW     $0x04, Z11, Z12
+	VANDPS     Z7, Z11, Z11
+	VMOVUPS    (R9)(R13*2), Z13
+	VPSHUFB    Z11, Z13, Z11
+	VANDPS     Z7, Z12, Z12
+	VMOVUPS    64(R9)(R13*2), Z13
+	VPSHUFB    Z12, Z13, Z12
+	VPADDB     Z12, Z11, Z11
+	VPERMB     Z11, Z9, Z11
+	VPDPBUSD   Z8, Z11, Z10
+	ADDQ       $0x00000040, R13
+
+line_test:
+	CMPQ          R13, R14
+	JLE           line
+	VMOVUPS       (R11), Z11
+	VPSLLD        $0x10, Z11, Z12
+	VCVTDQ2PS     Z10, Z10
+	VFMADD213PS   Z6, Z5, Z10
+	VFMADD213PS   Z3, Z4, Z11
+	VFMADD213PS   Z11, Z12, Z10
+	VMINPS        largestAVX512<>+0(SB), Z10, Z10
+	VCMPPS        $0x01, Z2, Z10, K1
+	KMOVW         K1, R11
+	KMOVW         R11, K1
+	VPCOMPRESSD.Z Z0, K1, Z11
+	VPERMPS       Z10, Z11, Z10
+	VMOVUPS       Z10, (AX)(DX*4)
+	VPADDD        Z1, Z11, Z11
+	VMOVUPS       Z11, (CX)(DX*4)
+	VPADDD        strideAVX512<>+0(SB), Z1, Z1
+	POPCNTL       R11, R11
+	ADDL          R11, DX
+	ADDQ          $0x00000001, R8
+
+block_test:
+	CMPQ R8, DI
+	JLE  block
+	VZEROUPPER
+	MOVQ DX, ret+144(FP)
+	RET
+
+DATA largestAVX512<>+0(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+8(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+16(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+24(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+32(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+40(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+48(SB)/8, $0x7f7fffff7f7fffff
+DATA largestAVX512<>+56(SB)/8, $0x7f7fffff7f7fffff
+GLOBL largestAVX512<>(SB), RODATA|NOPTR, $64
+
+DATA strideAVX512<>+0(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+8(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+16(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+24(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+32(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+40(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+48(SB)/8, $0x0000001000000010
+DATA strideAVX512<>+56(SB)/8, $0x0000001000000010
+GLOBL strideAVX512<>(SB), RODATA|NOPTR, $64
 
 // func mixAVX2(dst []float32, src []float32, weights []float32)
 // Requires: AVX, FMA3

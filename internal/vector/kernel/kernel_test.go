@@ -247,6 +247,60 @@ func TestScanBlocks(t *testing.T) {
 	})
 }
 
+func TestSelectBlocksAgreesWithScanBlocks(t *testing.T) {
+	const blocks, first = 5, 48
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		query, sum := extremes(r, n, TablePeak, false)
+		tables, list := make([]byte, TableBytes(n)), make([]*byte, blocks)
+		BuildTables(tables, query)
+		for b := range list {
+			block := make([]byte, BlockBytes(n))
+			for lane := range Lanes {
+				SetBlock(block, lane, normals(r, n), float32(lane), 1)
+			}
+			list[b] = &block[0]
+		}
+		scores, out, rows := make([]float32, blocks*Lanes), make([]float32, blocks*Lanes), make([]uint32, blocks*Lanes)
+		inf, nan := float32(math.Inf(1)), float32(math.NaN())
+		for _, c := range []struct{ base, limit float32 }{{0, 0.25}, {0, inf}, {0, -inf}, {inf, inf}, {nan, inf}, {nan, 1}} {
+			e := Estimate{Base: c.base, BiasWeight: 2, Slope: 3, Intercept: 7}
+			ScanBlocks(scores, list, list, tables, sum, e)
+			for i, score := range scores {
+				if c.base != 0 {
+					score = math.MaxFloat32
+				}
+				if score < c.limit {
+					want = append(want, score, float32(first+i))
+				}
+			}
+			for i := range SelectBlocks(out, rows, list, list, tables, sum, e, c.limit, first) {
+				got = append(got, out[i], float32(rows[i]))
+			}
+		}
+		return got, want
+	})
+}
+
+func TestEncodeSum(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		a, b, v, code := normals(r, n), normals(r, n), make([]float32, n), make([]int8, n)
+		for _, a := range [][]float32{a, b} { // The second sum is zero.
+			AddScaled(v, a, b, -1)
+			reference := Encode(code, v, TablePeak)
+			clear(code)
+			c, sum := EncodeSum(code, a, b, -1, TablePeak), float32(0)
+			for i, x := range v {
+				sum += float32(code[i])
+				if math.Abs(float64(x/c.Step-float32(code[i]))) > 0.501 {
+					t.Errorf("%g became %d steps of %g", x, code[i], c.Step)
+				}
+			}
+			got, want = append(got, c.Step, c.Exact, c.Sum), append(want, reference.Step, reference.Exact, sum)
+		}
+		return got, want
+	})
+}
+
 // BenchmarkKernels times each routine on 128 dimensions, all in cache.
 func BenchmarkKernels(b *testing.B) {
 	const n = 128
