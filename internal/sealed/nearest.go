@@ -6,6 +6,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // sliceCells is how many cells make about a slice of work.
@@ -19,6 +20,7 @@ func (r *Reader) nearest() error {
 	}
 	r.resetSearcher()
 	r.scanned = r.scanned[:0]
+	r.prefetchCodes()
 	if r.q.Filter != nil {
 		return r.filtered()
 	}
@@ -49,6 +51,16 @@ func (r *Reader) nearest() error {
 		}
 	}
 	return r.collect()
+}
+
+// prefetchCodes carries on from Snapshot.lookUp, to the headers of the regions' indexes.
+func (r *Reader) prefetchCodes() {
+	for _, s := range r.sources[:r.asked] {
+		kernel.PrefetchValue(s.region.codes.Load())
+	}
+	for _, s := range r.sources[:r.asked] {
+		kernel.PrefetchValue(s.region.codes.Load().Index)
+	}
 }
 
 func (r *Reader) resetSearcher() {

@@ -50,6 +50,7 @@ type Reader struct {
 	sources  []*source // the first asked of them are the regions of the read in hand
 	asked    int
 	bySlot   []*source
+	parts    []*part // see open
 	top      read.Top
 	count    int64
 	fetches  int
@@ -128,9 +129,10 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 func (r *Reader) Fetches() int { return r.fetches }
 
 func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
-	for _, asked := range regions {
-		id := asked.ID
-		p := snap.byID[id]
+	r.parts = snap.lookUp(r.parts[:0], regions)
+	defer clear(r.parts)
+	for i, asked := range regions {
+		id, p := asked.ID, r.parts[i]
 		if !p.servable() {
 			return notLoaded(id)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -78,6 +79,22 @@ func (s *Snapshot) Regions() iter.Seq[*Region] {
 			}
 		}
 	}
+}
+
+// lookUp appends the part for each of the regions, or nil where there is none, and starts to
+// load what a read needs of them. A search names about one region for every five cells, and each
+// is a chain of cache misses. Taking one link of all the chains at a time lets the misses overlap.
+func (s *Snapshot) lookUp(parts []*part, regions []protocol.RegionCells) []*part {
+	for i := range regions {
+		parts = append(parts, s.byID[regions[i].ID])
+	}
+	for _, p := range parts {
+		if p != nil {
+			kernel.PrefetchValue(p.region)
+			kernel.PrefetchValue(p.version)
+		}
+	}
+	return parts
 }
 
 // Serves reports whether the snapshot can answer for a region.
