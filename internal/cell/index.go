@@ -15,6 +15,7 @@
 package cell
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -30,7 +31,8 @@ type Index struct {
 	metric   vector.Metric
 	rotation *vector.Rotation
 	// origin is subtracted before rotating, so that data far from zero keeps
-	// its precision. It is zero under IP, which a shift would change.
+	// its precision. It is nil for other data, so that a search can rotate its query
+	// once for all their indexes, and under IP, which a shift would change.
 	origin  []float32
 	centres []float32 // rotated
 	cells   []cell
@@ -49,6 +51,10 @@ type Index struct {
 type cell struct {
 	rows, count atomic.Int32
 	first       atomic.Pointer[run] // of count runs, in an array whose length is the next power of two
+	// These are set before the first row is counted, and never change. Each saves a probe a
+	// visit to another page, which in a virtual machine costs more than the cache miss does.
+	centroid *float32 // a copy that lies just before the first block, or nil
+	inline   [1]run   // the array of runs, until there is a second
 }
 
 func (c *cell) runs() []run {
@@ -62,12 +68,12 @@ func New(metric vector.Metric, dim int, centres []float32) *Index {
 	l, n := newLayout(dim), len(centres)/dim
 	x := &Index{
 		layout: l, metric: metric, rotation: vector.RotationOf(l.width),
-		origin: make([]float32, l.width), centres: make([]float32, n*l.width), cells: make([]cell, n), radii: make([]atomic.Uint32, n),
+		centres: make([]float32, n*l.width), cells: make([]cell, n), radii: make([]atomic.Uint32, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}
 	x.arena.large = n >= largeCells
 	if metric != vector.IP && n > 0 {
-		vector.Middle(x.origin[:dim], n, func(c int) []float32 { return centres[c*dim:][:dim] })
+		x.origin = chooseOrigin(centres, dim, l.width)
 	}
 	for c := range n {
 		centre := x.centre(c)
@@ -77,9 +83,33 @@ func New(metric vector.Metric, dim int, centres []float32) *Index {
 	return x
 }
 
+// maxOffset is how far from zero the centroids may lie, as a multiple of their spread, before
+// they get an origin of their own. Rounding errors grow by up to this factor. They matter only
+// in a cell whose rows are some 10,000 times closer together than the centroids are.
+const maxOffset = 4
+
+// chooseOrigin returns the middle of some centroids, padded to a width, or nil if zero is near enough.
+func chooseOrigin(centroids []float32, dim, width int) []float32 {
+	origin, squares := make([]float32, width), make([]float32, len(centroids)/dim)
+	centroid := func(c int) []float32 { return centroids[c*dim:][:dim] }
+	vector.Middle(origin[:dim], len(squares), centroid)
+	for c := range squares {
+		squares[c] = kernel.SquaredL2(centroid(c), origin[:dim])
+	}
+	slices.Sort(squares)
+	if kernel.Dot(origin, origin) < maxOffset*maxOffset*squares[len(squares)/2] {
+		return nil
+	}
+	return origin
+}
+
 // rotate sets dst to a placed vector in the coordinates of the centres and codes.
 func (x *Index) rotate(dst, placed, scratch []float32) {
-	kernel.AddScaled(dst, placed, x.origin, -1)
+	if x.origin == nil {
+		copy(dst, placed)
+	} else {
+		kernel.AddScaled(dst, placed, x.origin, -1)
+	}
 	x.rotation.Apply(dst, scratch)
 }
 
@@ -101,6 +131,9 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 
 	c := &x.cells[cell]
 	n := int(c.rows.Load())
+	if n == 0 {
+		c.centroid = x.arena.storeCentroid(x.layout, centre)
+	}
 	last := x.arena.runFor(x.layout, c, n)
 	r, block, lane := x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes
 	if x.wide {
@@ -149,8 +182,10 @@ func (a *arena) runFor(l layout, c *cell, n int) run {
 	}
 	next.first = n
 	count := len(runs)
-	if count&(count-1) == 0 {
-		roomy := append(make([]run, 0, max(1, 2*count)), runs...)
+	if count == 0 {
+		c.first.Store(&c.inline[0])
+	} else if count&(count-1) == 0 {
+		roomy := append(make([]run, 0, 2*count), runs...)
 		a.bytes.Add(int64(cap(roomy)-count) * int64(unsafe.Sizeof(next)))
 		c.first.Store(unsafe.SliceData(roomy))
 	}

@@ -47,19 +47,9 @@ func (s *Searcher) queuePicked(p *probe) {
 	if len(s.scanner.waiting) >= sparseBatch {
 		s.rerankWaiting()
 	}
-	p.noise = s.noise(p)
 	for i, word := range p.picked {
 		for ; word != 0; word &= word - 1 {
 			s.queue(p, 32*i+bits.TrailingZeros32(word), -infinity)
-		}
-	}
-}
-
-// keepPicked rules out the rows not picked, in a batch that begins at first.
-func (p *probe) keepPicked(bounds []float32, first int) {
-	for i := range bounds {
-		if !p.includes(first + i) {
-			bounds[i] = infinity
 		}
 	}
 }

@@ -1,59 +1,67 @@
 package cell
 
 import (
+	"slices"
+	"unsafe"
+
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // lookAhead is how many blocks the prefetches run ahead of the scan. Anything
-// from 6 to 48 measured the same.
-const lookAhead = 12
+// from 16 to 64 measured about the same.
+const lookAhead = 32
 
-// centresAhead is the same for the centres, while their distances are worked out.
-const centresAhead = 4
+// centroidsAhead is the same for the centroids, in cells.
+const centroidsAhead = 6
 
-// plan is the order of a scan. A scan waits on memory more than it computes,
-// and knowing every block in advance lets it prefetch across cells and indexes.
-type plan struct {
-	distances []float32 // to each probe's centre
-	order     []uint32  // of the probes, the nearest first
-	blocks    []*byte   // of those probes in that order, and lookAhead more
+// listBlocks lists the blocks that the probes will scan, and lookAhead more. A scan waits
+// on memory more than it computes, and knowing every block in advance lets it prefetch across
+// cells and indexes.
+func (s *Searcher) listBlocks(blocks []*byte) []*byte {
+	for i := range s.probes {
+		p := &s.probes[i]
+		p.rows = int(p.cell.rows.Load())
+		if p.rows > 0 {
+			p.runs = p.cell.runs()
+			kernel.PrefetchValue(&p.runs[0])
+			if p.cell.centroid != nil {
+				p.centre = unsafe.Slice(p.cell.centroid, s.width)
+			}
+		}
+		if i < centroidsAhead {
+			kernel.Prefetch(p.centre)
+		}
+	}
+	for i := range s.probes {
+		if p := &s.probes[i]; !p.sparse() {
+			blocks = s.appendBlocks(blocks, p)
+		}
+	}
+	if n := len(blocks); n > 0 {
+		for range lookAhead {
+			blocks = append(blocks, blocks[n-1])
+		}
+	}
+	return blocks
 }
 
-// makePlan puts near cells first because they tighten the limit soonest, and a
-// tight limit saves reranks.
-func (s *Searcher) makePlan() {
-	p := &s.plan
-	p.distances, p.blocks = p.distances[:0], p.blocks[:0]
-	for i := range s.probes {
-		probe := &s.probes[i]
-		if probe.rows = int(probe.cell.rows.Load()); probe.rows > 0 {
-			probe.runs = probe.cell.runs()
-		}
+// prepare measures the distance to the centroid of probe i, and prepares the query for its cell.
+func (s *Searcher) prepare(i int) {
+	sc, p := &s.scanner, &s.probes[i]
+	if next := i + centroidsAhead; next < len(s.probes) {
+		kernel.Prefetch(s.probes[next].centre)
 	}
-	for i := range s.probes {
-		if next := i + centresAhead; next < len(s.probes) {
-			kernel.Prefetch(s.probes[next].centre)
-		}
-		probe := &s.probes[i]
-		if probe.rows > 0 {
-			kernel.Prefetch(probe.runs)
-		}
-		probe.distance = s.centreDistance(probe)
-		p.distances = append(p.distances, probe.distance)
+	query, prepared, code := s.queryIn(p.source), &sc.queries[i%2], sc.codes[i%2*s.width:][:s.width]
+	switch {
+	case p.sparse():
+		p.distance = s.centreDistance(p)
+	case s.metric == vector.IP:
+		p.distance = prepared.SetIP(code, query, p.centre, sc.sigmas)
+	default:
+		p.distance = prepared.SetL2(code, query, p.centre, sc.sigmas)
 	}
-	p.distances = kernel.PadLanes(p.distances)
-	p.order = kernel.Order(p.order, p.distances, len(s.probes))
-	for _, i := range p.order {
-		if !s.probes[i].sparse() {
-			p.blocks = s.appendBlocks(p.blocks, &s.probes[i])
-		}
-	}
-	if n := len(p.blocks); n > 0 {
-		for range lookAhead {
-			p.blocks = append(p.blocks, p.blocks[n-1])
-		}
-	}
+	p.noise = s.noise(p)
 }
 
 func (s *Searcher) centreDistance(p *probe) float32 {
@@ -69,8 +77,10 @@ func (l layout) appendBlocks(blocks []*byte, p *probe) []*byte {
 		if i+1 < len(p.runs) {
 			end = min(end, p.runs[i+1].first)
 		}
-		for n := r.first; n < end; n += kernel.Lanes {
-			blocks = append(blocks, l.block(r, n))
+		used, count := len(blocks), max(0, end-r.first+kernel.Lanes-1)/kernel.Lanes
+		blocks = slices.Grow(blocks, count)[:used+count]
+		for j := range blocks[used:] {
+			blocks[used+j] = (*byte)(unsafe.Add(r.blocks, j*l.blockBytes))
 		}
 	}
 	return blocks

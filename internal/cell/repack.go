@@ -17,7 +17,7 @@ func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	}
 	packed.arena.large = x.arena.large
 	for i := range x.cells {
-		packed.copyCell(&packed.cells[i], &x.cells[i], keep)
+		packed.copyCell(i, &x.cells[i], keep)
 	}
 	return packed
 }
@@ -50,7 +50,8 @@ func (l *Lists) Repack(packed *Index, move func(list, cell, place int) (newPlace
 	return to
 }
 
-func (x *Index) copyCell(to, from *cell, keep func(row uint32) bool) {
+func (x *Index) copyCell(c int, from *cell, keep func(row uint32) bool) {
+	to := &x.cells[c]
 	rows, kept := int(from.rows.Load()), 0
 	if rows == 0 {
 		return
@@ -61,6 +62,9 @@ func (x *Index) copyCell(to, from *cell, keep func(row uint32) bool) {
 			runs = runs[1:]
 		}
 		if fine := x.record(runs[0], n); keep(fine.row) {
+			if kept == 0 {
+				to.centroid = x.arena.storeCentroid(x.layout, x.centre(c))
+			}
 			last := x.arena.runFor(x.layout, to, kept)
 			copy(x.bytes(x.record(last, kept)), x.bytes(fine))
 			kernel.CopyLane(

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
@@ -10,11 +11,11 @@ import (
 // batchRows is the most rows scanned before the limit is looked at again.
 const batchRows = 32 * kernel.Lanes
 
-// A short code's bound lies scanSigmas standard errors below its estimate. On a
-// million rows 1.2, 1.6 and 3 rerank 100, 140 and 400 rows, and lose 0.8%, 0.3%
-// and none of the neighbours; 2 loses 0.1%.
+// A short code's bound lies scanSigmas standard errors below its estimate. For 13 results from
+// five million rows, 1.8, 2, 2.2 and 2.5 rerank 190, 220, 260 and 335 rows, and lose 0.2%,
+// 0.14%, 0.08% and 0.05% of the neighbours.
 const (
-	scanSigmas     = 2
+	scanSigmas     = 2.2
 	thoroughSigmas = 3.5
 )
 
@@ -24,9 +25,13 @@ var infinity = float32(math.Inf(1))
 type scanner struct {
 	sigmas float32
 	signs  vector.SignScanner
-	bounds [batchRows]float32
-	passed [batchRows]uint32
-	// Rows that passed wait here for one batch, while their records arrive.
+	blocks []*byte // see listBlocks
+	// The query is prepared for the next cell before the current one is scanned, so that the
+	// two overlap. Even and odd probes take turns with these.
+	queries [2]vector.SignQuery
+	codes   []int8 // the memory of queries
+	pending pending
+	// Rows that have been chosen for reranking wait here while their records arrive.
 	waiting []suspect
 }
 
@@ -38,29 +43,39 @@ type suspect struct {
 	place  int32 // in the cell
 }
 
+// scanProbes scans the cells in the order in which they were named. Any order gives a right
+// answer, but near cells first tighten the limit soonest.
 func (s *Searcher) scanProbes() {
-	s.makePlan()
-	sc, blocks := &s.scanner, s.plan.blocks
-	for _, i := range s.plan.order {
+	if len(s.probes) == 0 {
+		return
+	}
+	sc := &s.scanner
+	sc.blocks, sc.codes = s.listBlocks(sc.blocks[:0]), vector.Resize(sc.codes, len(sc.queries)*s.width)
+	blocks := sc.blocks
+	for _, block := range blocks[:min(len(blocks), lookAhead)] {
+		kernel.PrefetchEarly(unsafe.Slice(block, s.blockBytes))
+	}
+	sc.pending.reset()
+	s.prepare(0)
+	for i := range s.probes {
+		if i+1 < len(s.probes) {
+			s.prepare(i + 1)
+		}
 		p := &s.probes[i]
 		if p.sparse() {
 			s.queuePicked(p)
 			continue
 		}
-		s.aimAt(p.source, p.centre)
-		p.noise = s.noise(p)
+		sc.signs.Load(&sc.queries[i%2])
 		for first := 0; first < p.rows; first += batchRows {
-			rows := min(batchRows, p.rows-first)
-			bounds := sc.bounds[:kernel.WholeLanes(rows)]
-			n := len(bounds) / kernel.Lanes
-			sc.signs.Scan(bounds, blocks[:n], blocks[lookAhead:])
+			n := kernel.WholeLanes(min(batchRows, p.rows-first)) / kernel.Lanes
+			s.scanBatch(i, first, blocks[:n], blocks[lookAhead:])
 			blocks = blocks[n:]
-			s.rerankWaiting()
-			s.sift(p, first, rows)
+			s.rerankIfDue(n * s.blockBytes)
 		}
 		s.work.Scanned += p.rows
 	}
-	s.rerankWaiting()
+	s.rerankPending()
 	clear(s.probes)
 	s.probes = s.probes[:0]
 }
@@ -80,51 +95,6 @@ func (s *Searcher) noise(p *probe) float32 {
 		return roundoff * sqrt(kernel.Dot(p.centre, p.centre))
 	}
 	return roundoff * s.sources[p.source].length / sqrt(float32(s.width))
-}
-
-// sift picks the suspects out of a batch of rows that begins at first.
-func (s *Searcher) sift(p *probe, first, rows int) {
-	sc := &s.scanner
-	bounds := kernel.PadLanes(sc.bounds[:rows])
-	if s.best.limit == infinity {
-		// With no limit yet every row would pass, so set one from the likeliest.
-		if p.picked != nil {
-			p.keepPicked(bounds, first)
-		}
-		likeliest := s.suspect(p, first, bounds, kernel.Cutoff(bounds, 2*s.best.k, s.best.k))
-		s.rerankWaiting()
-		for _, i := range likeliest {
-			bounds[i] = infinity
-		}
-		if s.best.limit == infinity {
-			s.suspectTheRest(p, first, rows, likeliest)
-			return
-		}
-	}
-	s.suspect(p, first, bounds, s.best.limit)
-}
-
-// suspect queues the rows whose bound is below limit, and returns their places in bounds.
-func (s *Searcher) suspect(p *probe, first int, bounds []float32, limit float32) []uint32 {
-	passed := s.scanner.passed[:kernel.Below(s.scanner.passed[:], bounds, limit)]
-	for _, i := range passed {
-		if p.includes(first + int(i)) {
-			s.queue(p, first+int(i), bounds[i])
-		}
-	}
-	return passed
-}
-
-// suspectTheRest queues every row but those done, even one whose bound
-// overflowed: a search must find k rows if there are k.
-func (s *Searcher) suspectTheRest(p *probe, first, rows int, done []uint32) {
-	for i := range rows {
-		if len(done) > 0 && int(done[0]) == i {
-			done = done[1:]
-		} else if p.includes(first + i) {
-			s.queue(p, first+i, -infinity)
-		}
-	}
 }
 
 func (s *Searcher) queue(p *probe, n int, bound float32) {

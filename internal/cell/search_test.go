@@ -280,6 +280,14 @@ func TestFailedReadFailsTheSearch(t *testing.T) {
 func TestOrdinarySearchNeitherAllocatesNorReads(t *testing.T) {
 	r := rand.New(rand.NewPCG(11, 12))
 	points := around(r, 4001, make([]float32, 128), 1)
+	// Random points are so nearly equidistant that a third of all queries would need originals
+	// to rank them. So the ten neighbours are placed at distances that their codes tell apart.
+	for i, point := range points[100:110] {
+		scale := sqrt(float32(160+3*i) / vector.SquaredL2(point, points[0]))
+		for j, x := range points[0] {
+			point[j] = x + scale*(point[j]-x)
+		}
+	}
 	w := newWorld(t, vector.L2, points[1:])
 	if n := testing.AllocsPerRun(20, func() { w.search(t, points[0], 10, nil) }); n > 0 || w.s.Work().Read > 0 {
 		t.Errorf("%v allocations, and %+v", n, w.s.Work())

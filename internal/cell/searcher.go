@@ -59,10 +59,11 @@ type Searcher struct {
 	precise       bool
 
 	sources []source
-	rotated []float32 // the query in the coordinates of each source
+	ready   int       // how many of them rotateQuery has seen
+	common  rotated   // for the sources that have no origin of their own
+	queries []float32 // the memory of the rotated queries
 	probes  []probe   // not yet scanned
 	picked  []uint32  // the sets of places that they have picked
-	plan    plan
 	scanner scanner
 	best    shortlist
 
@@ -80,7 +81,13 @@ type Searcher struct {
 type source struct {
 	index  *Index
 	accept func(row uint32) bool
-	length float32 // of the query in the index's coordinates
+	rotated
+}
+
+// rotated is the query in the coordinates of an index.
+type rotated struct {
+	query  []float32
+	length float32
 }
 
 // probe is a cell to scan.
@@ -105,7 +112,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	metric.Place(s.placed, query)
 	s.length = sqrt(kernel.Dot(s.placed, s.placed))
 	clear(s.sources)
-	s.sources, s.rotated, s.probes = s.sources[:0], s.rotated[:0], s.probes[:0]
+	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
 	s.listScan.reset()
 	s.best.reset(k, infinity)
@@ -123,7 +130,6 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centre: x.centre(int(c))})
 	}
 	s.probed, s.cells = s.probed+len(cells), s.cells+len(x.cells)
-	kernel.Prefetch(x.origin)
 	s.sources = append(s.sources, source{index: x, accept: accept})
 }
 
@@ -160,15 +166,28 @@ func (s *Searcher) Flush() {
 
 // rotateQuery catches up with the sources added since it was last called.
 func (s *Searcher) rotateQuery() {
-	for i := len(s.rotated) / s.width; i < len(s.sources); i++ {
-		s.rotated = slices.Grow(s.rotated, s.width)[:len(s.rotated)+s.width]
-		src, query := &s.sources[i], s.queryIn(i)
-		src.index.rotate(query, s.placed, s.scratch)
-		src.length = sqrt(kernel.Dot(query, query))
+	for ; s.ready < len(s.sources); s.ready++ {
+		src := &s.sources[s.ready]
+		if src.index.origin != nil {
+			src.rotated = s.rotateFor(src.index)
+			continue
+		}
+		if s.common.query == nil {
+			s.common = s.rotateFor(src.index)
+		}
+		src.rotated = s.common
 	}
 }
 
-func (s *Searcher) queryIn(source int) []float32 { return s.rotated[source*s.width:][:s.width] }
+func (s *Searcher) rotateFor(x *Index) rotated {
+	used := len(s.queries)
+	s.queries = slices.Grow(s.queries, s.width)[:used+s.width]
+	query := s.queries[used:]
+	x.rotate(query, s.placed, s.scratch)
+	return rotated{query, sqrt(kernel.Dot(query, query))}
+}
+
+func (s *Searcher) queryIn(source int) []float32 { return s.sources[source].query }
 
 // Finish returns the k nearest accepted rows, nearest first, or all of them if
 // there are fewer. It calls read for the rare rows whose codes are too coarse
