@@ -23,6 +23,7 @@ type arena struct {
 	used, room   int    // of current, in blocks
 	spare, spent int    // bytes of current for centroids among the blocks, and how many of those are in use
 	taken        int    // blocks ever handed out
+	runs         int    // made for all the cells
 	latestTaker  *cell
 }
 

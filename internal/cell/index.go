@@ -181,6 +181,7 @@ func (a *arena) runFor(l layout, c *cell, n int) run {
 		return runs[len(runs)-1]
 	}
 	next.first = n
+	a.runs++
 	count := len(runs)
 	if count == 0 {
 		c.first.Store(&c.inline[0])

@@ -6,6 +6,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
+// Fragmented reports whether rows added since x was packed have given its cells an extra run
+// each, on average. Every run costs a probe a visit to another page. It is for x's writer.
+func (x *Index) Fragmented() bool {
+	a := &x.arena
+	return a.large && a.runs > 2*len(x.cells)+len(a.pages)
+}
+
 // Repack returns a new index of the rows that keep approves, with each cell in
 // one piece. It copies codes, which is several times cheaper than making them.
 // Like Add it is for x's one writer, who must close both indexes.

@@ -41,6 +41,27 @@ func repackAndCompare(t *testing.T, n, dim int) {
 	}
 }
 
+func TestRepackingEndsFragmentation(t *testing.T) {
+	const cells = 100
+	vec := make([]float32, 128)
+	x := New(vector.L2, len(vec), make([]float32, cells*len(vec)))
+	defer x.Close()
+	for row := range 200 * cells {
+		x.Add(row/200, uint32(row), vec)
+	}
+	if x.Fragmented() {
+		t.Error("an index that was loaded cell by cell is fragmented")
+	}
+	for row := range 32 * cells {
+		x.Add(row%cells, uint32(200*cells+row), vec)
+	}
+	packed := x.Repack(func(uint32) bool { return true })
+	defer packed.Close()
+	if !x.Fragmented() || packed.Fragmented() {
+		t.Errorf("fragmented after scattered appends: %v; after repacking: %v", x.Fragmented(), packed.Fragmented())
+	}
+}
+
 func TestRepackingStrandedIndexesClosesTheGapsInThePool(t *testing.T) {
 	vec, indexes := make([]float32, 3072), make([]*Index, 24)
 	for i := range indexes {

@@ -32,9 +32,10 @@ type Region struct {
 	damaged    atomic.Bool
 	buried     int // dead rows that its files have, and that it was lent without
 
-	columns columns
-	shed    int      // rows that have no codes any more
-	spent   []*codes // replaced, but perhaps still being searched; oldest first
+	columns        columns
+	shed           int      // rows that have no codes any more
+	probesAtRepack uint64   // what probes was when the codes were last repacked
+	spent          []*codes // replaced, but perhaps still being searched; oldest first
 	// settled is the newest version that every view to come descends from.
 	settled *version
 	// tentative are later versions, oldest first, for views that may never be published.

@@ -63,7 +63,7 @@ func (r *Region) pinCodes() *codes {
 func (c *codes) unpin() { c.pins.Add(-1) }
 
 // Shed frees the codes of rows that no view shows or ever will, where they are many,
-// and moves codes into the gaps that closed regions have left. It must be given every
+// moves codes into the gaps that closed regions have left, and joins up fragmented cells. It must be given every
 // snapshot that can still be read, and must not race with Advance. It reports whether
 // a later call may have more to do.
 func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
@@ -78,7 +78,7 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 		more = r.closeSpent() || more
 		// The first test spares most regions the union of their bitmaps.
 		wasteful := r.wastes(r.settled.count) && r.wastes(r.needed(shown[r]).count())
-		if copied < shedRows && (wasteful || mark.Strands(r.codes.Load().Index)) {
+		if copied < shedRows && (wasteful || r.slowedByFragments() || mark.Strands(r.codes.Load().Index)) {
 			r.repack(r.needed(shown[r]), &pacer)
 			mark, copied, more = cell.FindTidemark(), copied+r.coded()*(1+len(r.codes.Load().scalars)), true
 		}
@@ -90,6 +90,13 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 func (r *Region) coded() int { return int(r.columns.rows) - r.shed }
 
 func (r *Region) wastes(needed int) bool { return (r.coded()-needed)*shedShare > r.coded() }
+
+// slowedByFragments reports whether repacking would pay for itself in faster searches. An extra run
+// costs a probe about as much as copying two rows does, so a region waits until its probes have
+// lost that much. A bulk load, or a region that is seldom searched, then copies nothing.
+func (r *Region) slowedByFragments() bool {
+	return r.codes.Load().Fragmented() && 2*(r.probes.Load()-r.probesAtRepack) > uint64(r.coded())
+}
 
 // needed returns the rows that are live in one of the versions, or in one of the
 // region's own, from which all later ones will descend.
@@ -106,7 +113,7 @@ func (r *Region) repack(needed bitmap, pacer *pacer) {
 	packed := old.Repack(func(row uint32) bool { pacer.step(); return needed.has(row) })
 	b := indexBuilder{Index: packed, columns: &r.columns, pacer: pacer}
 	r.replaceCodes(packed, b.carryOver(old, needed))
-	r.shed = int(r.columns.rows) - needed.count()
+	r.shed, r.probesAtRepack = int(r.columns.rows)-needed.count(), r.probes.Load()
 }
 
 // closeSpent frees the replaced codes that no search has, and reports whether any remain.
