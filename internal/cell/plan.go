@@ -15,6 +15,9 @@ const lookAhead = 32
 // centroidsAhead is the same for the centroids, in cells.
 const centroidsAhead = 6
 
+// touchBatch is how many cells have their first pages touched together. See touchPages.
+const touchBatch = 16
+
 // listBlocks lists the blocks that the probes will scan, and lookAhead more. A scan waits
 // on memory more than it computes, and knowing every block in advance lets it prefetch across
 // cells and indexes.
@@ -49,6 +52,9 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 // prepare measures the distance to the centroid of probe i, and prepares the query for its cell.
 func (s *Searcher) prepare(i int) {
 	sc, p := &s.scanner, &s.probes[i]
+	if i%touchBatch == 0 {
+		s.touchPages(i + centroidsAhead)
+	}
 	if next := i + centroidsAhead; next < len(s.probes) {
 		kernel.Prefetch(s.probes[next].centre)
 	}
@@ -62,6 +68,14 @@ func (s *Searcher) prepare(i int) {
 		p.distance = prepared.SetL2(code, query, p.centre, sc.sigmas)
 	}
 	p.noise = s.noise(p)
+}
+
+// touchPages prefetches one line of each of a batch of cells. The first access to a cell
+// misses the TLB, and the processor overlaps those misses only if they come close together.
+func (s *Searcher) touchPages(first int) {
+	for i := first; i < min(first+touchBatch, len(s.probes)); i++ {
+		kernel.PrefetchEarly(s.probes[i].centre[:1])
+	}
 }
 
 func (s *Searcher) centreDistance(p *probe) float32 {
