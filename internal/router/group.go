@@ -58,7 +58,11 @@ func balance(points matrix, weights []float64, parts int, mean float64) [][]int3
 	for range groupRounds {
 		b.beginRound()
 		b.placeAll()
-		b.recentre()
+		for g, members := range b.members {
+			if len(members) > 0 {
+				points.mean(b.centres.row(g), members)
+			}
+		}
 	}
 	return b.members
 }
@@ -68,7 +72,7 @@ func balance(points matrix, weights []float64, parts int, mean float64) [][]int3
 func (b *balancer) byRegret() []uint64 {
 	order := make([]uint64, len(b.rows))
 	for i := range order {
-		first := b.nearest(i)
+		first := b.nearest(int32(i))
 		best := b.distances[first]
 		b.distances[first] = infinity
 		priority := best - kernel.Min(b.distances)
@@ -83,6 +87,7 @@ func (b *balancer) byRegret() []uint64 {
 
 func (b *balancer) placeAll() {
 	clear(b.loads)
+	clear(b.members)
 	var unplaced float64
 	for _, w := range b.weights {
 		unplaced += w
@@ -116,7 +121,7 @@ func (b *balancer) placeAll() {
 // choose returns the nearest group that has room for point i, or failing that
 // the lightest. When weight is scarce only groups below the floor have room.
 func (b *balancer) choose(i int, scarce bool) int {
-	b.nearest(i)
+	b.nearest(int32(i))
 	best := -1
 	for g, load := range b.loads {
 		fits := load+b.weights[i] <= b.ceiling && (!scarce || load < b.floor)

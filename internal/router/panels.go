@@ -33,6 +33,21 @@ func (p *panels) set(i int, point, origin []float32, o *offset) {
 	kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, o.code, o.Step, o.square())
 }
 
+// gather makes p hold the chosen points of another, in that order.
+func (p *panels) gather(from *panels, chosen []uint32) {
+	p.size = from.size
+	p.data = vector.Resize(p.data, kernel.WholeLanes(len(chosen))/kernel.Lanes*p.size)
+	for i := range kernel.WholeLanes(len(chosen)) {
+		panel := p.data[i/kernel.Lanes*p.size:][:p.size]
+		if i < len(chosen) {
+			source := int(chosen[i])
+			kernel.CopyPanelLane(panel, i%kernel.Lanes, from.data[source/kernel.Lanes*p.size:], source%kernel.Lanes)
+		} else {
+			kernel.SetPanel(panel, i%kernel.Lanes, nil, 0, infinity)
+		}
+	}
+}
+
 // distances fills out with the squared distances from q to the points.
 func (p *panels) distances(out []float32, q *offset) {
 	kernel.ScorePanels(out, p.data, q.code, q.Sum, q.square(), 1, -2*q.Step)

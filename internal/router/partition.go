@@ -15,7 +15,9 @@ const RowsPerCell = 256
 
 const (
 	coldRounds = 10
-	warmRounds = 3
+	warmRounds = 6
+	// settleRounds come last, and neither split nor dissolve clusters.
+	settleRounds = 3
 	// flatCells is the most cells made by one k-means, whose cost a row grows
 	// with their number. More are made in two levels.
 	flatCells = 1024
@@ -83,21 +85,18 @@ func (p *partitioner) lloyd(rows []int32, k int, warm matrix) [][]int32 {
 		return [][]int32{rows}
 	}
 	m, rounds := newKMeans(p.points, rows), coldRounds
-	if old := warm.len(); 8*old >= k && old <= 2*k {
+	if old := warm.len(); 8*old >= k && old <= 2*k { // Each of the first three rounds may double them.
 		m.centres, rounds = matrix{warm.width, slices.Clone(warm.data)}, warmRounds
-		if 2*old < k {
-			rounds += 2 // each may double the centres
-		}
 	} else {
 		m.seed(k, p.random)
 	}
 	for round := range rounds {
 		m.round()
-		if round < rounds-2 { // the last two let the changes settle
+		if round < rounds-settleRounds {
 			p.rebalance(m, k)
 		}
 	}
-	return slices.DeleteFunc(m.members, func(c []int32) bool { return len(c) == 0 })
+	return m.clusters()
 }
 
 // rebalance leaves k centres or a few less, by dropping those of the smallest
@@ -111,28 +110,38 @@ func (p *partitioner) rebalance(m *kmeans, k int) {
 	for kept > 1 && (size(kept-1)*thinFactor*k < len(m.rows) || k-kept < kept && size(k-kept) > 4*size(kept-1)) {
 		kept--
 	}
-	next, half := matrix{width: m.centres.width}, make([]float32, m.centres.width)
-	for rank, c := range bySize[:kept] {
-		if rank >= k-kept || size(rank) < 2 {
-			next.data = append(next.data, m.centres.row(int(c))...)
-			continue
-		}
-		for _, rows := range p.cut(m.members[c], 2) {
-			p.points.mean(half, rows)
-			next.data = append(next.data, half...)
+	next := matrix{width: m.centres.width}
+	var members [][]int32
+	for rank, c := range bySize {
+		switch {
+		case rank >= kept:
+			m.unassigned = append(m.unassigned, m.members[c]...)
+		case rank >= k-kept || size(rank) < 2:
+			next.data, members = append(next.data, m.centres.row(int(c))...), append(members, m.members[c])
+		default:
+			for _, half := range m.halve(m.members[c], p.random) {
+				next.data, members = m.appendMean(next.data, half), append(members, half)
+			}
 		}
 	}
-	m.centres = next
+	m.centres, m.members = next, members
 }
 
-// cut divides rows into equal parts along a line through two of them. Unlike
+// cutAlongLine divides rows into equal parts along a line through two of them. Unlike
 // k-means it cannot fail, even if the rows are all the same.
-func (p *partitioner) cut(rows []int32, parts int) [][]int32 {
+func (p *partitioner) cutAlongLine(rows []int32, parts int) [][]int32 {
 	a, b := p.points.row(int(rows[p.random.IntN(len(rows))])), p.points.row(int(rows[p.random.IntN(len(rows))]))
+	return cut(rows, parts, func(row int32) float32 {
+		x := p.points.row(int(row))
+		return kernel.SquaredL2(x, a) - kernel.SquaredL2(x, b)
+	})
+}
+
+// cut divides rows into equal parts, in order of their positions on some line.
+func cut(rows []int32, parts int, position func(row int32) float32) [][]int32 {
 	keys := make([]uint64, len(rows))
 	for i, row := range rows {
-		x := p.points.row(int(row))
-		keys[i] = kernel.SortKey(kernel.SquaredL2(x, a)-kernel.SquaredL2(x, b), uint32(row))
+		keys[i] = kernel.SortKey(position(row), uint32(row))
 	}
 	slices.Sort(keys)
 	pieces := make([][]int32, parts)
@@ -153,7 +162,7 @@ func (p *partitioner) splitFat(done, clusters [][]int32) [][]int32 {
 		}
 		parts := p.lloyd(rows, min(p.cellsFor(rows), flatCells), matrix{width: p.points.width})
 		if slices.ContainsFunc(parts, func(part []int32) bool { return len(part) > len(rows)*9/10 }) {
-			parts = p.cut(rows, (p.cellsFor(rows)+1)/2)
+			parts = p.cutAlongLine(rows, (p.cellsFor(rows)+1)/2)
 		}
 		done = p.splitFat(done, parts)
 	}

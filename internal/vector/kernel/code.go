@@ -98,7 +98,7 @@ func CodeL2(v, centre []float32, code []int8, step float32) (sum float32) {
 	return sum
 }
 
-// AddCode adds step*code to v. The code's length is a multiple of 32.
+// AddCode adds step*code to v, over whole lanes.
 func AddCode(v []float32, code []int8, step float32) {
 	v = v[:len(code)]
 	switch isa {
