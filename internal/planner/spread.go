@@ -1,6 +1,11 @@
 package planner
 
-import "github.com/parcelbright/tidewater/internal/view"
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
+)
 
 // Regions that were written together, as after a load or a manual compaction, fill together. Left to
 // their thresholds, none would be rewritten for a long time and then all would. So inserts earn credit
@@ -36,9 +41,14 @@ func (p *Planner) spendCredit(r view.Region) {
 	s.credit = max(s.credit-float64(r.Size()), -debtShare*float64(total))
 }
 
-// affordsEarly reports whether r may be compacted before it is due.
+// affordsEarly reports whether r may be compacted before it is due. Outputs go only to healthy
+// nodes, so it waits while an owner is in doubt, or a short cut would move the region away.
 func (p *Planner) affordsEarly(r view.Region, urgency float64) bool {
-	return urgency >= earlyUrgency && float64(r.Size()) <= p.compactions.credit
+	if urgency < earlyUrgency || float64(r.Size()) > p.compactions.credit {
+		return false
+	}
+	healthy := p.healthy()
+	return !slices.ContainsFunc(r.Owners, func(owner transport.Addr) bool { return !slices.Contains(healthy, owner) })
 }
 
 // fullRegionBytes is the size of the largest region, or of a seal if that is more.
