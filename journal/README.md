@@ -19,6 +19,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Retries, delayed requests and takedowns](retries.md)
 - [A review of retries, staged inserts and limits](review-of-retries-and-limits.md)
 - [Where the growing rows are searched](growing-rows.md)
+- [The layout of a gateway's growing rows](growing-layout.md)
 
 ## From growing to sealed
 

@@ -205,5 +205,5 @@ principal axes, and 4-bit codes for the rerank, might each save a tenth. Neither
 
 A search looked up each of its cells in each shard's [chains](../internal/growing/cells.go). With 45,000 rows in 65,536 chains, half
 were in use, though only 4% of cells had a row, so it mostly fetched other cells' rows. A bitmap of 256 KB a shard now comes first, with
-a region's cells side by side: 21 µs a shard became 7, and 5.5 became 4.8 at ten million rows. A [map of their own](../internal/growing/latest.go)
+a region's cells side by side: 21 µs a shard became 7, and 5.5 became 4.8 at ten million rows. A [map of their own](growing-layout.md)
 for integer keys took the history from 6.1 µs a change to 3.5. Those are from `go test -bench . ./internal/growing`.

@@ -129,7 +129,7 @@ func (p *pin) catchUp(mirrors []*growing.Segment) bool {
 				if len(c.Deletes) == 0 {
 					continue
 				}
-				c = &growing.Change{Time: c.Time, Write: schema.Write{Deletes: c.Deletes}}
+				c = &growing.Change{Time: c.Time, Write: schema.Write{Deletes: slices.Clone(c.Deletes)}}
 			}
 			p.segments[i].Append(c)
 			p.bytes += c.Size() + changeOverhead + keyOverhead*(len(c.Deletes)+c.Rows.Len())

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
@@ -28,9 +29,12 @@ type Cells struct {
 
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
-	filled  cellSet               // the cells of rows
-	last    [1 << chainBits]int32 // each chain's newest entry in rows
-	rows    []filed               // entry 0 ends every chain
+	filled  cellSet                  // the cells of rows
+	last    [1 << chainBits]extentID // each hash chain's newest extent
+	extents extentAllocator
+	changes []*Change // those with rows
+	rows    []filed
+	padded  []float32 // for encoding a vector
 }
 
 const (
@@ -62,19 +66,25 @@ func (s *cellSet) count(cell schema.Tag) int {
 	return int(s[at/64] >> (at % 64) & 1)
 }
 
-// filed is one row, and a link to the row before it in its chain. A search waits
-// for memory more than it computes, so all that it needs of most rows is here.
+// filed says where a row and its code are. It holds no pointer, so the garbage collector skips it.
 type filed struct {
-	code      code
-	cell      schema.Tag
-	change    *Change
-	row, prev int32
+	change, row int32 // indexes in Cells.changes, and in that change's rows
+	extent      extentID
+	place       int32 // in the extent
+}
+
+// filedRows is the part of a Cells that a search reads without the lock. Rows may be filed in
+// its extents afterwards. Those are later than the search's snapshot, and are not in rows.
+type filedRows struct {
+	chunks  chunks
+	changes []*Change
+	rows    []filed
 }
 
 // NewCells returns an index of the rows of s above frontier.
 func NewCells(s *Segment, frontier hlc.Timestamp, tagger Tagger) *Cells {
 	s.retagged.forget(frontier)
-	return &Cells{segment: s, frontier: frontier, tagger: tagger, through: frontier, rows: make([]filed, 1)}
+	return &Cells{segment: s, frontier: frontier, tagger: tagger, through: frontier}
 }
 
 // Next returns an index of the same segment for a later view, with the rows so far
@@ -99,7 +109,10 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32
 	if _, err := x.segment.Changes(x.frontier, through); err != nil {
 		return read.Result{}, err
 	}
-	r := x.segment.newRanking(through, bound, q)
+	x.readLockAt(through)
+	held := filedRows{x.extents.chunks, x.changes, x.rows}
+	x.mu.RUnlock()
+	r := ranking{reading: x.segment.newReading(through, q), filedRows: held, query: newCodeQuery(q), bound: bound}
 	if q.Filter != nil {
 		x.walkFiltered(&r, cells)
 		return r.finish(x.frontier)
@@ -123,76 +136,85 @@ func (x *Cells) readLockAt(snapshot hlc.Timestamp) {
 // chainsAbreast is how many chains are walked together, so that their cache misses overlap.
 const chainsAbreast = 256
 
-// walk gives r the rows in cells, some perhaps later than its snapshot. A popular
-// cell's chain outlasts the others, and each of its links then arrives while a
-// distance is being worked out. If admits is not nil, it must approve each row.
+// walk gives r the rows in cells, some perhaps later than its snapshot. If admits is not nil,
+// it must approve each row.
 func (x *Cells) walk(r *ranking, cells []schema.Tag, admits func(row int32) bool) {
 	type place struct {
 		cell schema.Tag
-		at   int32
+		at   extentID
 	}
-	x.readLockAt(r.snapshot)
-	rows, places, n := x.rows, make([]place, chainsAbreast), 0
+	places, n := make([]place, chainsAbreast), 0
+	x.mu.RLock()
 	for _, cell := range cells {
 		places[n].cell = cell
 		n += x.filled.count(cell)
 	}
-	places = places[:n]
-	for i, p := range places {
-		places[i].at = x.last[slot(p.cell, chainBits)]
+	chunks, going := x.extents.chunks, places[:0]
+	for _, p := range places[:n] {
+		p.at = x.last[slot(p.cell, chainBits)]
+		if p.at != 0 {
+			going = append(going, p)
+		}
 	}
 	x.mu.RUnlock()
-	for _, p := range places {
-		kernel.Prefetch(rows[p.at:][:1])
+	for _, p := range going {
+		kernel.Prefetch(unsafe.Slice(chunks.extent(p.at), 1))
 	}
-	for len(places) > 0 {
-		going := places[:0]
+	size := codeBytes(len(r.query.padded))
+	for len(going) > 0 {
+		places, going = going, going[:0]
 		for _, p := range places {
-			f := &rows[p.at]
-			if f.prev != 0 {
-				kernel.Prefetch(rows[f.prev:][:1])
-				going = append(going, place{p.cell, f.prev})
+			e := chunks.extent(p.at)
+			if e.prev != 0 {
+				kernel.Prefetch(unsafe.Slice(chunks.extent(e.prev), 1))
+				going = append(going, place{p.cell, e.prev})
 			}
-			if f.cell == p.cell && p.at != 0 && (admits == nil || admits(p.at)) {
-				r.add(f)
+			if e.cell != p.cell {
+				continue
+			}
+			count, _ := e.size()
+			for i := range count {
+				c := e.code(i, size)
+				if admits == nil || admits(c.row) {
+					r.add(c)
+				}
 			}
 		}
-		places = going
 	}
 }
 
 // fetchAhead is how many rows the prefetches run ahead of the distances.
-const fetchAhead = 8
+const fetchAhead = 16
 
 // ranking is a reading of the rows that are no farther than bound.
 type ranking struct {
 	reading
+	filedRows
 	query   codeQuery
 	bound   float32
-	waiting [fetchAhead]*filed // for their codes to arrive
+	waiting [fetchAhead]*code // for their integers to arrive
 	added   uint
 }
 
-func (s *Segment) newRanking(snapshot hlc.Timestamp, bound float32, q *read.Request) ranking {
-	return ranking{reading: s.newReading(snapshot, q), query: newCodeQuery(q), bound: bound}
-}
-
-// add takes a row, or nil, and ranks the one that has waited longest.
-func (r *ranking) add(f *filed) {
-	if f != nil {
-		kernel.Prefetch(r.query.integers(&f.code))
+// add takes a row's code, or nil, and ranks the row that has waited longest.
+func (r *ranking) add(c *code) {
+	if c != nil {
+		kernel.PrefetchEarly(unsafe.Slice((*byte)(unsafe.Pointer(c)), codeBytes(len(r.query.padded))))
 	}
 	turn := &r.waiting[r.added%fetchAhead]
-	f, *turn, r.added = *turn, f, r.added+1
-	if f == nil {
+	c, *turn, r.added = *turn, c, r.added+1
+	if c == nil || int(c.row) >= len(r.rows) {
 		return
 	}
-	least := r.query.lowerBound(&f.code)
+	least := r.query.lowerBound(c)
 	if !math.IsNaN(float64(least)) && (least > r.bound || !r.top.Admits(least)) {
 		return
 	}
-	if d := r.q.Metric.Distance(r.q.Vector, f.change.Rows.Row(int(f.row)).Vector); d <= r.bound && r.top.Admits(d) {
-		r.offer(f.change, int(f.row), d)
+	f := r.rows[c.row]
+	change := r.changes[f.change]
+	distance := r.q.Metric.Distance(r.q.Vector, change.Rows.Row(int(f.row)).Vector)
+	if distance <= r.bound && r.top.Admits(distance) {
+		r.offer(change, int(f.row), distance)
 	}
 }
 
@@ -208,15 +230,54 @@ func (x *Cells) catchUp(through hlc.Timestamp) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, c := range x.segment.Since(x.through) {
-		codes := c.rowCodes()
+		if c.Rows.Len() > 0 {
+			x.changes = append(x.changes, c)
+		}
 		for i, cell := range x.segment.retagged.tags(c, x.tagger) {
-			f := filed{code: codes[i], cell: cell, change: c, row: int32(i)}
-			x.filled.add(cell)
-			last := &x.last[slot(cell, chainBits)]
-			f.prev, *last = *last, int32(len(x.rows))
-			x.rows = append(x.rows, f)
+			x.file(cell, int32(i), c.Rows.Row(i).Vector)
 		}
 		x.through = c.Time
 	}
 	x.through = max(x.through, through)
+}
+
+// file adds a row of the newest change to a cell.
+func (x *Cells) file(cell schema.Tag, row int32, vec []float32) {
+	if x.padded == nil {
+		x.padded = make([]float32, codeWidth(len(vec)))
+	}
+	if len(vec) < len(x.padded) {
+		copy(x.padded, vec)
+		vec = x.padded
+	}
+	size := codeBytes(len(vec))
+	id := x.extentWithRoom(cell, size)
+	e := x.extents.chunks.extent(id)
+	count, _ := e.size()
+	c := e.code(count, size)
+	c.set(vec)
+	c.row = int32(len(x.rows))
+	e.sizes.Add(1)
+	x.rows = append(x.rows, filed{change: int32(len(x.changes) - 1), row: row, extent: id, place: int32(count)})
+}
+
+// extentWithRoom returns the extent that will hold a cell's next row.
+func (x *Cells) extentWithRoom(cell schema.Tag, codeBytes int) extentID {
+	last, capacity := &x.last[slot(cell, chainBits)], 1
+	for id := *last; id != 0 && x.filled.count(cell) > 0; {
+		e := x.extents.chunks.extent(id)
+		if e.cell != cell {
+			id = e.prev
+			continue
+		}
+		count, full := e.size()
+		if count < full {
+			return id
+		}
+		capacity = 2 * full
+		break
+	}
+	x.filled.add(cell)
+	*last = x.extents.allocate(cell, *last, capacity, codeBytes)
+	return *last
 }

@@ -15,11 +15,26 @@ import (
 // the distance, and the vector is read only if that bound does not rule the row out. Answers
 // are the same as without the codes.
 
-// code is a vector rounded to step times some integers.
+// code is a row's vector rounded to step times some integers. It is only a header: codeWidth
+// integers follow it in memory.
 type code struct {
-	integers *int8   // codeWidth of them
-	step     float32 // each element is within half of this of the vector's
-	square   float32 // the squared length of the vector itself; NaN if that cannot be trusted
+	step   float32 // each element is within half of this of the vector's
+	square float32 // the squared length of the vector itself; NaN if that cannot be trusted
+	row    int32   // in Cells.rows
+	_      int32
+}
+
+// codeBytes returns the size of a code with its integers.
+func codeBytes(width int) int { return int(unsafe.Sizeof(code{})) + width }
+
+func (c *code) integers(width int) []int8 {
+	return unsafe.Slice((*int8)(unsafe.Add(unsafe.Pointer(c), unsafe.Sizeof(*c))), width)
+}
+
+// set encodes a vector, whose length has been padded with zeros to its codeWidth.
+func (c *code) set(padded []float32) {
+	rounded := kernel.Encode(c.integers(len(padded)), padded, kernel.BytePeak)
+	c.step, c.square = rounded.Step, trustedSquare(rounded.Exact)
 }
 
 // codeWidth pads a dimension to what the kernels take.
@@ -32,25 +47,6 @@ func trustedSquare(square float32) float32 {
 		return square
 	}
 	return float32(math.NaN())
-}
-
-// rowCodes returns the code of each of c's rows, and makes them on first use.
-func (c *Change) rowCodes() []code {
-	if made, ok := c.codes.Load().([]code); ok {
-		return made
-	}
-	if c.Rows.Len() == 0 {
-		return nil
-	}
-	width := codeWidth(len(c.Rows.Row(0).Vector))
-	codes, integers, padded := make([]code, c.Rows.Len()), make([]int8, c.Rows.Len()*width), make([]float32, width)
-	for i := range codes {
-		copy(padded, c.Rows.Row(i).Vector)
-		rounded := kernel.Encode(integers[i*width:], padded, kernel.BytePeak)
-		codes[i] = code{&integers[i*width], rounded.Step, trustedSquare(rounded.Exact)}
-	}
-	c.codes.Store(codes)
-	return codes
 }
 
 // codeQuery is a query that is ready to be compared with codes.
@@ -76,13 +72,11 @@ func newCodeQuery(q *read.Request) codeQuery {
 	return cq
 }
 
-func (q *codeQuery) integers(c *code) []int8 { return unsafe.Slice(c.integers, len(q.padded)) }
-
 // lowerBound returns no more than the query's distance to the vector of a code, or NaN.
 func (q *codeQuery) lowerBound(c *code) float32 {
 	// This covers the rounding of float32 sums over thousands of dimensions.
 	const rounding = 1e-4
-	product := c.step * (kernel.CodeDot(q.padded, q.integers(c)) + q.errorPerStep)
+	product := c.step * (kernel.CodeDot(q.padded, c.integers(len(q.padded))) + q.errorPerStep)
 	squares := q.square + c.square
 	switch q.metric {
 	case vector.L2:

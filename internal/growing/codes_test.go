@@ -10,10 +10,14 @@ import (
 )
 
 func boundAndDistance(metric vector.Metric, query, row []float32) (bound, distance float32) {
-	c := &Change{}
-	c.Rows.Append(schema.Row{Vector: row})
+	padded := make([]float32, codeWidth(len(row)))
+	copy(padded, row)
+	var a extentAllocator
+	id := a.allocate(schema.Tag{}, 0, 1, codeBytes(len(padded)))
+	c := a.chunks.extent(id).code(0, codeBytes(len(padded)))
+	c.set(padded)
 	q := newCodeQuery(&read.Request{Metric: metric, Vector: query})
-	return q.lowerBound(&c.rowCodes()[0]), metric.Distance(query, row)
+	return q.lowerBound(c), metric.Distance(query, row)
 }
 
 func normalVector(rng *rand.Rand, dim int, offset, scale float64) []float32 {

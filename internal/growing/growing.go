@@ -9,7 +9,6 @@ package growing
 import (
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -21,8 +20,6 @@ import (
 type Change struct {
 	Time hlc.Timestamp
 	schema.Write
-
-	codes atomic.Value // of []code; see rowCodes
 }
 
 // Encode implements codec.Encoder.
@@ -31,10 +28,10 @@ func (c *Change) Encode(w *codec.Writer) {
 	c.Write.Encode(w)
 }
 
-// Decode implements codec.Decoder.
-func (c *Change) Decode(r *codec.Reader) {
+// DecodeWith reads what Encode wrote. The changes of one message share a decoder.
+func (c *Change) DecodeWith(r *codec.Reader, d *schema.WriteDecoder) {
 	c.Time = hlc.Timestamp(r.Uint64())
-	c.Write.Decode(r)
+	d.Decode(r, &c.Write)
 }
 
 // Segment is a growing segment. One goroutine adds to it, and any may read or trim it.
@@ -72,9 +69,7 @@ func (s *Segment) Advance(t hlc.Timestamp) {
 
 // Trim forgets the writes at or below floor, or the newest if that is lower.
 func (s *Segment) Trim(floor hlc.Timestamp) {
-	floor = s.trimChanges(floor)
-	for s.keys.trim(floor) {
-	}
+	s.keys.trim(s.trimChanges(floor))
 }
 
 // trimChanges returns the new floor.

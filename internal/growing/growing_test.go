@@ -90,8 +90,8 @@ func TestEveryIntervalMatchesAMap(t *testing.T) {
 			}
 		}
 	}
-	if s.Trim(hlc.Max); s.keys.latest.len() > 0 || s.Size() != 0 {
-		t.Errorf("%d keys and %d bytes outlived their changes", s.keys.latest.len(), s.Size())
+	if s.Trim(hlc.Max); len(s.keys.entries) > 0 || s.Size() != 0 {
+		t.Errorf("%d keys and %d bytes outlived their changes", len(s.keys.entries), s.Size())
 	}
 }
 
@@ -188,8 +188,8 @@ func TestHistoryGivesBackTheRoomOfALongBacklog(t *testing.T) {
 		s.Append(&Change{Time: now + 1, Write: schema.Write{Deletes: []schema.Key{{Int: int64(now + 1)}}}})
 	}
 	s.Fate(schema.Key{}, 0, last)
-	if s.Trim(last - 10); s.keys.most != 10 {
-		t.Errorf("there is room for %d keys, and 10 are left", s.keys.most)
+	if s.Trim(last - 10); len(s.keys.buckets) > 32 {
+		t.Errorf("there are %d buckets, and 10 keys are left", len(s.keys.buckets))
 	}
 	if !s.Fate(schema.Key{Int: last}, last-10, last).Changed {
 		t.Error("a change above the floor was forgotten")

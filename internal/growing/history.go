@@ -1,6 +1,10 @@
 package growing
 
 import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sort"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -9,22 +13,49 @@ import (
 
 // history lists what happened to each key of a segment. Readers bring it up to
 // date, so only a gateway's mirror pays for it, and a replica does not.
+//
+// It is a hash table whose entries are kept in the order of the log, each linked to the one
+// before it in its bucket. Entries are numbered from 1 for as long as the segment lives. A trim
+// drops the oldest without touching the buckets, because a link to a dropped number ends its
+// chain. The entries hold no pointers, so the garbage collector does not scan them.
 type history struct {
-	mu      sync.RWMutex // guards the fields below, and every version's prev
-	latest  latest
-	most    int       // keys that latest has held
-	changes []*Change // those indexed, by rising time
+	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
+	buckets []uint64 // the number of each bucket's newest entry; the length is a power of two
+	entries []entry  // entries[i] has the number droppedEntries + 1 + i
+	changes []*Change
+
+	droppedEntries uint64
+	droppedChanges uint32 // may wrap round, as entry.change does
 }
 
-// version is one thing that happened to a key.
+// entry is one write or delete of a key.
+type entry struct {
+	hash   uint64
+	prev   uint64 // the number of the next older entry in the bucket
+	change uint32 // its index in changes, plus droppedChanges
+	place  int32  // the index in Rows, or the complement of the index in Deletes
+}
+
+// version is one thing that happened to a key. The zero value says that nothing did.
 type version struct {
 	change *Change
-	row    int      // in change.Rows, or deleted
-	prev   *version // older, or nil
+	row    int // in change.Rows, or negative for a delete
 }
 
-const deleted = -1
+// bucketsPerEntry is the least ratio that the table keeps. Most lookups are for keys that it does not
+// hold, and an empty bucket answers those with one cache miss.
+const bucketsPerEntry = 2
+
+// hashSeed is random, so that no client can choose keys that share a bucket.
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key schema.Key) uint64 {
+	if key.Str == "" {
+		return maphash.Comparable(hashSeed, key.Int)
+	}
+	return maphash.String(hashSeed, key.Str)
+}
 
 // history returns the segment's history, complete up to the present, locked for
 // reading. The caller unlocks it.
@@ -43,78 +74,93 @@ func (s *Segment) history() *history {
 func (h *history) catchUp(s *Segment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	first := len(h.entries)
 	for _, c := range s.Since(h.through) {
-		h.add(c)
+		change := h.droppedChanges + uint32(len(h.changes))
+		for i, key := range c.Deletes {
+			h.entries = append(h.entries, entry{hash: hashKey(key), change: change, place: ^int32(i)})
+		}
+		for i, key := range c.Rows.Keys {
+			h.entries = append(h.entries, entry{hash: hashKey(key), change: change, place: int32(i)})
+		}
+		h.changes, h.through = append(h.changes, c), c.Time
+	}
+	if len(h.entries)*bucketsPerEntry > len(h.buckets) {
+		h.rehash()
+	} else {
+		h.link(first)
 	}
 }
 
-func (h *history) add(c *Change) {
-	versions := make([]version, 0, len(c.Deletes)+c.Rows.Len())
-	record := func(key schema.Key, row int) {
-		versions = append(versions, version{c, row, h.latest.get(key)})
-		h.latest.set(key, &versions[len(versions)-1])
+// link puts the entries from an index onward into their buckets.
+func (h *history) link(first int) {
+	for i := first; i < len(h.entries); i++ {
+		e := &h.entries[i]
+		bucket := h.bucket(e.hash)
+		e.prev, *bucket = *bucket, h.droppedEntries+1+uint64(i)
 	}
-	for _, key := range c.Deletes {
-		record(key, deleted)
-	}
-	for row, key := range c.Rows.Keys {
-		record(key, row)
-	}
-	h.changes, h.through = append(h.changes, c), c.Time
-	h.most = max(h.most, h.latest.len())
 }
 
-// trimStep bounds the changes forgotten under one hold of the lock.
-const trimStep = 32
+func (h *history) bucket(hash uint64) *uint64 { return &h.buckets[hash&uint64(len(h.buckets)-1)] }
 
-// trim forgets some changes at or below floor, and reports whether more remain.
-func (h *history) trim(floor hlc.Timestamp) bool {
+// rehash sizes the buckets for the present entries.
+func (h *history) rehash() {
+	h.buckets = make([]uint64, 1<<bits.Len(uint(len(h.entries)*bucketsPerEntry)))
+	h.link(0)
+}
+
+// shrinkRatio is well beyond what the backlog varies by from one seal to the next.
+const shrinkRatio = 16
+
+// trim forgets the changes at or below floor.
+func (h *history) trim(floor hlc.Timestamp) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for range trimStep {
-		if len(h.changes) == 0 || h.changes[0].Time > floor {
-			h.shrink()
-			return false
+	changes := sort.Search(len(h.changes), func(i int) bool { return h.changes[i].Time > floor })
+	entries := sort.Search(len(h.entries), func(i int) bool { return h.changeIndex(&h.entries[i]) >= changes })
+	clear(h.changes[:changes])
+	h.changes, h.droppedChanges = h.changes[changes:], h.droppedChanges+uint32(changes)
+	h.entries, h.droppedEntries = h.entries[entries:], h.droppedEntries+uint64(entries)
+	if len(h.entries)*bucketsPerEntry*shrinkRatio < len(h.buckets) {
+		// Give back the memory that a bulk load took.
+		h.changes, h.entries = slices.Clone(h.changes), slices.Clone(h.entries)
+		h.rehash()
+	}
+}
+
+func (h *history) changeIndex(e *entry) int { return int(e.change - h.droppedChanges) }
+
+// at returns the version of key in force at t, if the segment has one, and the time of
+// key's first delete after t, or 0.
+func (h *history) at(key schema.Key, t hlc.Timestamp) (v version, takedown hlc.Timestamp) {
+	if len(h.entries) == 0 {
+		return version{}, 0
+	}
+	hash := hashKey(key)
+	for number := *h.bucket(hash); number > h.droppedEntries; {
+		e := &h.entries[number-h.droppedEntries-1]
+		number = e.prev
+		if e.hash != hash {
+			continue
 		}
-		for _, keys := range [][]schema.Key{h.changes[0].Deletes, h.changes[0].Rows.Keys} {
-			for _, key := range keys {
-				h.forget(key, floor)
-			}
-		}
-		h.changes[0], h.changes = nil, h.changes[1:]
-	}
-	return true
-}
-
-// shrinkShare is well beyond what the backlog varies by from one seal to the next.
-const shrinkShare = 8
-
-// shrink gives back the room that a bulk load took, which a map never does.
-func (h *history) shrink() {
-	if h.latest.len()*shrinkShare < h.most {
-		h.latest, h.most = h.latest.compacted(), h.latest.len()
-	}
-}
-
-func (h *history) forget(key schema.Key, floor hlc.Timestamp) {
-	v := h.latest.get(key)
-	if v == nil || v.change.Time <= floor {
-		h.latest.delete(key)
-		return
-	}
-	for v.prev != nil && v.prev.change.Time > floor {
-		v = v.prev
-	}
-	v.prev = nil
-}
-
-// at returns the version of key in force at t, or nil if the segment has none,
-// and the time of key's first delete after t, or 0.
-func (h *history) at(key schema.Key, t hlc.Timestamp) (v *version, takedown hlc.Timestamp) {
-	for v = h.latest.get(key); v != nil && v.change.Time > t; v = v.prev {
-		if v.row == deleted {
+		v := version{h.changes[h.changeIndex(e)], int(e.place)}
+		switch {
+		case v.key() != key:
+		case v.change.Time <= t:
+			return v, takedown
+		case v.row < 0:
 			takedown = v.change.Time
 		}
 	}
-	return v, takedown
+	return version{}, takedown
 }
+
+func (v version) key() schema.Key {
+	if v.row < 0 {
+		return v.change.Deletes[^v.row]
+	}
+	return v.change.Rows.Keys[v.row]
+}
+
+// after reports whether the version exists and is later than t.
+func (v version) after(t hlc.Timestamp) bool { return v.change != nil && v.change.Time > t }

@@ -22,7 +22,7 @@ func (s *Segment) Fate(key schema.Key, frontier, snapshot hlc.Timestamp) Fate {
 	h := s.history()
 	defer h.mu.RUnlock()
 	v, takedown := h.at(key, snapshot)
-	return Fate{v != nil && v.change.Time > frontier, takedown}
+	return Fate{v.after(frontier), takedown}
 }
 
 // Fates adds to fates every key whose Fate is not zero, on the same terms.

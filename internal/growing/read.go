@@ -45,7 +45,7 @@ func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
 	return r
 }
 
-func (r *reading) version(key schema.Key) *version {
+func (r *reading) version(key schema.Key) version {
 	h := r.segment.history()
 	defer h.mu.RUnlock()
 	v, _ := h.at(key, r.snapshot)
@@ -55,7 +55,7 @@ func (r *reading) version(key schema.Key) *version {
 func (r *reading) lookUp(keys []schema.Key, after hlc.Timestamp) {
 	for _, key := range keys {
 		v := r.version(key)
-		if v == nil || v.row == deleted || v.change.Time <= after {
+		if !v.after(after) || v.row < 0 {
 			continue
 		}
 		var distance float32
@@ -98,7 +98,7 @@ func (r *reading) offer(c *Change, i int, distance float32) {
 	if r.exclude[row.Key] || !r.q.Floor.Admits(distance) || !r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs) {
 		return
 	}
-	if v := r.version(row.Key); v == nil || v.change != c || v.row != i {
+	if r.version(row.Key) != (version{c, i}) {
 		return
 	}
 	if r.q.Mode == read.Count {

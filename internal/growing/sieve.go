@@ -23,8 +23,8 @@ type rankCache struct {
 }
 
 // of returns, for each of a sieve's tests, the ranks of some rows.
-func (c *rankCache) of(rows []filed, sieve *filter.Sieve) [][]filter.Rank {
-	ranks := make([][]filter.Rank, len(sieve.Tests))
+func (c *rankCache) of(held filedRows, sieve *filter.Sieve) [][]filter.Rank {
+	rows, ranks := held.rows, make([][]filter.Rank, len(sieve.Tests))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ranks == nil || len(c.ranks) > maxOperands {
@@ -33,11 +33,11 @@ func (c *rankCache) of(rows []filed, sieve *filter.Sieve) [][]filter.Rank {
 	for i, test := range sieve.Tests {
 		list := c.ranks[test.Operand]
 		if list == nil {
-			list = make([]filter.Rank, 1, len(rows))
+			list = make([]filter.Rank, 0, len(rows))
 		}
 		if len(list) < len(rows) {
 			for _, f := range rows[len(list):] {
-				row := f.change.Rows.Row(int(f.row))
+				row := held.changes[f.change].Rows.Row(int(f.row))
 				list = append(list, test.Rank(row.Key, row.Attrs))
 			}
 			c.ranks[test.Operand] = list
@@ -51,23 +51,20 @@ func (c *rankCache) of(rows []filed, sieve *filter.Sieve) [][]filter.Rank {
 // If few pass it gives them all, whatever their cells: the query nodes will then have searched
 // whole regions, and the search may have stopped before it had routed to all their cells.
 func (x *Cells) walkFiltered(r *ranking, cells []schema.Tag) {
-	x.readLockAt(r.snapshot)
-	rows := x.rows
-	x.mu.RUnlock()
-	sieve := r.q.Filter.Sieve()
-	ranks := x.ranks.of(rows, sieve)
+	rows, sieve := r.rows, r.q.Filter.Sieve()
+	ranks := x.ranks.of(r.filedRows, sieve)
 
 	most := fewPassing + len(cells)
 	if cells == nil {
 		most = len(rows)
 	}
 	passing := make([]int32, 0, fewPassing)
-	for i := sieve.Next(ranks, 1, len(rows)); i < len(rows) && len(passing) <= most; i = sieve.Next(ranks, i+1, len(rows)) {
+	for i := sieve.Next(ranks, 0, len(rows)); i < len(rows) && len(passing) <= most; i = sieve.Next(ranks, i+1, len(rows)) {
 		passing = append(passing, int32(i))
 	}
 	if len(passing) <= most {
 		for _, i := range passing {
-			r.add(&rows[i])
+			r.add(r.chunks.extent(rows[i].extent).code(int(rows[i].place), codeBytes(len(r.query.padded))))
 		}
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 // Feed is every committed write to a shard in (After, Through]. Within one log epoch it is true
@@ -50,9 +51,11 @@ func (m *Feed) Decode(r *codec.Reader) {
 	changes := make([]growing.Change, r.Count(12))
 	m.Changes = make([]*growing.Change, len(changes))
 	last := m.After
+	var writes schema.WriteDecoder
 	for i := range changes {
 		c := &changes[i]
-		if c.Decode(r); c.Time <= last {
+		c.DecodeWith(r, &writes)
+		if c.Time <= last {
 			r.Fail("a feed's changes are out of order")
 		}
 		m.Changes[i], last = c, c.Time

@@ -68,14 +68,4 @@ func EncodeKeys(w *codec.Writer, keys []Key) {
 }
 
 // DecodeKeys reads what EncodeKeys wrote.
-func DecodeKeys(r *codec.Reader) []Key {
-	n := r.Count(2)
-	if n == 0 {
-		return nil
-	}
-	keys := make([]Key, n)
-	for i := range keys {
-		keys[i].Decode(r)
-	}
-	return keys
-}
+func DecodeKeys(r *codec.Reader) []Key { return new(WriteDecoder).decodeKeys(r) }

@@ -60,15 +60,4 @@ func (b *Rows) Encode(w *codec.Writer) {
 }
 
 // Decode implements codec.Decoder.
-func (b *Rows) Decode(r *codec.Reader) {
-	*b = Rows{Keys: DecodeKeys(r), Vectors: r.Floats()}
-	if b.Dim()*b.Len() != len(b.Vectors) {
-		r.Fail("the vectors do not match the keys")
-	}
-	if b.Len() > 0 {
-		b.Attrs = make([][]byte, b.Len())
-	}
-	for i := range b.Attrs {
-		b.Attrs[i] = r.Bytes()
-	}
-}
+func (b *Rows) Decode(r *codec.Reader) { new(WriteDecoder).decodeRows(r, b) }

@@ -35,13 +35,7 @@ func (x *Write) Encode(w *codec.Writer) {
 }
 
 // Decode implements codec.Decoder.
-func (x *Write) Decode(r *codec.Reader) {
-	x.Deletes = DecodeKeys(r)
-	x.Rows.Decode(r)
-	if x.Tags = DecodeTags(r); x.Tags != nil && len(x.Tags) != x.Rows.Len() {
-		r.Fail("the tags do not match the rows")
-	}
-}
+func (x *Write) Decode(r *codec.Reader) { new(WriteDecoder).Decode(r, x) }
 
 // EncodeTags writes a list of tags.
 func EncodeTags(w *codec.Writer, tags []Tag) {
@@ -53,14 +47,4 @@ func EncodeTags(w *codec.Writer, tags []Tag) {
 }
 
 // DecodeTags reads what EncodeTags wrote.
-func DecodeTags(r *codec.Reader) []Tag {
-	n := r.Count(2)
-	if n == 0 {
-		return nil
-	}
-	tags := make([]Tag, n)
-	for i := range tags {
-		tags[i] = Tag{uint32(r.Uint()), uint32(r.Uint())}
-	}
-	return tags
-}
+func DecodeTags(r *codec.Reader) []Tag { return new(WriteDecoder).decodeTags(r) }

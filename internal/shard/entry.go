@@ -96,6 +96,7 @@ func (e *entry) Decode(r *codec.Reader) {
 	e.floor = hlc.Timestamp(r.Uint())
 	e.wall = e.time - hlc.Timestamp(r.Int())
 	e.writes = make([]write, r.Count(34))
+	var decoder schema.WriteDecoder
 	for i := range e.writes {
 		x := &e.writes[i]
 		copy(x.id[:], r.Take(len(x.id)))
@@ -105,7 +106,7 @@ func (e *entry) Decode(r *codec.Reader) {
 		if x.staged {
 			x.Time = hlc.Timestamp(r.Uint64())
 		} else {
-			x.Change.Decode(r)
+			x.DecodeWith(r, &decoder)
 		}
 	}
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
