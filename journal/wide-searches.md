@@ -45,3 +45,8 @@ With this and the changes below, 400 a second passed, with a strong p99 of 58 ms
 ## Recall samples searched the growing rows without a bound
 
 A sample's reference search has a maximum distance, so its sealed results are seldom full, and only a full result bounded the search of the growing rows. For 100 rows that was 8% of a gateway's time.
+
+## Asking again after a burst of deletes
+
+When deletes hid more than the spare eighth of a result, the gateway asked for four times as many rows: 2,256 for a limit of 500, each a disk read, in the slow queue.
+It now sizes the second ask by the share that was hidden, which gives about 800 if a fifth was. A small limit is treated as before. This follows from the counts, and was not timed.

@@ -71,3 +71,13 @@ func TestMaskNoticesATrim(t *testing.T) {
 		t.Error("a mask that has forgotten a delete claims to be intact")
 	}
 }
+
+func TestASecondAskIsSizedByTheShareThatWasHidden(t *testing.T) {
+	for _, c := range []struct{ limit, visible, least, most int }{
+		{10, 9, 40, 52}, {10, 0, 52, 52}, {500, 450, 700, 1000}, {500, 50, 2256, 2256},
+	} {
+		if got := nextAsk(firstAsk(c.limit), c.visible, c.limit); got < c.least || got > c.most {
+			t.Errorf("with %d of %d rows visible, the next ask is for %d", c.visible, c.limit, got)
+		}
+	}
+}

@@ -37,6 +37,14 @@ type search struct {
 // firstAsk returns how many rows each side is first asked for.
 func firstAsk(limit int) int { return limit + 2 + limit/8 }
 
+// nextAsk returns how many rows to ask for after an ask has left too few visible. It expects the
+// same share to be hidden again, with a quarter to spare, and a few dozen more because a small
+// limit says little about that share. Each row may cost a disk read, so it asks for no more.
+func nextAsk(asked, visible, limit int) int {
+	needed := asked * limit / max(visible, 1)
+	return min(needed+needed/4+32, 4*asked)
+}
+
 // run answers the request. If some node's reply is too long to share a lane, it
 // starts again, taking turns with the other searches of that kind.
 func (s *search) run(ctx context.Context) (read.Result, error) {
@@ -82,7 +90,7 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 			return read.Result{Hits: best.hits}, nil
 		}
 		s.g.metrics.reasks.Inc()
-		ask = min(4*ask, 2*max(limit, read.MaxLimit))
+		ask = min(nextAsk(ask, len(best.hits), limit), 2*max(limit, read.MaxLimit))
 		if round > 0 {
 			sealed, grown = s.mask.all()
 		}
