@@ -14,22 +14,31 @@ const (
 	// wideFrom is the width at which memory is worth more than those reads. A row then
 	// takes 230 bytes in place of 650, and at 768 dimensions 330 in place of 950.
 	wideFrom = 512
-	// coarsePlanes is the bits of a magnitude. For ten results a search reads 52, 20,
-	// 14 and 12 originals with none to three of them.
-	coarsePlanes = 2
-	// coarseStep is the grid, in standard deviations, that best fits a Gaussian with those bits.
+	// coarseStep is the grid, in standard deviations, that best fits a Gaussian with a sign and
+	// two bits of magnitude. For ten results a search read 52, 20, 14 and 12 originals with
+	// none to three such bits.
 	coarseStep = 0.586
 	// foretellRows bounds the reads that one search has in the disk's queue.
 	foretellRows = 64
 )
 
-// coarseRecord precedes the planes of a row's magnitudes. With the signs of its short
-// code they expand to a code, and step*code less the residual is at right angles to
+// scannedSigns returns how many of a wide row's signs make up its short code. The others lie
+// with its magnitudes. A scan is bound by the bytes that it reads, and half the signs still rule
+// out all but a few rows in a thousand. Fewer would cost too many reranks on harder data.
+func scannedSigns(width int) int { return width / 2 &^ 31 }
+
+// coarseRecord precedes the planes of a row's magnitudes. With its
+// signs they expand to a code, and step*code less the residual is at right angles to
 // the residual, so that estimates have no bias. This is extended RaBitQ (Gao and
 // others, SIGMOD 2025), with one grid for all rows in place of a search for the best.
 type coarseRecord struct {
 	record
 	miss float32 // the squared distance from the residual to step*code
+	// bias is |r|² + 2 step c·code, for the residual r and the centroid c. It lets a rerank do
+	// without the centroid, which is twelve times the size of the record, by
+	//
+	//	|q-c-r|² ≈ |q-c|² + bias - 2 step q·code.
+	bias float32
 }
 
 func coarse(r *record) *coarseRecord { return (*coarseRecord)(unsafe.Pointer(r)) }
@@ -37,13 +46,14 @@ func coarse(r *record) *coarseRecord { return (*coarseRecord)(unsafe.Pointer(r))
 func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(coarseRecord{}):] }
 
 // encodeCoarse stores the coarse code of x.residual, given its signs and squared length.
-func (x *Index) encodeCoarse(r *record, block []byte, lane int, squares float32) {
+func (x *Index) encodeCoarse(r *record, block []byte, lane int, centroid []float32, squares float32) {
 	x.expanded = vector.Resize(x.expanded, x.width)
 	kernel.SetPlanes(x.planes(r), x.residual, 1/(coarseStep*sqrt(squares/float32(x.width))))
 	kernel.Expand(x.expanded, x.planes(r), block, lane)
 	r.step = squares / max(kernel.CodeDot(x.residual, x.expanded), math.SmallestNonzeroFloat32)
 	clear(x.scratch)
 	coarse(r).miss = kernel.CodeL2(x.residual, x.scratch, x.expanded, r.step)
+	coarse(r).bias = squares + 2*r.step*kernel.CodeDot(centroid, x.expanded)
 }
 
 // coarseDistance returns a row's distance by its coarse code, and a doubt that is
@@ -55,14 +65,18 @@ func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
 	}
 	s.expanded = vector.Resize(s.expanded, s.width)
 	kernel.Expand(s.expanded, s.planes(w.record), unsafe.Slice(s.block(runAt(p.runs, n), n), s.blockBytes), n%kernel.Lanes)
-	query, deviation := s.queryIn(p.source), sqrt(r.miss/float32(s.width))
+	toCentroid := p.distance
+	if p.listed {
+		toCentroid = s.centreDistance(p)
+	}
+	product, deviation := r.step*kernel.CodeDot(s.queryIn(p.source), s.expanded), sqrt(r.miss/float32(s.width))
 	if s.metric == vector.IP {
-		distance = -kernel.Dot(query, p.centre) - r.step*kernel.CodeDot(query, s.expanded)
-		sigma = s.length * (deviation + p.noise)
+		distance, sigma = toCentroid-product, s.length*(deviation+p.noise)
 	} else {
-		distance = kernel.CodeL2(query, p.centre, s.expanded, r.step)
-		sigma = 2*sqrt(distance)*(deviation+p.noise) + roundoff*distance + float32(s.width)*p.noise*p.noise
-		distance = max(0, distance-r.miss)
+		distance = max(0, toCentroid+r.bias-2*product)
+		sigma = 2*sqrt(distance+r.miss)*(deviation+p.noise) + float32(s.width)*p.noise*p.noise
+		// The terms may be much larger than their sum, and so may their rounding errors.
+		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + s.sources[p.source].length*s.residual(w))
 	}
 	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
 }

@@ -5,7 +5,8 @@
 // for every row of a probed cell and gives a likely lower bound on the
 // distance. The fine code, one byte a dimension, is read only where that bound
 // beats the kth best so far. Neither needs training. Wide vectors have a coarse
-// code in place of the fine one, and are scored from their originals.
+// code in place of the fine one, and are scored from disk. Their short code covers
+// only the first half of the dimensions.
 //
 // For filtered searches, Lists hold further short codes of the same rows, grouped
 // by the value of a field.
@@ -139,7 +140,7 @@ func (x *Index) Add(cell int, row uint32, vec []float32) {
 	if x.wide {
 		squares := kernel.Dot(residual, residual)
 		x.setSigns(block, lane, centre, squares)
-		x.encodeCoarse(r, block, lane, squares)
+		x.encodeCoarse(r, block, lane, centre, squares)
 	} else {
 		code := kernel.Encode(x.code(r), residual, kernel.BytePeak)
 		x.setSigns(block, lane, centre, code.Exact)
@@ -167,7 +168,7 @@ func (x *Index) setSigns(block []byte, lane int, centre []float32, squares float
 	if x.metric == vector.IP {
 		bias = kernel.Dot(x.residual, centre)
 	}
-	kernel.SetBlock(block, lane, x.residual, bias, sqrt(squares))
+	kernel.SetBlock(block, lane, x.residual[:x.signs], bias, sqrt(squares))
 }
 
 // runFor returns the run that will hold row n of c, which has n rows.

@@ -12,6 +12,7 @@ import (
 // kernel.Lanes rows at a time: a block of short codes, and a record for each.
 type layout struct {
 	width       int // dimensions after padding
+	signs       int // how many of them a short code covers
 	blockBytes  int
 	recordBytes int
 	wide        bool // records hold coarse codes, not fine ones
@@ -20,9 +21,10 @@ type layout struct {
 func newLayout(dim int) layout {
 	width := vector.CodeWidth(dim)
 	if width >= wideFrom {
-		return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(coarseRecord{})) + kernel.PlaneBytes(width, coarsePlanes), true}
+		signs := scannedSigns(width)
+		return layout{width, signs, kernel.BlockBytes(signs), int(unsafe.Sizeof(coarseRecord{})) + kernel.PlaneBytes(width, signs), true}
 	}
-	return layout{width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width, false}
+	return layout{width, width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width, false}
 }
 
 // run is a stretch of a cell whose blocks are adjacent, as are its records. It

@@ -41,7 +41,7 @@ func (x *Index) CanList(rows int) bool {
 // be used after x is closed.
 func (x *Index) NewLists(n, rows int) *Lists {
 	l := &Lists{
-		layout: layout{width: x.width, blockBytes: x.blockBytes, recordBytes: positionBytes},
+		layout: layout{width: x.width, signs: x.width, blockBytes: kernel.BlockBytes(x.width), recordBytes: positionBytes},
 		index:  x, centroid: make([]float32, x.width), cellBits: x.cellBits(), lists: make([]cell, n),
 	}
 	l.arena.large = rows*l.blockBytes/kernel.Lanes > pageBytes

@@ -58,7 +58,7 @@ func (s *Searcher) prepare(i int) {
 	if next := i + centroidsAhead; next < len(s.probes) {
 		kernel.Prefetch(s.probes[next].centre)
 	}
-	query, prepared, code := s.queryIn(p.source), &sc.queries[i%2], sc.codes[i%2*s.width:][:s.width]
+	query, prepared, code := s.queryIn(p.source), &sc.queries[i%2], sc.codes[i%2*s.signs:][:s.signs]
 	switch {
 	case p.sparse():
 		p.distance = s.centreDistance(p)

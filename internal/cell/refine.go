@@ -90,6 +90,9 @@ func (s *Searcher) refine(c *candidate, r Refinement) {
 	source, header := int(c.source), r.header()
 	x, query := s.sources[source].index, s.queryIn(source)
 	p := probe{source: source, centre: x.centre(int(header.cell))}
+	if scanned := x.cells[header.cell].centroid; scanned != nil {
+		p.centre = unsafe.Slice(scanned, s.width) // The scan has just brought this copy into the cache.
+	}
 	var step float32
 	var high []int8
 	if s.wide {

@@ -35,7 +35,8 @@ type SignQuery struct {
 //	|q-c-r|² = |u|² + |r|² - 2 u·r     where u = q - c.
 //
 // Each bound lies sigmas standard errors below the estimate. It keeps code, which is memory
-// as long as the query, and returns the squared distance to the centroid.
+// with a byte for each sign that the residuals have. Those may be the signs of only their first
+// coordinates. It returns the squared distance to the centroid.
 func (q *SignQuery) SetL2(code []int8, query, centroid []float32, sigmas float32) float32 {
 	q.estimate.Base = q.set(code, query, centroid, 1, 2, sigmas)
 	q.estimate.BiasWeight = 1 - 1.0/256 // less the rounding of the bias
@@ -57,11 +58,41 @@ func (q *SignQuery) SetIP(code []int8, query, centroid []float32, sigmas float32
 
 // set sets up the estimate of -weight u·r, and returns |u|².
 func (q *SignQuery) set(code []int8, query, centroid []float32, along, weight, sigmas float32) float32 {
-	u := kernel.EncodeSum(code, query, centroid, -along, kernel.TablePeak)
-	weight /= float32(math.Sqrt(float64(len(query))))
-	q.code, q.sum, q.estimate.Slope = code[:len(query)], u.Sum, -weight*u.Step*(1/signCosine)
-	q.estimate.Intercept = -weight * sigmas * signTangent * float32(math.Sqrt(float64(u.Exact)))
-	return u.Exact
+	signs := len(code)
+	u := kernel.EncodeSum(code, query[:signs], centroid[:signs], -along, kernel.TablePeak)
+	squares, step, tangent := u.Exact, u.Step, float32(signTangent)
+	if signs < len(query) {
+		// The angle between u and r is estimated by the angle between their first coordinates.
+		// That adds a sampling error to the error of the signs.
+		squares += squaresOf(query[signs:], centroid[signs:], along)
+		if u.Exact > 0 {
+			step *= sqrt(squares / u.Exact)
+		}
+		tangent = sqrt(signTangent*signTangent + 1 - float32(signs)/float32(len(query)))
+	}
+	weight /= sqrt(float32(signs))
+	q.code, q.sum, q.estimate.Slope = code, u.Sum, -weight*step*(1/signCosine)
+	q.estimate.Intercept = -weight * sigmas * tangent * sqrt(squares)
+	return squares
+}
+
+// squaresOf returns the squared length of query - along*centroid.
+func squaresOf(query, centroid []float32, along float32) (squares float32) {
+	if along == 1 {
+		return kernel.SquaredL2(query, centroid)
+	}
+	var buffer [256]float32
+	for len(query) > 0 {
+		u := buffer[:min(len(buffer), len(query))]
+		kernel.AddScaled(u, query[:len(u)], centroid, -along)
+		squares += kernel.Dot(u, u)
+		query, centroid = query[len(u):], centroid[len(u):]
+	}
+	return squares
+}
+
+func sqrt(x float32) float32 {
+	return float32(math.Sqrt(float64(x)))
 }
 
 // SignScanner bounds the distances from a query to blocks of residuals, of

@@ -6,52 +6,88 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// eachPlane runs body once for each plane, with dst or src then moved on by a word.
-func eachPlane(planes, words reg.Register, body func()) {
-	loop("plane", counter(), planes, 1, func() {
-		body()
-		ADDQ(U8(4), words)
-	})
-}
-
-func setPlanes() {
+func setMagnitudes() {
+	const three = 0x40400000 // as a float32
 	s := avx2
-	s.function("setPlanes", "func(dst []byte, v []float32, planes int, scale, top float32)")
-	dst, v, n, i, planes := base("dst"), base("v"), length("v"), counter(), Load(Param("planes"), GP64())
-	scale, top, magnitude := s.scalar("scale"), s.scalar("top"), s.splat(allButSign)
-	spare, shift := GP64(), XMM()
-	MOVQ(U32(32), spare)
-	SUBQ(planes, spare)
-	VMOVQ(spare, shift)
+	s.function("setMagnitudes", "func(dst []byte, v []float32, scale float32)")
+	dst, v, n, i := base("dst"), base("v"), length("v"), counter()
+	scale, top, magnitude := s.scalar("scale"), s.splat(three), s.splat(allButSign)
 	loop("word", i, n, 32, func() {
-		levels := []vec{s.vec(), s.vec(), s.vec(), s.vec()}
-		for u, x := range levels {
+		for u := range 4 {
+			x := s.vec()
 			VANDPS(at(v, i, 4).Offset(u*s.bytes()), magnitude, x)
 			VMULPS(scale, x, x)
 			VMINPS(top, x, x) // top, if x is not a number
 			VCVTTPS2DQ(x, x)
-			VPSLLD(shift, x, x)
-		}
-		eachPlane(planes, dst, func() {
-			for u, x := range levels {
+			VPSLLD(U8(30), x, x)
+			for plane := range 2 {
 				bits := GP32()
 				VMOVMSKPS(x, bits)
-				MOVB(bits.As8(), Mem{Base: dst, Disp: u})
+				MOVB(bits.As8(), Mem{Base: dst, Disp: 4*plane + u})
 				VPADDD(x, x, x)
 			}
-		})
+		}
+		ADDQ(U8(8), dst)
 	})
 	finish()
 }
 
-func expand() {
-	s := avx2
-	spreadTable := table("spreadBytes", 32, func(i int) byte { return byte(i / 8) })
-	bitTable := table("bitOfByte", 32, func(i int) byte { return 1 << (i % 8) })
-	s.function("expand", "func(code []int8, src, column []byte, planes int)")
+// expand takes 32 coordinates at a time: first those whose signs are in the block, and then the rest.
+func (s isa) expand() {
+	s.function("expand", "func(code []int8, planes, rows []byte, lane int)")
 	code, n, i := base("code"), length("code"), counter()
-	src, column, planes := base("src"), base("column"), Load(Param("planes"), GP64())
-	spread, bit, ones := s.load(spreadTable), s.load(bitTable), s.splat(0x01010101)
+	magnitudes, rows, inBlock, lane := base("planes"), base("rows"), length("rows"), Load(Param("lane"), GP64())
+	SHRQ(U8(1), inBlock)
+	gather, join := s.expander(rows, lane, i)
+	word := func(signs Op) {
+		VMOVDQU(join(Mem{Base: magnitudes}, Mem{Base: magnitudes, Disp: 4}, signs), at(code, i, 1))
+		ADDQ(U8(8), magnitudes)
+	}
+	signs := GP64()
+	MOVQ(n, signs)
+	SHRQ(U8(2), signs)
+	ADDQ(magnitudes, signs)
+	loop("first", i, inBlock, 32, func() { word(gather()) })
+	loop("rest", i, n, 32, func() {
+		word(Mem{Base: signs})
+		ADDQ(U8(4), signs)
+	})
+	finish()
+}
+
+// expander returns the two steps of expand. The first collects a lane's 32 signs from coordinate
+// i on, and the second turns a word of each plane and a word of signs into 32 bytes.
+func (s isa) expander(rows, lane, i reg.Register) (gather func() Op, join func(high, low, signs Op) vec) {
+	ones, twos, fours := avx2.splat(0x01010101), avx2.splat(0x02020202), avx2.splat(0x04040404)
+	if s == avx512 {
+		column, zero := s.splat(0x30201000), avx2.zero()
+		offset := ZMM()
+		VPBROADCASTB(lane.(reg.GPVirtual).As32(), offset)
+		VPADDB(offset, column, column)
+		mask := func(word Op) reg.OpmaskVirtual {
+			k := K()
+			KMOVD(word, k)
+			return k
+		}
+		gather = func() Op {
+			x, word := ZMM(), GP32()
+			VPERMB(at(rows, i, 2), column, x)
+			VMOVD(x.AsX(), word)
+			return word
+		}
+		return gather, func(high, low, signs Op) vec {
+			x := YMM()
+			VMOVDQA(ones, x)
+			VPADDB(fours, x, mask(high), x)
+			VPADDB(twos, x, mask(low), x)
+			VPSUBB(x, zero, mask(signs), x)
+			return x
+		}
+	}
+
+	spread := s.load(table("spreadBytes", 32, func(i int) byte { return byte(i / 8) }))
+	bit := s.load(table("bitOfByte", 32, func(i int) byte { return 1 << (i % 8) }))
+	ADDQ(lane, rows)
 	// masks turns the bits of a word into bytes of 0 or -1.
 	masks := func(word Op) vec {
 		x := s.broadcast(word)
@@ -60,22 +96,22 @@ func expand() {
 		VPCMPEQB(bit, x, x)
 		return x
 	}
-	loop("word", i, n, 32, func() {
-		level, signs := s.zero(), XMM()
-		eachPlane(planes, src, func() {
-			VPADDB(level, level, level)
-			VPSUBB(masks(Mem{Base: src}), level, level)
-		})
-		VPADDB(level, level, level)
-		VPADDB(ones, level, level)
-		VPXOR(signs, signs, signs)
+	gather = func() Op {
+		word := XMM()
+		VPXOR(word, word, word)
 		for u := range 4 {
-			VPINSRB(U8(u), at(column, i, 2).Offset(16*u), signs, signs)
+			VPINSRB(U8(u), at(rows, i, 2).Offset(16*u), word, word)
 		}
-		negative := masks(signs)
-		VPXOR(negative, level, level)
-		VPSUBB(negative, level, level)
-		VMOVDQU(level, at(code, i, 1))
-	})
-	finish()
+		return word
+	}
+	return gather, func(high, low, signs Op) vec {
+		x, y, negative := masks(high), masks(low), masks(signs)
+		VPAND(fours, x, x)
+		VPAND(twos, y, y)
+		VPOR(y, x, x)
+		VPOR(ones, negative, y)
+		VPOR(ones, x, x)
+		VPSIGNB(y, x, x)
+		return x
+	}
 }

@@ -9,12 +9,14 @@ import (
 )
 
 func signs() {
-	avx2.function("signs", "func(column []byte, v []float32)")
+	avx2.function("signs", "func(column []byte, v []float32, stride int)")
 	column, v, n, i := base("column"), base("v"), length("v"), counter()
+	stride := Load(Param("stride"), GP64())
 	loop("eight", i, n, 8, func() {
 		bits := GP32()
 		VMOVMSKPS(avx2.load(at(v, i, 4)), bits)
-		MOVB(bits.As8(), at(column, i, 2))
+		MOVB(bits.As8(), Mem{Base: column})
+		ADDQ(stride, column)
 	})
 	finish()
 }

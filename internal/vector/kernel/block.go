@@ -40,7 +40,7 @@ func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
 	binary.NativeEndian.PutUint32(block[4*lane:], high<<16|low)
 	column := block[blockHeader+lane : BlockBytes(len(v))]
 	if isa != plain {
-		signsAVX2(column, v)
+		signsAVX2(column, v, Lanes)
 		return
 	}
 	for i := 0; i < len(v); i += 8 {

@@ -28,9 +28,9 @@ var (
 	scanBlocksAVX2, scanBlocksAVX512       func(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
 	selectBlocksAVX2, selectBlocksAVX512   func(out []float32, rows []uint32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32, limit float32, first uint32) int
 	mixAVX2                                func(dst []float32, src []float32, weights []float32)
-	signsAVX2                              func(column []byte, v []float32)
-	setPlanesAVX2                          func(dst []byte, v []float32, planes int, scale float32, top float32)
-	expandAVX2                             func(code []int8, src []byte, column []byte, planes int)
+	signsAVX2                              func(column []byte, v []float32, stride int)
+	setMagnitudesAVX2                      func(dst []byte, v []float32, scale float32)
+	expandAVX2, expandAVX512               func(code []int8, planes []byte, rows []byte, lane int)
 	withinAVX2                             func(set []uint32, marks []uint16, low uint32, width uint32)
 	buildTablesAVX2                        func(tables []byte, query []int8)
 )

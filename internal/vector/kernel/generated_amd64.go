@@ -45,6 +45,9 @@ func addCodeAVX2(v []float32, code []int8, step float32)
 func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
 
 //go:noescape
+func expandAVX2(code []int8, planes []byte, rows []byte, lane int)
+
+//go:noescape
 func scorePanelsAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
@@ -99,6 +102,9 @@ func addCodeAVX512(v []float32, code []int8, step float32)
 func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)
 
 //go:noescape
+func expandAVX512(code []int8, planes []byte, rows []byte, lane int)
+
+//go:noescape
 func scorePanelsAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
@@ -114,16 +120,13 @@ func selectBlocksAVX512(out []float32, rows []uint32, blocks []*byte, ahead []*b
 func mixAVX2(dst []float32, src []float32, weights []float32)
 
 //go:noescape
-func signsAVX2(column []byte, v []float32)
+func signsAVX2(column []byte, v []float32, stride int)
 
 //go:noescape
 func buildTablesAVX2(tables []byte, query []int8)
 
 //go:noescape
-func setPlanesAVX2(dst []byte, v []float32, planes int, scale float32, top float32)
-
-//go:noescape
-func expandAVX2(code []int8, src []byte, column []byte, planes int)
+func setMagnitudesAVX2(dst []byte, v []float32, scale float32)
 
 //go:noescape
 func withinAVX2(set []uint32, marks []uint16, low uint32, width uint32)

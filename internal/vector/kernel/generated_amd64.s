@@ -1083,6 +1083,111 @@ row_test:
 	VZEROUPPER
 	RET
 
+// func expandAVX2(code []int8, planes []byte, rows []byte, lane int)
+// Requires: AVX, AVX2
+TEXT ·expandAVX2(SB), NOSPLIT, $0-80
+	MOVQ         code_base+0(FP), AX
+	MOVQ         code_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         planes_base+24(FP), BX
+	MOVQ         rows_base+48(FP), SI
+	MOVQ         rows_len+56(FP), DI
+	MOVQ         lane+72(FP), R8
+	SHRQ         $0x01, DI
+	MOVL         $0x01010101, R9
+	VMOVD        R9, X0
+	VBROADCASTSS X0, Y0
+	MOVL         $0x02020202, R9
+	VMOVD        R9, X1
+	VBROADCASTSS X1, Y1
+	MOVL         $0x04040404, R9
+	VMOVD        R9, X2
+	VBROADCASTSS X2, Y2
+	VMOVUPS      spreadBytes<>+0(SB), Y3
+	VMOVUPS      bitOfByte<>+0(SB), Y4
+	ADDQ         R8, SI
+	MOVQ         CX, R8
+	SHRQ         $0x02, R8
+	ADDQ         BX, R8
+	LEAQ         -32(DI), DI
+	JMP          first_test
+
+first:
+	VPXOR        X5, X5, X5
+	VPINSRB      $0x00, (SI)(DX*2), X5, X5
+	VPINSRB      $0x01, 16(SI)(DX*2), X5, X5
+	VPINSRB      $0x02, 32(SI)(DX*2), X5, X5
+	VPINSRB      $0x03, 48(SI)(DX*2), X5, X5
+	VBROADCASTSS (BX), Y6
+	VPSHUFB      Y3, Y6, Y6
+	VPAND        Y4, Y6, Y6
+	VPCMPEQB     Y4, Y6, Y6
+	VBROADCASTSS 4(BX), Y7
+	VPSHUFB      Y3, Y7, Y7
+	VPAND        Y4, Y7, Y7
+	VPCMPEQB     Y4, Y7, Y7
+	VBROADCASTSS X5, Y5
+	VPSHUFB      Y3, Y5, Y5
+	VPAND        Y4, Y5, Y5
+	VPCMPEQB     Y4, Y5, Y5
+	VPAND        Y2, Y6, Y6
+	VPAND        Y1, Y7, Y7
+	VPOR         Y7, Y6, Y6
+	VPOR         Y0, Y5, Y7
+	VPOR         Y0, Y6, Y6
+	VPSIGNB      Y7, Y6, Y6
+	VMOVDQU      Y6, (AX)(DX*1)
+	ADDQ         $0x08, BX
+	ADDQ         $0x00000020, DX
+
+first_test:
+	CMPQ DX, DI
+	JLE  first
+	LEAQ -32(CX), CX
+	JMP  rest_test
+
+rest:
+	VBROADCASTSS (BX), Y5
+	VPSHUFB      Y3, Y5, Y5
+	VPAND        Y4, Y5, Y5
+	VPCMPEQB     Y4, Y5, Y5
+	VBROADCASTSS 4(BX), Y6
+	VPSHUFB      Y3, Y6, Y6
+	VPAND        Y4, Y6, Y6
+	VPCMPEQB     Y4, Y6, Y6
+	VBROADCASTSS (R8), Y7
+	VPSHUFB      Y3, Y7, Y7
+	VPAND        Y4, Y7, Y7
+	VPCMPEQB     Y4, Y7, Y7
+	VPAND        Y2, Y5, Y5
+	VPAND        Y1, Y6, Y6
+	VPOR         Y6, Y5, Y5
+	VPOR         Y0, Y7, Y6
+	VPOR         Y0, Y5, Y5
+	VPSIGNB      Y6, Y5, Y5
+	VMOVDQU      Y5, (AX)(DX*1)
+	ADDQ         $0x08, BX
+	ADDQ         $0x04, R8
+	ADDQ         $0x00000020, DX
+
+rest_test:
+	CMPQ DX, CX
+	JLE  rest
+	VZEROUPPER
+	RET
+
+DATA spreadBytes<>+0(SB)/8, $0x0000000000000000
+DATA spreadBytes<>+8(SB)/8, $0x0101010101010101
+DATA spreadBytes<>+16(SB)/8, $0x0202020202020202
+DATA spreadBytes<>+24(SB)/8, $0x0303030303030303
+GLOBL spreadBytes<>(SB), RODATA|NOPTR, $32
+
+DATA bitOfByte<>+0(SB)/8, $0x8040201008040201
+DATA bitOfByte<>+8(SB)/8, $0x8040201008040201
+DATA bitOfByte<>+16(SB)/8, $0x8040201008040201
+DATA bitOfByte<>+24(SB)/8, $0x8040201008040201
+GLOBL bitOfByte<>(SB), RODATA|NOPTR, $32
+
 // func scorePanelsAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX2, FMA3
 TEXT ·scorePanelsAVX2(SB), NOSPLIT, $0-88
@@ -2352,6 +2457,77 @@ row_test:
 	VZEROUPPER
 	RET
 
+// func expandAVX512(code []int8, planes []byte, rows []byte, lane int)
+// Requires: AVX, AVX2, AVX512BW, AVX512F, AVX512VBMI, AVX512VL
+TEXT ·expandAVX512(SB), NOSPLIT, $0-80
+	MOVQ         code_base+0(FP), AX
+	MOVQ         code_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         planes_base+24(FP), BX
+	MOVQ         rows_base+48(FP), SI
+	MOVQ         rows_len+56(FP), DI
+	MOVQ         lane+72(FP), R8
+	SHRQ         $0x01, DI
+	MOVL         $0x01010101, R9
+	VMOVD        R9, X0
+	VBROADCASTSS X0, Y0
+	MOVL         $0x02020202, R9
+	VMOVD        R9, X1
+	VBROADCASTSS X1, Y1
+	MOVL         $0x04040404, R9
+	VMOVD        R9, X2
+	VBROADCASTSS X2, Y2
+	MOVL         $0x30201000, R9
+	VMOVD        R9, X3
+	VBROADCASTSS X3, Z3
+	VXORPS       Y4, Y4, Y4
+	VPBROADCASTB R8, Z5
+	VPADDB       Z5, Z3, Z3
+	MOVQ         CX, R8
+	SHRQ         $0x02, R8
+	ADDQ         BX, R8
+	LEAQ         -32(DI), DI
+	JMP          first_test
+
+first:
+	VPERMB  (SI)(DX*2), Z3, Z5
+	VMOVD   X5, R9
+	VMOVDQA Y0, Y5
+	KMOVD   (BX), K1
+	VPADDB  Y2, Y5, K1, Y5
+	KMOVD   4(BX), K1
+	VPADDB  Y1, Y5, K1, Y5
+	KMOVD   R9, K1
+	VPSUBB  Y5, Y4, K1, Y5
+	VMOVDQU Y5, (AX)(DX*1)
+	ADDQ    $0x08, BX
+	ADDQ    $0x00000020, DX
+
+first_test:
+	CMPQ DX, DI
+	JLE  first
+	LEAQ -32(CX), CX
+	JMP  rest_test
+
+rest:
+	VMOVDQA Y0, Y3
+	KMOVD   (BX), K1
+	VPADDB  Y2, Y3, K1, Y3
+	KMOVD   4(BX), K1
+	VPADDB  Y1, Y3, K1, Y3
+	KMOVD   (R8), K1
+	VPSUBB  Y3, Y4, K1, Y3
+	VMOVDQU Y3, (AX)(DX*1)
+	ADDQ    $0x08, BX
+	ADDQ    $0x04, R8
+	ADDQ    $0x00000020, DX
+
+rest_test:
+	CMPQ DX, CX
+	JLE  rest
+	VZEROUPPER
+	RET
+
 // func scorePanelsAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
 TEXT ·scorePanelsAVX512(SB), NOSPLIT, $0-88
@@ -2733,20 +2909,22 @@ DATA hadamardSigns2<>+16(SB)/8, $0xbf800000bf800000
 DATA hadamardSigns2<>+24(SB)/8, $0xbf800000bf800000
 GLOBL hadamardSigns2<>(SB), RODATA|NOPTR, $32
 
-// func signsAVX2(column []byte, v []float32)
+// func signsAVX2(column []byte, v []float32, stride int)
 // Requires: AVX
-TEXT ·signsAVX2(SB), NOSPLIT, $0-48
+TEXT ·signsAVX2(SB), NOSPLIT, $0-56
 	MOVQ column_base+0(FP), AX
 	MOVQ v_base+24(FP), CX
 	MOVQ v_len+32(FP), DX
 	XORQ BX, BX
+	MOVQ stride+48(FP), SI
 	LEAQ -8(DX), DX
 	JMP  eight_test
 
 eight:
 	VMOVUPS   (CX)(BX*4), Y0
-	VMOVMSKPS Y0, SI
-	MOVB      SI, (AX)(BX*2)
+	VMOVMSKPS Y0, DI
+	MOVB      DI, (AX)
+	ADDQ      SI, AX
 	ADDQ      $0x00000008, BX
 
 eight_test:
@@ -2871,143 +3049,73 @@ DATA pick7<>+16(SB)/8, $0x8080808080808080
 DATA pick7<>+24(SB)/8, $0x0f0f0f0f0f0f0f0f
 GLOBL pick7<>(SB), RODATA|NOPTR, $32
 
-// func setPlanesAVX2(dst []byte, v []float32, planes int, scale float32, top float32)
+// func setMagnitudesAVX2(dst []byte, v []float32, scale float32)
 // Requires: AVX, AVX2
-TEXT ·setPlanesAVX2(SB), NOSPLIT, $0-64
+TEXT ·setMagnitudesAVX2(SB), NOSPLIT, $0-52
 	MOVQ         dst_base+0(FP), AX
 	MOVQ         v_base+24(FP), CX
 	MOVQ         v_len+32(FP), DX
 	XORQ         BX, BX
-	MOVQ         planes+48(FP), SI
-	VBROADCASTSS scale+56(FP), Y0
-	VBROADCASTSS top+60(FP), Y1
-	MOVL         $0x7fffffff, DI
-	VMOVD        DI, X2
+	VBROADCASTSS scale+48(FP), Y0
+	MOVL         $0x40400000, SI
+	VMOVD        SI, X1
+	VBROADCASTSS X1, Y1
+	MOVL         $0x7fffffff, SI
+	VMOVD        SI, X2
 	VBROADCASTSS X2, Y2
-	MOVQ         $0x00000020, DI
-	SUBQ         SI, DI
-	VMOVQ        DI, X3
 	LEAQ         -32(DX), DX
 	JMP          word_test
 
 word:
-	VANDPS     (CX)(BX*4), Y2, Y4
-	VMULPS     Y0, Y4, Y4
-	VMINPS     Y1, Y4, Y4
-	VCVTTPS2DQ Y4, Y4
-	VPSLLD     X3, Y4, Y4
-	VANDPS     32(CX)(BX*4), Y2, Y5
-	VMULPS     Y0, Y5, Y5
-	VMINPS     Y1, Y5, Y5
-	VCVTTPS2DQ Y5, Y5
-	VPSLLD     X3, Y5, Y5
-	VANDPS     64(CX)(BX*4), Y2, Y6
-	VMULPS     Y0, Y6, Y6
-	VMINPS     Y1, Y6, Y6
-	VCVTTPS2DQ Y6, Y6
-	VPSLLD     X3, Y6, Y6
-	VANDPS     96(CX)(BX*4), Y2, Y7
-	VMULPS     Y0, Y7, Y7
-	VMINPS     Y1, Y7, Y7
-	VCVTTPS2DQ Y7, Y7
-	VPSLLD     X3, Y7, Y7
-	XORQ       DI, DI
-	LEAQ       -1(SI), R8
-	JMP        plane_test
-
-plane:
-	VMOVMSKPS Y4, R9
-	MOVB      R9, (AX)
-	VPADDD    Y4, Y4, Y4
-	VMOVMSKPS Y5, R9
-	MOVB      R9, 1(AX)
-	VPADDD    Y5, Y5, Y5
-	VMOVMSKPS Y6, R9
-	MOVB      R9, 2(AX)
-	VPADDD    Y6, Y6, Y6
-	VMOVMSKPS Y7, R9
-	MOVB      R9, 3(AX)
-	VPADDD    Y7, Y7, Y7
-	ADDQ      $0x04, AX
-	ADDQ      $0x00000001, DI
-
-plane_test:
-	CMPQ DI, R8
-	JLE  plane
-	ADDQ $0x00000020, BX
+	VANDPS     (CX)(BX*4), Y2, Y3
+	VMULPS     Y0, Y3, Y3
+	VMINPS     Y1, Y3, Y3
+	VCVTTPS2DQ Y3, Y3
+	VPSLLD     $0x1e, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, (AX)
+	VPADDD     Y3, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 4(AX)
+	VPADDD     Y3, Y3, Y3
+	VANDPS     32(CX)(BX*4), Y2, Y3
+	VMULPS     Y0, Y3, Y3
+	VMINPS     Y1, Y3, Y3
+	VCVTTPS2DQ Y3, Y3
+	VPSLLD     $0x1e, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 1(AX)
+	VPADDD     Y3, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 5(AX)
+	VPADDD     Y3, Y3, Y3
+	VANDPS     64(CX)(BX*4), Y2, Y3
+	VMULPS     Y0, Y3, Y3
+	VMINPS     Y1, Y3, Y3
+	VCVTTPS2DQ Y3, Y3
+	VPSLLD     $0x1e, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 2(AX)
+	VPADDD     Y3, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 6(AX)
+	VPADDD     Y3, Y3, Y3
+	VANDPS     96(CX)(BX*4), Y2, Y3
+	VMULPS     Y0, Y3, Y3
+	VMINPS     Y1, Y3, Y3
+	VCVTTPS2DQ Y3, Y3
+	VPSLLD     $0x1e, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 3(AX)
+	VPADDD     Y3, Y3, Y3
+	VMOVMSKPS  Y3, SI
+	MOVB       SI, 7(AX)
+	VPADDD     Y3, Y3, Y3
+	ADDQ       $0x08, AX
+	ADDQ       $0x00000020, BX
 
 word_test:
 	CMPQ BX, DX
-	JLE  word
-	VZEROUPPER
-	RET
-
-DATA spreadBytes<>+0(SB)/8, $0x0000000000000000
-DATA spreadBytes<>+8(SB)/8, $0x0101010101010101
-DATA spreadBytes<>+16(SB)/8, $0x0202020202020202
-DATA spreadBytes<>+24(SB)/8, $0x0303030303030303
-GLOBL spreadBytes<>(SB), RODATA|NOPTR, $32
-
-DATA bitOfByte<>+0(SB)/8, $0x8040201008040201
-DATA bitOfByte<>+8(SB)/8, $0x8040201008040201
-DATA bitOfByte<>+16(SB)/8, $0x8040201008040201
-DATA bitOfByte<>+24(SB)/8, $0x8040201008040201
-GLOBL bitOfByte<>(SB), RODATA|NOPTR, $32
-
-// func expandAVX2(code []int8, src []byte, column []byte, planes int)
-// Requires: AVX, AVX2
-TEXT ·expandAVX2(SB), NOSPLIT, $0-80
-	MOVQ         code_base+0(FP), AX
-	MOVQ         code_len+8(FP), CX
-	XORQ         DX, DX
-	MOVQ         src_base+24(FP), BX
-	MOVQ         column_base+48(FP), SI
-	MOVQ         planes+72(FP), DI
-	VMOVUPS      spreadBytes<>+0(SB), Y0
-	VMOVUPS      bitOfByte<>+0(SB), Y1
-	MOVL         $0x01010101, R8
-	VMOVD        R8, X2
-	VBROADCASTSS X2, Y2
-	LEAQ         -32(CX), CX
-	JMP          word_test
-
-word:
-	VXORPS Y3, Y3, Y3
-	XORQ   R8, R8
-	LEAQ   -1(DI), R9
-	JMP    plane_test
-
-plane:
-	VPADDB       Y3, Y3, Y3
-	VBROADCASTSS (BX), Y4
-	VPSHUFB      Y0, Y4, Y4
-	VPAND        Y1, Y4, Y4
-	VPCMPEQB     Y1, Y4, Y4
-	VPSUBB       Y4, Y3, Y3
-	ADDQ         $0x04, BX
-	ADDQ         $0x00000001, R8
-
-plane_test:
-	CMPQ         R8, R9
-	JLE          plane
-	VPADDB       Y3, Y3, Y3
-	VPADDB       Y2, Y3, Y3
-	VPXOR        X4, X4, X4
-	VPINSRB      $0x00, (SI)(DX*2), X4, X4
-	VPINSRB      $0x01, 16(SI)(DX*2), X4, X4
-	VPINSRB      $0x02, 32(SI)(DX*2), X4, X4
-	VPINSRB      $0x03, 48(SI)(DX*2), X4, X4
-	VBROADCASTSS X4, Y4
-	VPSHUFB      Y0, Y4, Y4
-	VPAND        Y1, Y4, Y4
-	VPCMPEQB     Y1, Y4, Y4
-	VPXOR        Y4, Y3, Y3
-	VPSUBB       Y4, Y3, Y3
-	VMOVDQU      Y3, (AX)(DX*1)
-	ADDQ         $0x00000020, DX
-
-word_test:
-	CMPQ DX, CX
 	JLE  word
 	VZEROUPPER
 	RET

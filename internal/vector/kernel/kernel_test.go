@@ -334,15 +334,16 @@ func BenchmarkKernels(b *testing.B) {
 }
 
 func TestPlanes(t *testing.T) {
-	for planes := range 4 {
+	for thirds := range 3 {
 		agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
-			v, block, stored, code := normals(r, n), make([]byte, BlockBytes(n)), make([]byte, PlaneBytes(n, planes)), make([]int8, n)
+			inBlock, lane := max(32, n*(thirds+1)/3&^31), r.IntN(Lanes)
+			v, block, stored, code := normals(r, n), make([]byte, BlockBytes(inBlock)), make([]byte, PlaneBytes(n, inBlock)), make([]int8, n)
 			v[0], v[1] = 1e30, -1e30
-			SetBlock(block, Lanes-1, v, 0, 0)
+			SetBlock(block, lane, v[:inBlock], 0, 0)
 			SetPlanes(stored, v, 3)
-			Expand(code, stored, block, Lanes-1)
+			Expand(code, stored, block, lane)
 			for i, x := range v {
-				level := min(math.Floor(math.Abs(float64(3*x))), float64(int(1)<<planes-1))
+				level := min(math.Floor(math.Abs(float64(3*x))), maxMagnitude)
 				got, want = append(got, float32(code[i])), append(want, float32(math.Copysign(2*level+1, float64(x))))
 			}
 			return got, want

@@ -5,46 +5,75 @@ import (
 	"math"
 )
 
-// Planes hold a few bits of the magnitude of each coordinate of a vector whose signs
-// are in a block. For every 32 coordinates there is a word of each plane, the most
-// significant first.
+// A three-bit code has a sign and two bits of magnitude for each coordinate of a vector. The
+// signs of the first coordinates are in a lane of a block, where they can be scanned. The rest
+// of the code is packed as bit planes:
+//
+//	width/32 × 2 × uint32   the high and the low bit of each of 32 magnitudes
+//	a bit for each coordinate whose sign is not in the block
+const (
+	magnitudePlanes = 2
+	maxMagnitude    = 1<<magnitudePlanes - 1
+)
 
-// PlaneBytes returns the size of so many planes.
-func PlaneBytes(width, planes int) int { return planes * width / 8 }
+// PlaneBytes returns the size of the planes of a vector whose first few signs are in a block.
+func PlaneBytes(width, inBlock int) int { return (magnitudePlanes*width + width - inBlock) / 8 }
 
-// SetPlanes stores the whole part of each |v[i]|*scale, or the most that the planes hold.
+// SetPlanes stores the whole part of each |v[i]|*scale, or the most that two bits hold, and
+// then as many of the last signs as dst has room for.
 func SetPlanes(dst []byte, v []float32, scale float32) {
-	planes := 8 * len(dst) / len(v)
-	top := float32(int(1)<<planes - 1)
-	if isa != plain && planes > 0 {
-		setPlanesAVX2(dst, v, planes, scale, top)
+	magnitudes, signs := splitPlanes(dst, len(v))
+	last := v[len(v)-8*len(signs):]
+	if isa != plain {
+		setMagnitudesAVX2(magnitudes, v, scale)
+		signsAVX2(signs, last, 1)
 		return
 	}
 	clear(dst)
 	for i, x := range v {
-		if x = float32(math.Abs(float64(x))) * scale; !(x < top) {
-			x = top
+		x = float32(math.Abs(float64(x))) * scale
+		if !(x < maxMagnitude) {
+			x = maxMagnitude
 		}
-		for p := range planes {
-			dst[4*(i/32*planes+p)+i%32/8] |= byte(x) >> (planes - 1 - p) & 1 << (i % 8)
+		for p := range magnitudePlanes {
+			magnitudes[4*(i/32*magnitudePlanes+p)+i%32/8] |= byte(x) >> (magnitudePlanes - 1 - p) & 1 << (i % 8)
 		}
+	}
+	for i, x := range last {
+		signs[i/8] |= byte(math.Float32bits(x)>>31) << (i % 8)
 	}
 }
 
-// Expand joins magnitudes m to the signs in a lane of a block, as ±(2m+1).
-func Expand(code []int8, src, block []byte, lane int) {
-	planes := 8 * len(src) / len(code)
-	column := block[blockHeader+lane : BlockBytes(len(code))]
-	if isa != plain {
-		expandAVX2(code, src, column, planes)
+func splitPlanes(planes []byte, width int) (magnitudes, signs []byte) {
+	return planes[:magnitudePlanes*width/8], planes[magnitudePlanes*width/8:]
+}
+
+// Expand joins each magnitude m to its sign, as ±(2m+1).
+func Expand(code []int8, planes, block []byte, lane int) {
+	magnitudes, signs := splitPlanes(planes, len(code))
+	inBlock := len(code) - 8*len(signs)
+	rows := block[blockHeader:BlockBytes(inBlock)]
+	switch isa {
+	case avx512:
+		expandAVX512(code, planes, rows, lane%Lanes)
+		return
+	case avx2:
+		expandAVX2(code, planes, rows, lane%Lanes)
 		return
 	}
 	for i := range code {
 		var m int8
-		for p := range planes {
-			m = 2*m + int8(binary.LittleEndian.Uint32(src[4*(i/32*planes+p):])>>(i%32)&1)
+		for p := range magnitudePlanes {
+			m = 2*m + int8(binary.LittleEndian.Uint32(magnitudes[4*(i/32*magnitudePlanes+p):])>>(i%32)&1)
 		}
-		if code[i] = 2*m + 1; column[i/8*Lanes]>>(i%8)&1 != 0 {
+		var eight byte
+		if i < inBlock {
+			eight = rows[i/8*Lanes+lane]
+		} else {
+			eight = signs[(i-inBlock)/8]
+		}
+		code[i] = 2*m + 1
+		if eight>>(i%8)&1 != 0 {
 			code[i] = -code[i]
 		}
 	}
