@@ -2,6 +2,7 @@ package cell
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -79,6 +80,28 @@ func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
 		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + s.sources[p.source].length*s.residual(w))
 	}
 	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
+}
+
+// withoutUnlikely drops the contenders that are not worth a disk read. They are in order of their
+// estimates. The last few rows of a result are spares, which the gateway asked for in case some are
+// deleted. So a row whose estimate is more than a standard error beyond the kth is two or more beyond
+// the last row that the client will see. That does not hold where the estimates crowd together, as among
+// near-duplicates, since their order then says little.
+func (s *Searcher) withoutUnlikely(contenders []candidate) []candidate {
+	k := s.best.k
+	if !s.wide || k == 0 || len(contenders) <= k || s.thorough() {
+		return contenders
+	}
+	kth, near := contenders[k-1].distance, 0
+	for _, c := range contenders {
+		if max(c.distance-kth, kth-c.distance) <= c.sigma {
+			near++
+		}
+	}
+	if near > 1+k/3 {
+		return contenders
+	}
+	return slices.DeleteFunc(contenders, func(c candidate) bool { return c.distance-c.sigma > kth })
 }
 
 // foretell is called before contender i is read. It tells Expect of the next ones

@@ -90,3 +90,22 @@ func TestWideRowsTakeAnEighthOfTheirOriginals(t *testing.T) {
 		t.Errorf("%d bytes a row", perRow)
 	}
 }
+
+func TestUnlikelyContendersAreReadOnlyWhenEstimatesAreCrowded(t *testing.T) {
+	const k, sigma = 30, 1
+	for _, c := range []struct {
+		gap  float32 // between one estimate and the next
+		kept int
+	}{{0.3, k + 3}, {0.01, 2 * k}} {
+		var s Searcher
+		s.Reset(make([]float32, wideDim), vector.L2, k)
+		s.probed, s.cells = 1, 100
+		contenders := make([]candidate, 2*k)
+		for i := range contenders {
+			contenders[i] = candidate{distance: 100 + c.gap*float32(i), sigma: sigma}
+		}
+		if kept := len(s.withoutUnlikely(contenders)); kept != c.kept {
+			t.Errorf("with estimates %g apart, %d contenders were kept, want %d", c.gap, kept, c.kept)
+		}
+	}
+}

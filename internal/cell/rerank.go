@@ -101,7 +101,7 @@ const overflow = math.MaxFloat32 / 2
 
 // settle replaces the distances that are too doubtful with exact ones.
 func (s *Searcher) settle(read ReadOriginal) error {
-	contenders := s.best.drain()
+	contenders := s.withoutUnlikely(s.best.drain())
 	closeCall := s.closeCall(contenders)
 	s.foretold, s.doubtful = 0, s.doubtful[:0]
 	for i, c := range contenders {

@@ -209,9 +209,10 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 // thorough reports whether the search probes every cell, or so many that the
 // caller must want a recall that more cells alone cannot give: the codes lose
 // up to 0.7%. Such a search takes no chances on short codes, and settles every
-// close call. An ordinary one probes about 100 cells, 4% of its indexes'.
+// close call. An ordinary one probes about 100 cells, 4% of its indexes', and
+// one for hundreds of rows probes hundreds.
 func (s *Searcher) thorough() bool {
-	return s.precise || s.insisted || s.probed == s.cells || s.probed > 300 && 5*s.probed > s.cells
+	return s.precise || s.insisted || s.probed == s.cells || s.probed > 300+2*s.best.k && 5*s.probed > s.cells
 }
 
 // Work returns the work done since Reset.
