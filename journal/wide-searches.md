@@ -50,3 +50,43 @@ A sample's reference search has a maximum distance, so its sealed results are se
 
 When deletes hid more than the spare eighth of a result, the gateway asked for four times as many rows: 2,256 for a limit of 500, each a disk read, in the slow queue.
 It now sizes the second ask by the share that was hidden, which gives about 800 if a fifth was. A small limit is treated as before. This follows from the counts, and was not timed.
+
+## Scanning half the signs
+
+The scan is bound by memory: a cell of 768-dimension rows is about 30 KB of signs, and took 4.4 µs. But 768 signs rule out more than is needed. The 128 of a narrow
+row leave only about 140 rows to rerank. So a wide row's short code is now the signs of the first half of its rotated dimensions. The other signs moved in with the magnitudes,
+where a rerank reads them. The estimate takes the angle between the two halves for the angle between the whole vectors, and its standard error doubles.
+
+From `test/searchbench -dim 768` on 400,000 rows, at 92 cells and 24,000 rows scanned. The limits include a gateway's spare rows. Counts and recall repeat exactly.
+
+| Signs scanned | Bytes scanned a row | Reranks, limit 13 | Recall | Reranks, limit 114 | Recall |
+|---|---|---|---|---|---|
+| 768, as before | 100 | 78 | 0.9858 | 714 | 0.9609 |
+| 512 | 68 | 106 | 0.9855 | 906 | 0.9608 |
+| **384** | 52 | 140 | 0.9852 | 1,094 | 0.9608 |
+| 256 | 36 | 228 | 0.9851 | 1,482 | 0.9607 |
+
+That program's times were too noisy to choose by: 261 and 459 µs for 384 signs, against 375 and 525 for 768, and 281 and 478 for 256, with a limit of 13. With a limit of 114 they showed no
+gain. In the cluster, with an early version of the one-pass scan added as well, a query node's time for a query fell from 0.83 to 0.67 ms at k = 10, and from 2.06 to 1.80 at k = 100 (one run each, near saturation).
+We took a half and not a third, because harder data pays more in reranks: with `-hard`, a half already takes them from 108 to 233. **No real embeddings of this width were tried.** The option is one
+line, `scannedSigns`. A filter's lists keep all their signs, since their centroid is far from the rows.
+
+Reranks matter more now, so they were made cheaper in two ways. The kernel that expands a code has an AVX-512 version, and reads half as many lines of the block. And a record keeps one more number,
+which spares a rerank from reading the 3 KB centroid. **That is the only growth in memory: four bytes a row, from 334 to 338.** The kernels' support for any number of bit planes was deleted.
+
+## Fewer reads at the edge of the result
+
+A row was read if its estimate less three standard errors beat the kth distance. But the last eighth of what a node returns are spare rows, so that margin came on top of another.
+It is now one standard error, unless more than a third of k lie within one of the kth estimate. That exception is for bursts of near-duplicates, where [two had failed](wide-vectors.md#a-wrong-guess).
+
+| Rows that the client asks for | Reads before | After | Recall before | After |
+|---|---|---|---|---|
+| 10 | 18.2 | 15.2 | 0.9866 | 0.9864 |
+| 100 | 150 | 125 | 0.9634 | 0.9633 |
+| 10, `-hard` | 20.3 | 17.0 | 0.9828 | 0.9825 |
+| 100, `-hard` | 165 | 131 | 0.9563 | 0.9560 |
+
+A node also took any search of over 300 cells to want a very high recall, and pruned less for it. A search for 500 rows probes that many in the ordinary way, so the threshold now rises with the limit.
+
+A cached read costs 1.0 µs for 48 bytes and 1.4 for 3 KB (a small C program), so smaller records would save little time. Mapping the files would save most of it. We did not, because a miss
+would then stall a thread that Go's scheduler believes to be running, and could not be detected beforehand as it is now.

@@ -25,7 +25,7 @@ machine than between options, and leaves out the disk.
 | The sign and 1 bit | 232 | 20.4 | 20.3 | 19.6 | 25.0 | 0.9879 |
 | The sign alone, reranked from disk | 131 | 52.3 | 52.9 | 38.9 | 81.5 | 0.9879 |
 
-All are one piece of code: set `coarsePlanes`, and `coarseStep` to 0.335, 0.586, 0.996 or 1.596. Recall rose, because
+All were one piece of code until [later work](wide-searches.md) fixed the bits at two. In 407823f, set `coarsePlanes`, and `coarseStep` to 0.335, 0.586, 0.996 or 1.596. Recall rose, because
 close calls are now settled exactly. Two bits are the knee: a third saves two reads for 100 bytes, and with fewer
 the reads depend much more on the data. Real embeddings may be harder than ours. The worst case is pure noise, where all rows
 are nearly equally far: there two bits read 2 to 4% of 2,000 rows, even at the narrower margin below.
