@@ -27,7 +27,7 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 		p.rows = int(p.cell.rows.Load())
 		if p.rows > 0 {
 			p.runs = p.cell.runs()
-			kernel.PrefetchValue(&p.runs[0])
+			kernel.Prefetch(p.runs)
 			if p.cell.centroid != nil {
 				p.centre = unsafe.Slice(p.cell.centroid, s.width)
 			}
