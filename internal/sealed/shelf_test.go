@@ -169,6 +169,43 @@ func TestSheddingSparesWhatAnyReadCanSee(t *testing.T) {
 	}
 }
 
+func TestFragmentedRegionIsRepackedOnceItIsSearched(t *testing.T) {
+	const cells = 20
+	store := blob.NewMemory()
+	shelf := NewHost(store, t.TempDir()).NewShelf(&schema.Schema{Key: schema.Field{Type: schema.Int64}, Dim: dim})
+	v := &view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "a", Base: 1}}}
+	must(t, segment.WriteBase(t.Context(), store, "a", &segment.Region{Centres: rows(0, cells).Vectors, Block: rows(0, 1)}))
+	r, err := shelf.Load(t.Context(), &v.Regions[0], vector.L2)
+	must(t, err)
+	regions := []*Region{r}
+	defer shelf.Close(regions)
+	for n := range 4 { // Each delta gives every cell another block.
+		block, name := rows(1+16*cells*n, 1+16*cells*(n+1)), string(rune('d'+n))
+		for i := range block.Cells {
+			block.Cells[i] = uint32(i / 16)
+		}
+		must(t, segment.WriteDelta(t.Context(), store, name, nil, []segment.Section{{Region: 1, Block: block}}))
+		v.Deltas = append(v.Deltas, view.Delta{File: name, After: v.Frontier, Through: v.Frontier + 1})
+		v.Frontier++
+	}
+	must(t, shelf.Advance(t.Context(), regions, v, v.Frontier))
+	snapshots := []*Snapshot{shelf.Snapshot(regions, v)}
+	shelf.Shed(regions, snapshots)
+	if !r.codes.Load().Fragmented() {
+		t.Fatal("a region that nobody searches was repacked")
+	}
+	for range 40 {
+		_, err := new(Reader).Read(t.Context(), snapshots[0], &protocol.ReadSealed{
+			Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: data.Query(0), Limit: 1},
+		})
+		must(t, err)
+	}
+	shelf.Shed(regions, snapshots)
+	if r.codes.Load().Fragmented() {
+		t.Error("a region is still fragmented after 800 probes")
+	}
+}
+
 func TestPagesGiveEachLiveRowOnceFromOneLoading(t *testing.T) {
 	shelf, regions, v := twoRegions(t)
 	must(t, segment.WriteDelta(t.Context(), shelf.host.store, "e", nil, []segment.Section{{Region: 1, Block: rows(2000, 20_000)}}))
