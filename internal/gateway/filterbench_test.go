@@ -288,7 +288,6 @@ func TestCostOfFilters(t *testing.T) {
 		for _, request := range all[i][costTimed:] {
 			shoppers[i].keys(request, recall.Default)
 		}
-		shoppers[i].g.samplerIdle.Store(false)
 	})
 	for i, name := range names {
 		s, requests := shoppers[i], all[i]

@@ -36,25 +36,23 @@ import (
 // Gateway serves every collection. Its errors carry a failure.Code.
 type Gateway struct {
 	cluster.Node
-	logReplicas  int
-	startedAt    uint64 // the catalog's version then; collections with higher IDs are new
-	hub          *snapshot.Hub
-	atlases      *atlas.Cache
-	wake         wait.Signal // tells Run that the catalog or a view has changed
-	samples      chan sample // has room for the one that may be sent once samplerIdle has been taken
-	firstSamples chan sample // of kinds that have had few, sent while the sampler was busy
-	samplerIdle  atomic.Bool
-	slowReads    *admission.Queue
-	bulkyReads   *admission.Queue
-	searches     admission.SearchQueue
-	pins         pinTable
-	peers        peers // query nodes
-	holders      peers // other gateways
-	keeper       *directory.Keeper
-	hedges       hedgeBudget
-	metrics      *metrics
-	readiness    readiness
-	following    sync.Mutex // serialises follow
+	logReplicas int
+	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
+	hub         *snapshot.Hub
+	atlases     *atlas.Cache
+	wake        wait.Signal // tells Run that the catalog or a view has changed
+	samples     chan sample // those that wait for the sampler
+	slowReads   *admission.Queue
+	bulkyReads  *admission.Queue
+	searches    admission.SearchQueue
+	pins        pinTable
+	peers       peers // query nodes
+	holders     peers // other gateways
+	keeper      *directory.Keeper
+	hedges      hedgeBudget
+	metrics     *metrics
+	readiness   readiness
+	following   sync.Mutex // serialises follow
 	// open is replaced, never modified, and only by follow.
 	open atomic.Pointer[map[catalog.ID]*collection]
 }
@@ -63,9 +61,8 @@ type Gateway struct {
 func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: snapshot.NewHub(node.Net),
-		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, 1),
-		firstSamples: make(chan sample, maxFirstSamples),
-		slowReads:    admission.NewGrowingScanQueue(), keeper: directory.NewKeeper(node),
+		atlases: atlas.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, maxWaitingSamples),
+		slowReads: admission.NewGrowingScanQueue(), keeper: directory.NewKeeper(node),
 		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
 	g.peers.self = node.Net.Self()

@@ -129,7 +129,6 @@ func newGatewayFor(t *testing.T, store blob.Store, v *view.View, metric vector.M
 
 // keys runs a search, and its sample if one is due.
 func (s *shopper) keys(request read.Request, target float64) []int64 {
-	s.g.samplerIdle.Store(true)
 	keys := s.search(request, target)
 	if len(s.g.samples) > 0 {
 		(<-s.g.samples).take(s.t.Context())

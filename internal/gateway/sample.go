@@ -27,8 +27,8 @@ const (
 	scoreTolerance = 0.02
 	// sampleTimeout ends a reference search that a costly filter or a failed node holds up.
 	sampleTimeout = 10 * time.Second
-	// maxFirstSamples bounds the samples that wait for the sampler, each of which holds a view.
-	maxFirstSamples = 4
+	// maxWaitingSamples bounds the samples that wait for the sampler, each of which holds a view.
+	maxWaitingSamples = 4
 	// After a sample, the sampler rests for restPerCell for each cell of the reference, which is
 	// several times the processor time that they took. That keeps sampling to a fraction of one
 	// core even while every class of search is new.
@@ -43,13 +43,11 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	if !due {
 		return
 	}
-	// The common kinds can keep the sampler busy, so a kind with few samples may wait for it.
-	queue := s.g.samples
-	if !s.g.samplerIdle.CompareAndSwap(true, false) {
-		queue = s.g.firstSamples
-		if len(queue) == cap(queue) || !s.calibration.HasFewSamples() {
-			return
-		}
+	// The common kinds can keep the sampler busy, so the rest of the queue is kept for kinds
+	// that have few samples.
+	waiting := len(s.g.samples)
+	if waiting == cap(s.g.samples) || waiting > 0 && !s.calibration.HasFewSamples() {
+		return
 	}
 	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request, calibration: s.calibration}
 	reference.request.Vector = slices.Clone(s.request.Vector)
@@ -59,7 +57,7 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	}
 	s.view.readers.Add(1)
 	select {
-	case queue <- sample{reference, slices.Clone(hits)}:
+	case s.g.samples <- sample{reference, slices.Clone(hits)}:
 		s.calibration.BeginSample(now)
 	default:
 		s.view.readers.Add(-1)
@@ -75,16 +73,13 @@ type sample struct {
 // takeSamples checks one answer at a time, until ctx ends.
 func (g *Gateway) takeSamples(ctx context.Context) {
 	for {
-		g.samplerIdle.Store(true)
-		var next sample
 		select {
-		case next = <-g.samples:
-		case next = <-g.firstSamples:
+		case next := <-g.samples:
+			next.take(ctx)
+			_ = wait.Sleep(ctx, min(time.Duration(next.reference.referenceCells)*restPerCell, maxRest))
 		case <-ctx.Done():
 			return
 		}
-		next.take(ctx)
-		_ = wait.Sleep(ctx, min(time.Duration(next.reference.referenceCells)*restPerCell, maxRest))
 	}
 }
 

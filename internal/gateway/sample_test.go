@@ -17,14 +17,13 @@ import (
 func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	store := blob.NewMemory()
 	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
-	s.g.firstSamples = make(chan sample, maxFirstSamples)
+	s.g.samples = make(chan sample, maxWaitingSamples)
 	for query := range uint64(100) {
 		s.keys(read.Request{Vector: shopData.Query(query), Limit: 10}, recall.Default)
 	}
 
-	s.g.samplerIdle.Store(false)
 	frontier := s.view.Frontier
-	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxFirstSamples)) {
+	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxWaitingSamples)) {
 		search := search{
 			collection: s.collection, view: s.view, request: read.Request{Vector: shopData.Query(0), Limit: limit}, patience: slow.patience,
 			mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
