@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
@@ -12,12 +11,10 @@ import (
 // search waited for its barrier. What a view holds does not depend on the
 // snapshot, so it is what the search would have been told afterwards.
 type headStart struct {
-	view        *heldView
-	nprobe      float64
-	calibration recall.Search
-	precise     bool
-	sealed      sealedAnswer
-	err         error
+	searchPlan
+	view   *heldView
+	sealed sealedAnswer
+	err    error
 }
 
 // acquire returns a snapshot for q, and a head start if one was worth taking.
@@ -67,6 +64,6 @@ func (s *search) startEarly(ctx context.Context, target float64) *headStart {
 		request.Limit = firstAsk(request.Limit)
 		head.sealed, head.err = s.askSealed(ctx, request)
 	}
-	head.nprobe, head.calibration, head.precise = s.nprobe, s.calibration, s.request.Precise
+	head.searchPlan = s.searchPlan
 	return head
 }

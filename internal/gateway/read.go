@@ -227,7 +227,7 @@ func (s *search) receive(replies [][]byte) error {
 // answer runs the search for a recall, once it has a slot.
 func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
 	if s.head != nil { // it has been planned, and admitted
-		s.nprobe, s.calibration, s.request.Precise = s.head.nprobe, s.head.calibration, s.head.precise
+		s.searchPlan = s.head.searchPlan
 		return s.run(ctx)
 	}
 	s.plan(target)

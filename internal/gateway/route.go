@@ -19,14 +19,21 @@ const exhaustiveCells = 64
 // smallCollection is the most cells that a node searches whole in a few milliseconds.
 const smallCollection = 2048
 
+// searchPlan says how a search is to reach its recall. The zero value searches every region whole.
+type searchPlan struct {
+	nprobe      float64       // about how many cells the first round probes, or zero for all of them
+	calibration recall.Search // if nprobe is not zero
+	precise     bool          // the query nodes are to rank by raw vectors
+}
+
 // plan decides whether the search can be approximate, and if so the size of its first round.
 func (s *search) plan(target float64) {
-	s.nprobe = 0
+	s.searchPlan = searchPlan{}
 	q, cells := &s.request, s.view.atlas.Table.Cells()
 	if q.Mode != read.Nearest || byKey(q.Filter) || q.Metric != s.view.metric {
 		return
 	}
-	q.Precise = target >= preciseTarget
+	s.precise = target >= preciseTarget
 	if target < 1 && cells > exhaustiveCells {
 		kind := recall.Kind{Metric: q.Metric.String(), Filter: q.Filter.Shape(s.view.schema), Limit: q.Limit, Target: float32(target)}
 		s.calibration = s.calibrator.Begin(kind, cells)

@@ -49,7 +49,8 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	if waiting == cap(s.g.samples) || waiting > 0 && !s.calibration.HasFewSamples() {
 		return
 	}
-	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request, calibration: s.calibration}
+	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request}
+	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true}
 	reference.request.Vector = slices.Clone(s.request.Vector)
 	reference.referenceCells = max(referenceFactor*sealed.nprobe, minReferenceCells)
 	if sealed.cells == nil {
@@ -92,7 +93,7 @@ func (x sample) take(ctx context.Context) {
 
 	// The extra rows give the exact distances of those hits that only just fell outside the truth.
 	s.request.Limit = min(limit+4+limit/8, read.MaxLimit)
-	s.request.Precise, s.request.WantAttrs, s.request.WantVector = true, false, false
+	s.request.WantAttrs, s.request.WantVector = false, false
 	if len(x.hits) == limit {
 		last := x.hits[limit-1].Distance
 		s.request.MaxDistance = read.Bound{Set: true, Distance: last + scoreTolerance*max(last, -last)}

@@ -9,7 +9,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -19,9 +18,7 @@ type search struct {
 	view    *heldView
 	mask    mask
 	request read.Request
-	// nprobe is about how many cells the first round probes. Zero means every region, whole.
-	nprobe      float64
-	calibration recall.Search // if nprobe is not zero
+	searchPlan
 	// referenceCells, unless zero, makes this the reference search of a sample, which probes that many.
 	referenceCells int
 
@@ -121,6 +118,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 // askSealed asks the query nodes. An approximate search gets fewer rows than it asks for
 // only if it has searched every cell.
 func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAnswer, error) {
+	request.Precise = s.precise
 	switch {
 	case s.referenceCells > 0:
 		return s.askReference(ctx, request)
