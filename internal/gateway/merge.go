@@ -84,6 +84,21 @@ func (f *findings) reach() float32 {
 	return reach
 }
 
+// takeNearest is one step of a k-way merge. It removes the nearest hit from some sorted lists, and
+// returns it with the position of its list. That is -1 if they are all empty.
+func takeNearest(lists [][]read.Hit) (hit read.Hit, from int) {
+	from = -1
+	for i, list := range lists {
+		if len(list) > 0 && (from < 0 || read.Compare(list[0], lists[from][0]) < 0) {
+			from = i
+		}
+	}
+	if from >= 0 {
+		hit, lists[from] = lists[from][0], lists[from][1:]
+	}
+	return hit, from
+}
+
 // merged is the best rows of a round.
 type merged struct {
 	hits []read.Hit
@@ -105,25 +120,19 @@ func (f *findings) merge(limit int, m *mask) merged {
 		lists = append(lists, result.Hits)
 	}
 	out := merged{hits: make([]read.Hit, 0, min(limit, 128)), complete: true}
-	next := append(make([]int, 0, 16), make([]int, len(lists))...)
+	taken := append(make([]int, 0, 16), make([]int, len(lists))...)
 	seen := make(map[schema.Key]struct{}, min(limit, 128))
 	for len(out.hits) < limit {
-		best := -1
-		for i, list := range lists {
-			switch {
-			case next[i] == f.asked:
-				out.complete = false
-				return out
-			case next[i] < len(list) && (best < 0 || read.Compare(list[next[i]], lists[best][next[best]]) < 0):
-				best = i
-			}
-		}
-		if best < 0 {
+		if slices.Contains(taken, f.asked) {
+			out.complete = false
 			break
 		}
-		hit := lists[best][next[best]]
-		next[best]++
-		if m.hides(hit.Key, best < len(f.sealed.results)) {
+		hit, from := takeNearest(lists)
+		if from < 0 {
+			break
+		}
+		taken[from]++
+		if m.hides(hit.Key, from < len(f.sealed.results)) {
 			continue
 		}
 		if _, twice := seen[hit.Key]; twice {

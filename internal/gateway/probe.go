@@ -197,23 +197,10 @@ func (p *prober) isComplete(position int) bool { return p.complete != nil && p.c
 
 // merge adds a round's rows to the best so far, as if one node had given them all.
 func (p *prober) merge(results []read.Result) {
-	if len(p.hits) == 0 {
-		p.hits = mergeSorted(results, p.asking.Limit)
+	if len(p.hits) == 0 && len(results) == 1 {
+		p.hits = results[0].Hits
 	} else {
-		// A region that is searched whole gives again the rows of its cells that were probed
-		// before. Within one round a repeat is a bug, and is left for the final merge to count.
-		earlier := make(map[schema.Key]struct{}, len(p.hits))
-		for _, hit := range p.hits {
-			earlier[hit.Key] = struct{}{}
-		}
-		for _, result := range results {
-			for _, hit := range result.Hits {
-				if _, again := earlier[hit.Key]; !again {
-					p.hits = append(p.hits, hit)
-				}
-			}
-		}
-		slices.SortFunc(p.hits, read.Compare)
+		p.hits = p.bestOf(results)
 	}
 	if limit := p.asking.Limit; len(p.hits) >= limit {
 		p.hits = p.hits[:limit]
@@ -221,25 +208,27 @@ func (p *prober) merge(results []read.Result) {
 	}
 }
 
-// mergeSorted returns the best limit hits of some results, in order. It uses the results up.
-func mergeSorted(results []read.Result, limit int) []read.Hit {
-	if len(results) == 1 {
-		return results[0].Hits
+// bestOf returns the best of the hits so far and those of a round.
+func (p *prober) bestOf(results []read.Result) []read.Hit {
+	// A region that is searched whole gives again the rows of its cells that were probed
+	// before. Within one round a repeat is a bug, and is left for the final merge to count.
+	earlier := make(map[schema.Key]bool, len(p.hits))
+	for _, hit := range p.hits {
+		earlier[hit.Key] = true
 	}
-	total := 0
-	for i := range results {
-		total += len(results[i].Hits)
+	lists, total := append(make([][]read.Hit, 0, 16), p.hits), len(p.hits)
+	for _, result := range results {
+		lists, total = append(lists, result.Hits), total+len(result.Hits)
 	}
-	hits := make([]read.Hit, min(total, limit))
-	for n := range hits {
-		var best *read.Result
-		for i := range results {
-			r := &results[i]
-			if len(r.Hits) > 0 && (best == nil || read.Compare(r.Hits[0], best.Hits[0]) < 0) {
-				best = r
-			}
+	hits := make([]read.Hit, 0, min(total, p.asking.Limit))
+	for len(hits) < p.asking.Limit {
+		hit, from := takeNearest(lists)
+		if from < 0 {
+			break
 		}
-		hits[n], best.Hits = best.Hits[0], best.Hits[1:]
+		if from == 0 || !earlier[hit.Key] {
+			hits = append(hits, hit)
+		}
 	}
 	return hits
 }
