@@ -56,9 +56,10 @@ type prober struct {
 	cells     []schema.Tag // of those centroids
 	lastRing  []router.Probe
 
-	// These are brought up to date only when a further round needs them.
-	asked    []share                 // since searched was last updated
-	searched map[schema.Tag]struct{} // cells that a node has been asked for
+	// searched has an entry for each of cells, which says whether a node has been asked for it. Most
+	// searches end after one round, so it is made only for a second, and then catches up with asked.
+	searched map[schema.Tag]bool
+	asked    []share
 
 	complete      []bool // the regions that have been searched whole, by position in the table
 	completeCells int    // how many cells they have
@@ -66,7 +67,10 @@ type prober struct {
 }
 
 // probeBuffer has room for the route of a usual search, which no answer refers to.
-type probeBuffer [1024]router.Probe
+type probeBuffer struct {
+	probes    [1024]router.Probe
+	distances [1024]float32
+}
 
 var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
 
@@ -76,7 +80,8 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 	table := s.view.atlas.Table
 	buffer := probeBuffers.Get().(*probeBuffer)
 	defer probeBuffers.Put(buffer)
-	ring := table.Route(request.Vector, s.nprobe, buffer[:0])
+	p.distances = buffer.distances[:0]
+	ring := table.Route(request.Vector, s.nprobe, buffer.probes[:0])
 	if err := p.round(ctx, ring, append(s.view.parts(ring), s.view.strays...), !inBurst(len(ring), s.nprobe)); err != nil {
 		return sealedAnswer{}, err
 	}
@@ -158,23 +163,18 @@ func (p *prober) round(ctx context.Context, ring []router.Probe, parts []part, m
 // noteRing records the cells of a route that lie beyond those of the earlier ones, or that
 // those overlooked.
 func (p *prober) noteRing(ring []router.Probe) {
-	first := p.distances == nil
-	p.lastRing = ring
-	p.cells, p.distances = slices.Grow(p.cells, len(ring)), slices.Grow(p.distances, len(ring))
-	var known map[schema.Tag]struct{}
-	if !first && len(ring) > 0 {
-		known = make(map[schema.Tag]struct{}, len(p.cells))
-		for _, cell := range p.cells {
-			known[cell] = struct{}{}
-		}
-	}
+	p.lastRing, p.cells = ring, slices.Grow(p.cells, len(ring))
 	for _, probe := range ring {
 		cell := p.view.atlas.Tag(probe)
-		if _, old := known[cell]; !old {
-			p.cells, p.distances = append(p.cells, cell), append(p.distances, probe.Distance)
+		if p.searched != nil {
+			if _, known := p.searched[cell]; known {
+				continue
+			}
+			p.searched[cell] = false
 		}
+		p.cells, p.distances = append(p.cells, cell), append(p.distances, probe.Distance)
 	}
-	if !first {
+	if p.searched != nil {
 		slices.Sort(p.distances)
 	}
 }
@@ -363,12 +363,15 @@ func (p *prober) remainingRegions() []part {
 // that an earlier round left out, to save a visit or to spare a busy node, stay in.
 func (p *prober) withoutSearched(parts []part) []part {
 	if p.searched == nil {
-		p.searched = make(map[schema.Tag]struct{}, len(p.cells))
+		p.searched = make(map[schema.Tag]bool, 2*len(p.cells))
+		for _, cell := range p.cells {
+			p.searched[cell] = false
+		}
 	}
 	for _, share := range p.asked {
 		for _, part := range share.parts {
 			for _, cell := range part.cells {
-				p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}] = struct{}{}
+				p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}] = true
 			}
 		}
 	}
@@ -378,8 +381,7 @@ func (p *prober) withoutSearched(parts []part) []part {
 	for _, part := range parts {
 		named := len(part.cells)
 		part.cells = slices.DeleteFunc(part.cells, func(cell uint32) bool {
-			_, searched := p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}]
-			return searched
+			return p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}]
 		})
 		if len(part.cells) < named {
 			// Its worth included the cells that are done. Those that are new are of the last ranks.
