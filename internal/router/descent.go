@@ -17,12 +17,10 @@ const (
 	homeBreadth    = 2500
 	homeReranks    = 16
 	maxHomeRegions = 32
-	// A query scans routeBreadth more centres for each unit of effort. That
-	// costs 0.25% of recall against scanning them all, in a quarter of the time.
-	routeBreadth = 35
-	// That holds up to usualRegions. Among more, a query's cells lie in more of them,
-	// by about this power of their number, as measured on 300 million rows.
-	usualRegions, breadthPower = 250, 1.0 / 6
+	// A query scans routeBreadth more centroids for each unit of effort. With fewer, it overlooks
+	// near cells in outlying regions, and must probe many far cells to make up for them.
+	// See journal/fewer-cells.md.
+	routeBreadth = 60
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.
 	routeSigmas = 1
@@ -106,7 +104,7 @@ func (d *descent) homes() []Probe {
 // gather carries on from home, and scores the likeliest cells. It returns the score
 // below which they are worth probing, at an effort of n.
 func (d *descent) gather(n int) (limit float32) {
-	breadth := d.table.breadth * n
+	breadth := routeBreadth * n
 	if d.table.metric == vector.IP {
 		d.turnToProducts()
 		breadth += homeBreadth

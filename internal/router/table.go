@@ -28,7 +28,6 @@ type Table struct {
 	metric   vector.Metric
 	pieces   []*Piece
 	cells    int
-	breadth  int // centres that a query scans for each unit of effort
 	rotation *vector.Rotation
 
 	origin   []float32
@@ -48,7 +47,6 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 	if t.cells == 0 {
 		return t
 	}
-	t.breadth = int(routeBreadth * math.Pow(max(1, float64(len(pieces))/usualRegions), breadthPower))
 	width, lanes := len(pieces[0].origin), kernel.WholeLanes(len(pieces))
 	t.rotation, t.origin = vector.RotationOf(width), make([]float32, width)
 	filled := slices.DeleteFunc(slices.Clone(pieces), func(p *Piece) bool { return p.cells == 0 })
@@ -132,7 +130,7 @@ func (t *Table) RouteWide(query []float32, n int, skip []bool, buf []Probe) []Pr
 			d.regions[region] = infinity
 		}
 	}
-	breadth := homeBreadth + 2*n + int(float64(t.breadth)*math.Sqrt(float64(min(n, linearBreadth))*float64(n)))
+	breadth := homeBreadth + 2*n + int(routeBreadth*math.Sqrt(float64(min(n, linearBreadth))*float64(n)))
 	d.open(t.regionsHolding(breadth))
 	if len(d.bounds) == 0 {
 		return buf

@@ -9,6 +9,9 @@ import (
 // from its centre as a query's neighbours do. See journal/steady-state.md.
 const vicinityCells = 256
 
+// vicinityBreadth is how many centroids are scanned to find those cells.
+const vicinityBreadth = 35 * vicinityCells
+
 // Vicinity is the cells of a table around one point. For the rows of a cell centred
 // there it does the work of Table.Nearest, in a fraction of the time. The zero value
 // is ready for Reset.
@@ -28,7 +31,7 @@ func (v *Vicinity) Reset(t *Table, point []float32) {
 	d := t.beginDescent(point)
 	defer d.end()
 	d.home()
-	d.open(t.regionsHolding(routeBreadth * vicinityCells))
+	d.open(t.regionsHolding(vicinityBreadth))
 	d.rerank(kernel.Cutoff(d.bounds, 2*vicinityCells, vicinityCells/8))
 	v.table, v.point, v.cells = t, append(v.point[:0], d.query...), v.cells[:0]
 	for _, i := range d.below(d.scores, kernel.Cutoff(d.scores, vicinityCells-kernel.Lanes, kernel.Lanes)) {
