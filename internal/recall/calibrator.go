@@ -31,7 +31,7 @@ const (
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
 	// keywords among whole listings, falls mostly in the rare classes. A class whose
 	// centroids are about equally near counts as rare for the same reason.
-	commonBudget, rareBudget = 0.85, 0.45
+	commonBudget, rareBudget = 0.9, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
 	// youngKind is added to a kind's searches in working out that fraction, so that no class of
@@ -41,7 +41,7 @@ const (
 	// The first round's size is adjusted until this fraction of the searches needs another.
 	// A filter's selectivity varies from one search to the next, so a first round that suited
 	// nearly all would be far too large for most.
-	unfilteredReprobes, filteredReprobes = 0.08, 0.3
+	unfilteredReprobes, filteredReprobes = 0.06, 0.3
 	// firstRoundStep is the step of that adjustment, which settles in a few hundred searches.
 	firstRoundStep = 0.02
 	// The first round is taken to be too large until a search needs another, and again when

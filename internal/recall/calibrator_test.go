@@ -72,6 +72,16 @@ func TestRecallIsMetAtOnceAndThenWithLittleToSpare(t *testing.T) {
 	}
 }
 
+func TestSlopesSplitAClassOnlyWhereTheyAreFlat(t *testing.T) {
+	class := func(slope float64) classKey { return (&Progress{Slope: slope, Spread: 1}).class() }
+	if class(0.07) != class(0.5) || class(0.07).flat() {
+		t.Errorf("steep slopes are in the classes %+v and %+v", class(0.07), class(0.5))
+	}
+	if !class(0.05).flat() || class(0.05) == class(0.02) {
+		t.Errorf("flat slopes are in the classes %+v and %+v", class(0.05), class(0.02))
+	}
+}
+
 func TestARareClassIsNotJudgedByTheCommonOne(t *testing.T) {
 	tr := newTraffic()
 	tr.run(100_000, usual, 0.1, 0.5)

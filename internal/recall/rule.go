@@ -107,22 +107,27 @@ type classKey struct {
 	// depth is how far the kth row lies beyond the nearest centroids. It is low for a
 	// near-duplicate, and high when a filter rejects the rows around the query.
 	depth int8
-	// slope is low when many centroids are about equally near, as for a vague query.
+	// slope is low when many centroids are about equally near, as for a vague query. All the
+	// slopes that are not flat count as one. The steeper ones are only the easier searches of the
+	// same sort, and holding the others to the target by themselves made the whole overshoot it.
 	slope int8
 	// limit tells apart the limits of one Kind. Where rows come in groups of twelve, ten
 	// neighbours are easy to find and fifteen are hard.
 	limit uint8
 }
 
+// steep is the slope of every class that is not flat.
+const steep = -4
+
 // flat reports whether the distance to a centroid grows by less than a sixteenth of a Spread
 // when its rank is multiplied by e. The benchmark's data has about a ninth.
-func (k classKey) flat() bool { return k.slope < -4 }
+func (k classKey) flat() bool { return k.slope < steep }
 
 func (p *Progress) class() classKey {
 	const depthsPerSpread, flattest = 6, 1.0 / 256
 	return classKey{
 		ranked: true,
 		depth:  int8(math.Floor(depthsPerSpread * p.inSpreads(p.Kth-p.Nearest))),
-		slope:  int8(math.Floor(math.Log2(max(flattest, p.inSpreads(p.Slope))))),
+		slope:  min(int8(math.Floor(math.Log2(max(flattest, p.inSpreads(p.Slope))))), steep),
 	}
 }
