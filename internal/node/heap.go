@@ -19,6 +19,9 @@ const (
 	// A heap that has gone uncollected for firstLull is collected. The wait doubles
 	// each time that frees little, so an idle node soon does no more than the runtime would.
 	firstLull = 3 * time.Second
+	// A node that allocates busyBytes between two checks is still at work. It would only
+	// take back whatever pages it returned, at the cost of a page fault for each.
+	busyBytes = 8 << 20
 	// spareHeap is not worth a collection.
 	spareHeap = 32 << 20
 	// A heap may double between collections until that means more than usualRoom, and
@@ -29,6 +32,9 @@ const (
 	// A gateway makes small objects, and faster with more cores. With 256 MiB of room,
 	// one of eight cores spent 15% on collecting.
 	gatewayRoomPerCore = 128 << 20
+	// A gateway's live heap is often far smaller than that room, and is full of pointers.
+	// It may therefore grow by more percent than the usual limit.
+	usualHeadroom, gatewayHeadroom = 100, 600
 	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
 	// breaks up as it gives memory back, are mended.
 	gatherEvery = 5
@@ -44,26 +50,29 @@ type heapReading struct {
 	resident uint64 // bytes, in use or free
 	live     uint64 // as of the last collection
 	goal     uint64 // the size at which the next collection is due
+	total    uint64 // bytes allocated so far
 }
 
 func readHeap() heapReading {
 	s := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/heap/allocs:bytes"},
 	}
 	metrics.Read(s)
 	value := func(i int) uint64 { return s[i].Value.Uint64() }
-	return heapReading{cycles: value(0), live: value(1), goal: value(2), resident: value(3) + value(4)}
+	return heapReading{cycles: value(0), live: value(1), goal: value(2), resident: value(3) + value(4), total: value(5)}
 }
 
 // headroom returns the percentage by which the heap should grow before a collection.
-func (h heapReading) headroom(room uint64) int {
-	return int(min(100, max(leastHeadroom, 100*room/(h.live+1))))
+func (h heapReading) headroom(room, limit uint64) int {
+	return int(min(limit, max(leastHeadroom, 100*room/(h.live+1))))
 }
 
 // heapKeeper decides when memory should go back to the system.
 type heapKeeper struct {
 	cycles      uint64
+	total       uint64
 	quiet, lull time.Duration // time without a collection, and how much to allow
 	oversized   time.Duration // time with far more pages than the heap may grow into
 }
@@ -74,6 +83,10 @@ func (k *heapKeeper) due(h heapReading) bool {
 	if h.cycles != k.cycles {
 		k.cycles, k.quiet, k.lull = h.cycles, 0, firstLull
 	}
+	if h.total >= k.total+busyBytes {
+		k.quiet, k.lull = 0, firstLull
+	}
+	k.total = h.total
 	if h.resident < h.goal+h.goal/2+spareHeap {
 		k.oversized = 0
 	}
@@ -91,9 +104,9 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
-	room := uint64(usualRoom)
+	room, limit := uint64(usualRoom), uint64(usualHeadroom)
 	if c.has(meta.GatewayRole) {
-		room = uint64(gatewayRoomPerCore * max(2, cpu.Cores()))
+		room, limit = uint64(gatewayRoomPerCore*max(2, cpu.Cores())), gatewayHeadroom
 	} else if c.only(meta.QueryRole) {
 		room = queryRoom
 	}
@@ -112,8 +125,8 @@ func (c *Config) keepHeap(ctx context.Context) {
 			return
 		}
 		h := readHeap()
-		if h.headroom(room) != headroom && os.Getenv("GOGC") == "" {
-			headroom = h.headroom(room)
+		if h.headroom(room, limit) != headroom && os.Getenv("GOGC") == "" {
+			headroom = h.headroom(room, limit)
 			debug.SetGCPercent(headroom)
 		}
 		if k.due(h) {

@@ -35,3 +35,15 @@ func TestWhenTheHeapIsCollected(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyHeapIsNotCollectedUntilTheWorkEnds(t *testing.T) {
+	k, h := heapKeeper{lull: firstLull}, heapReading{resident: 1 << 28, goal: 1 << 29}
+	for second := 1; second <= 13; second++ {
+		if second <= 10 {
+			h.total += 2 * busyBytes
+		}
+		if got, want := k.due(h), second == 13; got != want {
+			t.Errorf("after %d s, due = %v", second, got)
+		}
+	}
+}
