@@ -24,19 +24,10 @@ func (c *collection) acquire(ctx context.Context, q Query) (at snapshot.Snapshot
 		at, err = c.logs.Acquire(ctx, q.Freshness)
 		return at, nil, err
 	}
-	return c.acquireBeside(ctx, q)
-}
-
-// acquireBeside is apart from acquire so that only its results go to the heap.
-func (c *collection) acquireBeside(ctx context.Context, q Query) (at snapshot.Snapshot, head *headStart, err error) {
-	acquired := make(chan struct{})
-	go func() {
-		defer close(acquired)
-		at, err = c.logs.Acquire(ctx, q.Freshness)
-	}()
+	pending := c.logs.Request(q.Freshness)
 	s := search{collection: c, view: c.views()[0], request: q.Requests[0], patience: q.patience}
 	head = s.startEarly(ctx, q.target())
-	<-acquired
+	at, err = pending.Wait(ctx)
 	return at, head, err
 }
 

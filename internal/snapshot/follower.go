@@ -29,7 +29,7 @@ func NewHub(net *transport.Network) *Hub {
 	h := &Hub{net: net}
 	net.Handle(protocol.KindFeed, func(r transport.Request) {
 		var feed protocol.Feed
-		if codec.Unmarshal(r.Body, &feed) == nil {
+		if codec.UnmarshalInPlace(r.Body, &feed) == nil {
 			h.deliver(feed.Shard, func(m *Machine, now time.Duration) { m.Feed(now, &feed) })
 		}
 	})
@@ -184,12 +184,28 @@ func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error
 	if s, ok := f.machine.Peek(f.now(), want); ok {
 		return s, nil
 	}
+	return f.Request(want).Wait(ctx)
+}
+
+// Pending is a snapshot that has been requested.
+type Pending struct {
+	result promise[Snapshot]
+	broken <-chan struct{}
+}
+
+// Request begins to acquire a snapshot, so that the query can do other work meanwhile.
+func (f *Follower) Request(want Freshness) Pending {
 	result := make(promise[Snapshot], 1)
 	f.do(func(m *Machine, now time.Duration) { m.Acquire(now, want, result.keep) })
+	return Pending{result, f.broken}
+}
+
+// Wait returns the snapshot. It may be called once at most.
+func (p Pending) Wait(ctx context.Context) (Snapshot, error) {
 	select {
-	case r := <-result:
+	case r := <-p.result:
 		return r.value, r.err
-	case <-f.broken:
+	case <-p.broken:
 		return Snapshot{}, errClosed
 	case <-ctx.Done():
 		return Snapshot{}, failure.Unavailable.Errorf("waiting for a snapshot: %w", ctx.Err())

@@ -100,7 +100,7 @@ func (s *Server) handleRaft(req transport.Request) {
 
 func (s *Server) handleRequest(req transport.Request) {
 	var m protocol.Request
-	if codec.Unmarshal(req.Body, &m) != nil {
+	if codec.UnmarshalInPlace(req.Body, &m) != nil {
 		return
 	}
 	if r := s.all()[m.Shard]; r != nil {
