@@ -20,9 +20,6 @@ const (
 	// sends at once; a busy one pays for a system call and two wake-ups per
 	// batch, not per message. journal/transport.md has the measurements.
 	linger = time.Millisecond
-	// maxLingers is how many times as long a connection waits when each wait
-	// gathers several messages. A lone caller in a loop never pays that.
-	maxLingers = 3
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
@@ -52,7 +49,7 @@ type conn struct {
 	metrics  *laneMetrics
 	ctx      context.Context
 	close    context.CancelCauseFunc
-	wake     wait.Signal   // tells the writer that the queue is no longer empty
+	wake     wait.Signal   // tells the writer to send the queue
 	dialler  hello         // inbound only
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
@@ -69,6 +66,8 @@ type conn struct {
 	up       bool       // the socket is established
 	refusal  error      // if set, what every frame gets
 	queue    []byte
+	woken    bool     // the writer has been told of queue
+	hasCall  bool     // queue holds a call or a reply on the Fast lane
 	queued   activity // since the last pulse tick
 	lastCall uint64
 	calls    map[uint64]func([]byte, error)
@@ -100,15 +99,29 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 		f.body = bytes.Clone(f.body)
 		return f.call, c.dispatch(f) // See local.go.
 	}
-	first := len(c.queue) == 0
 	c.queue = f.appendTo(c.queue)
 	c.queued.spoke = true
 	c.queued.asked = c.queued.asked || f.verb == verbRequest || f.verb == verbLetter
+	held := false
+	if c.lane == Fast && f.isCall() {
+		held = c.network.coalescer.hold(c, c.hasCall) && len(c.queue) < fullBatch
+		c.hasCall = true
+	}
+	wake := !held && !c.woken
+	c.woken = c.woken || wake
 	c.mu.Unlock()
-	if first {
+	if wake {
 		c.wake.Raise()
 	}
 	return f.call, nil
+}
+
+// takeQueue returns the queued frames, and reuses the memory of an earlier batch.
+func (c *conn) takeQueue(spent []byte) (batch []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch, c.queue, c.woken, c.hasCall = c.queue, spent[:0], false, false
+	return batch
 }
 
 func (c *conn) admit(f frame, call bool) error {
@@ -141,6 +154,7 @@ func (c *conn) refuse(cause error) {
 	c.mu.Lock()
 	calls, sent := c.calls, c.up
 	c.up, c.refusal, c.queue, c.calls = false, refusal, nil, map[uint64]func([]byte, error){}
+	c.woken, c.hasCall = false, false
 	c.mu.Unlock()
 	if sent {
 		refusal = failure.Unavailable.Errorf("call interrupted: lost %s: %w", c.peer, cause)
@@ -182,14 +196,12 @@ func (c *conn) writeAll(w io.Writer) error {
 		if left := time.Until(nextWrite); left > 0 {
 			time.Sleep(left)
 		}
-		c.mu.Lock()
-		batch, c.queue = c.queue, batch[:0]
-		c.mu.Unlock()
+		batch = c.takeQueue(batch)
 		if len(batch) == 0 {
 			continue
 		}
 		frames, now := seal(batch), time.Now()
-		nextWrite = now.Add(max(linger*time.Duration(min(1+frames/2, maxLingers)), spacing.wrote(now, time.Duration(c.gap.Load()))))
+		nextWrite = now.Add(max(linger, spacing.wrote(now, time.Duration(c.gap.Load()))))
 		if _, err := w.Write(batch); err != nil {
 			return err
 		}

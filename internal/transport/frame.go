@@ -40,6 +40,11 @@ type frame struct {
 	tail []byte // sent as the end of the body
 }
 
+// isCall reports whether f begins, answers or cancels a call.
+func (f frame) isCall() bool {
+	return f.verb == verbRequest && f.call != 0 || f.verb == verbReply || f.verb == verbFail || f.verb == verbCancel
+}
+
 const headerSize = 18
 
 var wire = binary.LittleEndian

@@ -23,9 +23,7 @@ func (c *conn) runLocal() {
 			return
 		case <-c.wake:
 		}
-		c.mu.Lock()
-		batch, c.queue = c.queue, batch[:0]
-		c.mu.Unlock()
+		batch = c.takeQueue(batch)
 		for rest := batch; len(rest) > 0; {
 			var f frame
 			f, rest = cutFrame(rest)

@@ -46,19 +46,20 @@ type Config struct {
 
 // Network is one node's end of all its connections. A node may send to itself.
 type Network struct {
-	self     Addr
-	cluster  string
-	boot     uint64        // differs at each start
-	dials    atomic.Uint64 // orders this start's connections
-	listener net.Listener
-	tls      *tls.Config
-	log      *slog.Logger
-	metrics  [len(lanes)]laneMetrics
-	handlers [256]atomic.Pointer[func(Request)]
-	urgency  urgency
-	started  time.Time
-	relays   atomic.Pointer[func() []Addr]
-	partners sync.Map // of Addr to *partner, for good
+	self      Addr
+	cluster   string
+	boot      uint64        // differs at each start
+	dials     atomic.Uint64 // orders this start's connections
+	listener  net.Listener
+	tls       *tls.Config
+	log       *slog.Logger
+	metrics   [len(lanes)]laneMetrics
+	handlers  [256]atomic.Pointer[func(Request)]
+	urgency   urgency
+	coalescer coalescer
+	started   time.Time
+	relays    atomic.Pointer[func() []Addr]
+	partners  sync.Map // of Addr to *partner, for good
 
 	ctx     context.Context // ends at Close, under mu
 	cancel  context.CancelCauseFunc
@@ -94,12 +95,13 @@ func Listen(cfg Config) (_ *Network, err error) {
 		listener: cfg.Listener, tls: cfg.TLS,
 		log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(cfg.Metrics),
 		outbound: map[route]*conn{}, inbound: map[route]*conn{}, gaps: map[route]time.Duration{},
-		links: map[Addr]*watchedLink{},
+		links: map[Addr]*watchedLink{}, coalescer: coalescer{wake: wait.NewSignal()},
 	}
 	n.SetRelays(func() []Addr { return nil })
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.running.Go(n.acceptAll)
 	n.running.Go(n.watchAll)
+	n.running.Go(func() { n.coalescer.run(n.ctx) })
 	return n, nil
 }
 
@@ -303,6 +305,7 @@ func (n *Network) watchAll() {
 		case <-ticks.C:
 		}
 		n.urgency.tick()
+		n.coalescer.tick()
 		n.mu.RLock()
 		conns = slices.AppendSeq(slices.AppendSeq(conns[:0], maps.Values(n.outbound)), maps.Values(n.inbound))
 		n.mu.RUnlock()

@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+const (
+	// flushEvery is how often a busy node sends its calls and replies. journal/batching.md has the measurements.
+	flushEvery = 4 * time.Millisecond
+	// A node is busy for one pulse tick if, in the last, busyFrames calls or replies were queued behind
+	// another on their connection. A lone caller in a loop never causes that, however fast it goes.
+	busyFrames = 50
+)
+
+// coalescer holds back a busy node's calls and replies on the Fast lane, and releases those
+// of all its connections together. A packet and the wake-ups at both of its ends cost more than
+// the call that it carries, and searches that arrive together find the processor's caches warm.
+//
+// Messages are never held back: the log and barriers pace themselves. One takes along the calls
+// that were queued before it.
+type coalescer struct {
+	shared atomic.Int32 // counts towards busyFrames
+	busy   atomic.Bool
+	wake   wait.Signal // raised when held stops being empty
+
+	mu   sync.Mutex // guards held; taken after a conn's
+	held []*conn
+}
+
+// hold takes a call or reply that has just been queued, and reports whether it may wait for the next flush.
+// If it follows another in the queue, that one has already arranged for the connection to be written.
+func (co *coalescer) hold(c *conn, follows bool) bool {
+	if follows {
+		co.shared.Add(1)
+		return true
+	}
+	if !co.busy.Load() {
+		return false
+	}
+	co.mu.Lock()
+	defer co.mu.Unlock()
+	co.held = append(co.held, c)
+	if len(co.held) == 1 {
+		co.wake.Raise()
+	}
+	return true
+}
+
+// tick is called at every pulse tick.
+func (co *coalescer) tick() { co.busy.Store(co.shared.Swap(0) >= busyFrames) }
+
+// run flushes the held connections until ctx ends.
+func (co *coalescer) run(ctx context.Context) {
+	var due []*conn
+	for origin := time.Now(); ; {
+		select {
+		case <-co.wake:
+		case <-ctx.Done():
+			return
+		}
+		time.Sleep(flushEvery - time.Since(origin)%flushEvery)
+		co.mu.Lock()
+		due, co.held = co.held, due[:0]
+		co.mu.Unlock()
+		for _, c := range due {
+			c.wake.Raise()
+		}
+		clear(due)
+	}
+}
