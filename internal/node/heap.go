@@ -5,10 +5,12 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // The Go runtime collects only when the heap grows, or every two minutes, and
@@ -38,10 +40,9 @@ const (
 	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
 	// breaks up as it gives memory back, are mended.
 	gatherEvery = 5
-	// On a query node the page cache may fill all the memory, and the kernel must then move
-	// pages to make huge ones: 0.1 to 0.3 s, in which searches wait. So it spends at most
-	// one part in gatherShare of its time on that.
-	gatherShare = 2000
+	// Making a huge page briefly blocks the threads that use it, and is slow if the page cache
+	// has filled the memory. So each step is followed by a rest gatherRest times as long.
+	gatherRest, longestGatherRest = 20, 10 * time.Second
 )
 
 // heapReading is the state of the Go heap at one moment.
@@ -110,14 +111,15 @@ func (c *Config) keepHeap(ctx context.Context) {
 	} else if c.only(meta.QueryRole) {
 		room = queryRoom
 	}
-	searches := c.has(meta.GatewayRole) || c.has(meta.QueryRole)
-	if searches {
-		gatherProgram()
+	gather := wait.NewSignal()
+	if c.has(meta.GatewayRole) || c.has(meta.QueryRole) {
+		var gatherer sync.WaitGroup
+		defer gatherer.Wait()
+		gatherer.Go(func() { keepHugePages(ctx, gather) })
 	}
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
 	k, headroom := heapKeeper{lull: firstLull}, 100
-	var gatherAfter time.Time
 	for checks := 1; ; checks++ {
 		select {
 		case <-ticker.C:
@@ -132,10 +134,24 @@ func (c *Config) keepHeap(ctx context.Context) {
 		if k.due(h) {
 			debug.FreeOSMemory()
 			k.collected(h, readHeap())
-		} else if searches && checks%gatherEvery == 0 && k.lull == firstLull && time.Now().After(gatherAfter) {
-			began := time.Now()
-			if gatherHeap(); c.has(meta.QueryRole) {
-				gatherAfter = began.Add(gatherShare * time.Since(began))
+		} else if checks%gatherEvery == 0 && k.lull == firstLull {
+			gather.Raise()
+		}
+	}
+}
+
+// keepHugePages puts the heap in huge pages, a little at a time, whenever due is raised and until ctx ends.
+func keepHugePages(ctx context.Context, due wait.Signal) {
+	gatherProgram()
+	for {
+		select {
+		case <-due:
+		case <-ctx.Done():
+			return
+		}
+		for took := range gatherHeap {
+			if wait.Sleep(ctx, min(gatherRest*took, longestGatherRest)) != nil {
+				return
 			}
 		}
 	}

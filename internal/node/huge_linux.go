@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ const (
 	hugePage = 2 << 20
 	// A stretch is gathered if no more than one of its pages in absentShare is missing.
 	absentShare = 8
+	// gatherStep is the most that one system call gathers. Each call interrupts every core.
+	gatherStep = 8 * hugePage
 )
 
 // gatherProgram puts the machine code in huge pages, which every process that runs it shares.
@@ -27,18 +30,30 @@ func gatherProgram() {
 	collapse(mappingAt(reflect.ValueOf(gatherHeap).Pointer()))
 }
 
-// gatherHeap puts the well-used parts of the Go heap in huge pages.
-func gatherHeap() {
+// gatherHeap puts the well-used parts of the Go heap in huge pages. It yields the time that each step took.
+func gatherHeap(yield func(time.Duration) bool) {
 	resident := make([]byte, hugePage/os.Getpagesize())
 	start, end := mappingAt(reflect.ValueOf(resident).Pointer()) // which makes it escape to the heap
-	for at := start; at < end; at += hugePage {
+	wellUsed := func(at uintptr) bool {
 		_, _, failed := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0])))
-		if failed != 0 || bytes.Count(resident, []byte{0})*absentShare > len(resident) {
-			collapse(start, at)
-			start = at + hugePage
-		}
+		return failed == 0 && bytes.Count(resident, []byte{0})*absentShare <= len(resident)
 	}
-	collapse(start, end)
+	for start < end {
+		stop := start
+		for stop < min(end, start+gatherStep) && wellUsed(stop) {
+			stop += hugePage
+		}
+		if stop == start {
+			start += hugePage
+			continue
+		}
+		began := time.Now()
+		collapse(start, stop)
+		if !yield(time.Since(began)) {
+			return
+		}
+		start = stop
+	}
 }
 
 func collapse(start, end uintptr) {

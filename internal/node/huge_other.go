@@ -2,6 +2,8 @@
 
 package node
 
+import "time"
+
 func gatherProgram() {}
 
-func gatherHeap() {}
+func gatherHeap(func(time.Duration) bool) {}
