@@ -10,7 +10,7 @@ import (
 // has been forgotten merely runs to its end.
 const rememberedCancels = 8192
 
-// cancellations records which of an inbound connection's calls were cancelled by their
+// cancellations records which of the calls that a connection has received were cancelled by their
 // caller. Nearly all calls are short and never cancelled, so they leave no entry here.
 type cancellations struct {
 	mu            sync.Mutex // guards the fields below

@@ -73,3 +73,29 @@ func (co *coalescer) run(ctx context.Context) {
 		clear(due)
 	}
 }
+
+// connForCall returns the connection on which to start a call. Nodes that run every role call
+// each other, and would each send one packet of calls and another of replies at every flush. So
+// when it is busy, the node with the higher address calls on the connection that its peer has dialled.
+//
+// It does that only while its own connection is up too, so that a peer that is known to be down
+// still fails calls at once. Calls may overtake each other when it switches.
+func (n *Network) connForCall(r route) *conn {
+	own := n.connTo(r)
+	if r.lane != Fast || r.peer >= n.self || !n.coalescer.busy.Load() || own.gap.Load() != 0 {
+		return own
+	}
+	n.mu.RLock()
+	theirs := n.inbound[r]
+	n.mu.RUnlock()
+	if theirs != nil && own.isUp() && theirs.isUp() {
+		return theirs
+	}
+	return own
+}
+
+func (c *conn) isUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.up
+}

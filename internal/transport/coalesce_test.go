@@ -4,6 +4,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -81,4 +82,45 @@ func TestHeldCallsAreFlushed(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestBusyPeersShareAConnection(t *testing.T) {
+	high, low := pair(t)
+	if high.Self() < low.Self() {
+		high, low = low, high
+	}
+	received := make(chan Request, 1)
+	low.Handle(other, func(r Request) { received <- r })
+	awaitEcho(t, high, low, Fast)
+	awaitEcho(t, low, high, Fast)
+
+	// callShared repeats a call if a pulse tick has just cleared the flag.
+	callShared := func() (Pending, Request, <-chan error) {
+		for {
+			high.coalescer.busy.Store(true)
+			ended := make(chan error, 1)
+			call := high.Go(low.Self(), Fast, other, nil, func(_ []byte, err error) { ended <- err })
+			r := <-received
+			if r.conn == low.connTo(route{high.Self(), Fast}) {
+				return call, r, ended
+			}
+		}
+	}
+
+	_, r, ended := callShared()
+	awaitEcho(t, low, high, Fast) // Each end numbers its own calls.
+	r.Reply(nil)
+	if err := <-ended; err != nil {
+		t.Fatal(err)
+	}
+
+	call, r, _ := callShared()
+	ctx, stop := r.Context()
+	defer stop()
+	call.Cancel()
+	<-ctx.Done()
+
+	_, _, ended = callShared()
+	low.Close()
+	wantError(t, <-ended, failure.Unavailable, true)
 }

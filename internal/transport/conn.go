@@ -60,7 +60,7 @@ type conn struct {
 	gap     atomic.Int64 // see Space
 	pulse   pulse        // belongs to watchAll
 
-	cancellations cancellations // inbound only
+	cancellations cancellations // of the peer's calls
 
 	mu       sync.Mutex // guards the rest
 	up       bool       // the socket is established

@@ -2,8 +2,9 @@
 // long-lived connections.
 //
 // A node dials one connection for each peer and lane that it uses. Its messages
-// and calls go out on it, and the replies come back on it. Between machines,
-// bursts are spread out, and steered messages go round a path that has stalled.
+// and calls go out on it, and the replies come back on it. Two busy nodes that call
+// each other share one such connection. Between machines, bursts are spread out, and
+// steered messages go round a path that has stalled.
 //
 // Invariant: sending never blocks. A message that cannot be queued is dropped
 // and a call that cannot be queued fails, so no peer can stall another.
@@ -149,7 +150,7 @@ func (n *Network) SendLarge(to Addr, kind Kind, encode func() []byte) {
 // once if the peer is known to be down. The peer may have acted on a call that was
 // interrupted.
 func (n *Network) Go(to Addr, lane Lane, kind Kind, body []byte, done func(reply []byte, err error)) Pending {
-	c := n.connTo(route{to, lane})
+	c := n.connForCall(route{to, lane})
 	call, err := c.enqueue(frame{verb: verbRequest, kind: kind, body: body}, done)
 	if err != nil {
 		done(nil, err)
