@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/parcelbright/tidewater/internal/connlimit"
+	"github.com/parcelbright/tidewater/internal/socket"
 )
 
 // handshakeTimeout is how long a client may take to show which protocol it speaks, and then to set up HTTP/2.
@@ -21,13 +22,14 @@ const handshakeTimeout = 20 * time.Second
 // port shares one listener between gRPC and REST. It finds out which of them each connection
 // speaks before either server sees it, so that only one server ever sets a socket's deadlines.
 //
-// gRPC gets the bare socket, or the TLS connection, as if it were alone.
+// gRPC accepts the bare socket, or the TLS connection, as if it were alone.
 type port struct {
 	credentials.TransportCredentials // for the methods that only clients use
 
 	listener  *connlimit.Listener
 	tls       *tls.Config // or nil
 	rpc, rest *protocolListener
+	readPause func() time.Duration // see Config
 
 	open context.Context
 	shut context.CancelFunc
@@ -84,7 +86,12 @@ func (connInfo) AuthType() string { return "token" }
 
 // ServerHandshake implements credentials.TransportCredentials. Any TLS handshake is already done.
 func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, connInfo{p.listener.Find(conn)}, nil
+	info := connInfo{p.listener.Find(conn)}
+	conn = socket.Direct(conn)
+	if p.tls == nil && p.readPause != nil { // TLS returns one record at a time, so a small read proves nothing.
+		conn = socket.Paced(conn, p.readPause)
+	}
+	return conn, info, nil
 }
 
 func (p *port) identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {
@@ -100,7 +107,7 @@ func (p *port) identify(socket net.Conn) (conn net.Conn, http2 bool, err error) 
 }
 
 // peek waits for a socket's first bytes, and leaves them there. Reading them would
-// take a wrapper to put them back, and gRPC reads faster from a socket that has none.
+// take a wrapper to put them back, and socket.Direct needs a socket that has none.
 func peek(socket net.Conn, first []byte) error {
 	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {

@@ -91,9 +91,9 @@ func TestGRPCGetsTheBareSocket(t *testing.T) {
 	}
 	defer socket.Close()
 	conn, _, err := shared.ServerHandshake(socket)
-	_, bare := conn.(*net.TCPConn)
-	if text, _ := io.ReadAll(socket); err != nil || !bare || string(text) != "PRI *" {
-		t.Errorf("gRPC got a %T that holds %q: %v", conn, text, err)
+	_, bare := socket.(*net.TCPConn)
+	if text, _ := io.ReadAll(conn); err != nil || !bare || string(text) != "PRI *" {
+		t.Errorf("gRPC got a %T that holds %q: %v", socket, text, err)
 	}
 }
 

@@ -104,16 +104,22 @@ type Config struct {
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer // or nil
 	Panics       *panics.Monitor       // or nil
+	// ReadPause, if set, says how long to let further requests gather on a gRPC connection
+	// that has just brought some.
+	ReadPause func() time.Duration
 }
 
 // API serves a gateway's clients.
-type API struct{ s *server }
+type API struct {
+	s         *server
+	readPause func() time.Duration
+}
 
 // New returns the API of a gateway.
 func New(g Gateway, c Config) *API {
 	s := newServer(g, c.Guard, c.Log, c.Metrics)
 	s.loopbackOnly, s.panics = c.LoopbackOnly, c.Panics
-	return &API{s}
+	return &API{s, c.ReadPause}
 }
 
 // Problems reports the budgets that are full, and the calls that have stalled.
@@ -124,6 +130,7 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // Calls go on while the server drains.
 	// Stopping the gRPC server shuts the port.
 	s, shared := a.s, newPort(running, listener, a.s.guard.Public())
+	shared.readPause = a.readPause
 	var detector sync.WaitGroup
 	detector.Go(func() { s.pauses.run(running) })
 	defer detector.Wait()

@@ -54,7 +54,10 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 		case meta.GatewayRole:
 			p.gateway = gateway.New(env, n.LogReplicas)
 			operator.Gateway = p.gateway
-			public := milvus.New(p.gateway, milvus.Config{Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics})
+			public := milvus.New(p.gateway, milvus.Config{
+				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,
+				ReadPause: env.Net.IntakePause,
+			})
 			p.roles = append(p.roles, p.gateway, &api{API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway})
 		}
 	}

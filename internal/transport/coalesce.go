@@ -54,10 +54,10 @@ func (co *coalescer) hold(c *conn, follows bool) bool {
 // tick is called at every pulse tick.
 func (co *coalescer) tick() { co.busy.Store(co.shared.Swap(0) >= busyFrames) }
 
-// run flushes the held connections until ctx ends.
-func (co *coalescer) run(ctx context.Context) {
+// run flushes the held connections until ctx ends, at whole multiples of flushEvery since origin.
+func (co *coalescer) run(ctx context.Context, origin time.Time) {
 	var due []*conn
-	for origin := time.Now(); ; {
+	for {
 		select {
 		case <-co.wake:
 		case <-ctx.Done():
@@ -72,6 +72,15 @@ func (co *coalescer) run(ctx context.Context) {
 		}
 		clear(due)
 	}
+}
+
+// IntakePause returns how long to wait before taking in more work that will lead to calls, so
+// that it is done in one batch, shortly before the next flush. It is zero unless the node is busy.
+func (n *Network) IntakePause() time.Duration {
+	if !n.coalescer.busy.Load() {
+		return 0
+	}
+	return flushEvery - (time.Since(n.started)+flushEvery/2)%flushEvery
 }
 
 // connForCall returns the connection on which to start a call. Nodes that run every role call

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/socket"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -165,16 +166,19 @@ func (c *conn) refuse(cause error) {
 }
 
 // run reads and writes until the connection breaks, and returns why it did.
-func (c *conn) run(socket net.Conn) error {
+func (c *conn) run(link net.Conn) error {
 	c.mu.Lock()
 	c.up, c.refusal = true, nil
 	c.mu.Unlock()
 	c.failing.Store(false)
-	context.AfterFunc(c.ctx, func() { socket.Close() })
+	context.AfterFunc(c.ctx, func() { link.Close() })
 	var running sync.WaitGroup
-	stream := &faultyStream{socket: socket, conn: c, running: &running}
+	stream := &faultyStream{socket: link, conn: c, running: &running}
+	if c.lane == Fast || c.lane == Log {
+		stream.socket = socket.Direct(link)
+	}
 	var out io.Writer = stream
-	if !loopback(socket) {
+	if !loopback(link) {
 		out = c.network.throttled(stream, c.lane)
 	}
 	running.Go(func() { c.close(c.writeAll(out)) })

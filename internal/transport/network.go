@@ -101,7 +101,7 @@ func Listen(cfg Config) (_ *Network, err error) {
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.running.Go(n.acceptAll)
 	n.running.Go(n.watchAll)
-	n.running.Go(func() { n.coalescer.run(n.ctx) })
+	n.running.Go(func() { n.coalescer.run(n.ctx, n.started) })
 	return n, nil
 }
 
