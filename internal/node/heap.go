@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -34,9 +35,10 @@ const (
 	// A gateway makes small objects, and faster with more cores. With 256 MiB of room,
 	// one of eight cores spent 15% on collecting.
 	gatewayRoomPerCore = 128 << 20
-	// A gateway's live heap is often far smaller than that room, and is full of pointers.
-	// It may therefore grow by more percent than the usual limit.
-	usualHeadroom, gatewayHeadroom = 100, 600
+	// A gateway's live heap is often so small that it would double twice a second. Ballast is an
+	// allocation that is never touched, and so takes no memory, but counts as live. A higher
+	// percentage would do the same until some large requests arrived, and then multiply them too.
+	gatewayBallast = 128 << 20
 	// gatherEvery is how many checks pass before a busy heap's huge pages, which Go
 	// breaks up as it gives memory back, are mended.
 	gatherEvery = 5
@@ -54,7 +56,8 @@ type heapReading struct {
 	total    uint64 // bytes allocated so far
 }
 
-func readHeap() heapReading {
+// readHeap leaves some ballast out of what is resident.
+func readHeap(ballast int) heapReading {
 	s := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
@@ -62,12 +65,12 @@ func readHeap() heapReading {
 	}
 	metrics.Read(s)
 	value := func(i int) uint64 { return s[i].Value.Uint64() }
-	return heapReading{cycles: value(0), live: value(1), goal: value(2), resident: value(3) + value(4), total: value(5)}
+	return heapReading{cycles: value(0), live: value(1), goal: value(2), resident: value(3) + value(4) - uint64(ballast), total: value(5)}
 }
 
 // headroom returns the percentage by which the heap should grow before a collection.
-func (h heapReading) headroom(room, limit uint64) int {
-	return int(min(limit, max(leastHeadroom, 100*room/(h.live+1))))
+func (h heapReading) headroom(room uint64) int {
+	return int(min(100, max(leastHeadroom, 100*room/(h.live+1))))
 }
 
 // heapKeeper decides when memory should go back to the system.
@@ -105,9 +108,13 @@ func (k *heapKeeper) collected(before, after heapReading) {
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
 func (c *Config) keepHeap(ctx context.Context) {
-	room, limit := uint64(usualRoom), uint64(usualHeadroom)
+	room := uint64(usualRoom)
+	var ballast []byte
 	if c.has(meta.GatewayRole) {
-		room, limit = uint64(gatewayRoomPerCore*max(2, cpu.Cores())), gatewayHeadroom
+		room = uint64(gatewayRoomPerCore * max(2, cpu.Cores()))
+		ballast = make([]byte, gatewayBallast)
+		dropPages(ballast) // The runtime has zeroed it if it reused any old page.
+		defer runtime.KeepAlive(ballast)
 	} else if c.only(meta.QueryRole) {
 		room = queryRoom
 	}
@@ -126,14 +133,14 @@ func (c *Config) keepHeap(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		h := readHeap()
-		if h.headroom(room, limit) != headroom && os.Getenv("GOGC") == "" {
-			headroom = h.headroom(room, limit)
+		h := readHeap(len(ballast))
+		if h.headroom(room) != headroom && os.Getenv("GOGC") == "" {
+			headroom = h.headroom(room)
 			debug.SetGCPercent(headroom)
 		}
 		if k.due(h) {
 			debug.FreeOSMemory()
-			k.collected(h, readHeap())
+			k.collected(h, readHeap(len(ballast)))
 		} else if checks%gatherEvery == 0 && k.lull == firstLull {
 			gather.Raise()
 		}

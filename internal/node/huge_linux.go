@@ -62,6 +62,9 @@ func collapse(start, end uintptr) {
 	}
 }
 
+// dropPages gives back the memory of a large slice, which then reads as zeros.
+func dropPages(b []byte) { _ = unix.Madvise(b, unix.MADV_DONTNEED) }
+
 // mappingAt returns the whole huge pages of the mapping that holds an address.
 func mappingAt(address uintptr) (start, end uintptr) {
 	maps, _ := os.ReadFile("/proc/self/maps")

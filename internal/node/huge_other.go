@@ -7,3 +7,5 @@ import "time"
 func gatherProgram() {}
 
 func gatherHeap(func(time.Duration) bool) {}
+
+func dropPages([]byte) {}
