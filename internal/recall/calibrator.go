@@ -31,7 +31,7 @@ const (
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
 	// keywords among whole listings, falls mostly in the rare classes. A class whose
 	// centroids are about equally near counts as rare for the same reason.
-	commonBudget, rareBudget = 0.9, 0.45
+	commonBudget, rareBudget = 0.85, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
 	// youngKind is added to a kind's searches in working out that fraction, so that no class of
@@ -89,7 +89,8 @@ type Search struct {
 	calibrator *Calibrator
 	kind       *kind
 	limit      uint8   // as in classKey
-	class      *class  // as of the last call of Growth
+	firstClass *class  // as of the first call of Growth
+	class      *class  // as of the last
 	budget     float64 // the fraction of the neighbours that the class plans to miss
 	allowed    float64 // the prediction at which it stops, in order to miss that much
 	predicted  float64 // as of the last call of Growth
@@ -152,6 +153,9 @@ func (s *Search) enter(key classKey) {
 		k.classes[key] = &class{}
 	}
 	s.class = k.classes[key]
+	if s.firstClass == nil {
+		s.firstClass = s.class
+	}
 	commonness := min(1, s.class.searches/(k.searches+youngKind)/commonShare)
 	if key.flat() {
 		commonness = 0
@@ -173,13 +177,16 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	if s.class == nil {
 		s.enter(classKey{})
 	}
-	s.kind.adjustFirstRound(firstRoundShort)
+	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
 	return s.class.sampleDue(now)
 }
 
 // adjustFirstRound tracks a quantile of the cells that searches need, by stochastic approximation.
-func (k *kind) adjustFirstRound(short bool) {
+// Each search counts in proportion to the traffic of the class that its first round put it in.
+// Otherwise a small class that needs many more cells would take all the second rounds, and
+// make the first far too large for everybody else.
+func (k *kind) adjustFirstRound(c *class, short bool) {
 	reprobes := unfilteredReprobes
 	if k.Filter != "" {
 		reprobes = filteredReprobes
@@ -189,7 +196,8 @@ func (k *kind) adjustFirstRound(short bool) {
 	if short {
 		step, k.sufficed = 1-reprobes, 0
 	}
-	k.firstRound = min(max(k.firstRound*(1+firstRoundStep*step), minFirstRound), maxFirstRound)
+	share := (c.searches + 1) / (k.searches + 1)
+	k.firstRound = min(max(k.firstRound*(1+firstRoundStep*share*step), minFirstRound), maxFirstRound)
 }
 
 func (k *kind) count(c *class, probed int) {

@@ -74,11 +74,24 @@ func TestRecallIsMetAtOnceAndThenWithLittleToSpare(t *testing.T) {
 
 func TestSlopesSplitAClassOnlyWhereTheyAreFlat(t *testing.T) {
 	class := func(slope float64) classKey { return (&Progress{Slope: slope, Spread: 1}).class() }
-	if class(0.07) != class(0.5) || class(0.07).flat() {
-		t.Errorf("steep slopes are in the classes %+v and %+v", class(0.07), class(0.5))
+	if class(0.055) != class(0.5) || class(0.055).flat() {
+		t.Errorf("steep slopes are in the classes %+v and %+v", class(0.055), class(0.5))
 	}
-	if !class(0.05).flat() || class(0.05) == class(0.02) {
-		t.Errorf("flat slopes are in the classes %+v and %+v", class(0.05), class(0.02))
+	if !class(0.04).flat() || class(0.04) == class(0.02) {
+		t.Errorf("flat slopes are in the classes %+v and %+v", class(0.04), class(0.02))
+	}
+}
+
+func TestASmallHardClassDoesNotSetTheFirstRoundOfTheRest(t *testing.T) {
+	_, alone := newTraffic().run(50_000, usual, 0.1, 1)
+	tr, beside := newTraffic(), 0.0
+	for range 5000 {
+		_, cells := tr.run(10, usual, 0.1, 1)
+		tr.search(usual, 0.6, 2)
+		beside += cells / 5000
+	}
+	if beside > 1.25*alone {
+		t.Errorf("the common searches probe %.0f cells alone, and %.0f beside the hard ones", alone, beside)
 	}
 }
 

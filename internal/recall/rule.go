@@ -116,18 +116,20 @@ type classKey struct {
 	limit uint8
 }
 
-// steep is the slope of every class that is not flat.
-const steep = -4
+// flatSlope is in Spreads. It must lie well below the slopes of ordinary searches, because a flat
+// class has a small budget. On data like SIFT descriptors, from 4 to 300 million rows, their
+// median is 0.095 and 99% are above 0.053. Keywords among text embeddings have a median of 0.04.
+const flatSlope = 0.05
 
-// flat reports whether the distance to a centroid grows by less than a sixteenth of a Spread
-// when its rank is multiplied by e. The benchmark's data has about a ninth.
-func (k classKey) flat() bool { return k.slope < steep }
+// flat reports whether the distance to a centroid grows by less than flatSlope when its rank is
+// multiplied by e.
+func (k classKey) flat() bool { return k.slope < 0 }
 
 func (p *Progress) class() classKey {
-	const depthsPerSpread, flattest = 6, 1.0 / 256
+	const depthsPerSpread, flattest = 6, 1.0 / 16
 	return classKey{
 		ranked: true,
 		depth:  int8(math.Floor(depthsPerSpread * p.inSpreads(p.Kth-p.Nearest))),
-		slope:  min(int8(math.Floor(math.Log2(max(flattest, p.inSpreads(p.Slope))))), steep),
+		slope:  int8(math.Floor(math.Log2(min(max(p.inSpreads(p.Slope)/flatSlope, flattest), 1)))),
 	}
 }
