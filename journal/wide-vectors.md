@@ -105,5 +105,5 @@ regions of their view. With it 18 took a minute, and no sample found a region mi
 ## Not done
 
 - No fault was injected during these runs, apart from killing and restarting everything between them. The model test has a wide collection; the fault suite does not.
-- Every node visited reads at least k originals. On hundreds of nodes that is hundreds of reads a query, where a second round trip for the merged result would need 15.
+- Every node visited reads at least k originals. On hundreds of nodes that is hundreds of reads a query, where a second round trip for the merged result would need 15. [Later work](wide-searches.md) dealt with this point and the next.
 - A search for more than about 200 rows reads too much for a quick worker, and goes to the slow queue.
