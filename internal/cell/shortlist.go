@@ -1,8 +1,9 @@
 package cell
 
 import (
-	"cmp"
 	"slices"
+
+	"github.com/parcelbright/tidewater/internal/vector/kernel"
 )
 
 // maxTies bounds the rows kept beyond k because their codes cannot be told
@@ -27,6 +28,11 @@ type shortlist struct {
 	limit, ceiling float32
 	uppers         []float32 // a max-heap of the k least upper bounds
 	candidates     []candidate
+
+	// These are the working memory of sort.
+	distances []float32
+	order     []uint32
+	unsorted  []candidate
 }
 
 func (l *shortlist) reset(k int, ceiling float32) {
@@ -78,8 +84,26 @@ func (l *shortlist) trim() {
 	l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool {
 		return c.distance-rankSigmas*c.sigma > l.limit
 	})
-	slices.SortFunc(l.candidates, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
+	l.sort()
 	l.candidates = l.candidates[:min(len(l.candidates), l.k+maxTies)]
+}
+
+// sort orders the candidates by distance. A comparison sort of a hundred would spend most of its
+// time on mispredicted branches, which kernel.Order does not have.
+func (l *shortlist) sort() {
+	l.distances = l.distances[:0]
+	for i := range l.candidates {
+		l.distances = append(l.distances, l.candidates[i].distance)
+	}
+	if slices.IsSorted(l.distances) {
+		return
+	}
+	l.distances = kernel.PadLanes(l.distances)
+	l.order = kernel.Order(l.order, l.distances, len(l.candidates))
+	l.unsorted = append(l.unsorted[:0], l.candidates...)
+	for to, from := range l.order {
+		l.candidates[to] = l.unsorted[from]
+	}
 }
 
 // drain empties the list and returns its candidates, nearest first. They share
