@@ -37,6 +37,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## Searching
 
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)
+- [A leaner scan of the cells](leaner-scan.md)
 - [The routing table](routing-table.md)
 - [When a search stops](stopping-rule.md), which replaced [one nprobe for all](recall-tuning.md)
 - [A layout for filters: lists by value](filter-layout.md), which replaced most of [filtered search, and ranges](filters.md)

@@ -91,6 +91,8 @@ burst cells of its own. Past that many, which of them come back is arbitrary.
 
 ## Where the time goes
 
+This section and the 2 standard errors above are as first built. [A leaner scan](leaner-scan.md) changed both.
+
 At ten million rows the scan waits on memory: 38% of the profile, against about
 10% if it ran at its speed in cache. So `Scan` only notes its cells, and `Finish`
 orders them nearest first and prefetches along one list of blocks that runs
