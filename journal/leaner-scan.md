@@ -61,9 +61,10 @@ AVX-512 turned off.
 
 ## In a running cluster
 
-A local cluster on six cores held five to seven million rows, and took the standard workload at
+A local cluster on six cores held 6.4 to 7.6 million rows, and took the standard workload at
 4,000 queries/s for 30 seconds. It was restarted with each build in turn, so the collection grew from
-run to run. The builds are b3e3f13 without and with these changes. Every run passed.
+run to run, by about 3%, which slightly favours the build that ran first in each pair.
+The builds are b3e3f13 without and with these changes. Every run passed.
 
 | Run | Search, µs a query | Query nodes, ms a query | Gateways, ms a query | Recall |
 |---|---|---|---|---|
