@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -15,6 +16,9 @@ const (
 	// mergeBytes bounds a merge, which an index node holds in memory. Deltas of
 	// which fewer than minMerge fit are large enough as they are.
 	mergeBytes, minMerge = 256 << 20, 4
+	// trimBelow is the share of its regions that still need a delta, below which it is rewritten without
+	// the others' sections. Repeating that writes a row 2/3 of a time more, on average.
+	trimBelow = 0.4
 )
 
 // merging is the state of the one merge of deltas that may be in progress.
@@ -26,13 +30,17 @@ type merging struct {
 	notBefore time.Time
 }
 
-// merge keeps down the number of files that it takes to load a region.
+// merge keeps down the number of files that it takes to load a region, and the space that they take.
 func (p *Planner) merge() {
 	m := &p.merging
-	if m.running || len(p.indexers.alive) == 0 || p.loading() || !p.due(m.notBefore) {
+	p.deltaUse.update(p.view)
+	if m.running || len(p.indexers.alive) == 0 || !p.due(m.notBefore) {
 		return
 	}
-	deltas, bytes := p.mergeable()
+	deltas, bytes := p.mostlyObsolete()
+	if deltas == nil && !p.loading() {
+		deltas, bytes = p.mergeable()
+	}
 	if deltas == nil || !p.hasRoom(bytes) {
 		return
 	}
@@ -52,15 +60,59 @@ func (p *Planner) merge() {
 	})
 }
 
-// mergeable returns the oldest run of deltas that is worth merging, or nil.
-func (p *Planner) mergeable() (run []view.Delta, bytes int) {
+// settledDeltas returns the oldest deltas, up to the first that may not be rewritten yet.
+func (p *Planner) settledDeltas() []view.Delta {
 	// Query nodes have applied what is under the floor. And no delta may straddle
 	// a compaction's time: its remnant would regain rows that its outputs have.
 	limit := p.view.Floor
 	for _, c := range p.compactions.all {
 		limit = min(limit, c.at)
 	}
-	deltas := p.view.Deltas[:len(p.view.Deltas)-len(p.view.DeltasAfter(limit))]
+	return p.view.Deltas[:len(p.view.Deltas)-len(p.view.DeltasAfter(limit))]
+}
+
+// deltaUse estimates how much of each delta is still needed, from how many regions have a base
+// older than its end. A new coordinator starts afresh, which only puts the rewriting off.
+type deltaUse struct {
+	view    view.Number
+	initial map[string]int // those regions, by file, when this planner first saw the delta
+	current map[string]int
+}
+
+func (u *deltaUse) update(v *view.View) {
+	if u.view == v.Number {
+		return
+	}
+	bases := make([]hlc.Timestamp, len(v.Regions))
+	for i := range v.Regions {
+		bases[i] = v.Regions[i].Base
+	}
+	slices.Sort(bases)
+	next := deltaUse{view: v.Number, initial: make(map[string]int, len(v.Deltas)), current: make(map[string]int, len(v.Deltas))}
+	for _, d := range v.Deltas {
+		regions, _ := slices.BinarySearch(bases, d.Through)
+		next.initial[d.File], next.current[d.File] = max(u.initial[d.File], regions), regions
+	}
+	*u = next
+}
+
+// mostlyObsolete returns the oldest run of large deltas that are worth rewriting just to drop the
+// sections of regions that have since been compacted, or nil.
+func (p *Planner) mostlyObsolete() (run []view.Delta, bytes int) {
+	for _, d := range p.settledDeltas() {
+		obsolete := float64(p.deltaUse.current[d.File]) < trimBelow*float64(p.deltaUse.initial[d.File])
+		if obsolete && d.Bytes >= p.sealBytes()/4 && (run == nil || bytes+d.Bytes <= mergeBytes) {
+			run, bytes = append(run, d), bytes+d.Bytes
+		} else if run != nil {
+			break
+		}
+	}
+	return run, bytes
+}
+
+// mergeable returns the oldest run of deltas that is worth merging, or nil.
+func (p *Planner) mergeable() (run []view.Delta, bytes int) {
+	deltas := p.settledDeltas()
 	for first := range deltas {
 		bytes = 0
 		for n, d := range deltas[first:] {

@@ -53,6 +53,7 @@ type Planner struct {
 	sealing     sealing
 	compactions compactions
 	merging     merging
+	deltaUse    deltaUse
 	regions     regions
 	indexers    indexers
 	hosts       hosts
