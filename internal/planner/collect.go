@@ -12,17 +12,27 @@ const (
 	// grace is how long a view's files outlive the view that retired it. Other
 	// nodes allow theirs 3 s from when they hear of that.
 	grace = 5 * time.Second
+	// rushedRounds is how many rounds there are in each grace while compactions come in a crowd.
+	// Each second's wait then leaves hundreds of megabytes in the store.
+	rushedRounds = 5
 	// sweepEvery is how often a quiet collection is searched for late orphans.
 	sweepEvery = time.Minute
 )
 
-// collecting is the state of the deletion of files. It works in rounds, grace
-// apart, each of which acts on what the round before saw.
+// collecting is the state of the deletion of files. It works in rounds, each of which
+// acts on what an earlier round saw, at least grace ago.
 type collecting struct {
-	seen, kept view.Number // the oldest view in use at the last round, and the one before
-	orphaned   view.Number // a view that left orphans, which its successor will condemn
-	last       time.Time
-	running    bool
+	seen     []sighting  // from the rounds of the last grace, oldest first
+	kept     view.Number // the oldest view in use at the round before those
+	orphaned view.Number // a view that left orphans, which its successor will condemn
+	last     time.Time
+	running  bool
+}
+
+// sighting is the oldest view that was in use at some time.
+type sighting struct {
+	oldest view.Number
+	at     time.Time
 }
 
 // mustCondemn reports whether a view is needed just to condemn orphans, such as
@@ -31,10 +41,10 @@ func (p *Planner) mustCondemn() bool {
 	return p.view.Number > 0 && p.collecting.orphaned == p.view.Number
 }
 
-// discardInputs deletes what a cut was made from, once its view is published. It does so only for a
-// cut that was made for its size, as in a bulk load, when ten seconds of such files are gigabytes.
+// discardInputs deletes what a cut was made from, once its view is published. It does so only in a
+// bulk load and the compactions that follow it, when ten seconds of such files are gigabytes.
 func (p *Planner) discardInputs(c *cut) {
-	if !c.full {
+	if !c.full && !p.rushing() {
 		return
 	}
 	files := slices.Clone(c.seals)
@@ -49,11 +59,16 @@ func (p *Planner) collect() {
 	oldest, wait := max(p.oldestWork(p.view.Oldest+1), 1)-1, grace
 	if s.kept >= oldest {
 		wait = sweepEvery
+	} else if p.rushing() {
+		wait = grace / rushedRounds
 	}
 	if s.running || oldest == 0 || !p.due(s.last.Add(wait)) {
 		return
 	}
-	s.kept, s.seen, s.last = s.seen, oldest, p.now
+	for len(s.seen) > 0 && p.now.Sub(s.seen[0].at) >= grace {
+		s.kept, s.seen = s.seen[0].oldest, s.seen[1:]
+	}
+	s.seen, s.last = append(s.seen, sighting{oldest, p.now}), p.now
 	if p.due(s.last.Add(grace)); s.kept == 0 {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -49,4 +50,26 @@ func TestAHoldKeepsAViewsFilesUntilItExpires(t *testing.T) {
 	w.expect(w.view().Region(held.Regions[0].ID) == nil, "the region should have been replaced")
 	w.checkRows(held)
 	w.untilTidy(time.Minute + 4*grace)
+}
+
+func TestAHoldFromAViewSparesOnlyThatViewAndLaterOnes(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	earlier := w.view()
+	rewrite := func() {
+		ask := protocol.Upkeep{Compact: w.clock}
+		w.until("all are rewritten", time.Minute, func() bool { return w.planner().Upkeep(ask).Compacted })
+	}
+	w.insert(300, 310)
+	w.untilSealed(time.Minute)
+	rewrite()
+	held := w.view()
+	w.expect(w.store.Put(t.Context(), view.HoldFileFrom(1, held.Number, w.now.Add(3*time.Minute), 7), nil) == nil, "cannot hold")
+	w.insert(310, 320)
+	w.untilSealed(time.Minute)
+	rewrite()
+	w.run(time.Minute)
+	w.checkRows(held)
+	w.expect(!slices.Contains(w.files(), earlier.Regions[0].File), "a file from before the held view is still there")
+	w.untilTidy(2*time.Minute + 4*grace)
 }
