@@ -89,11 +89,11 @@ func TestScoresAndVectorsNeedNoFloatsOnQueryNodes(t *testing.T) {
 	for _, n := range queries {
 		setFailpoint(t, n, "blob/read", "fail")
 	}
-	for _, key := range keys {
-		must(t, errors.Join(search(key, 0, client.Options{}), search(key, 0.2, client.Options{})))
-	}
 	if err := get(); err == nil || !strings.Contains(err.Error(), "object store") {
 		t.Fatalf("a get without the store: %v", err)
+	}
+	for _, key := range keys {
+		must(t, errors.Join(search(key, 0, client.Options{}), search(key, 0.2, client.Options{})))
 	}
 	awaitMetric(t, `tidewater_query_failures_total{at="store"}`, queries, positive, func() {})
 	for _, n := range queries {
