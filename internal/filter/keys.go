@@ -107,3 +107,58 @@ func (e *Expr) Among(s *schema.Schema, keys []schema.Key) *Expr {
 	}
 	return newExpr(node{op: opAnd, args: []node{listed, e.root}})
 }
+
+// KeyRange is the keys from Min to Max, both included. The least and greatest integers stand
+// for no bound, which suits string keys too, since Key.Compare puts them all at zero.
+type KeyRange struct{ Min, Max schema.Key }
+
+// KeyRange returns a range outside which no key can pass e. Keys inside it may fail too.
+func (e *Expr) KeyRange() KeyRange {
+	keys := KeyRange{Min: schema.Key{Int: math.MinInt64}, Max: schema.Key{Int: math.MaxInt64}}
+	if e != nil {
+		e.root.narrowRange(&keys)
+	}
+	return keys
+}
+
+// narrowRange applies the comparisons of the key with a constant that n requires.
+func (n *node) narrowRange(keys *KeyRange) {
+	switch n.op {
+	case opAnd:
+		for i := range n.args {
+			n.args[i].narrowRange(keys)
+		}
+	case opLess, opAtMost:
+		if bound, ok := n.args[0].asKeyFor(&n.args[1]); ok && !keys.Below(bound) {
+			keys.Min = bound
+		}
+		if bound, ok := n.args[1].asKeyFor(&n.args[0]); ok {
+			keys.LimitTo(bound)
+		}
+	}
+}
+
+// asKeyFor returns n as a key, if field is the key and n is a constant of its type.
+func (n *node) asKeyFor(field *node) (key schema.Key, ok bool) {
+	switch {
+	case n.op != opLiteral:
+	case field.op == opIntKey && n.values[0].Type == schema.Int64:
+		return schema.Key{Int: n.values[0].Int}, true
+	case field.op == opStringKey && n.values[0].Type == schema.String:
+		return schema.Key{Str: string(n.values[0].Bytes)}, true
+	}
+	return schema.Key{}, false
+}
+
+// Below reports whether a key comes before the range.
+func (r *KeyRange) Below(key schema.Key) bool { return key.Compare(r.Min) < 0 }
+
+// Above reports whether a key comes after the range.
+func (r *KeyRange) Above(key schema.Key) bool { return key.Compare(r.Max) > 0 }
+
+// LimitTo leaves the keys after one out of the range.
+func (r *KeyRange) LimitTo(key schema.Key) {
+	if !r.Above(key) {
+		r.Max = key
+	}
+}

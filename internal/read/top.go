@@ -24,6 +24,9 @@ func (t *Top) Admits(distance float32) bool { return !t.full || distance <= t.wo
 // AdmitsKey is Admits for a scan, whose hits are ordered by key alone.
 func (t *Top) AdmitsKey(key schema.Key) bool { return !t.full || key.Compare(t.worst.Key) < 0 }
 
+// Last returns a hit than which no worse one can be kept, once enough have been offered to know one.
+func (t *Top) Last() (last Hit, full bool) { return t.worst, t.full }
+
 // Offer considers a hit.
 func (t *Top) Offer(hit Hit) {
 	if t.full && Compare(hit, t.worst) >= 0 {

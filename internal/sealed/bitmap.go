@@ -21,6 +21,13 @@ func (b bitmap) include(other bitmap) {
 	}
 }
 
+// intersect removes the rows that other, which is as long, does not have.
+func (b bitmap) intersect(other bitmap) {
+	for i, word := range other {
+		b[i] &= word
+	}
+}
+
 func (b bitmap) count() (n int) {
 	for _, word := range b {
 		n += bits.OnesCount64(word)

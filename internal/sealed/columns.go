@@ -17,6 +17,9 @@ const (
 	chunkBytes = 1 << 18
 )
 
+// zoneRows is how many rows share an entry of the zone map. It is one word of a bitmap.
+const zoneRows = 64
+
 // columns holds a region's keys and attributes. It only grows, so a copy of the
 // struct goes on reading the rows it had while the original is appended to.
 type columns struct {
@@ -28,6 +31,9 @@ type columns struct {
 	starts  words    // each row's record, as chunk<<32 | offset, if hasRecords
 	records [][]byte // a record is the string key and the attributes, each after its length
 	used    int      // of the last chunk of records
+
+	zones  []uint8    // for each full zone of rows, the position in it of its lowest key
+	lowest schema.Key // of the full zones, by which a Scan orders regions
 }
 
 type words [][]uint64
@@ -54,6 +60,25 @@ func (c *columns) append(key schema.Key, attrs []byte) {
 		c.appendRecord(key.Str, attrs)
 	}
 	c.rows++
+	if c.rows%zoneRows == 0 {
+		c.closeZone()
+	}
+}
+
+// closeZone adds the last zoneRows rows to the zone map.
+func (c *columns) closeZone() {
+	first := c.rows - zoneRows
+	position, lowest := uint8(0), c.key(first)
+	for i := range uint8(zoneRows) {
+		key := c.key(first + uint32(i))
+		if key.Compare(lowest) < 0 {
+			position, lowest = i, key
+		}
+	}
+	if len(c.zones) == 0 || lowest.Compare(c.lowest) < 0 {
+		c.lowest = lowest
+	}
+	c.zones = append(c.zones, position)
 }
 
 func (c *columns) appendRecord(key string, attrs []byte) {
@@ -132,7 +157,7 @@ func cutField(b []byte) (field, rest []byte) {
 
 // bytes counts only the pages that have been written.
 func (c *columns) bytes() int64 {
-	n := int64(c.used)
+	n := int64(c.used + len(c.zones))
 	for i := range len(c.records) - 1 {
 		n += int64(len(c.records[i]))
 	}

@@ -68,6 +68,7 @@ type Reader struct {
 	floats    []float32
 
 	exactSearch exactSearch
+	candidates  bitmap // of a Scan, in one region
 }
 
 // source is a region as one read sees it.
@@ -212,15 +213,10 @@ func (r *Reader) gather() error {
 	if r.q.Mode == read.Exact { // It uses no scalar index, so that it can serve as a check on them.
 		return r.exact()
 	}
-	if r.q.Filter != nil {
-		return r.scanSifted()
+	if r.q.Mode == read.Scan {
+		return r.lowest()
 	}
-	for _, s := range r.sources[:r.asked] {
-		if err := r.scan(s); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.scanSifted()
 }
 
 // locate returns the visible row with that key, or a nil source.

@@ -38,7 +38,7 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 	return nil
 }
 
-// scanSifted offers every row that passes, and reads only those that the scalar
+// scanSifted counts every row that passes, and reads only those that the scalar
 // indexes cannot rule out.
 func (r *Reader) scanSifted() error {
 	if !r.Patient {
@@ -61,11 +61,6 @@ func (r *Reader) scan(s *source) error {
 	}
 	run := r.rows[:0]
 	for row := range s.visible.all() {
-		// Once a scan has its limit of rows, most of the rest can be ruled out by their keys alone.
-		if r.q.Mode == read.Scan && !r.top.AdmitsKey(s.columns.key(row)) {
-			r.step()
-			continue
-		}
 		if !r.passes(s, row) {
 			continue
 		}
