@@ -30,7 +30,8 @@ func (f *flight) chase(ctx context.Context, left int) error {
 			if !l.hedged && (silent || f.g.hedges.spend() && f.hasRelief(l, now)) {
 				f.hedge(ctx, i)
 			}
-			if silent || age >= 2*delay { // or it has a long queue
+			// A quick read that is late shows a long queue. A slow one may just have much to do.
+			if silent || age >= 2*delay && f.pace.lane == quick.lane {
 				l.peer.suspect()
 			}
 		}
