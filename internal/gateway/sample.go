@@ -95,8 +95,7 @@ func (x sample) take(ctx context.Context) {
 	s.request.Limit = min(limit+4+limit/8, read.MaxLimit)
 	s.request.WantAttrs, s.request.WantVector = false, false
 	if len(x.hits) == limit {
-		last := x.hits[limit-1].Distance
-		s.request.MaxDistance = read.Bound{Set: true, Distance: last + scoreTolerance*max(last, -last)}
+		s.request.MaxDistance = boundAbove(x.hits[limit-1].Distance)
 	}
 	truth, err := s.run(ctx)
 	if err == nil && s.mask.intact() == nil {
