@@ -40,6 +40,8 @@ type sealedAnswer struct {
 	// have saved a second. Both are for the calibrator.
 	nprobe   int
 	reprobed bool
+	// complete has the regions that were searched whole, as in prober.
+	complete []bool
 }
 
 // prober runs an approximate search of the sealed side. Each round probes the nearest cells
@@ -116,11 +118,11 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 
 func (p *prober) answer(cells []schema.Tag, rounds int) sealedAnswer {
 	if p.swept {
-		// The search has reached regions far beyond its cells, so the growing side and the
-		// reference search of a sample must not be limited by them.
+		// The search has reached regions far beyond its cells, so the growing side must not
+		// be limited by them.
 		cells = nil
 	}
-	return sealedAnswer{[]read.Result{{Hits: p.hits}}, cells, len(p.distances), rounds > 1 && !p.swept}
+	return sealedAnswer{[]read.Result{{Hits: p.hits}}, cells, len(p.distances), rounds > 1 && !p.swept, p.complete}
 }
 
 // round asks for some parts, which are those of a ring of cells that no earlier round asked for.

@@ -54,7 +54,12 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	reference.request.Vector = slices.Clone(s.request.Vector)
 	reference.referenceCells = max(referenceFactor*sealed.nprobe, minReferenceCells)
 	if sealed.cells == nil {
-		reference.referenceCells = s.view.atlas.Table.Cells()
+		// The search was offered every region. Those that it took were cheap, and the reference takes
+		// them too. Probing all the cells of the others would cost as much as the collection is large.
+		regions := len(s.view.routed)
+		reference.referenceCells += referenceFactor * regions
+		reference.referenceWhole = make([]bool, regions)
+		copy(reference.referenceWhole, sealed.complete)
 	}
 	s.view.readers.Add(1)
 	select {
@@ -105,17 +110,32 @@ func (x sample) take(ctx context.Context) {
 
 // askReference searches the sealed side for a sample, in one round that leaves out no node.
 func (s *search) askReference(ctx context.Context, request read.Request) (sealedAnswer, error) {
-	parts, pace := s.view.regions, s.pace()
-	var cells []schema.Tag
-	if table := s.view.atlas.Table; 2*s.referenceCells < table.Cells() {
-		probes := table.RouteWide(request.Vector, s.referenceCells, nil, nil)
-		parts, cells = append(s.view.parts(probes), s.view.strays...), s.view.tags(probes)
-	}
+	parts, cells := s.referenceParts(request.Vector)
+	pace := s.pace()
 	if s.view.cellsIn(parts) > quickCells {
 		pace = slow
 	}
 	results, err := s.scatter(request, pace).ask(ctx, parts)
 	return sealedAnswer{results: results, cells: cells}, err
+}
+
+// referenceParts returns what a reference search asks of the sealed side, and the cells that
+// it searches on the growing side, where nil means all.
+func (s *search) referenceParts(query []float32) (parts []part, cells []schema.Tag) {
+	for position, whole := range s.referenceWhole {
+		if whole {
+			parts = append(parts, s.view.routed[position])
+		}
+	}
+	table := s.view.atlas.Table
+	if 2*s.referenceCells >= table.Cells()-s.view.cellsIn(parts) {
+		return s.view.regions, nil
+	}
+	probes := table.RouteWide(query, s.referenceCells, s.referenceWhole, nil)
+	if s.referenceWhole == nil {
+		cells = s.view.tags(probes)
+	}
+	return slices.Concat(parts, s.view.parts(probes), s.view.strays), cells
 }
 
 // missed returns the fraction of the first limit rows of truth that hits lack. Any row as near

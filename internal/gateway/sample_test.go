@@ -41,3 +41,22 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 		return len(s.calibrator.Estimates()) == 2 && s.view.readers.Load() == 0
 	})
 }
+
+func TestTheSampleOfASweptSearchDoesNotProbeEveryCell(t *testing.T) {
+	store := blob.NewMemory()
+	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
+	swept := search{collection: s.collection, view: s.view, request: read.Request{Vector: shopData.Query(0), Limit: 10}}
+	swept.plan(recall.Default)
+	complete := make([]bool, shopRegions)
+	complete[3] = true
+	swept.finish(&sealedAnswer{nprobe: 20, complete: complete}, nil)
+
+	parts, growingCells := (<-s.g.samples).reference.referenceParts(swept.request.Vector)
+	whole := slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.id != s.view.routed[3].id })
+	if len(whole) != 1 || whole[0].cells != nil || growingCells != nil {
+		t.Errorf("the region that the search took whole is asked for as %v, and the growing rows in %d cells", whole, len(growingCells))
+	}
+	if cells := s.view.cellsIn(parts); 2*cells > s.view.atlas.Table.Cells() {
+		t.Errorf("the reference probes %d cells of %d", cells, s.view.atlas.Table.Cells())
+	}
+}

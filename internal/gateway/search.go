@@ -21,6 +21,8 @@ type search struct {
 	searchPlan
 	// referenceCells, unless zero, makes this the reference search of a sample, which probes that many.
 	referenceCells int
+	// referenceWhole, unless nil, has the regions that the reference searches whole besides, by position.
+	referenceWhole []bool
 
 	bulky    bool          // its replies may be of any length
 	patience time.Duration // as in Query
