@@ -105,6 +105,9 @@ func (e *Expr) Among(s *schema.Schema, keys []schema.Key) *Expr {
 			listed.args[0].op, listed.values[i] = opStringKey, text(key.Str)
 		}
 	}
+	if e == nil {
+		return newExpr(listed)
+	}
 	return newExpr(node{op: opAnd, args: []node{listed, e.root}})
 }
 

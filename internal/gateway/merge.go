@@ -25,8 +25,12 @@ func newMask(v *heldView, at snapshot.Snapshot) mask {
 	return mask{shards: at.Shards, frontier: v.Frontier, snapshot: max(at.Time, v.Frontier)}
 }
 
+func (m *mask) fate(key schema.Key) growing.Fate {
+	return m.shards[key.Shard(len(m.shards))].Fate(key, m.frontier, m.snapshot)
+}
+
 func (m *mask) hides(key schema.Key, sealed bool) bool {
-	fate := m.shards[key.Shard(len(m.shards))].Fate(key, m.frontier, m.snapshot)
+	fate := m.fate(key)
 	m.token = max(m.token, fate.Takedown)
 	return fate.Takedown != 0 || sealed && fate.Changed
 }

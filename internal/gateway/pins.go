@@ -144,7 +144,7 @@ func (p *pin) catchUp(mirrors []*growing.Segment) bool {
 func (p *pin) detach(shards int, now time.Time) {
 	v := p.view
 	p.view = &heldView{
-		View: v.View, metric: v.metric, atlas: v.atlas, regions: v.regions, routed: v.routed, strays: v.strays,
+		View: v.View, metric: v.metric, schema: v.schema, atlas: v.atlas, regions: v.regions, routed: v.routed, strays: v.strays,
 		grown: make([]atomic.Pointer[growing.Cells], shards),
 	}
 	p.segments = make([]*growing.Segment, shards)

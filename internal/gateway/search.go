@@ -24,6 +24,7 @@ type search struct {
 	// referenceWhole, unless nil, has the regions that the reference searches whole besides, by position.
 	referenceWhole []bool
 
+	keysOnly bool          // the sealed side is asked for no attributes or vectors, which fillRows adds
 	bulky    bool          // its replies may be of any length
 	patience time.Duration // as in Query
 	head     *headStart    // until the first ask takes it, if there is one
@@ -72,6 +73,7 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 	limit := s.request.Limit
 	ask := firstAsk(limit)
 	var sealed, grown []schema.Key
+	s.keysOnly = false
 	for round := 0; ; round++ {
 		found, err := s.ask(ctx, ask, sealed, grown)
 		if err != nil {
@@ -86,10 +88,16 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 			if s.nprobe > 0 {
 				s.finish(&found.sealed, best.hits)
 			}
-			return read.Result{Hits: best.hits}, nil
+			if s.keysOnly {
+				err = s.fillRows(ctx, best.hits)
+			}
+			return read.Result{Hits: best.hits}, err
 		}
 		s.g.metrics.reasks.Inc()
 		ask = min(nextAsk(ask, len(best.hits), limit), 2*max(limit, read.MaxLimit))
+		if s.gainsFromKeysOnly() {
+			s.keysOnly, ask = true, max(ask, keysOnlyAsk)
+		}
 		if round > 0 {
 			sealed, grown = s.mask.all()
 		}
@@ -102,6 +110,10 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
 	if head := s.head; head != nil {
 		found.sealed, err, s.head = head.sealed, head.err, nil
+	} else if s.keysOnly {
+		keys := request
+		keys.WantAttrs, keys.WantVector = false, false
+		found.sealed, err = s.askSealed(ctx, keys)
 	} else {
 		found.sealed, err = s.askSealed(ctx, request)
 	}
