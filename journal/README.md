@@ -42,6 +42,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [When a search stops](stopping-rule.md), which replaced [one nprobe for all](recall-tuning.md)
 - [A layout for filters: lists by value](filter-layout.md), which replaced most of [filtered search, and ranges](filters.md)
 - [Get by ID](get-by-id.md)
+- [Exact search by error bounds](exact-search.md)
+- [Queries with a limit](queries-with-a-limit.md)
 - [The query node](query-node.md)
 - [Memory a live row](memory.md)
 - [Wide vectors: originals larger than memory](wide-vectors.md)
