@@ -3,7 +3,7 @@
 Outside measurements of `tidewater up` found four things. Loading 2.6 GB of vectors took 20 GB of memory. A backfill spoiled searches.
 The index reported nothing pending while minutes of splitting remained. And after a load there was no compaction for a long time, and then a wave.
 The goals were 10M rows of 128 dimensions within 10 GB of memory and 15 GB of disk, and searches that keep their p99 while a collection doubles.
-**The memory and the p99 were met, in two runs each. The disk was not.**
+**The memory and the p99 were met, in two runs each. The disk was not,** until [later](vectors-on-disk.md).
 
 The earlier tests missed all this because [the bulk load](bulk-load.md) was tuned for speed on 28 machines, with a role to each, and its limits were
 per process or per core. Nobody added them up for thirteen processes on one machine. The benchmark also searches only after a load has finished.
