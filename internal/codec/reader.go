@@ -102,6 +102,23 @@ func (r *Reader) Uint() uint64 {
 	return v
 }
 
+// AppendUints reads a count and that many Uints, and appends their low 32 bits to list.
+// It has no branch between numbers of one byte and of two, which would often be mispredicted.
+func (r *Reader) AppendUints(list []uint32) []uint32 {
+	n := r.Count(1)
+	buf, at := r.buf, 0
+	for ; n > 0 && at+1 < len(buf) && buf[at]&buf[at+1] < 0x80; n-- {
+		long := uint32(buf[at] >> 7)
+		list = append(list, uint32(buf[at]&0x7f)|uint32(buf[at+1])<<7&-long)
+		at += 1 + int(long)
+	}
+	r.buf = buf[at:]
+	for range n {
+		list = append(list, uint32(r.Uint()))
+	}
+	return list
+}
+
 // Int reads what Writer.Int wrote.
 func (r *Reader) Int() int64 {
 	v := r.Uint()

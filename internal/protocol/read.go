@@ -58,9 +58,7 @@ func (m *ReadSealed) Decode(r *codec.Reader) {
 	for i := range m.Regions {
 		region := &m.Regions[i]
 		region.ID, region.IfCheap, region.Cells = view.RegionID(r.Uint()), uint32(r.Uint()), region.Cells[:0]
-		for range r.Count(1) {
-			region.Cells = append(region.Cells, uint32(r.Uint()))
-		}
+		region.Cells = r.AppendUints(region.Cells)
 	}
 	m.Request.Decode(r)
 	m.Room = r.Int()
