@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -152,6 +153,12 @@ type flight struct {
 	stops  []context.CancelFunc
 }
 
+// requestWriters holds the buffers in which calls are encoded. The transport copies what it sends.
+var requestWriters = sync.Pool{New: func() any { return new(codec.Writer) }}
+
+// keptRequestBytes is the largest buffer that goes back to requestWriters.
+const keptRequestBytes = 64 << 10
+
 func (f *flight) send(shares []share) {
 	f.g.hedges.earn(len(shares))
 	f.g.metrics.calls.Add(float64(len(shares)))
@@ -159,11 +166,11 @@ func (f *flight) send(shares []share) {
 		f.keyed.Add(float64(len(shares)))
 	}
 	f.legs = make([]leg, len(shares))
-	w := codec.Writer{Buf: make([]byte, 0, 1024)}
+	w := requestWriters.Get().(*codec.Writer)
 	inbox, peers, start, timed := f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge
 	for i, share := range shares {
 		w.Buf = w.Buf[:0]
-		f.encode(&w, share.parts)
+		f.encode(w, share.parts)
 		peer := share.peer
 		peer.asked(share.parts)
 		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
@@ -173,6 +180,9 @@ func (f *flight) send(shares []share) {
 			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
 		})
 		f.legs[i] = leg{share: share, call: call, waiting: 1}
+	}
+	if cap(w.Buf) <= keptRequestBytes {
+		requestWriters.Put(w)
 	}
 }
 
