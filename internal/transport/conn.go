@@ -21,6 +21,10 @@ const (
 	// sends at once; a busy one pays for a system call and two wake-ups per
 	// batch, not per message. journal/transport.md has the measurements.
 	linger = time.Millisecond
+	// maxLingers is how many times as long a connection waits when each wait gathers several
+	// messages, as the heartbeats of many idle shards do. A lone caller in a loop never pays
+	// that. Nor does a busy node, whose calls would fill the batches and so delay its barriers.
+	maxLingers = 3
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
@@ -205,7 +209,11 @@ func (c *conn) writeAll(w io.Writer) error {
 			continue
 		}
 		frames, now := seal(batch), time.Now()
-		nextWrite = now.Add(max(linger, spacing.wrote(now, time.Duration(c.gap.Load()))))
+		pause := linger
+		if !c.network.coalescer.busy.Load() {
+			pause *= time.Duration(min(1+frames/2, maxLingers))
+		}
+		nextWrite = now.Add(max(pause, spacing.wrote(now, time.Duration(c.gap.Load()))))
 		if _, err := w.Write(batch); err != nil {
 			return err
 		}
