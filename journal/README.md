@@ -57,6 +57,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The object store, and ledgers in it](object-store.md)
 - [An etcd that can be thrown away](metadata.md)
 - [Messages between nodes](transport.md)
+- [What a query costs apart from routing and scanning](batching.md)
 - [Past saturation, and the cost of waking up](overload.md)
 - [Queries a core, in a steady state](steady-state.md)
 - [Every role on every machine, and the cost of a query](shared-machines.md)

@@ -33,6 +33,8 @@ What this says:
 A wrong turn: the benchmark first subtracted the pacing loop's CPU, and reported negative costs, since
 the two share wake-ups. It now prints both. Calls of 1 MiB, one at a time, moved 1.18 GB/s.
 
+A busy node now also sends all its calls on [one clock](batching.md).
+
 ## Noticing that a peer is gone
 
 TCP is no help: a paused process's kernel still acknowledges, and after a partition the retransmission
