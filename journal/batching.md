@@ -91,3 +91,8 @@ The price is 1.5 to 5 ms on the median of a busy node, and we expect about 4 ms 
   Either half alone swaps the order of two replies in the simulator's story `late-insert.txt`, though not their outcomes. We left the story as it is and dropped the change. So idle collections cost what they did: 1.85 cores after, against 1.87 before.
 - **Rarer idle ticks** would save syncs, but an idle snapshot would then be older than a short staleness bound. We did not build that.
 - **Hand-written protobuf code** could save at most the 2% that searches spend there, and was not built either.
+
+## A failure of `slow-query-node`
+
+The scenario failed once on the finished changes, with a strong p99 of 98 ms against 80 while a query node was starved of CPU. Inserts and deletes, which use no query node, took 115 and 119 ms in the same
+ten seconds, and bounded searches 7. Eighteen log syncs took over 64 ms in that window and none in the other three, and we were running the model test on the same disk. We infer that the disk was the cause, and did not run it again.
