@@ -41,6 +41,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A leaner scan of the cells](leaner-scan.md)
 - [The routing table](routing-table.md)
 - [When a search stops](stopping-rule.md), which replaced [one nprobe for all](recall-tuning.md)
+- [Probing fewer cells](fewer-cells.md)
 - [A layout for filters: lists by value](filter-layout.md), which replaced most of [filtered search, and ranges](filters.md)
 - [Get by ID](get-by-id.md)
 - [Exact search by error bounds](exact-search.md)

@@ -137,7 +137,7 @@ At 302 million rows in 6,791 compacted regions, with weak owners left out, 1,000
 | 80 | 0.920, 174 µs | 0.947, 250 | 0.965, 352 | 430, 310 µs | 1.08 ms |
 | 130 | 0.925, 252 µs | 0.951, 489 | 0.967, 540 | 400, 510 µs | 1.23 ms |
 
-The last two columns are interpolated. The power is now a sixth, which gives 60 here.
+The last two columns are interpolated. The power became a sixth, which gives 60 here. [Later](fewer-cells.md) 60 proved right for small tables too.
 
 ## A table that fits in no cache
 

@@ -184,6 +184,6 @@ Fewer second rounds only bought a larger first one. We did not compare the build
 
 - A kind that looks like a common one in every feature, and is much harder, gets that one's calibration. Keywords have about 0.01 to spare.
 - The metric's labels are the kind, so it averages keywords with other unfiltered searches.
-- The standard workload pays for the promise, as above. A second round routes again from the start and builds two maps, which could be avoided.
+- The standard workload paid for the promise, as above. [A later entry](fewer-cells.md) found why, and changed the classes and the first round.
 - Each gateway learns alone, and forgets when it restarts.
 - The reference misses too, so on very hard data the metric is high by about a tenth of the misses.
