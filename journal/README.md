@@ -25,6 +25,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [Handoff, and what may be deleted](handoff.md)
 - [Deletes and compaction](deletes-and-compaction.md)
+- [Cheaper compaction](cheaper-compaction.md)
 - [Mending a damaged region when its owners disagree](damaged-and-disputed.md)
 - [The files in the object store](segment-files.md)
 - [Bulk load](bulk-load.md)
@@ -40,6 +41,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)
 - [A leaner scan of the cells](leaner-scan.md)
 - [The routing table](routing-table.md)
+- [Better cells: their size, a second assignment, and rewriting sooner](cell-quality.md)
 - [When a search stops](stopping-rule.md), which replaced [one nprobe for all](recall-tuning.md)
 - [Probing fewer cells](fewer-cells.md)
 - [A layout for filters: lists by value](filter-layout.md), which replaced most of [filtered search, and ranges](filters.md)
