@@ -49,8 +49,8 @@ func Cores() int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// AddProcessors changes the number of Go processors, but not Cores. It briefly stops the world.
-func AddProcessors(n int) {
+// addProcessors changes the number of Go processors, but not Cores. It briefly stops the world.
+func addProcessors(n int) {
 	mu.Lock()
 	defer mu.Unlock()
 	extra += n

@@ -53,8 +53,8 @@ func Run(p Priority, job func() error) error {
 	t := <-started
 	long := t.awaitUse(p.after, ended)
 	if long {
-		AddProcessors(1)
-		defer AddProcessors(-1)
+		addProcessors(1)
+		defer addProcessors(-1)
 		t.setNiceness(p.niceness)
 	}
 	lowered <- long

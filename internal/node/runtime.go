@@ -16,11 +16,6 @@ const indexNiceness = 5
 // tuneProcess makes the settings that belong to the whole process.
 func (c *Config) tuneProcess() {
 	cpu.SetCores(c.Cores)
-	if c.has(meta.StreamRole) && len(c.Roles) > 1 {
-		// A goroutine that syncs a log keeps its processor until the runtime notices, which
-		// takes about as long as the sync. The other roles would leave a core idle meanwhile.
-		cpu.AddProcessors(1)
-	}
 	if c.only(meta.IndexRole) {
 		lowerPriority()
 	}
