@@ -64,6 +64,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Past saturation, and the cost of waking up](overload.md)
 - [Queries a core, in a steady state](steady-state.md)
 - [Every role on every machine, and the cost of a query](shared-machines.md)
+- [Priorities on a machine that runs every role](priorities.md)
+- [One owner for admission](admission.md)
 - [From one machine to fifty](scaling.md)
 - [A thousand nodes](thousand-nodes.md)
 - [Where the slowest searches came from](tails.md)

@@ -85,6 +85,8 @@ inserts and deletes alike, over 7 s after the leads had moved, with 33 such sync
 
 ## Not done
 
+[Priorities](priorities.md) and [admission](admission.md) later took up the first and last of these.
+
 - **Scans can still hold every processor.** Only compactions and merges run in the background. Seals, the loading of regions and slow reads pace themselves as before.
 - **Idle collections.** 150 of them took 1.3 cores on three stream nodes and 0.24 on two gateways. A fifth of a stream node's time was syncing the tick that each shard writes every 200 ms, and most of the rest was Raft's messages and wake-ups. Quiescing idle shards would remove it.
 - **Admission** is still decided in several places: the API's budgets and its limit on reads, the gateway's gate, and the query nodes' queues.
