@@ -90,3 +90,29 @@ A node also took any search of over 300 cells to want a very high recall, and pr
 
 A cached read costs 1.0 µs for 48 bytes and 1.4 for 3 KB (a small C program), so smaller records would save little time. Mapping the files would save most of it. We did not, because a miss
 would then stall a thread that Go's scheduler believes to be running, and could not be detected beforehand as it is now.
+
+The candidates are also sorted by `kernel.Order` now, since the comparison sort took 4% of a query node's time at k = 100. The gain was within the noise.
+
+## Against 5685f9e: both goals were missed
+
+The goals were 1.5 times the highest passing rate at k = 10, and twice at k = 100. The two builds ran alternately, each trial from a copy of that build's freshly loaded collection, and a build's rate
+rose a tenth after a pass and fell after a miss. The new build is 01007ed, so it includes the same day's work on the scan, routing, priorities and the transport. The conditions on a steady state and on compaction
+were waived, because 15 s cannot meet them. Each entry is a rate, with its strong p99 and its processor time a query in ms. Passes are in bold.
+
+| | Round 1 | Round 2 | Round 3 | Round 4 |
+|---|---|---|---|---|
+| k = 10, old | **2,600** (55, 1.90) | 2,860 (80.1, 1.26) | 2,600 (105, 1.20) | **2,363** (53, 1.52) |
+| k = 10, new | 3,400 (96, 1.55) | 3,090 (138, 1.03) | 2,809 (136, 1.23) | 2,553 (115, 1.42) |
+| k = 100, old | 1,350 (84, 4.06) | **1,227** (18, 3.07) | **1,349** (27, 3.43) | **1,483** (37, 3.40) |
+| k = 100, new | **2,100** (75, 2.20) | **2,310** (72, 1.89) | 2,541 (391, 2.29) | 2,310 (missed the strong p99) |
+
+**At k = 100 the ratio is at most 1.56, since the old build's last trial passed. At k = 10 the new build passed no trial.** The machine's speed changed by half from one minute to the next, so single trials say little.
+
+There were other runs. On a collection of another seed, slightly earlier builds passed k = 10 at 3,400 and 3,700, and missed k = 100 at 2,100 and 2,300. The old build had then just passed 2,148 and missed 2,363 at k = 10, and passed 1,090
+and missed 1,200 at k = 100. A first alternating series, stopped to take a newer build, had the old pass 2,250 and 2,475 (k = 10) and 1,090 (k = 100), and the new miss 3,500, 3,181 and 2,180.
+
+The last three misses at k = 10 were not for want of processors. The bounded p99 was under 25 ms, while strong queries, inserts and deletes all took over 110. Those three wait for the log's syncs. The new build rewrote 1.1 to 1.6 rows for each
+inserted in the windows that we checked, and its index nodes used twice the old one's time. So we suspect that compaction's writes hold up the log, which shares a disk with the object store here. **That was not confirmed**, and is the next thing to look at.
+
+With 200 samples each, recall was 0.965 for k = 10 at 2,000 a second, 0.963 for k = 100 at 1,200, and 0.962 for k = 500 at 500. Those three runs of 8 s passed, with no wrong score, and the last had a strong p99 of 39 ms.
+Bursts of deletes, rows that are not in the page cache, and more than three query nodes were not timed.
