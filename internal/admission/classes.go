@@ -55,6 +55,8 @@ const (
 	slowQueueTimeout = 20 * time.Second
 	// storeSlots allows about 3,000 reads a second from a store that answers in 20 ms.
 	storeSlots = 64
+	// slowStoreSlots bounds the memory of the slow reads that wait for the store, each some megabytes.
+	slowStoreSlots = 32
 	// A queue is reported as a problem once its reads have waited for backedUpAfter.
 	backedUpAfter = 5 * time.Second
 )
@@ -73,9 +75,12 @@ type SlowQueues struct {
 	Heavy *Queue
 	// Store is for reads that are quick but for their wait for the object store, so it has many slots.
 	Store *Queue
+	// SlowStore is for the other reads while they wait for the object store. They give up their
+	// own slots for that time, so that a slow store does not delay the reads that do not need it.
+	SlowStore *Queue
 }
 
-// NewSlowQueues returns empty queues, which apart from Store have a slot for every two cores.
+// NewSlowQueues returns empty queues, which apart from those for the store have a slot for every two cores.
 func NewSlowQueues() SlowQueues {
 	queue := func(name string) *Queue {
 		return &Queue{policy: queuePolicy{
@@ -84,11 +89,11 @@ func NewSlowQueues() SlowQueues {
 			refusal: failure.Overloaded.Errorf("too many %s reads are already waiting on this query node", name),
 		}}
 	}
-	store := queue("store")
-	store.policy.slots = storeSlots
+	store, slowStore := queue("store"), queue("slow_store")
+	store.policy.slots, slowStore.policy.slots = storeSlots, slowStoreSlots
 	return SlowQueues{
 		Slow: queue("slow"), Long: queue("long"), Heavy: queue("heavy"),
-		Search: queue("search"), LongSearch: queue("long_search"), Store: store,
+		Search: queue("search"), LongSearch: queue("long_search"), Store: store, SlowStore: slowStore,
 	}
 }
 
@@ -119,7 +124,7 @@ func (s *SlowQueues) LongFor(q *Queue) *Queue {
 }
 
 func (s *SlowQueues) all() []*Queue {
-	return []*Queue{s.Search, s.LongSearch, s.Slow, s.Heavy, s.Long, s.Store}
+	return []*Queue{s.Search, s.LongSearch, s.Slow, s.Heavy, s.Long, s.Store, s.SlowStore}
 }
 
 // Register exports the longest wait in each queue.

@@ -19,6 +19,9 @@ const runTimeout = 10 * time.Minute
 // errBecameLong stops a slow read that has run too long, if no long slot is free.
 var errBecameLong = errors.New("the read must wait for a long slot")
 
+// errStoreIsBusy stops a slow read that needs the object store, if too many others are waiting for it.
+var errStoreIsBusy = errors.New("the read must wait for its turn at the object store")
+
 // slowReads runs the reads that are too long for a quick worker, each on a goroutine of its own.
 type slowReads struct {
 	queues   admission.SlowQueues
@@ -39,9 +42,12 @@ func (r *reads) serveSlowly(t task, c *admission.Queue) {
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
-	err := r.attempt(ctx, &t, c)
-	if errors.Is(err, errBecameLong) {
-		err = r.attempt(ctx, &t, r.queues.LongFor(c))
+	held := slots{queues: &r.queues, class: c, requestBytes: len(t.request.Body)}
+	defer held.releaseStore()
+	err := r.attempt(ctx, &t, &held)
+	// Each of these errors comes at most once, because the next attempt begins with the slot it lacked.
+	for errors.Is(err, errBecameLong) || errors.Is(err, errStoreIsBusy) {
+		err = r.attempt(ctx, &t, &held)
 	}
 	if errors.Is(err, context.Canceled) {
 		err = errCancelled
@@ -51,20 +57,12 @@ func (r *reads) serveSlowly(t task, c *admission.Queue) {
 	}
 }
 
-// attempt runs a read in a class, and replies unless it fails.
-func (r *reads) attempt(ctx context.Context, t *task, c *admission.Queue) error {
-	if err := c.Acquire(ctx, len(t.request.Body)); err != nil {
+// attempt runs a read in its class, and replies unless it fails.
+func (r *reads) attempt(ctx context.Context, t *task, held *slots) error {
+	if err := held.acquire(ctx); err != nil {
 		return err
 	}
-	if c == r.queues.Heavy {
-		c = r.queues.Slow
-		err := c.Acquire(ctx, len(t.request.Body))
-		r.queues.Heavy.Release()
-		if err != nil {
-			return err
-		}
-	}
-	defer func() { c.Release() }()
+	defer held.releaseClass()
 	if r.stopping.Load() {
 		return errStopping
 	}
@@ -75,25 +73,108 @@ func (r *reads) attempt(ctx context.Context, t *task, c *admission.Queue) error 
 	defer r.workers.Put(w)
 	defer w.reset()
 
-	start, long := time.Now(), r.queues.LongFor(c)
+	start := time.Now()
 	w.reader.Interrupt = func() error {
-		switch {
-		case r.stopping.Load():
+		if r.stopping.Load() {
 			return errStopping
-		case c == long || time.Since(start) < admission.LongAfter:
-			return nil
-		case !long.TryAcquire():
-			// The read gives up its work so far, so that it holds no memory while it waits.
-			return errBecameLong
 		}
-		c.Release()
-		c = long
-		return nil
+		return held.moveIfLong()
 	}
+	w.reader.WaitForStore = func(fetch func() error) error { return held.waitForStore(ctx, fetch) }
 	err := cpu.Run(cpu.LongRead, func() error { return w.answer(ctx, t, start) })
 	if err != nil {
 		return err
 	}
-	w.send(t, r.metrics.meter(c.Name()), start)
+	w.send(t, r.metrics.meter(held.class.Name()), start)
 	return nil
+}
+
+// slots tracks what one slow read holds in the queues. A read that needs a slot which is not free
+// gives up its work so far and waits in another attempt, so that it holds no memory while it waits.
+// It never waits for SlowStore while it has a slot in its class, so the two cannot deadlock.
+type slots struct {
+	queues       *admission.SlowQueues
+	requestBytes int
+
+	class    *admission.Queue
+	hasClass bool
+	longAt   time.Time // when the read must move to the class for long reads
+
+	// keepsStore says that the read once found SlowStore full. It then holds a slot there to its end.
+	keepsStore, hasStore bool
+}
+
+// acquire waits for the slots with which an attempt begins.
+func (s *slots) acquire(ctx context.Context) error {
+	if s.keepsStore && !s.hasStore {
+		err := s.queues.SlowStore.Acquire(ctx, s.requestBytes)
+		if err != nil {
+			return err
+		}
+		s.hasStore = true
+	}
+	if s.class == s.queues.Heavy {
+		err := s.class.Acquire(ctx, s.requestBytes)
+		if err != nil {
+			return err
+		}
+		defer s.class.Release()
+		s.class = s.queues.Slow
+	}
+	err := s.class.Acquire(ctx, s.requestBytes)
+	s.hasClass, s.longAt = err == nil, time.Now().Add(admission.LongAfter)
+	return err
+}
+
+// moveIfLong moves a read that has run for long to its class for long reads.
+func (s *slots) moveIfLong() error {
+	long := s.queues.LongFor(s.class)
+	if s.class == long || time.Now().Before(s.longAt) {
+		return nil
+	}
+	moved := long.TryAcquire()
+	s.releaseClass()
+	s.class, s.hasClass = long, moved
+	if !moved {
+		return errBecameLong
+	}
+	return nil
+}
+
+// waitForStore runs a fetch in SlowStore, and then takes the read back to its class.
+func (s *slots) waitForStore(ctx context.Context, fetch func() error) error {
+	if s.class == s.queues.Store {
+		return fetch()
+	}
+	if !s.hasStore {
+		s.hasStore = s.queues.SlowStore.TryAcquire()
+		if !s.hasStore {
+			s.keepsStore = true
+			return errStoreIsBusy
+		}
+		defer s.releaseStore()
+	}
+	left := time.Until(s.longAt)
+	s.releaseClass()
+	err := fetch()
+	if err != nil {
+		return err
+	}
+	err = s.class.Acquire(ctx, s.requestBytes)
+	s.hasClass, s.longAt = err == nil, time.Now().Add(left)
+	return err
+}
+
+func (s *slots) releaseClass() {
+	if s.hasClass {
+		s.class.Release()
+		s.hasClass = false
+	}
+}
+
+func (s *slots) releaseStore() {
+	if s.hasStore {
+		s.queues.SlowStore.Release()
+		s.hasStore = false
+	}
 }

@@ -39,6 +39,9 @@ type Reader struct {
 	// Interrupt, if set, is called by a Patient Reader between pieces of work. If it
 	// returns an error, the read ends with it.
 	Interrupt func() error
+	// WaitForStore, if set, is given each of a Patient Reader's fetches from the object store to run,
+	// so that the caller can lend the read's share of the processors to another meanwhile.
+	WaitForStore func(fetch func() error) error
 
 	ctx      context.Context // of the read in hand
 	meter    filter.Meter

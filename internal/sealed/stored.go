@@ -65,10 +65,13 @@ func (r *Reader) storedVector(s *source, row uint32) ([]float32, error) {
 	next := r.stored.expected[slices.Index(r.stored.expected, sourceRow{s, row})+1:]
 	n := min(len(next), batchFloats/r.shelf.schema.Dim)
 	r.stored.expected = next[n:]
-	if err := r.fetchStored(append([]sourceRow{{s, row}}, next[:n]...)); err != nil {
-		return nil, err
+	fetch := func() error { return r.fetchStored(append([]sourceRow{{s, row}}, next[:n]...)) }
+	if r.WaitForStore != nil {
+		err = r.WaitForStore(fetch)
+	} else {
+		err = fetch()
 	}
-	return r.stored.byHash[hash], nil
+	return r.stored.byHash[hash], err
 }
 
 // fetchStored replaces the batch of vectors with those of some rows.
