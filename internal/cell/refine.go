@@ -123,6 +123,21 @@ func (s *Searcher) refine(c *candidate, r Refinement) {
 	}
 }
 
+// AddRefined adds one row of a source to the search, given its refinement. It is for a caller that
+// has found its rows without the codes, such as by their keys.
+func (s *Searcher) AddRefined(source int, row uint32, r Refinement) {
+	s.rotateQuery()
+	c, x := candidate{source: int32(source), row: row}, s.sources[source].index
+	if s.metric == vector.Cosine && (s.length == 0 || x.recordOf(int(r.header().cell), row).step == noDirection) {
+		c.distance = rightAngle
+	} else {
+		s.refine(&c, r)
+	}
+	if s.best.wants(c) {
+		s.best.add(c)
+	}
+}
+
 // leastCrowd is the fewest results that can show a crowd. Two or three may lie together by chance.
 const leastCrowd = 4
 

@@ -14,12 +14,7 @@ const sliceCells = 2048
 
 // nearest searches the cells that the read names.
 func (r *Reader) nearest() error {
-	if r.original == nil {
-		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
-		r.searcher.Stored = (*searchedRows)(r)
-	}
-	r.resetSearcher()
-	r.scanned = r.scanned[:0]
+	r.beginSearch()
 	r.prefetchCodes()
 	if r.q.Filter != nil {
 		return r.filtered()
@@ -61,6 +56,16 @@ func (r *Reader) prefetchCodes() {
 	for _, s := range r.sources[:r.asked] {
 		kernel.PrefetchValue(s.region.codes.Load().Index)
 	}
+}
+
+// beginSearch leaves the searcher with the read's query, and no regions.
+func (r *Reader) beginSearch() {
+	if r.original == nil {
+		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
+		r.searcher.Stored = (*searchedRows)(r)
+	}
+	r.resetSearcher()
+	r.scanned = r.scanned[:0]
 }
 
 func (r *Reader) resetSearcher() {

@@ -119,6 +119,9 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	if err := cmp.Or(r.gather(), r.meter.Err()); err != nil {
 		return read.Result{}, err
 	}
+	if err := r.scoreRefined(); err != nil {
+		return read.Result{}, err
+	}
 	if err := r.scoreStored(); err != nil {
 		return read.Result{}, err
 	}

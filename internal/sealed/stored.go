@@ -34,6 +34,7 @@ type sourceRow struct {
 type storedVectors struct {
 	expected []sourceRow          // in the order in which they will be asked for
 	unscored []sourceRow          // that score has put off
+	refined  []sourceRow          // likewise, but to be scored by their refinements
 	byHash   map[uint64][]float32 // the last batch; duplicates of a vector are fetched once
 	count    int
 }
@@ -106,8 +107,13 @@ func (r *Reader) fetchStored(rows []sourceRow) error {
 	return nil
 }
 
-// scoreLater puts off scoring a row until a batch of them is worth fetching.
+// scoreLater puts off scoring a row whose vector is only in the store. An approximate search can do
+// with the row's refinement. Any other read waits until a batch of vectors is worth fetching.
 func (r *Reader) scoreLater(s *source, row uint32) error {
+	if r.q.Mode == read.Nearest && s.region.metric == r.q.Metric {
+		r.stored.refined = append(r.stored.refined, sourceRow{s, row})
+		return nil
+	}
 	if !r.Patient {
 		return ErrNeedsStore
 	}
@@ -130,6 +136,38 @@ func (r *Reader) scoreStored() error {
 		r.offer(at.source, at.row, read.Hit{Distance: distanceTo(r.q.Metric, r.q.Vector, vec)})
 	}
 	return nil
+}
+
+// scoreRefined offers the nearest of the rows that scoreLater has left to their refinements. It is a
+// search of its own, so it must come after any search of cells has finished.
+func (r *Reader) scoreRefined() error {
+	if len(r.stored.refined) == 0 {
+		return nil
+	}
+	r.beginSearch()
+	positions := map[*source]int{}
+	for i, at := range r.stored.refined {
+		err := r.checkEvery(i)
+		if err != nil {
+			return err
+		}
+		s := at.source
+		position, added := positions[s]
+		if !added {
+			if s.codes == nil {
+				s.codes = s.region.pinCodes()
+			}
+			position = len(r.scanned)
+			positions[s], r.scanned = position, append(r.scanned, s)
+			r.searcher.Scan(s.codes.Index, nil, nil)
+		}
+		refinement, _, err := r.record(s, at.row)
+		if err != nil {
+			return err
+		}
+		r.searcher.AddRefined(position, at.row, refinement)
+	}
+	return r.collect()
 }
 
 // searchedRows implements cell.Stored for the regions that a Reader has given to its searcher.
