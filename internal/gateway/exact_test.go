@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
@@ -32,5 +37,54 @@ func TestABoundFromAnApproximateSearchChangesNoExactAnswer(t *testing.T) {
 				t.Errorf("%v, query %d, within %v: got %v, want %v", metric, query, bounded.request.MaxDistance, got.Hits, want.Hits)
 			}
 		}
+	}
+}
+
+// The rows that set the bound are deleted after the approximate search, so too few lie within it.
+func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
+	const limit, deleted = 10, 200
+	store := blob.NewMemory()
+	v := writeShop(t, store)
+	serveShop(t, store, v, vector.L2)
+	shard, request := growing.New(v.Frontier), read.Request{Mode: read.Exact, Vector: shopData.Query(1), Limit: deleted + limit}
+	newSearch := func() *search {
+		s := newGatewayFor(t, store, v, vector.L2)
+		m := mask{shards: []*growing.Segment{shard}, frontier: v.Frontier, snapshot: v.Frontier}
+		return &search{collection: s.collection, view: s.view, request: request, mask: m, patience: slow.patience}
+	}
+	nearest, err := newSearch().answer(t.Context(), recall.Default)
+	must(t, err)
+	deletion := &growing.Change{Time: v.Frontier + 1}
+	for _, hit := range nearest.Hits[:deleted] {
+		deletion.Deletes = append(deletion.Deletes, hit.Key)
+	}
+
+	// Each region is now reached through a proxy, which deletes the rows when it sees an exact search.
+	var once sync.Once
+	var bounded atomic.Bool
+	for i := range v.Regions {
+		proxy, owner := listen(t), v.Regions[i].Owners[0]
+		v.Regions[i].Owners = []transport.Addr{proxy.Self()}
+		proxy.Handle(protocol.KindReadSealed, func(r transport.Request) {
+			var m protocol.ReadSealed
+			if codec.Unmarshal(r.Body, &m) == nil && m.Request.Mode == read.Exact && m.Request.MaxDistance.Set {
+				bounded.Store(true)
+				once.Do(func() { shard.Append(deletion) })
+			}
+			proxy.Go(owner, transport.Bulk, protocol.KindReadSealed, r.Body, func(reply []byte, err error) {
+				if err != nil {
+					r.Fail(err)
+				} else {
+					r.Reply(reply)
+				}
+			})
+		})
+	}
+	request.Limit = limit
+	got, err := newSearch().answerAbove(t.Context(), recall.Default)
+	must(t, err)
+	want := nearest.Hits[deleted:]
+	if !bounded.Load() || !slices.EqualFunc(got.Hits, want, func(a, b read.Hit) bool { return read.Compare(a, b) == 0 }) {
+		t.Errorf("with a bound: %t; got %v, want %v", bounded.Load(), got.Hits, want)
 	}
 }
