@@ -31,7 +31,7 @@ func (f *flight) chase(ctx context.Context, left int) error {
 				f.hedge(ctx, i)
 			}
 			// A quick read that is late shows a long queue. A slow one may just have much to do.
-			if silent || age >= 2*delay && f.pace.lane == quick.lane {
+			if silent || age >= 2*delay && f.pace.lane == quick.lane && !f.mayUseStore {
 				l.peer.suspect()
 			}
 		}

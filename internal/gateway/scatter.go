@@ -52,6 +52,9 @@ type scatter struct {
 	asker   *search // or nil
 	// canRestart says that the read will be tried again, with an older view first, if this fails.
 	canRestart bool
+	// mayUseStore says that a node may have to wait for the object store, so that a late reply
+	// says nothing about the node.
+	mayUseStore bool
 	// shares is set by ask, to what was first asked of each node. It lacks any part that was left out.
 	shares []share
 }
@@ -167,7 +170,7 @@ func (f *flight) send(shares []share) {
 	}
 	f.legs = make([]leg, len(shares))
 	w := requestWriters.Get().(*codec.Writer)
-	inbox, peers, start, timed := f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge
+	inbox, peers, start, timed := f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge && !f.mayUseStore
 	for i, share := range shares {
 		w.Buf = w.Buf[:0]
 		f.encode(w, share.parts)
@@ -221,7 +224,8 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 			return replies, nil
 		}
 		if late {
-			if f.search != nil && time.Duration(elapsed()-f.start) > admission.MaxSearchSlotTime {
+			// A read that is waiting for the store is bounded by the node's queue for those.
+			if f.search != nil && (f.mayUseStore || time.Duration(elapsed()-f.start) > admission.MaxSearchSlotTime) {
 				f.search.releaseSlot()
 			}
 			if err := f.chase(ctx, left); err != nil {

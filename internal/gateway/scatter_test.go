@@ -159,3 +159,28 @@ func TestAGatewayThatHearsNobodyBlamesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
+	for _, wantVector := range []bool{false, true} {
+		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+		network := listen(t)
+		network.Handle(protocol.KindReadSealed, func(r transport.Request) {
+			time.AfterFunc(10*quick.hedge, func() { r.Reply(codec.Marshal(&read.Result{})) })
+		})
+		// The node answers other reads all the while, so it is never silent.
+		parts := []part{{owners: g.peers.resolve([]transport.Addr{network.Self()})}}
+		owner := parts[0].owners[0]
+		owner.lastReply.Store(elapsed() + int64(time.Hour))
+		must(t, g.searches.Acquire(t.Context()))
+		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}}, hasSlot: true}
+		_, err := s.scatter(read.Request{WantVector: wantVector}, quick).ask(t.Context(), parts)
+		must(t, err)
+		if wantVector && s.hasSlot {
+			t.Error("the read kept its slot while it waited")
+		}
+		blamed := owner.suspectUntil.Load() != 0 || g.peers.leeway.Load() != 0
+		if blamed == wantVector {
+			t.Errorf("with vectors %t, the node was blamed: %t", wantVector, blamed)
+		}
+	}
+}

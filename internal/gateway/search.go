@@ -174,6 +174,7 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 		}
 		m.Encode(w)
 	}}
+	s.mayUseStore = request.WantVector
 	if byKey(request.Filter) {
 		s.keyed = g.metrics.keyedToQuery
 	}
@@ -183,10 +184,23 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 // pace says whether the search reads a few rows or all of them.
 func (s *search) pace() pace {
 	few := s.approximate() || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
-	if !s.request.Filter.Costly() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
+	if !s.request.Filter.Costly() && !s.wantsManyVectors() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
 		return quick
 	}
 	return slow
+}
+
+// quickVectors is the most vectors that a quick read returns. Each may take a request to the object
+// store, and a query node makes 16 of those at a time, in some tens of milliseconds.
+const quickVectors = 128
+
+// wantsManyVectors reports whether the search may return more than quickVectors.
+func (s *search) wantsManyVectors() bool {
+	if !s.request.WantVector || s.request.Limit <= quickVectors {
+		return false
+	}
+	keys, limited, _ := s.request.Filter.Keys()
+	return !limited || len(keys) > quickVectors
 }
 
 // askGrowing reads the gateway's own mirrors of the growing segments: all of them
