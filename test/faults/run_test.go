@@ -82,6 +82,9 @@ func (r *run) start(s scenario) {
 	}
 	s.options.Dir, s.options.Binary = dir, *binary
 	s.options.Env = []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=" + cmp.Or(s.seal, tinySeals), "GOMAXPROCS=2", "TIDEWATER_EXIT_ON_PANIC=1"}
+	if s.noVectorCache {
+		s.options.Env = append(s.options.Env, "TIDEWATER_VECTOR_CACHE_MB=0")
+	}
 	if *secure {
 		s.options.Security = filepath.Join(dir, "security")
 		r.must(access.Create(s.options.Security, nil))

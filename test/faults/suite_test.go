@@ -50,6 +50,8 @@ type scenario struct {
 	shards  int        // of the collection; three if zero
 	before  func(*run) // the cluster starts
 	play    func(*run)
+	// noVectorCache has the query nodes treat the collection as a large one, whose vectors are only in the store.
+	noVectorCache bool
 	// workloads run beside the usual clients.
 	workloads []history.Workload
 }

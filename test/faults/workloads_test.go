@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/history"
+	"github.com/parcelbright/tidewater/internal/local"
 )
 
 // workloadScenarios add clients that do more than insert, delete and search. The usual
@@ -25,6 +26,12 @@ func workloadScenarios() []scenario {
 	return []scenario{
 		{name: "every-workload-in-a-storm", workloads: all, play: storm("stream", "stream", "gateway", "gateway", "query", "meta", "index")},
 		{name: "every-workload-overlapping", workloads: all, play: overlapping(8)},
+		{name: "vectors-in-the-store", noVectorCache: true, options: local.Options{Query: 4},
+			workloads: []history.Workload{history.BulkDeletes, history.Iterators, history.Backups}, play: func(r *run) {
+				inTurn(nothing, kill.to(queryNode), pause.to(queryNode), kill.to(coordinator), kill.to(indexNode),
+					storeFails.to(queryNode), storeSlow.to(queryNode), storeFails.toAll(everyNode))(r)
+				outlast(kill.to(queryNode))(r) // Its regions move, and their new owners fetch the vectors.
+			}},
 		{name: "catalog-changes", workloads: only(history.CatalogChanges), play: commonAnd(
 			storeFails.to(gateway), storeFails.toAll(every("stream")), storeSlow.to(gateway), kill.to(coordinator), storeFails.toAll(everyNode))},
 		{name: "bulk-deletes", workloads: only(history.BulkDeletes), play: commonAnd(
