@@ -47,6 +47,8 @@ type heldView struct {
 	metric vector.Metric
 	schema *schema.Schema
 	atlas  *atlas.Atlas
+	// usesStore says that reads of its vectors are likely to wait for the object store.
+	usesStore bool
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
 	regions, routed, strays []part
@@ -107,6 +109,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *atlas.Atlas) *heldView {
 	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
+	h.usesStore = v.OutgrowsVectorCache(def.Schema.Dim)
 	var last []part
 	if held := c.views(); len(held) > 0 {
 		last = held[0].regions

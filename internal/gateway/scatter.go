@@ -224,8 +224,8 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 			return replies, nil
 		}
 		if late {
-			// A read that is waiting for the store is bounded by the node's queue for those.
-			if f.search != nil && (f.mayUseStore || time.Duration(elapsed()-f.start) > admission.MaxSearchSlotTime) {
+			// A get that is waiting for the store takes no processor, and the node bounds how many wait.
+			if f.search != nil && (f.mayUseStore && f.keyed != nil || time.Duration(elapsed()-f.start) > admission.MaxSearchSlotTime) {
 				f.search.releaseSlot()
 			}
 			if err := f.chase(ctx, left); err != nil {

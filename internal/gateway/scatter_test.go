@@ -9,8 +9,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -161,7 +163,8 @@ func TestAGatewayThatHearsNobodyBlamesNobody(t *testing.T) {
 }
 
 func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
-	for _, wantVector := range []bool{false, true} {
+	get := (*filter.Expr)(nil).Among(shopSchema, []schema.Key{{Int: 1}})
+	for _, usesStore := range []bool{false, true} {
 		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
 		network := listen(t)
 		network.Handle(protocol.KindReadSealed, func(r transport.Request) {
@@ -172,15 +175,15 @@ func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
 		owner := parts[0].owners[0]
 		owner.lastReply.Store(elapsed() + int64(time.Hour))
 		must(t, g.searches.Acquire(t.Context()))
-		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}}, hasSlot: true}
-		_, err := s.scatter(read.Request{WantVector: wantVector}, quick).ask(t.Context(), parts)
+		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}, usesStore: usesStore}, hasSlot: true}
+		_, err := s.scatter(read.Request{Filter: get, WantVector: true}, quick).ask(t.Context(), parts)
 		must(t, err)
-		if wantVector && s.hasSlot {
+		if usesStore && s.hasSlot {
 			t.Error("the read kept its slot while it waited")
 		}
 		blamed := owner.suspectUntil.Load() != 0 || g.peers.leeway.Load() != 0
-		if blamed == wantVector {
-			t.Errorf("with vectors %t, the node was blamed: %t", wantVector, blamed)
+		if blamed == usesStore {
+			t.Errorf("the vectors are in the store: %t; the node was blamed: %t", usesStore, blamed)
 		}
 	}
 }

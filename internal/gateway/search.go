@@ -174,7 +174,7 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 		}
 		m.Encode(w)
 	}}
-	s.mayUseStore = request.WantVector
+	s.mayUseStore = request.WantVector && v.usesStore
 	if byKey(request.Filter) {
 		s.keyed = g.metrics.keyedToQuery
 	}

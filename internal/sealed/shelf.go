@@ -20,6 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 // Host is what all the collections on a node share: a disk and some cores.
@@ -38,15 +39,11 @@ type Host struct {
 	turns      turns
 }
 
-// DefaultVectorCache holds a million rows of 128 dimensions. A collection that fits never needs the
-// object store for a read, and for one that does not the cache is a small share of its disk.
-const DefaultVectorCache = 512 << 20
-
 // NewHost returns a Host that keeps its regions' files in dir. It never reads a file
 // that it did not write itself.
 func NewHost(store blob.Store, dir string) *Host {
 	h := &Host{
-		VectorCache: DefaultVectorCache, fetcher: segment.NewFetcher(store),
+		VectorCache: view.DefaultVectorCache, fetcher: segment.NewFetcher(store),
 		store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2)),
 	}
 	h.lastSearch.Store(-quietAfter)

@@ -140,6 +140,21 @@ func (v *View) WorthBorrowing(r *Region, dim int) bool {
 	return false
 }
 
+// DefaultVectorCache is how many bytes of a collection's vectors a query node keeps on its disk.
+// It holds a million rows of 128 dimensions. A collection that fits never needs the
+// object store for a read, and for one that does not the cache is a small share of its disk.
+const DefaultVectorCache = 512 << 20
+
+// OutgrowsVectorCache reports whether the rows have more vectors than fit in DefaultVectorCache,
+// so that a query node may have to read some from the object store.
+func (v *View) OutgrowsVectorCache(dim int) bool {
+	var rows int64
+	for i := range v.Regions {
+		rows += int64(v.Regions[i].Rows + v.Regions[i].Added)
+	}
+	return rows*4*int64(dim) > DefaultVectorCache
+}
+
 // DeltasAfter returns the deltas that hold any change later than t.
 func (v *View) DeltasAfter(t hlc.Timestamp) []Delta {
 	return v.Deltas[sort.Search(len(v.Deltas), func(i int) bool { return v.Deltas[i].Through > t }):]
