@@ -39,7 +39,7 @@ func (b *Block) Retain(keep func(i int) bool) {
 func (b *Block) Grow(n, dim int) {
 	b.Keys, b.Attrs, b.Cells = slices.Grow(b.Keys, n), slices.Grow(b.Attrs, n), slices.Grow(b.Cells, n)
 	if size := len(b.Vectors) + n*dim; size > cap(b.Vectors) {
-		b.Vectors = append(make([]float32, 0, size), b.Vectors...) // slices.Grow would clear new pages again.
+		b.Vectors = codec.Append(make([]float32, 0, size), b.Vectors) // slices.Grow would clear new pages again.
 	}
 }
 
@@ -126,7 +126,7 @@ func encodeRows(w *codec.Writer, n, dim int, row func(int) schema.Row) {
 	w.Uint32(uint32(n))
 	w.Uint32(uint32(dim))
 	for i := range n {
-		w.Buf = append(w.Buf, codec.FloatBytes(row(i).Vector)...)
+		w.Buf = codec.Append(w.Buf, codec.FloatBytes(row(i).Vector))
 	}
 	for i := range n {
 		r := row(i)

@@ -1,0 +1,28 @@
+package codec
+
+// appendStep is how many elements Append copies between two chances of preemption.
+const appendStep = 16 << 10
+
+// Append is the built-in append for bulk data, such as all the vectors of a file.
+//
+// Go cannot preempt a goroutine while it copies memory. A loop that copies into new pages spends
+// nearly all its time there, in page faults, so preemption signals keep missing it. Until the loop
+// ends the runtime can neither stop the world nor finish a collection, and other goroutines wait
+// for both. A seal stalled its log for up to 150 ms in this way (journal/log-stalls.md).
+// Append copies in short steps, and can be preempted before each one.
+func Append[T byte | float32](dst, src []T) []T {
+	if len(src) > cap(dst)-len(dst) {
+		grown := make([]T, 0, max(len(dst)+len(src), cap(dst)+cap(dst)/4))
+		dst = Append(grown, dst)
+	}
+	for len(src) > 0 {
+		n := min(len(src), appendStep)
+		dst, src = appendPreemptibly(dst, src[:n]), src[n:]
+	}
+	return dst
+}
+
+// appendPreemptibly must remain a real call, because its stack check is the preemption point.
+//
+//go:noinline
+func appendPreemptibly[T any](dst, src []T) []T { return append(dst, src...) }
