@@ -209,6 +209,10 @@ func (d dirStore) writeSynced(file string, data []byte) error {
 		return err
 	}
 	_, err = f.Write(data)
+	if err == nil {
+		// A sync alone would queue the whole object at once, ahead of any log on the same disk.
+		err = disk.WriteBack(f, 0, int64(len(data)))
+	}
 	return cmp.Or(err, d.sync(f), f.Close())
 }
 

@@ -13,11 +13,6 @@ func readAhead(f *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED)
 }
 
-// writeBehind starts to write a file's changed pages to disk, and does not wait for that.
-func writeBehind(f *os.File) {
-	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-}
-
 // readCached fills buf from the page cache, and reports false if that cannot be done without
 // waiting, or at all. The call never blocks, so the scheduler need not be told of it.
 func readCached(f *os.File, buf []byte, offset int64) bool {

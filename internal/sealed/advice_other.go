@@ -6,6 +6,4 @@ import "os"
 
 func readAhead(*os.File, int64, int64) {}
 
-func writeBehind(*os.File) {}
-
 func readCached(*os.File, []byte, int64) bool { return false }

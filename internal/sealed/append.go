@@ -79,7 +79,7 @@ func (a *appender) writeRecords(r *Region, b *segment.Block, origins []segment.O
 		// Left alone, the kernel writes every region's file at once each half minute, and
 		// holds up any log on the same disk. A bulk load would rather have the page cache.
 		if host.searched() {
-			writeBehind(o.file)
+			o.writeBack(first + uint32(i))
 		}
 		a.pause()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/segment"
 )
 
@@ -28,6 +29,7 @@ type originals struct {
 	// firstRefined is the first row whose record is a refinement. It is set once at most.
 	firstRefined atomic.Uint32
 	cachedBytes  int64 // the file's share of Shelf.cachedBytes; only the writer uses it
+	writtenBack  int64 // the offset up to which writeback has been started; only the writer uses it
 }
 
 // trailerLen is the length of a record's origin and checksum, in floats.
@@ -75,6 +77,14 @@ func (o *originals) seal(row uint32, record []float32, origin segment.Origin) {
 func (o *originals) write(first uint32, records []float32) error {
 	_, err := o.file.WriteAt(codec.FloatBytes(records), o.offset(first))
 	return err
+}
+
+// writeBack sends the records before row end to the disk, including any that a bulk load left in
+// the page cache. It has no use for errors: a record that the disk lost fails its checksum.
+func (o *originals) writeBack(end uint32) {
+	offset := o.offset(end)
+	_ = disk.WriteBack(o.file, o.writtenBack, offset)
+	o.writtenBack = offset
 }
 
 // read fills buf with the records from first onward, not yet verified.
