@@ -73,7 +73,16 @@ func (d dir) Open(name string) (File, error) {
 	return f, nil
 }
 
-func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
+// Remove takes the name away at once, and frees the file's space in the background. The kernel
+// frees a file's pages and blocks when its last reference goes. That takes tens of milliseconds
+// for a full segment, and all replicas trim at the same moment, so writes must not wait for it.
+func (d dir) Remove(name string) error {
+	last, err := os.Open(d.path(name))
+	if err == nil {
+		defer func() { go last.Close() }()
+	}
+	return os.Remove(d.path(name))
+}
 
 func (d dir) Sync() error {
 	f, err := os.Open(string(d))
