@@ -52,6 +52,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Memory a live row](memory.md)
 - [Wide vectors: originals larger than memory](wide-vectors.md)
 - [Cheaper searches of wide vectors, and of many rows](wide-searches.md)
+- [Why the log stalled during seals, compaction and trims](log-stalls.md)
 - [Sizing regions by their real bytes](wide-rows.md)
 - [Which machines hold a region](placement.md)
 

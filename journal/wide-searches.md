@@ -112,7 +112,7 @@ There were other runs. On a collection of another seed, slightly earlier builds 
 and missed 1,200 at k = 100. A first alternating series, stopped to take a newer build, had the old pass 2,250 and 2,475 (k = 10) and 1,090 (k = 100), and the new miss 3,500, 3,181 and 2,180.
 
 The last three misses at k = 10 were not for want of processors. The bounded p99 was under 25 ms, while strong queries, inserts and deletes all took over 110. Those three wait for the log's syncs. The new build rewrote 1.1 to 1.6 rows for each
-inserted in the windows that we checked, and its index nodes used twice the old one's time. So we suspect that compaction's writes hold up the log, which shares a disk with the object store here. **That was not confirmed**, and is the next thing to look at.
+inserted in the windows that we checked, and its index nodes used twice the old one's time. So we suspect that compaction's writes hold up the log, which shares a disk with the object store here. [A trace later showed](log-stalls.md) that this was the lesser cause.
 
 With 200 samples each, recall was 0.965 for k = 10 at 2,000 a second, 0.963 for k = 100 at 1,200, and 0.962 for k = 500 at 500. Those three runs of 8 s passed, with no wrong score, and the last had a strong p99 of 39 ms.
 Bursts of deletes, rows that are not in the page cache, and more than three query nodes were not timed.
