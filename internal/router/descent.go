@@ -41,6 +41,13 @@ type descent struct {
 	byProduct bool      // scores are distances less |c|²
 	scale     float32   // by which the query was multiplied, if byProduct
 
+	skip []bool // by position, the regions that must not be opened; it may be nil
+
+	// These serve a table with a level above it, where regions holds the scores of above.found only.
+	above      *descent
+	sought     int // how many regions have been asked for
+	candidates int // how many have bounds in above
+
 	regions []float32 // each region's score, or infinity once it is opened
 	blocks  []*byte   // of the opened regions
 	firsts  []place   // the first cell in each of blocks
@@ -65,20 +72,22 @@ var descents = sync.Pool{New: func() any { return new(descent) }}
 func (t *Table) beginDescent(vec []float32) *descent {
 	d := descents.Get().(*descent)
 	d.table, d.byProduct = t, false
-	d.query, d.scratch = vector.Resize(d.query, len(t.origin)), vector.Resize(d.scratch, len(t.origin))
+	d.query, d.scratch = vector.Resize(d.query, t.width), vector.Resize(d.scratch, t.width)
 	t.metric.Place(d.query, vec)
 	t.rotation.Apply(d.query, d.scratch)
 	return d
 }
 
 func (d *descent) end() {
-	d.table = nil
+	for level := d; level != nil; level = level.above {
+		level.table, level.skip = nil, nil
+	}
 	descents.Put(d)
 }
 
 // home finds the cell in which the vector belongs.
 func (d *descent) home() Probe {
-	d.scoreRegions()
+	d.scoreRegions(nil)
 	d.open(min(d.table.regionsHolding(homeBreadth), maxHomeRegions))
 	d.rerank(kernel.Cutoff(d.bounds, homeReranks, homeReranks/4))
 	d.rerank(kernel.Min(d.scores))
@@ -107,6 +116,7 @@ func (d *descent) gather(n int) (limit float32) {
 	breadth := routeBreadth * n
 	if d.table.metric == vector.IP {
 		d.turnToProducts()
+		d.scoreRegions(nil)
 		breadth += homeBreadth
 	}
 	if regions := d.table.regionsHolding(breadth); d.byProduct || breadth < spreadBreadth {
@@ -172,13 +182,17 @@ func (d *descent) turnToProducts() {
 	for i := range d.query {
 		d.query[i] *= d.scale
 	}
-	d.scoreRegions()
 }
 
-// scoreRegions starts afresh, with no region opened.
-func (d *descent) scoreRegions() {
+// scoreRegions starts afresh, with no region opened. Those whose positions are set in skip never will be.
+func (d *descent) scoreRegions(skip []bool) {
 	t := d.table
+	d.skip = skip
 	d.blocks, d.firsts, d.bounds, d.found, d.scores = d.blocks[:0], d.firsts[:0], d.bounds[:0], d.found[:0], d.scores[:0]
+	if t.above != nil {
+		d.enterLevel()
+		return
+	}
 	d.regions = vector.Resize(d.regions, len(t.squares))
 	d.from.encode(d.query, t.origin, kernel.QueryPeak)
 	if !t.sketched.distances(d.regions, &d.from) {
@@ -186,6 +200,11 @@ func (d *descent) scoreRegions() {
 	}
 	if d.byProduct {
 		kernel.AddScaled(d.regions, d.regions, t.squares, -1)
+	}
+	for region, skipped := range skip {
+		if skipped {
+			d.regions[region] = infinity
+		}
 	}
 }
 
@@ -206,7 +225,20 @@ func (d *descent) scoreRegionsFinely() {
 
 // open scans the n best regions not yet opened.
 func (d *descent) open(n int) {
-	d.scan(d.below(d.regions, kernel.Cutoff(d.regions, n, n/16)))
+	chosen := d.bestRegions(n, n/16)
+	for _, i := range chosen {
+		d.regions[i] = infinity
+	}
+	d.scan(d.toPositions(chosen))
+}
+
+// bestRegions returns the indexes in d.regions of the n best not yet opened, and up to slack more.
+func (d *descent) bestRegions(n, slack int) []uint32 {
+	d.shortlist(n)
+	if len(d.regions) == 0 {
+		return nil
+	}
+	return d.below(d.regions, kernel.Cutoff(d.regions, n, slack))
 }
 
 // below returns the positions in v that are below limit, valid until the next call.

@@ -26,7 +26,11 @@ type Piece struct {
 // NewPiece prepares a region's cell centres, which lie end to end, for
 // routing. It does not keep the slice.
 func NewPiece(dim int, centres []float32) *Piece {
-	n, width := len(centres)/dim, vector.CodeWidth(dim)
+	return newPiece(matrix{dim, centres}, vector.RotationOf(vector.CodeWidth(dim)).Apply)
+}
+
+func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {
+	n, dim, width := points.len(), points.width, vector.CodeWidth(points.width)
 	lanes, blockBytes := kernel.WholeLanes(n), kernel.BlockBytes(width)
 	// A query reads a little of each part, and one allocation puts them on the fewest pages.
 	memory := make([]float32, width+2*lanes+(lanes/kernel.Lanes*blockBytes+n*width)/4)
@@ -39,19 +43,18 @@ func NewPiece(dim int, centres []float32) *Piece {
 	if n == 0 {
 		return p
 	}
-	rotation, residual, scratch := vector.RotationOf(width), make([]float32, width), make([]float32, width)
-	points := matrix{dim, centres}
+	residual, scratch := make([]float32, width), make([]float32, width)
 	vector.Middle(p.origin[:dim], n, points.row)
 	for c := range n {
 		clear(residual)
 		kernel.AddScaled(residual, points.row(c), p.origin, -1)
-		rotation.Apply(residual, scratch)
+		rotate(residual, scratch)
 		code := kernel.Encode(p.code(c), residual, kernel.BytePeak)
 		norm := float32(math.Sqrt(float64(code.Exact)))
 		kernel.SetBlock(p.blocks[c/kernel.Lanes*blockBytes:], c%kernel.Lanes, residual, code.Exact, norm)
 		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))
 	}
-	rotation.Apply(p.origin, scratch)
+	rotate(p.origin, scratch)
 	return p
 }
 

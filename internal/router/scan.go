@@ -46,7 +46,6 @@ func (d *descent) list(chosen []uint32) (ahead []*byte) {
 	lanes := len(d.bounds)
 	for _, r := range chosen {
 		lanes += max(len(pieces[r].squares), pieces[r].cells)
-		d.regions[r] = infinity
 	}
 	end := lanes / kernel.Lanes
 	blocks, firsts := extend(d.blocks, end+fetchAhead), extend(d.firsts, end)

@@ -44,7 +44,7 @@ func (d *descent) spread(n, usual int) (limit float32) {
 
 // nearestRegions lists in order about n of the regions not yet opened.
 func (d *descent) nearestRegions(n int) []uint32 {
-	chosen := d.below(d.regions, kernel.Cutoff(d.regions, n, n/8))
+	chosen := d.bestRegions(n, n/8)
 	d.nearby = vector.Resize(d.nearby, len(chosen))
 	for i, r := range chosen {
 		d.nearby[i] = d.regions[r]
@@ -54,5 +54,5 @@ func (d *descent) nearestRegions(n int) []uint32 {
 	for i, at := range d.queue {
 		d.queue[i] = chosen[at]
 	}
-	return d.queue
+	return d.toPositions(d.queue)
 }

@@ -21,59 +21,87 @@ type Probe struct {
 	Distance float32 // roughly, from the query to the centre; smaller is nearer
 }
 
-// Table finds the cells near a vector. It scores every region by the middle of
-// its centres, scans the signs of the centres in the nearest regions, and
-// reranks the best of those. It is immutable and safe for concurrent use.
+// Table finds the cells near a vector. It picks the nearest regions by the middles of
+// their centres, scans the signs of the centres in those, and reranks the best.
+// It is immutable and safe for concurrent use.
 type Table struct {
 	metric   vector.Metric
 	pieces   []*Piece
 	cells    int
+	width    int // of a rotated vector
 	rotation *vector.Rotation
+	length   float32 // of a typical centre, for IP
 
+	// above finds the nearest regions if they are many. Otherwise it is nil, and the rest is set.
+	above    *level
 	origin   []float32
-	regions  panels   // the origin of each piece
-	sketched sketches // the same, if they are many
-	// These serve IP.
-	length  float32   // of a typical centre
-	squares []float32 // of the length of each piece's origin, in whole lanes
+	regions  panels    // the origin of each piece
+	sketched sketches  // the same, if they are many
+	squares  []float32 // of the length of each piece's origin, in whole lanes, for IP
 }
 
 // NewTable assembles a table from its regions.
 func NewTable(metric vector.Metric, pieces []*Piece) *Table {
-	t := &Table{metric: metric, pieces: slices.Clone(pieces)}
+	return (&Table{metric: metric}).Update(pieces, nil)
+}
+
+// Update returns a table of other regions, sharing with t whatever it can. For each of pieces,
+// previous gives its position in t, or -1 if t lacks it. Apart from a few nanoseconds for each
+// region, a large table takes time in proportion to the regions that have come or gone.
+func (t *Table) Update(pieces []*Piece, previous []int32) *Table {
+	next := &Table{metric: t.metric, pieces: slices.Clone(pieces)}
 	for _, p := range pieces {
-		t.cells += p.cells
+		next.cells += p.cells
 	}
-	if t.cells == 0 {
-		return t
+	if next.cells == 0 {
+		return next
 	}
-	width, lanes := len(pieces[0].origin), kernel.WholeLanes(len(pieces))
-	t.rotation, t.origin = vector.RotationOf(width), make([]float32, width)
-	filled := slices.DeleteFunc(slices.Clone(pieces), func(p *Piece) bool { return p.cells == 0 })
-	vector.Middle(t.origin, len(filled), func(i int) []float32 { return filled[i].origin })
-	t.squares = make([]float32, lanes)
-	var typical []float32
-	for r, p := range pieces {
-		if t.squares[r] = kernel.Dot(p.origin, p.origin); p.cells > 0 {
-			typical = append(typical, p.squares[p.cells/2])
+	next.width = len(pieces[0].origin)
+	next.rotation, next.length = vector.RotationOf(next.width), typicalLength(pieces)
+	switch {
+	case len(pieces) <= 4*groupSize || len(pieces)*next.width <= maxFlatBytes:
+		next.encodeRegions()
+	case t.above == nil:
+		next.above = newLevel(pieces)
+	default:
+		next.above = t.above.update(len(t.pieces), pieces, previous)
+	}
+	return next
+}
+
+// typicalLength returns the median length of a sample of the centroids. There must be one.
+func typicalLength(pieces []*Piece) float32 {
+	const sample = 1024
+	var squares []float32
+	for r := 0; r < len(pieces); r++ {
+		if p := pieces[r]; p.cells > 0 {
+			squares = append(squares, p.squares[p.cells/2])
+			r += len(pieces) / sample
 		}
 	}
-	slices.Sort(typical)
-	t.length = float32(math.Sqrt(float64(typical[len(typical)/2])))
-	t.regions.reset(width, len(pieces))
+	slices.Sort(squares)
+	return float32(math.Sqrt(float64(squares[len(squares)/2])))
+}
+
+// encodeRegions prepares a table to score every one of its regions.
+func (t *Table) encodeRegions() {
+	t.origin, t.squares = make([]float32, t.width), make([]float32, kernel.WholeLanes(len(t.pieces)))
+	filled := slices.DeleteFunc(slices.Clone(t.pieces), func(p *Piece) bool { return p.cells == 0 })
+	vector.Middle(t.origin, len(filled), func(i int) []float32 { return filled[i].origin })
+	t.regions.reset(t.width, len(t.pieces))
 	if len(t.regions.data) > sketchedBytes {
-		t.sketched.reset(width, len(pieces))
+		t.sketched.reset(t.width, len(t.pieces))
 	}
 	var scratch offset
-	for r, p := range pieces {
+	for r, p := range t.pieces {
 		if p.cells == 0 {
 			continue
 		}
+		t.squares[r] = kernel.Dot(p.origin, p.origin)
 		if t.regions.set(r, p.origin, t.origin, &scratch); t.sketched.data != nil {
 			t.sketched.set(r, &scratch)
 		}
 	}
-	return t
 }
 
 // Cells returns the number of cells in all regions.
@@ -122,14 +150,8 @@ func (t *Table) RouteWide(query []float32, n int, skip []bool, buf []Probe) []Pr
 	defer d.end()
 	if t.metric == vector.IP {
 		d.turnToProducts()
-	} else {
-		d.scoreRegions()
 	}
-	for region, skipped := range skip {
-		if skipped {
-			d.regions[region] = infinity
-		}
-	}
+	d.scoreRegions(skip)
 	breadth := homeBreadth + 2*n + int(routeBreadth*math.Sqrt(float64(min(n, linearBreadth))*float64(n)))
 	d.open(t.regionsHolding(breadth))
 	if len(d.bounds) == 0 {
@@ -162,4 +184,13 @@ func (t *Table) Nearest(vec []float32) Probe {
 	d := t.beginDescent(vec)
 	defer d.end()
 	return d.home()
+}
+
+// NearestRegions appends to buf the positions of about the n regions whose centroids are nearest
+// to vec, nearest first. The table must have a cell.
+func (t *Table) NearestRegions(vec []float32, n int, buf []uint32) []uint32 {
+	d := t.beginDescent(vec)
+	defer d.end()
+	d.scoreRegions(nil)
+	return append(buf, d.nearestRegions(n)...)
 }
