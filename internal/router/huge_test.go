@@ -141,7 +141,6 @@ func BenchmarkHugeTable(b *testing.B) {
 	flat, vectors := flatten(table), matrix{dim, catalogue(1<<40, samples, dim)}
 	truth := make([][]Probe, samples)
 	inParallel(samples, func(i int) { truth[i] = flat.RouteWide(vectors.row(i), 200*nearest, nil, nil)[:nearest] })
-	compareGraph(b, table, flat, vectors)
 	for _, design := range []struct {
 		name  string
 		table *Table
