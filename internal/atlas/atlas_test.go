@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/workload"
 )
 
 func TestOpen(t *testing.T) {
@@ -37,5 +38,71 @@ func TestOpen(t *testing.T) {
 		if err := store.Delete(t.Context(), "a"); err != nil { // so it must come from the cache
 			t.Fatal(err)
 		}
+	}
+}
+
+// writeRegions stores n regions of one cell each, with IDs from first.
+func writeRegions(t testing.TB, store blob.Store, first, n, dim int) (regions []view.Region) {
+	source := workload.New(workload.Config{Seed: 1, Dim: dim})
+	for id := first; id < first+n; id++ {
+		r := view.Region{ID: view.RegionID(id), File: view.FilePrefix(1, 1, uint64(id))}
+		if err := segment.WriteBase(t.Context(), store, r.File, &segment.Region{Centres: source.Row(uint64(id))}); err != nil {
+			t.Fatal(err)
+		}
+		regions = append(regions, r)
+	}
+	return regions
+}
+
+// An index node opens the same view less one region or another, and drafts that reuse IDs.
+func TestOpenFollowsAnyChangeOfRegions(t *testing.T) {
+	const dim, count = 768, 3000 // enough for the table to group them
+	store, source := blob.NewMemory(), workload.New(workload.Config{Seed: 1, Dim: dim})
+	all, cache := writeRegions(t, store, 1, count+1, dim), NewCache(store)
+	regions, rival := all[:count], slices.Clone(all[:count])
+	rival[count-1].File = all[count].File
+	for round, c := range []struct {
+		regions []view.Region
+		row     uint64
+		want    view.RegionID
+	}{{regions, 5, 5}, {regions[5:], 6, 6}, {regions, 5, 5}, {rival, count + 1, count}, {regions, count, count}, {regions[:9], 7, 7}, {regions, 99, 99}} {
+		a, err := cache.Open(t.Context(), c.regions, dim, vector.L2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if nearest := a.Table.Nearest(source.Row(c.row)); a.Tag(nearest).Region != uint32(c.want) || nearest.Distance > 0.1 {
+			t.Fatalf("round %d: row %d is tagged %v, at a distance of %v", round, c.row, a.Tag(nearest), nearest.Distance)
+		}
+		if n := a.Nearer(source.Row(c.row), 0.1); n != 1 {
+			t.Fatalf("round %d: %d regions lie at row %d", round, n, c.row)
+		}
+		for i, r := range c.regions {
+			if position, cells := a.Locate(r.ID); position != i || cells != 1 {
+				t.Fatalf("round %d: region %d is at %d with %d cells", round, r.ID, position, cells)
+			}
+		}
+		for _, r := range c.regions { // so that they must come from the cache
+			_ = store.Delete(t.Context(), r.File)
+		}
+	}
+}
+
+// BenchmarkNextView times a gateway's work for a view that replaces 4 of 86,000 regions of 768 dimensions.
+// The regions have one cell each, so it leaves out encoding the new ones' centroids.
+func BenchmarkNextView(b *testing.B) {
+	const dim, count, replaced = 768, 86_000, 4
+	store := blob.NewMemory()
+	regions, cache := writeRegions(b, store, 1, count, dim), NewCache(store)
+	open := func() {
+		if _, err := cache.Open(b.Context(), regions, dim, vector.L2); err != nil {
+			b.Fatal(err)
+		}
+	}
+	open()
+	for next := count + 1; b.Loop(); next += replaced {
+		b.StopTimer()
+		regions = append(regions[replaced:], writeRegions(b, store, next, replaced, dim)...)
+		b.StartTimer()
+		open()
 	}
 }
