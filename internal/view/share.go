@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -12,7 +13,17 @@ import (
 
 // Shares returns each owner's regions, without the sketches that only placement reads.
 func Shares(regions []Region) map[transport.Addr][]Region {
-	shares := map[transport.Addr][]Region{}
+	// Counting first spares the copying of shares as they grow, which was most of the work.
+	counts := map[transport.Addr]int{}
+	for i := range regions {
+		for _, owner := range regions[i].Owners {
+			counts[owner]++
+		}
+	}
+	shares := make(map[transport.Addr][]Region, len(counts))
+	for owner, n := range counts {
+		shares[owner] = make([]Region, 0, n)
+	}
 	for _, r := range regions {
 		r.Sketch = nil
 		for _, owner := range r.Owners {
@@ -53,20 +64,22 @@ type Edit[T comparable] struct {
 
 // NewPatch returns the patch from old to v.
 func NewPatch(old, v *View) *Patch {
-	return &Patch{edit(old.names(), v.names()), edit(old.Deltas, v.Deltas)}
+	name, whole := func(r *Region) Name { return Name{r.ID, r.File} }, func(d *Delta) Delta { return *d }
+	return &Patch{edit(pairs(old.Regions, v.Regions), name), edit(pairs(old.Deltas, v.Deltas), whole)}
 }
 
 // Apply completes share, which has one node's regions and no deltas, from the view or
 // share that the patch starts from. The other regions get only their names.
 func (p *Patch) Apply(old *View, share View) *View {
-	names, own := p.Names.apply(old.names()), share
+	names, own := p.Names.apply(old.names()), share.Regions
 	slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.ID, b.ID) })
 	share.Regions = make([]Region, len(names))
 	for i, name := range names {
-		if r := own.Region(name.ID); r != nil {
-			share.Regions[i] = *r
-		} else {
-			share.Regions[i] = Region{ID: name.ID, File: name.File}
+		share.Regions[i].ID, share.Regions[i].File = name.ID, name.File
+	}
+	for _, r := range own {
+		if named := share.Region(r.ID); named != nil {
+			*named = r
 		}
 	}
 	share.Deltas = p.Deltas.apply(old.Deltas)
@@ -82,18 +95,21 @@ func (v *View) names() []Name {
 	return names
 }
 
-func edit[T comparable](from, to []T) (e Edit[T]) {
-	isNew := make(map[T]bool, len(to))
-	for _, item := range to {
-		isNew[item] = true
-	}
-	for i, item := range from {
-		if !isNew[item] {
-			e.Drop = append(e.Drop, i)
+// edit returns the Edit between two lists whose items have been paired, going by one part of each item.
+func edit[T any, Part comparable](paired iter.Seq2[*T, *T], part func(*T) Part) (e Edit[Part]) {
+	position := 0
+	for before, after := range paired {
+		same := before != nil && after != nil && part(before) == part(after)
+		if before != nil && !same {
+			e.Drop = append(e.Drop, position)
 		}
-		delete(isNew, item)
+		if after != nil && !same {
+			e.Add = append(e.Add, part(after))
+		}
+		if before != nil {
+			position++
+		}
 	}
-	e.Add = slices.DeleteFunc(slices.Clone(to), func(item T) bool { return !isNew[item] })
 	return e
 }
 

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+
+	"github.com/parcelbright/tidewater/internal/transport"
 )
 
 // ErrInvalid means that a view breaks one of the package's invariants.
@@ -15,13 +18,19 @@ func (v *View) invalid(format string, args ...any) error {
 
 // Validate checks the invariants that a view must meet by itself.
 func (v *View) Validate() error {
+	if len(v.Files()) != len(v.Regions)+len(v.Deltas) {
+		return v.invalid("a file is named twice")
+	}
+	return v.validateLists()
+}
+
+// validateLists checks all that Validate does, apart from the names of files.
+func (v *View) validateLists() error {
 	switch {
 	case v.Oldest > v.Number || v.Cutoff > v.Number:
 		return v.invalid("oldest %d or cutoff %d is in the future", v.Oldest, v.Cutoff)
 	case v.Floor > v.Frontier || v.Oldest == v.Number && v.Floor != v.Frontier:
 		return v.invalid("floor %v does not fit frontier %v", v.Floor, v.Frontier)
-	case len(v.Files()) != len(v.Regions)+len(v.Deltas):
-		return v.invalid("a file is named twice")
 	}
 	covered := v.Frontier // the deltas list every change above this
 	for _, d := range slices.Backward(v.Deltas) {
@@ -30,20 +39,29 @@ func (v *View) Validate() error {
 		}
 		covered = d.After
 	}
-	for i, r := range v.Regions {
-		switch {
+	for i := range v.Regions {
+		switch r := &v.Regions[i]; {
 		case r.ID > v.LastRegion || i > 0 && r.ID <= v.Regions[i-1].ID:
 			return v.invalid("region %d is out of order", r.ID)
 		case r.Base < covered || r.Base > v.Frontier:
 			return v.invalid("region %d has base %v, but the deltas cover (%v, %v]", r.ID, r.Base, covered, v.Frontier)
-		case len(r.Owners) == 0 || len(slices.Compact(slices.Sorted(slices.Values(r.Owners)))) != len(r.Owners):
+		case len(r.Owners) == 0 || repeats(r.Owners):
 			return v.invalid("region %d has owners %v", r.ID, r.Owners)
 		}
 	}
 	return nil
 }
 
-// Follows checks that v is valid, and may be published next after prev.
+func repeats(owners []transport.Addr) bool {
+	for i, owner := range owners {
+		if slices.Contains(owners[:i], owner) {
+			return true
+		}
+	}
+	return false
+}
+
+// Follows checks that v is valid, and may be published next after prev, which must be valid.
 func (v *View) Follows(prev *View) error {
 	switch {
 	case v.Collection != prev.Collection || v.Number != prev.Number+1:
@@ -52,16 +70,54 @@ func (v *View) Follows(prev *View) error {
 		v.Cutoff < prev.Cutoff || v.LastRegion < prev.LastRegion:
 		return v.invalid("a mark that only rises has fallen")
 	}
-	for _, r := range v.Regions {
-		if old := prev.Region(r.ID); r.ID <= prev.LastRegion && (old == nil || old.File != r.File || old.Base != r.Base) {
+	if err := v.validateLists(); err != nil {
+		return err
+	}
+	var added []string
+	for old, r := range v.Pairs(prev) {
+		switch {
+		case r == nil:
+		case r.ID <= prev.LastRegion && (old == nil || old.File != r.File || old.Base != r.Base):
 			return v.invalid("region ID %d is used again", r.ID)
+		case old == nil || old.File != r.File:
+			added = append(added, r.File)
 		}
 	}
-	known := prev.Files()
-	for file := range v.Files() {
-		if born, ok := Born(v.Collection, file); !known[file] && (!ok || born < prev.Cutoff) {
+	for old, d := range pairs(prev.Deltas, v.Deltas) {
+		if d != nil && (old == nil || old.File != d.File) {
+			added = append(added, d.File)
+		}
+	}
+	return v.checkAdded(prev, added)
+}
+
+// checkAdded checks the files that v names where prev does not. The rest were checked with prev,
+// which spares a large collection from building sets of all its files for every view.
+func (v *View) checkAdded(prev *View, added []string) error {
+	if len(added) == 0 {
+		return nil
+	}
+	isAdded, known := make(map[string]bool, len(added)), sync.OnceValue(prev.Files)
+	for _, file := range added {
+		born, ok := Born(v.Collection, file)
+		if (!ok || born < prev.Cutoff) && !known()[file] {
 			return v.invalid("file %s is condemned", file)
 		}
+		isAdded[file] = true
 	}
-	return v.Validate()
+	mentions := 0
+	for i := range v.Regions {
+		if isAdded[v.Regions[i].File] {
+			mentions++
+		}
+	}
+	for i := range v.Deltas {
+		if isAdded[v.Deltas[i].File] {
+			mentions++
+		}
+	}
+	if mentions != len(isAdded) {
+		return v.invalid("a file is named twice")
+	}
+	return nil
 }

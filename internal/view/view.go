@@ -7,8 +7,7 @@
 package view
 
 import (
-	"cmp"
-	"slices"
+	"iter"
 	"sort"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -100,11 +99,37 @@ func (r *Region) Suits(metric vector.Metric) bool { return r.Normalized == (metr
 
 // Region returns the region with that ID, or nil.
 func (v *View) Region(id RegionID) *Region {
-	i, found := slices.BinarySearchFunc(v.Regions, id, func(r Region, id RegionID) int { return cmp.Compare(r.ID, id) })
-	if !found {
+	i := sort.Search(len(v.Regions), func(i int) bool { return v.Regions[i].ID >= id })
+	if i == len(v.Regions) || v.Regions[i].ID != id {
 		return nil
 	}
 	return &v.Regions[i]
+}
+
+// Pairs yields, by rising ID, each region as it is in old and in v. One of the two is nil
+// if that view lacks the region.
+func (v *View) Pairs(old *View) iter.Seq2[*Region, *Region] { return pairs(old.Regions, v.Regions) }
+
+// pairs matches up the items of two lists, which are both in order.
+func pairs[T any, P item[T]](from, to []T) iter.Seq2[*T, *T] {
+	return func(yield func(before, after *T) bool) {
+		for i, j := 0, 0; i < len(from) || j < len(to); {
+			var before, after *T
+			order := len(to) - j - (len(from) - i) // right if either list has ended
+			if i < len(from) && j < len(to) {
+				order = P(&from[i]).compare(&to[j])
+			}
+			if order <= 0 {
+				before, i = &from[i], i+1
+			}
+			if order >= 0 {
+				after, j = &to[j], j+1
+			}
+			if !yield(before, after) {
+				return
+			}
+		}
+	}
 }
 
 // Owners returns the nodes that own any region, in order of first mention.
