@@ -91,6 +91,14 @@ func (l *Layout) Place(r Region) []transport.Addr {
 	return placed.owners()
 }
 
+// Remove takes away the copies of the ith region given to New, if it still has any.
+// The layout is then good only for Place.
+func (l *Layout) Remove(i int) {
+	for r := l.regions[i]; len(r.holders) > 0; {
+		l.remove(r, r.holders[0])
+	}
+}
+
 func (r *region) owners() (owners []transport.Addr) {
 	for _, n := range r.holders {
 		owners = append(owners, n.Addr)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/placement"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -48,6 +49,7 @@ type compactions struct {
 	backoff   backoff
 	credit    float64                // bytes that may be rewritten early; see earnCredit
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
+	placing   placing
 }
 
 // compaction goes from its job, to the loading of its outputs, to a seal job
@@ -140,7 +142,7 @@ func (p *Planner) pace(urgency float64) int {
 }
 
 func (p *Planner) searched() bool {
-	heat := p.regions.totalHeat(p.view) * float64(vector.Breadth(p.collection.Schema.Dim))
+	heat := p.heat * float64(vector.Breadth(p.collection.Schema.Dim))
 	return heat > searchedAbove*float64(min(len(p.hosts.all), manyHosts))
 }
 
@@ -200,8 +202,8 @@ func (c *compaction) finish(result protocol.Compacted) error {
 // loadOutputs places a finished job's outputs, and has their owners load them.
 // They must be loaded somewhere in any case, so here a change of owner is free.
 func (p *Planner) loadOutputs(c *compaction) {
-	layout := p.layout(p.regionsToBe())
-	wanted := p.copiesFor(*p.view.Region(c.input.ID), p.regions.totalHeat(p.view))
+	layout := p.layoutWithout(c)
+	wanted := p.copiesFor(*p.view.Region(c.input.ID))
 	for i := range c.outputs {
 		r := &c.outputs[i]
 		r.Owners = p.view.Region(c.input.ID).Owners
@@ -241,16 +243,38 @@ func (p *Planner) checkLoaded(c *compaction, why error) {
 	}
 }
 
-// regionsToBe returns the regions as they will be after the finished compactions.
-func (p *Planner) regionsToBe() []view.Region {
-	regions := slices.Clone(p.view.Regions)
-	for _, c := range p.compactions.all {
-		if c.finished {
-			regions = slices.DeleteFunc(regions, func(r view.Region) bool { return r.ID == c.input.ID })
-			regions = append(regions, c.outputs...)
+// placing is the layout on which outputs were last placed. Making one takes a pass over every
+// region, so a large cluster, where many jobs finish each second, uses it for several.
+type placing struct {
+	layout  *placement.Layout
+	nodes   []transport.Addr
+	regions []view.RegionID // the view's when it was made, which are its first
+	made    time.Time
+}
+
+// layoutWithout returns the layout as it will be after the finished compactions, less the outputs of one.
+func (p *Planner) layoutWithout(c *compaction) *placement.Layout {
+	s, nodes := &p.compactions.placing, p.healthy()
+	_, listed := slices.BinarySearch(s.regions, c.input.ID)
+	if !listed || !p.large() || !slices.Equal(nodes, s.nodes) || p.now.Sub(s.made) >= reviewEvery {
+		regions := slices.Clip(p.view.Regions)
+		*s = placing{nodes: nodes, regions: make([]view.RegionID, len(regions)), made: p.now}
+		for i := range regions {
+			s.regions[i] = regions[i].ID
+		}
+		for _, other := range p.compactions.all {
+			if other != c {
+				regions = append(regions, other.outputs...)
+			}
+		}
+		s.layout = p.layout(regions)
+	}
+	for _, other := range p.compactions.all {
+		if i, listed := slices.BinarySearch(s.regions, other.input.ID); listed && other.finished {
+			s.layout.Remove(i)
 		}
 	}
-	return regions
+	return s.layout
 }
 
 func (p *Planner) dropCompaction(c *compaction, err error) {

@@ -37,13 +37,18 @@ type hosts struct {
 	shares map[transport.Addr][]view.Region // shared's regions, by owner
 }
 
-// shareOf returns v with only one node's regions.
-func (s *hosts) shareOf(v *view.View, node transport.Addr) *view.View {
-	if s.shared != v {
+// sharesOf returns v's regions by owner. A draft and the view that it becomes have the same.
+func (s *hosts) sharesOf(v *view.View) map[transport.Addr][]view.Region {
+	if s.shared == nil || s.shared.Number != v.Number || s.shared.Stamp != v.Stamp {
 		s.shared, s.shares = v, view.Shares(v.Regions)
 	}
+	return s.shares
+}
+
+// shareOf returns v with only one node's regions.
+func (s *hosts) shareOf(v *view.View, node transport.Addr) *view.View {
 	share := *v
-	share.Regions = s.shares[node]
+	share.Regions = s.sharesOf(v)[node]
 	return &share
 }
 
@@ -63,6 +68,7 @@ type host struct {
 	steps    uint64                 // of loading, as it last counted them
 	serves   *view.View             // the newest published view that it has whole
 
+	known   []*region         // of the regions in its last share
 	probes  map[string]uint64 // each region's count, by file
 	counted time.Time         // when it gave them
 

@@ -53,11 +53,14 @@ func (p *Planner) settle() {
 			m.review()
 			return
 		}
-		m.wanted = make(map[view.RegionID][]transport.Addr, len(regions))
+		m.wanted, m.order = map[view.RegionID][]transport.Addr{}, nil
 		for i, r := range regions {
 			if now := p.view.Region(r.ID); now != nil && work.owners[i] != nil && !sameOwners(now.Owners, work.owners[i]) {
-				m.wanted[r.ID] = work.owners[i]
+				m.wanted[r.ID], m.order = work.owners[i], append(m.order, r.ID)
 			}
+		}
+		if len(m.wanted) > 0 { // Outputs are placed by where regions are going.
+			p.compactions.placing = placing{}
 		}
 	})
 }
@@ -83,10 +86,10 @@ func (p *Planner) sized(addrs []transport.Addr) []placement.Node {
 }
 
 func (p *Planner) placeables(regions []view.Region) []placement.Region {
-	busy, heat := p.compactions.inputs(), p.regions.totalHeat(p.view)
+	busy := p.compactions.inputs()
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
-		placed[i] = p.placeable(r, p.copiesFor(r, heat))
+		placed[i] = p.placeable(r, p.copiesFor(r))
 		if wanted := p.moving.wanted[r.ID]; wanted != nil {
 			placed[i].Owners = wanted
 		}

@@ -88,6 +88,12 @@ func (p *Planner) down(addr transport.Addr) bool {
 	return p.seemsDown(addr) && !(p.losses.mass && p.doubted(addr))
 }
 
+// mayLose reports whether survivors might leave out an owner. It saves asking about every region.
+func (p *Planner) mayLose(owner transport.Addr) bool {
+	h := p.hosts.byAddr[owner]
+	return p.down(owner) || h != nil && h.reborn
+}
+
 // survivors returns the owners that a region keeps.
 func (p *Planner) survivors(r *view.Region) []transport.Addr {
 	lost := func(owner transport.Addr) bool { return p.down(owner) || p.forfeits(owner, r) }

@@ -28,6 +28,14 @@ type merging struct {
 	merged    *view.Delta
 	proposed  bool
 	notBefore time.Time
+	fruitless mergeSearch // the last that found nothing, which need not be repeated at every step
+}
+
+// mergeSearch is all that decides which deltas are worth merging.
+type mergeSearch struct {
+	view    view.Number
+	settled int
+	loading bool
 }
 
 // merge keeps down the number of files that it takes to load a region, and the space that they take.
@@ -37,9 +45,16 @@ func (p *Planner) merge() {
 	if m.running || len(p.indexers.alive) == 0 || !p.due(m.notBefore) {
 		return
 	}
+	search := mergeSearch{p.view.Number, len(p.settledDeltas()), p.loading()}
+	if search == m.fruitless {
+		return
+	}
 	deltas, bytes := p.mostlyObsolete()
 	if deltas == nil && !p.loading() {
 		deltas, bytes = p.mergeable()
+	}
+	if deltas == nil {
+		m.fruitless = search
 	}
 	if deltas == nil || !p.hasRoom(bytes) {
 		return
@@ -74,9 +89,10 @@ func (p *Planner) settledDeltas() []view.Delta {
 // deltaUse estimates how much of each delta is still needed, from how many regions have a base
 // older than its end. A new coordinator starts afresh, which only puts the rewriting off.
 type deltaUse struct {
-	view    view.Number
-	initial map[string]int // those regions, by file, when this planner first saw the delta
-	current map[string]int
+	view   view.Number
+	deltas []view.Delta
+	// These count those regions for each of deltas: when this planner first saw it, and now.
+	initial, current []int
 }
 
 func (u *deltaUse) update(v *view.View) {
@@ -88,10 +104,20 @@ func (u *deltaUse) update(v *view.View) {
 		bases[i] = v.Regions[i].Base
 	}
 	slices.Sort(bases)
-	next := deltaUse{view: v.Number, initial: make(map[string]int, len(v.Deltas)), current: make(map[string]int, len(v.Deltas))}
-	for _, d := range v.Deltas {
-		regions, _ := slices.BinarySearch(bases, d.Through)
-		next.initial[d.File], next.current[d.File] = max(u.initial[d.File], regions), regions
+	next := deltaUse{v.Number, v.Deltas, make([]int, len(v.Deltas)), make([]int, len(v.Deltas))}
+	regions, old := 0, 0
+	for i := range v.Deltas {
+		d := &v.Deltas[i]
+		for regions < len(bases) && bases[regions] < d.Through {
+			regions++
+		}
+		for old < len(u.deltas) && u.deltas[old].Through < d.Through {
+			old++
+		}
+		next.initial[i], next.current[i] = regions, regions
+		if old < len(u.deltas) && u.deltas[old].File == d.File {
+			next.initial[i] = max(regions, u.initial[old])
+		}
 	}
 	*u = next
 }
@@ -99,8 +125,8 @@ func (u *deltaUse) update(v *view.View) {
 // mostlyObsolete returns the oldest run of large deltas that are worth rewriting just to drop the
 // sections of regions that have since been compacted, or nil.
 func (p *Planner) mostlyObsolete() (run []view.Delta, bytes int) {
-	for _, d := range p.settledDeltas() {
-		obsolete := float64(p.deltaUse.current[d.File]) < trimBelow*float64(p.deltaUse.initial[d.File])
+	for i, d := range p.settledDeltas() {
+		obsolete := float64(p.deltaUse.current[i]) < trimBelow*float64(p.deltaUse.initial[i])
 		if obsolete && d.Bytes >= p.sealBytes()/4 && (run == nil || bytes+d.Bytes <= mergeBytes) {
 			run, bytes = append(run, d), bytes+d.Bytes
 		} else if run != nil {

@@ -15,7 +15,7 @@ func TestADeltaIsRewrittenOnceMostOfItsRegionsHavePassedIt(t *testing.T) {
 	number := p.view.Number
 	obsolete := func(bases ...hlc.Timestamp) (files []string) {
 		number++
-		p.view = &view.View{Number: number, Frontier: 30, Floor: 30, Deltas: deltas}
+		p.view = &view.View{Number: number, Frontier: 30, Floor: 30, Deltas: slices.Clone(deltas)}
 		for _, base := range bases {
 			p.view.Regions = append(p.view.Regions, view.Region{Base: base})
 		}

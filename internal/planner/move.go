@@ -3,6 +3,7 @@ package planner
 import (
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -22,6 +23,7 @@ const stagger = 100 * time.Millisecond
 // costs a region a loaded copy.
 type moving struct {
 	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
+	order   []view.RegionID                    // the keys of wanted, rising, and some that it has since lost
 	batches []*batch
 
 	hurry     bool // see loans
@@ -117,9 +119,9 @@ func (p *Planner) move() {
 		}
 	}
 	started, compacting := map[transport.Addr][]move{}, p.compactions.inputs()
+	unsettled := p.unsettled()
 	for _, lone := range []bool{true, false} { // regions that lack a copy come first
-		for i := range p.view.Regions {
-			r := &p.view.Regions[i]
+		for _, r := range unsettled {
 			if lone != (len(r.Owners) < copies) || m.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !lone {
 				continue
 			}
@@ -135,6 +137,24 @@ func (p *Planner) move() {
 	for _, to := range slices.Sorted(maps.Keys(started)) {
 		p.beginBatch(&batch{to: to, moves: started[to]})
 	}
+}
+
+// unsettled returns the regions of the view for which other owners are wanted, by rising ID.
+func (p *Planner) unsettled() []*view.Region {
+	m, rest := &p.moving, p.view.Regions
+	m.order = slices.DeleteFunc(m.order, func(id view.RegionID) bool { return m.wanted[id] == nil })
+	regions := make([]*view.Region, 0, len(m.order))
+	for _, id := range m.order {
+		// IDs are distinct, so a region is no further along than its ID exceeds the first.
+		if len(rest) > 0 && id >= rest[0].ID {
+			at := sort.Search(min(len(rest), int(id-rest[0].ID)), func(i int) bool { return rest[i].ID >= id })
+			rest = rest[at:]
+		}
+		if len(rest) > 0 && rest[0].ID == id {
+			regions = append(regions, &rest[0])
+		}
+	}
+	return regions
 }
 
 // nextMove returns a region's next move, if it can be made now.
@@ -218,7 +238,10 @@ func (p *Planner) beginBatch(b *batch) {
 
 // movesReady reports whether the next view should have different owners.
 func (p *Planner) movesReady() bool {
-	return slices.ContainsFunc(p.moving.batches, func(b *batch) bool { return b.loaded }) ||
+	if slices.ContainsFunc(p.moving.batches, func(b *batch) bool { return b.loaded }) {
+		return true
+	}
+	return slices.ContainsFunc(p.losses.owners, p.mayLose) &&
 		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return len(p.survivors(&r)) < len(r.Owners) })
 }
 

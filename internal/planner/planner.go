@@ -55,6 +55,9 @@ type Planner struct {
 	merging     merging
 	deltaUse    deltaUse
 	regions     regions
+	alignedTo   *view.View
+	aligned     []*region // see knownOfView
+	heat        float64   // the sum of regions.heatOf over the view, kept up to date as either changes
 	indexers    indexers
 	hosts       hosts
 	losses      losses

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (p *Planner) prepare() {
 		share := p.hosts.shareOf(v, h.addr)
 		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {
-				p.observe(h, v, reply.(protocol.Prepared))
+				p.observe(h, v, share, reply.(protocol.Prepared))
 				p.noteDamage(share, reply.(protocol.Prepared))
 				p.excuse(h, v, reply.(protocol.Prepared))
 				err = h.note(p.now, share, reply.(protocol.Prepared))
@@ -62,7 +63,7 @@ func (p *Planner) excuse(h *host, v *view.View, prepared protocol.Prepared) {
 // note records which regions of its share, v, the node can serve. It fails if
 // the node has long made no headway with the rest.
 func (h *host) note(now time.Time, v *view.View, prepared protocol.Prepared) error {
-	h.prepared, h.loaded = v, map[view.RegionID]bool{}
+	h.prepared, h.loaded = v, make(map[view.RegionID]bool, len(prepared.Regions))
 	for _, state := range prepared.Regions {
 		h.loaded[state.ID] = true
 	}
@@ -93,19 +94,17 @@ func (h *host) answered(v *view.View) bool {
 	return h != nil && h.err == nil && h.prepared != nil && h.prepared.Stamp == v.Stamp
 }
 
-// slowest returns the oldest view on which an owner of v's regions relies: v if
+// slowest returns the oldest view on which any of v's owners relies: v if
 // they all have it, and nil if there is one of which nothing is known.
-func (p *Planner) slowest(v *view.View) *view.View {
+func (p *Planner) slowest(v *view.View, owners iter.Seq[transport.Addr]) *view.View {
 	oldest := v
-	for _, r := range v.Regions {
-		for _, owner := range r.Owners {
-			switch h := p.hosts.byAddr[owner]; {
-			case h.has(v):
-			case h == nil || h.serves == nil:
-				return nil
-			case h.serves.Number < oldest.Number:
-				oldest = h.serves
-			}
+	for owner := range owners {
+		switch h := p.hosts.byAddr[owner]; {
+		case h.has(v):
+		case h == nil || h.serves == nil:
+			return nil
+		case h.serves.Number < oldest.Number:
+			oldest = h.serves
 		}
 	}
 	return oldest

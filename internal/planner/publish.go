@@ -2,6 +2,7 @@ package planner
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,8 +56,8 @@ func (p *Planner) propose() {
 	p.applySeal(&next)
 	p.findOwners(&next)
 	base := next.Frontier
-	for _, r := range next.Regions {
-		base = min(base, r.Base)
+	for i := range next.Regions {
+		base = min(base, next.Regions[i].Base)
 	}
 	next.Deltas = next.DeltasAfter(base)
 	s.next, s.covered = &next, time.Time{}
@@ -69,7 +70,7 @@ func (p *Planner) caughtUp() bool {
 	if p.view.Oldest >= s.changed || !p.due(s.last.Add(2*p.policy.SealAge)) {
 		return false
 	}
-	slowest := p.slowest(p.view)
+	slowest := p.slowest(p.view, slices.Values(p.losses.owners))
 	return slowest != nil && slowest.Number >= s.changed
 }
 
@@ -96,15 +97,11 @@ func (p *Planner) publish() {
 // finalise sets final and reports true, if enough copies of next are loaded.
 func (p *Planner) finalise() bool {
 	s, next := &p.publishing, p.publishing.next
-	covered, waiting := true, false
-	for _, r := range next.Regions {
-		has, may := p.copiesOf(next, r)
-		if !has && !may {
-			p.withdraw(r)
-			return false
-		}
-		covered, waiting = covered && has, waiting || may
+	if r := p.unservable(next); r != nil {
+		p.withdraw(*r)
+		return false
 	}
+	covered, waiting := p.coverage(next)
 	if !covered {
 		return false
 	}
@@ -116,7 +113,7 @@ func (p *Planner) finalise() bool {
 	}
 	final := *next
 	final.Cutoff = p.oldestWork(final.Number)
-	if slowest := p.slowest(next); slowest != nil && slowest.Number > final.Oldest {
+	if slowest := p.slowest(next, maps.Keys(p.hosts.sharesOf(next))); slowest != nil && slowest.Number > final.Oldest {
 		final.Oldest, final.Floor = slowest.Number, slowest.Frontier
 	}
 	if err := final.Follows(p.view); err != nil {
@@ -124,6 +121,41 @@ func (p *Planner) finalise() bool {
 	}
 	s.final = &final
 	return true
+}
+
+// unservable returns the first region of v that no owner has loaded or is still loading, or nil.
+// It runs at every step while a view is prepared, so it looks only at the shares of nodes that have failed.
+func (p *Planner) unservable(v *view.View) (first *view.Region) {
+	for owner, share := range p.hosts.sharesOf(v) {
+		if h := p.hosts.byAddr[owner]; h != nil && h.failed != v.Stamp {
+			continue
+		}
+		for i := range share {
+			loaded, loading := p.copiesOf(v, share[i])
+			if !loaded && !loading && (first == nil || share[i].ID < first.ID) {
+				first = &share[i]
+			}
+		}
+	}
+	return first
+}
+
+// coverage reports whether every region of v has a loaded copy, and if so whether any copy is still
+// loading. Only a node that lacks some of its share can make either answer differ from the usual.
+func (p *Planner) coverage(v *view.View) (covered, waiting bool) {
+	for owner, share := range p.hosts.sharesOf(v) {
+		if p.hosts.byAddr[owner].has(v) {
+			continue
+		}
+		for _, r := range share {
+			loaded, loading := p.copiesOf(v, r)
+			if !loaded {
+				return false, false
+			}
+			waiting = waiting || loading
+		}
+	}
+	return true, waiting
 }
 
 // copiesOf reports whether an owner has loaded r, and whether one is still loading it.
@@ -161,9 +193,14 @@ func (p *Planner) published() {
 	p.view, s.last = v, p.now
 	p.logWave()
 	s.stamps = append(s.stamps[max(0, len(s.stamps)-recentViews):], v.Stamp)
-	same := func(a, b view.Region) bool { return a.ID == b.ID && slices.Equal(a.Owners, b.Owners) }
-	if v.Frontier != prev.Frontier || !slices.EqualFunc(v.Regions, prev.Regions, same) {
+	if v.Frontier != prev.Frontier {
 		s.changed = v.Number
+	}
+	for before, after := range v.Pairs(prev) {
+		if before == nil || after == nil || !slices.Equal(before.Owners, after.Owners) {
+			s.changed = v.Number
+			p.heat += p.regions.heatOrZero(after) - p.regions.heatOrZero(before)
+		}
 	}
 	for _, h := range p.hosts.all {
 		if h.has(v) {

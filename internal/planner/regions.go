@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -24,6 +23,9 @@ const (
 type regions map[string]*region
 
 type region struct {
+	file string        // its key in regions, or empty once it is forgotten
+	id   view.RegionID // as align last saw it
+
 	// The counts are from an owner of the view with this number and stamp.
 	number     view.Number
 	stamp      uint64
@@ -40,28 +42,73 @@ type region struct {
 }
 
 func (s regions) of(r view.Region) *region {
-	if s[r.File] == nil {
-		s[r.File] = &region{live: r.Rows + r.Added, crowds: map[uint32]int{}, heat: map[transport.Addr]float64{}}
+	known := s[r.File]
+	if known == nil {
+		known = &region{file: r.File, live: r.Rows + r.Added, crowds: map[uint32]int{}, heat: map[transport.Addr]float64{}}
+		s[r.File] = known
 	}
-	return s[r.File]
+	return known
 }
 
+// align returns what is known of each of some regions. Most will be in last, its result for an earlier
+// list. Walking that is several times quicker than looking up their files.
+func (s regions) align(list []view.Region, last []*region) []*region {
+	aligned := make([]*region, len(list))
+	for i := range list {
+		r := &list[i]
+		for len(last) > 0 && last[0].id < r.ID {
+			last = last[1:]
+		}
+		if len(last) > 0 && last[0].file == r.File {
+			aligned[i], last = last[0], last[1:]
+		} else {
+			aligned[i] = s.of(*r)
+		}
+		aligned[i].id = r.ID
+	}
+	return aligned
+}
+
+// knownOfView returns what is known of each of the view's regions.
+func (p *Planner) knownOfView() []*region {
+	if p.alignedTo != p.view {
+		p.alignedTo, p.aligned = p.view, p.regions.align(p.view.Regions, p.aligned)
+	}
+	return p.aligned
+}
+
+// keep forgets the regions that v lacks. That takes a pass over all of them, so it waits until there are enough.
 func (s regions) keep(v *view.View) {
+	if len(s) <= len(v.Regions)+len(v.Regions)/16 {
+		return
+	}
 	files := v.Files()
-	maps.DeleteFunc(s, func(file string, _ *region) bool { return !files[file] })
+	for file, known := range s {
+		if !files[file] {
+			known.file = ""
+			delete(s, file)
+		}
+	}
 }
 
 func (r *region) deadShare() float64 { return float64(r.dead) / float64(max(r.live, 1)) }
 
-// observe learns from a node's answer to the Prepare of v.
-func (p *Planner) observe(h *host, v *view.View, prepared protocol.Prepared) {
+// observe learns from a node's answer to the Prepare of its share of v.
+func (p *Planner) observe(h *host, v, share *view.View, prepared protocol.Prepared) {
 	elapsed, probes := p.now.Sub(h.counted), map[string]uint64{}
-	for _, state := range prepared.Regions {
-		r := v.Region(state.ID)
-		if r == nil {
-			continue
+	h.known = p.regions.align(share.Regions, h.known)
+	for i, state := range prepared.Regions {
+		var r *view.Region
+		var known *region
+		if i < len(share.Regions) && share.Regions[i].ID == state.ID { // as when the node has them all
+			r, known = &share.Regions[i], h.known[i]
+		} else {
+			r = v.Region(state.ID)
+			if r == nil {
+				continue
+			}
+			known = p.regions.of(*r)
 		}
-		known := p.regions.of(*r)
 		if known.stamp == v.Stamp && (known.live != state.Live || known.digest != state.Digest) {
 			p.dispute(r, h)
 		}
@@ -69,16 +116,27 @@ func (p *Planner) observe(h *host, v *view.View, prepared protocol.Prepared) {
 			known.number, known.stamp, known.live, known.digest = v.Number, v.Stamp, state.Live, state.Digest
 			known.dead = max(known.dead, state.Dead) // An owner that loaded it after a merge holds fewer.
 		}
+		if elapsed < heatEvery {
+			continue
+		}
 		probes[r.File] = state.Probes
-		if before, ok := h.probes[r.File]; ok && elapsed >= heatEvery && state.Probes >= before {
-			heat := float64(state.Probes-before) / elapsed.Seconds()
-			p.moving.stale = p.moving.stale || heat != known.heat[h.addr]
-			known.heat[h.addr] = heat
+		if before, ok := h.probes[r.File]; ok && state.Probes >= before {
+			p.setHeat(r, h.addr, float64(state.Probes-before)/elapsed.Seconds())
 		}
 	}
 	if elapsed >= heatEvery {
 		h.probes, h.counted = probes, p.now
 	}
+}
+
+// setHeat records the probes a second on one copy of a region, which may be of any view.
+func (p *Planner) setHeat(r *view.Region, owner transport.Addr, heat float64) {
+	known := p.regions.of(*r)
+	p.moving.stale = p.moving.stale || heat != known.heat[owner]
+	if current := p.view.Region(r.ID); current != nil && current.File == r.File && slices.Contains(current.Owners, owner) {
+		p.heat += heat - known.heat[owner]
+	}
+	known.heat[owner] = heat
 }
 
 // dispute has a region rewritten from its files. Owners are compared at every view, and
@@ -131,21 +189,20 @@ func (s regions) heatOf(r view.Region) (heat float64, measured bool) {
 	return heat, measured
 }
 
-func (s regions) totalHeat(v *view.View) (total float64) {
-	for _, r := range v.Regions {
-		heat, _ := s.heatOf(r)
-		total += heat
+func (s regions) heatOrZero(r *view.Region) (heat float64) {
+	if r != nil {
+		heat, _ = s.heatOf(*r)
 	}
-	return total
+	return heat
 }
 
 // copiesFor returns how many copies a region should have. It keeps those it has
 // until it is measured to need only half of them.
-func (p *Planner) copiesFor(r view.Region, totalHeat float64) int {
+func (p *Planner) copiesFor(r view.Region) int {
 	heat, measured := p.regions.heatOf(r)
 	if !measured {
 		return max(copies, len(r.Owners))
 	}
-	needed := heat / max(hotFloor, hotShare*totalHeat/float64(max(len(p.hosts.all), 1)))
+	needed := heat / max(hotFloor, hotShare*p.heat/float64(max(len(p.hosts.all), 1)))
 	return max(copies, int(math.Ceil(needed)), min(len(r.Owners), int(math.Ceil(2*needed))))
 }

@@ -39,7 +39,12 @@ func (p *Planner) rushing() bool {
 // overfull reports whether some region is getting too large for a job to hold. A bulk
 // load then gets only the usual cuts, which slows it until compaction has caught up.
 func (p *Planner) overfull() bool {
-	return slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return r.AddedBytes > maxOverfill })
+	for i := range p.view.Regions { // by index, since copying each region would take most of the time
+		if p.view.Regions[i].AddedBytes > maxOverfill {
+			return true
+		}
+	}
+	return false
 }
 
 // outrunsCompaction reports whether the next wave should wait until it can commit

@@ -199,9 +199,9 @@ func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
 		w.collection.Schema.Dim = dim
 		rows := min(p.policy.regionRows(), p.policy.regionBytes()/(4*dim))
 		r := view.Region{File: "f", Rows: rows, Bytes: rows * 4 * dim, Added: maxOverfill / (4 * dim), AddedBytes: maxOverfill}
-		w.expect(p.urgency(r, 0, 0) >= 1, "at %d dimensions it is overfull but not due", dim)
+		w.expect(p.urgency(&r, p.regions.of(r), 0, 0) >= 1, "at %d dimensions it is overfull but not due", dim)
 		r.Added = 100
-		w.expect(p.urgency(r, 0, 0) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
+		w.expect(p.urgency(&r, p.regions.of(r), 0, 0) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
 	}
 }
 

@@ -44,24 +44,26 @@ const (
 func (p *Planner) dueRegions() (due []view.Region, most float64) {
 	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
 	quiet := p.now.Sub(p.sealing.written)
-	urgency := map[view.RegionID]float64{}
-	var next view.Region // the most urgent
-	for _, r := range p.view.Regions {
-		known := p.regions.of(r)
+	urgency := map[view.RegionID]float64{} // of those that are due
+	var next view.Region                   // the most urgent
+	var nextUrgency float64
+	for i, known := range p.knownOfView() {
+		r := &p.view.Regions[i]
 		if busy[r.ID] || !p.due(known.notBefore) {
 			continue
 		}
-		urgency[r.ID] = p.urgency(r, oldest, quiet)
-		if urgency[r.ID] > urgency[next.ID] {
-			next = r
+		u := p.urgency(r, known, oldest, quiet)
+		if u > nextUrgency {
+			next, nextUrgency = *r, u
 		}
-		if known.due = urgency[r.ID] >= 1; known.due {
-			due, most = append(due, r), max(most, urgency[r.ID])
+		known.due = u >= 1
+		if known.due {
+			due, most, urgency[r.ID] = append(due, *r), max(most, u), u
 		}
 	}
 	// When writes have stopped there is no wave to prevent, and the index should come to rest.
 	writing := quiet <= quietSeals*p.policy.SealAge && !p.loading()
-	if len(due) == 0 && writing && p.affordsEarly(next, urgency[next.ID]) {
+	if len(due) == 0 && writing && p.affordsEarly(next, nextUrgency) {
 		return []view.Region{next}, 1
 	}
 	slices.SortStableFunc(due, func(a, b view.Region) int { return cmp.Compare(urgency[b.ID], urgency[a.ID]) })
@@ -77,8 +79,9 @@ func (p *Planner) dueRegions() (due []view.Region, most float64) {
 func (p *Planner) pendingRows() (rows int) {
 	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
 	quiet := max(p.now.Sub(p.sealing.written), (quietSeals+1)*p.policy.SealAge)
-	for _, r := range p.view.Regions {
-		if busy[r.ID] || p.urgency(r, oldest, quiet) >= 1 {
+	for i, known := range p.knownOfView() {
+		r := &p.view.Regions[i]
+		if busy[r.ID] || p.urgency(r, known, oldest, quiet) >= 1 {
 			rows += r.Rows + r.Added
 		}
 	}
@@ -86,11 +89,11 @@ func (p *Planner) pendingRows() (rows int) {
 }
 
 // urgency is 1 or more if a region is due, given that nothing has been written for the quiet time.
-func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp, quiet time.Duration) float64 {
+func (p *Planner) urgency(r *view.Region, known *region, oldestBase hlc.Timestamp, quiet time.Duration) float64 {
 	if !r.Suits(p.collection.Metric) {
 		return math.Inf(1) // every query scans it whole
 	}
-	known, draw := p.regions.of(r), float64(xxhash.Sum64String(r.File))/math.MaxUint64
+	draw := float64(xxhash.Sum64String(r.File)) / math.MaxUint64
 	if known.disputed {
 		return disputedUrgency
 	}
@@ -99,7 +102,7 @@ func (p *Planner) urgency(r view.Region, oldestBase hlc.Timestamp, quiet time.Du
 	case r.Base >= p.sealing.newest && quiet > settleSeals*p.policy.SealAge:
 		// It has gained only evicted rows. Hurrying could pass them round for ever.
 	case p.loading() && quiet <= quietSeals*p.policy.SealAge:
-		added *= p.patience(r, added)
+		added *= p.patience(*r, added)
 	case known.crowd >= crowdedCell*p.policy.cellRows():
 		added = addedWhenCrowded
 	case quiet > quietSeals*p.policy.SealAge:
