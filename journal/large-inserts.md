@@ -67,6 +67,27 @@ cluster and the clients shared four cores. Each line is one run.
 
 The last load applied 7% fewer inserts, which may be the price of the smaller window.
 
+## A backlog of staged inserts
+
+One seed of `TestStagedInserts` broke promise 9: an insert through a healthy gateway took 1.66 s, just after another gateway
+had resumed from a pause of 10 s. The seed passed again once an unrelated change had moved the schedule, so we replayed it on the
+old code and printed the leader's queue. The resumed gateway had put about 160 large inserts in it, and the leader staged them in order
+of arrival. Each took about 11 ms, because every chunk paid the pause between rounds, which exists only to let small writes gather.
+
+The tests had missed it because it needs a long pause, a heavy load and few shards in one seed. Another 400 seeds did not show it.
+
+We replayed the same schedule up to the resumption, and changed the policy from there on.
+
+| Policy | Result |
+|---|---|
+| Gateways take turns | The healthy gateway's slowest insert took 0.11 s, but one sent through the resumed gateway a second later took 1.82 s |
+| No pause after a chunk while another large write waits | The backlog was gone in about 0.1 s, and no timed call took over 60 ms |
+| Both | The same |
+
+Our first guess, that unfairness was the whole cause, was therefore wrong. We kept both changes, since turns still matter when the disk
+sets the pace. A lone large insert is paced as before, and the 16 MiB limit on uncommitted inserts still bounds what a delete waits behind.
+We did not try serving the newest first, which would starve the oldest inserts of a steady bulk load.
+
 ## What is left
 
 Large deletes [are now staged too](review-of-retries-and-limits.md#large-deletes).

@@ -23,6 +23,9 @@ type Pacer struct {
 // Next returns the earliest time of the next round.
 func (p *Pacer) Next() time.Duration { return p.paidUntil - credit }
 
+// Reset lets the next round start at once, as after a lull.
+func (p *Pacer) Reset() { p.paidUntil = 0 }
+
 // Take reports whether a round of so many items may start now, and counts it if so.
 func (p *Pacer) Take(now time.Duration, items int) bool {
 	if now < p.Next() {

@@ -205,6 +205,9 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 		l.withdraw(&e, &p, err)
 		return 0, false
 	}
+	if len(e.chunk.data) > 0 && l.stagingBacklog() {
+		l.pacer.Reset()
+	}
 	p.size = len(data)
 	l.proposedBytes += p.size
 	l.stamped, l.proposals = e.time, append(l.proposals, p)

@@ -46,6 +46,8 @@ type gateway struct {
 	withheldUntil time.Duration // when it may have a lease again
 	slow          bool          // its lease was being withheld at the last tick
 
+	lastStaged hlc.Timestamp // about when the staging of one of its writes last began
+
 	probe    protocol.Grant // to be confirmed by the next round
 	grant    protocol.Grant // to be sent, as are outcomes
 	outcomes []protocol.Outcome

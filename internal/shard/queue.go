@@ -82,7 +82,10 @@ func (l *leader) batchable() int {
 func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {
 	return func(yield func(submission) bool) {
 		open := l.proposedBytes < maxUncommittedInserts
-		mayStage, more := true, true
+		if l.staging.attempt == nil {
+			l.beginStaging(open, t)
+		}
+		more := true
 		var taken queued
 		l.queue = slices.DeleteFunc(l.queue, func(s submission) bool {
 			switch {
@@ -90,14 +93,9 @@ func (l *leader) dequeue(e *entry, t hlc.Timestamp) iter.Seq[submission] {
 				return false
 			case s.Attempt == l.staging.attempt:
 				// The next large write waits for the next entry, so that the log can be trimmed after this one.
-				s.staged, mayStage = true, false
+				s.staged = true
 				l.staging = staging{}
-			case l.needsStaging(&s, t):
-				if mayStage && l.staging.attempt == nil && (s.largeDelete() || open && l.fits(s.size)) {
-					l.staging = staging{attempt: s.Attempt}
-				}
-				return false
-			case s.inserts() && !open, *taken.of(&s) >= maxEntryBytes:
+			case l.needsStaging(&s, t), s.inserts() && !open, *taken.of(&s) >= maxEntryBytes:
 				return false
 			default:
 				*taken.of(&s) += s.size

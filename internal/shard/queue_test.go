@@ -65,8 +65,10 @@ func (s *soloShard) receive(_ transport.Addr, _ transport.Lane, kind transport.K
 	}
 }
 
-func (s *soloShard) step() {
-	s.now = Now{s.now.Elapsed + roundEvery, s.now.Wall.Add(roundEvery)}
+func (s *soloShard) step() { s.stepAfter(roundEvery) }
+
+func (s *soloShard) stepAfter(d time.Duration) {
+	s.now = Now{s.now.Elapsed + d, s.now.Wall.Add(d)}
 	if s.write != nil && !s.stalled {
 		s.write.Do()
 		s.Log.Written(s.write)
@@ -98,10 +100,12 @@ func (s *soloShard) submit(number uint64, w schema.Write) {
 	s.submitAttempt(protocol.Attempt{Number: number, Write: w})
 }
 
-func (s *soloShard) submitAttempt(attempt protocol.Attempt) {
+func (s *soloShard) submitAttempt(attempt protocol.Attempt) { s.submitFrom(1, attempt) }
+
+func (s *soloShard) submitFrom(gateway protocol.Holder, attempt protocol.Attempt) {
 	var req protocol.Request
 	attempt.ID, attempt.Expiry = [16]byte{byte(attempt.Number)}, hlc.At(s.now.Wall.Add(time.Minute))
-	if err := codec.Unmarshal(codec.Marshal(&protocol.Request{Holder: 1, Attempts: []protocol.Attempt{attempt}}), &req); err != nil {
+	if err := codec.Unmarshal(codec.Marshal(&protocol.Request{Holder: gateway, Attempts: []protocol.Attempt{attempt}}), &req); err != nil {
 		s.t.Fatal(err)
 	}
 	s.Request(s.now, "gateway", &req)
@@ -144,6 +148,41 @@ func TestALargeInsertAppliesOnceAndWholeWithoutHoldingUpOtherWrites(t *testing.T
 	changes := s.changes()
 	if last := changes[len(changes)-1]; len(changes) > 3 || !bytes.Equal(last.Rows.Attrs[0], large.Rows.Attrs[0]) {
 		t.Errorf("after a restart there are %d writes, and the last has %d bytes", len(changes), last.Size())
+	}
+}
+
+func TestOneGatewaysBacklogDoesNotDelayAnothersLargeInsert(t *testing.T) {
+	const backlog, other = 50, 100
+	s := newSoloShard(t)
+	s.ChunkBytes = 100
+	for number := uint64(1); number <= backlog; number++ {
+		s.submitFrom(1, protocol.Attempt{Number: number, Write: wideRow(int64(number), 300)})
+	}
+	s.step()
+	s.submitFrom(2, protocol.Attempt{Number: other, Write: wideRow(other, 300)})
+	s.until(func() bool { return len(s.answered) == backlog+1 })
+	ahead := slices.Index(s.answered, other)
+	if ahead != 1 || s.verdicts[other] != protocol.Applied {
+		t.Errorf("the insert got verdict %v after %d of the backlog; only the one being staged may go first", s.verdicts[other], ahead)
+	}
+	if !slices.IsSorted(slices.Delete(s.answered, ahead, ahead+1)) {
+		t.Errorf("one gateway's inserts were reordered: %v", s.answered)
+	}
+}
+
+func TestABacklogOfLargeInsertsIsStagedWithoutPauses(t *testing.T) {
+	const backlog = 50
+	s := newSoloShard(t)
+	s.ChunkBytes = 100
+	for number := uint64(1); number <= backlog; number++ {
+		s.submit(number, wideRow(int64(number), 300))
+	}
+	began := s.now.Elapsed
+	for len(s.answered) < backlog-1 {
+		s.stepAfter(10 * time.Microsecond)
+		if s.now.Elapsed > began+2*roundEvery {
+			t.Fatalf("%d of %d inserts were answered in %v, on a disk that takes no time", len(s.answered), backlog, 2*roundEvery)
+		}
 	}
 }
 

@@ -129,6 +129,30 @@ func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
 		(s.largeDelete() || !l.overfull() && s.size <= l.budget.reported)
 }
 
+// beginStaging chooses the next write to be staged, if any may be. Staging is serial, so gateways take
+// turns, each with its oldest write. In order of arrival, the backlog of one that has just resumed
+// from a pause would delay the large writes of all the others.
+func (l *leader) beginStaging(openToInserts bool, t hlc.Timestamp) {
+	var next *submission
+	for i := range l.queue {
+		s := &l.queue[i]
+		if next != nil && s.gateway.lastStaged >= next.gateway.lastStaged {
+			continue
+		}
+		if l.needsStaging(s, t) && (s.largeDelete() || openToInserts && l.fits(s.size)) {
+			next = s
+		}
+	}
+	if next != nil {
+		l.staging = staging{attempt: next.Attempt}
+		next.gateway.lastStaged = t
+	}
+}
+
+// stagingBacklog reports whether another large write waits behind the one being staged. A pause
+// between chunks would then delay every one of them, so only maxUncommittedInserts sets the pace.
+func (l *leader) stagingBacklog() bool { return len(l.queue)-l.batchable() > 1 }
+
 // Staging reports whether the entries applied so far hold part of a write that has not applied yet.
 func (s *state) Staging() bool { return s.staged != nil || s.stagedKeys != nil }
 
