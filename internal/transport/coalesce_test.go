@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"bufio"
+	"bytes"
+	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -123,4 +127,45 @@ func TestBusyPeersShareAConnection(t *testing.T) {
 	_, _, ended = callShared()
 	low.Close()
 	wantError(t, <-ended, failure.Unavailable, true)
+}
+
+// A busy peer may call on a connection as soon as it has accepted it, so the dialler can find the
+// call in the same read as the answer to its hello.
+func TestACallRightBehindTheHandshakeIsAnswered(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for _, size := range []int{10, 2 * maxGreeting} {
+		dialler := listen(t, "127.0.0.1:0", "test")
+		dialler.Send(Addr(listener.Addr().String()), Fast, other, nil)
+		peer, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer peer.Close()
+		peer.SetDeadline(time.Now().Add(30 * time.Second))
+		if _, err := readOne(peer); err != nil {
+			t.Fatal(err)
+		}
+		call := frame{verb: verbRequest, kind: echo, call: 7, body: bytes.Repeat([]byte{1}, size)}
+		batch := call.appendTo(frame{verb: verbReply}.appendTo(nil))
+		seal(batch)
+		if _, err := peer.Write(batch); err != nil {
+			t.Fatal(err)
+		}
+		for in := bufio.NewReader(peer); ; {
+			f, err := readFrame(in, MaxBody)
+			if err != nil {
+				t.Errorf("a call of %d bytes was never answered: %v", size, err)
+				break
+			}
+			if f.verb == verbReply && f.call == call.call && bytes.Equal(f.body, call.body) {
+				break
+			}
+		}
+		dialler.Close()
+	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -139,8 +140,12 @@ func writeOne(w io.Writer, f frame) error {
 	return err
 }
 
-// readOne may read past the frame. Nothing is lost, because the dialler is
-// silent until it is welcomed, and the other end until it is spoken to.
+// readOne reads a frame and nothing beyond it, since a busy peer's first call may follow its welcome at once.
 func readOne(r io.Reader) (frame, error) {
-	return readFrame(bufio.NewReaderSize(r, maxGreeting), maxGreeting)
+	header := make([]byte, headerSize)
+	if _, err := io.ReadFull(r, header); err != nil {
+		return frame{}, err
+	}
+	body := io.LimitReader(r, int64(wire.Uint32(header[4:])))
+	return readFrame(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(header), body), maxGreeting), maxGreeting)
 }
