@@ -51,6 +51,11 @@ the new leader began counting its gateway's stalls from zero, and deletes took u
 That was only half the cause, and the scenario failed again, with slow deletes until 3.7 s. The gateway still had the old leader's lease, and a new leader revoked none for most of a second. A lease that is withheld is now also revoked at once.
 A single revocation would be too little to go on, since a busy gateway earns one at 30 ms, and one without leases reports that it is not ready.
 
+One pause used to count as both of those held deletes. We found that in seed 11624 of the simulator, the only failure in 2,800 seeds that we had not run before: a bounded query took 229 ms.
+A gateway had woken from a pause of 2 s and won a lease at once, because it owed only what had been logged before the pause. It held up a delete while it caught up, and so had no lease for 3 s. A cut of 19 ms then lost a piece of its feed.
+Our first guess was the late answer to a ping, but printing both conditions showed the held delete. A gateway that has been silent for 500 ms, and whose lease has ended, must now catch up before it gets another.
+We could instead have excused the second held delete, but that delete would still have waited. A lost piece of a feed is still sent again only after 300 ms.
+
 ## Results
 
 These are single runs of `tidewater bench` at 1,000 queries/s on 50,000 rows and four shards, with thirteen processes on four cores and their folders in memory.

@@ -83,6 +83,10 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 	g := l.gateways[i]
 	if g.addr == "" {
 		g.started = now.Elapsed
+	} else if now.Elapsed >= max(g.leased, g.heard+stalledAfter) {
+		// Like a new gateway, it must catch up before it has a lease. Otherwise one stall would
+		// hold up deletes twice, and the gateway would then be denied leases as a slow one.
+		g.owed = l.newest
 	}
 	g.addr, g.heard = from, now.Elapsed
 	l.noteReach(now, g, req.Have)

@@ -229,6 +229,8 @@ const (
 	// Deletes that are held up within sameStall of each other count once. A gateway loses its
 	// lease if it holds them up a second time within repeatWindow.
 	sameStall, repeatWindow = 250 * time.Millisecond, 5 * time.Second
+	// stalledAfter is a silence that one lost packet does not explain.
+	stalledAfter = 500 * time.Millisecond
 	// withholdFor is how long a gateway's link must have been healthy for it to have a lease again.
 	withholdFor = 3 * time.Second
 )

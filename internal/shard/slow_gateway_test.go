@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -33,5 +35,24 @@ func TestANewLeaderWithholdsTheLeaseOfASlowReplicasGateway(t *testing.T) {
 	}
 	if !l.blames(lossy) || l.blames(healthy) {
 		t.Error("the inherited lease of the lossy gateway, and no other, should be revoked")
+	}
+}
+
+// A lease would let it hold up deletes for a second time in one stall, and so be taken for a slow gateway.
+func TestAGatewayThatReturnsFromAStallCatchesUpBeforeItHasALease(t *testing.T) {
+	s := newSoloShard(t)
+	leased := func(have hlc.Timestamp) bool {
+		s.Request(s.now, "gateway", &protocol.Request{Holder: 1, Probe: s.now.Elapsed, Have: have})
+		s.step()
+		return s.now.Elapsed < s.leader.gateways[0].leased
+	}
+	s.until(func() bool { return leased(s.newest) })
+	beforeStall := s.newest
+	s.runFor(leaseWait + roundEvery) // The leader has not yet forgotten it.
+	if leased(beforeStall) || leased(beforeStall) {
+		t.Fatal("a gateway that lacks much of the feed was given a lease")
+	}
+	if !leased(s.newest) {
+		t.Error("a gateway that has caught up was refused a lease")
 	}
 }
