@@ -44,6 +44,7 @@ func (co *coalescer) hold(c *conn, follows bool) bool {
 	}
 	co.mu.Lock()
 	defer co.mu.Unlock()
+	c.metrics.held.Inc()
 	co.held = append(co.held, c)
 	if len(co.held) == 1 {
 		co.wake.Raise()
@@ -98,6 +99,7 @@ func (n *Network) connForCall(r route) *conn {
 	theirs := n.inbound[r]
 	n.mu.RUnlock()
 	if theirs != nil && own.isUp() && theirs.isUp() {
+		own.metrics.shared.Inc()
 		return theirs
 	}
 	return own

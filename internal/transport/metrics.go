@@ -5,7 +5,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-type laneMetrics struct{ frames, bytes, writes, refused, breaks, detours, detoured prometheus.Counter }
+type laneMetrics struct {
+	frames, bytes, writes, refused, breaks, detours, detoured, held, shared prometheus.Counter
+}
 
 func newMetrics(reg prometheus.Registerer) (metrics [len(lanes)]laneMetrics) {
 	for lane := range metrics {
@@ -23,6 +25,8 @@ func newMetrics(reg prometheus.Registerer) (metrics [len(lanes)]laneMetrics) {
 			breaks:   counter("breaks", "Connections to peers that broke."),
 			detours:  counter("detours", "Times that messages turned to a relay, because their path had stalled."),
 			detoured: counter("detoured_frames", "Frames sent through a relay, scouts included."),
+			held:     counter("held_batches", "Batches of calls and replies that a busy node kept for its next flush."),
+			shared:   counter("shared_calls", "Calls that a busy node made on a connection that its peer had dialled."),
 		}
 	}
 	return metrics
