@@ -15,6 +15,8 @@ const (
 	// A node is busy for one pulse tick if, in the last, busyFrames calls or replies were queued behind
 	// another on their connection. A lone caller in a loop never causes that, however fast it goes.
 	busyFrames = 50
+	// unshareFor is how long after a large reply a node calls only on its own connections.
+	unshareFor = time.Minute
 )
 
 // coalescer holds back a busy node's calls and replies on the Fast lane, and releases those
@@ -27,6 +29,8 @@ type coalescer struct {
 	shared atomic.Int32 // counts towards busyFrames
 	busy   atomic.Bool
 	wake   wait.Signal // raised when held stops being empty
+
+	unsharedUntil atomic.Int64 // an elapsed time; see noteReply
 
 	mu   sync.Mutex // guards held; taken after a conn's
 	held []*conn
@@ -95,6 +99,9 @@ func (n *Network) connForCall(r route) *conn {
 	if r.lane != Fast || r.peer >= n.self || !n.coalescer.busy.Load() || own.gap.Load() != 0 {
 		return own
 	}
+	if int64(n.elapsed()) < n.coalescer.unsharedUntil.Load() {
+		return own
+	}
 	n.mu.RLock()
 	theirs := n.inbound[r]
 	n.mu.RUnlock()
@@ -103,6 +110,14 @@ func (n *Network) connForCall(r route) *conn {
 		return theirs
 	}
 	return own
+}
+
+// noteReply ends the sharing of connections for a while if a reply is large. The peer sends its barriers
+// and deletes on the same connection. They would wait behind such replies, and be lost if those overfilled it.
+func (c *conn) noteReply(size int) {
+	if c.lane == Fast && size >= fullBatch {
+		c.network.coalescer.unsharedUntil.Store(int64(c.network.elapsed() + unshareFor))
+	}
 }
 
 func (c *conn) isUp() bool {

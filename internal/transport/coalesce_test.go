@@ -169,3 +169,23 @@ func TestACallRightBehindTheHandshakeIsAnswered(t *testing.T) {
 		dialler.Close()
 	}
 }
+
+// The peer's barriers and deletes use its own connection, and must not queue behind megabytes of replies.
+func TestLargeRepliesEndTheSharingOfAConnection(t *testing.T) {
+	high, low := pair(t)
+	if high.Self() < low.Self() {
+		high, low = low, high
+	}
+	awaitEcho(t, high, low, Fast)
+	awaitEcho(t, low, high, Fast)
+	if _, err := high.Call(t.Context(), low.Self(), Fast, echo, make([]byte, fullBatch)); err != nil {
+		t.Fatal(err)
+	}
+	toLow := route{low.Self(), Fast}
+	for range 10 { // A pulse tick may clear the flag.
+		high.coalescer.busy.Store(true)
+		if high.connForCall(toLow) != high.connTo(toLow) {
+			t.Fatal("a node that gets large replies called on its peer's connection")
+		}
+	}
+}

@@ -269,6 +269,7 @@ func (n *Network) handle(kind Kind, r Request) {
 }
 
 func (c *conn) finish(f frame) {
+	c.noteReply(len(f.body))
 	switch done := c.take(f.call); {
 	case done == nil: // cancelled
 	case f.verb == verbFail:
