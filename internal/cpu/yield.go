@@ -18,8 +18,9 @@ type TimeSlice struct{ end time.Time }
 // Start begins a slice. Call it after the goroutine has blocked.
 func (s *TimeSlice) Start() { s.end = time.Now().Add(minSlice) }
 
-// YieldIfOver gives way if the slice has ended. The next slice lasts as long as that took, so the
-// goroutine keeps about half of its processor however much other work there is.
+// YieldIfOver gives way if the slice has ended. The next slice lasts as long as that took, up to
+// maxSlice. So the goroutine keeps about half of its processor beside others that soon block,
+// but only a tenth beside one that computes until Go preempts it.
 func (s *TimeSlice) YieldIfOver() {
 	now := time.Now()
 	if now.Before(s.end) {
