@@ -27,7 +27,8 @@ So one client of one gateway could disturb another gateway. We had 64 callers fe
 | Before, two runs | 103, 142 | 2, 2 | 204, 136 ms |
 | After | 279, 285 | 0, 0 | 27, 32 ms |
 
-A node now calls only on its own connections for a minute after any reply of 64 KiB on the Fast lane. Batches of that size gain little from sharing. The first burst of large replies still uses the shared connection.
+A node now calls only on its own connections for 3 s after any reply of 64 KiB on the Fast lane. Batches of that size gain little from sharing. The first burst of large replies still uses the shared connection.
+We first chose a minute, with which the table was measured. `busy-machines` then failed, because no call was shared for that long: its occasional audits fetch 300 KB, and each had switched the sharing off.
 The large calls themselves overfill their connection and fail either way. Removing the sharing would have been simpler, but it saved about 2% of CPU.
 
 ## Suspected, and not confirmed

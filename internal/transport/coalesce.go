@@ -15,8 +15,9 @@ const (
 	// A node is busy for one pulse tick if, in the last, busyFrames calls or replies were queued behind
 	// another on their connection. A lone caller in a loop never causes that, however fast it goes.
 	busyFrames = 50
-	// unshareFor is how long after a large reply a node calls only on its own connections.
-	unshareFor = time.Minute
+	// unshareFor is how long after a large reply a node calls only on its own connections. It outlasts
+	// the gaps in a stream of them, and is short enough that an occasional one costs little sharing.
+	unshareFor = 3 * time.Second
 )
 
 // coalescer holds back a busy node's calls and replies on the Fast lane, and releases those
