@@ -41,6 +41,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Short codes: signs against 4-bit product quantisation](short-codes.md)
 - [A leaner scan of the cells](leaner-scan.md)
 - [The routing table](routing-table.md)
+- [Routing among 86,000 regions: a second table against a graph](routing-levels.md)
 - [Better cells: their size, a second assignment, and rewriting sooner](cell-quality.md)
 - [When a search stops](stopping-rule.md), which replaced [one nprobe for all](recall-tuning.md)
 - [Probing fewer cells](fewer-cells.md)
@@ -69,6 +70,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [One owner for admission](admission.md)
 - [From one machine to fifty](scaling.md)
 - [A thousand nodes](thousand-nodes.md)
+- [Planning for 86,000 regions](planning-at-scale.md)
 - [Where the slowest searches came from](tails.md)
 - [The full load](full-load.md)
 - [Six hundred machines](six-hundred-machines.md)
