@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -60,14 +61,8 @@ func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Eventually})
-	backlog, frontier := 0, c.views()[0].Frontier
-	for _, shard := range at.Shards {
-		changes, _ := shard.Changes(frontier, max(frontier, at.Time)) // none if a newer view has sealed them
-		for _, change := range changes {
-			backlog += change.Rows.Len() + len(change.Deletes)
-		}
-	}
+	written, deleted, err := c.unsealedRows(ctx)
+	backlog := written + deleted
 	if backlog > 0 || err != nil {
 		return backlog, g.explain(id, err)
 	}
@@ -81,4 +76,47 @@ func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
 		state.PendingRows += r.Added
 	}
 	return state.PendingRows, nil
+}
+
+// maxCountedBacklog is the most unsealed keys with which EstimateRows still counts. A count has every
+// query node look up every such key, which took 3.5 s of processor time at the full write rate.
+const maxCountedBacklog = 4096
+
+// EstimateRows returns how many rows a collection has, at a cost that a monitor can pay every few
+// seconds. It is exact unless many writes are unsealed. It then includes the rows that have been
+// deleted or replaced since their regions were last compacted.
+func (g *Gateway) EstimateRows(ctx context.Context, id catalog.ID) (int64, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	written, deleted, err := c.unsealedRows(ctx)
+	if err != nil {
+		return 0, g.explain(id, err)
+	}
+	if written+deleted > maxCountedBacklog {
+		rows := written
+		for _, r := range c.views()[0].Regions {
+			rows += r.Rows + r.Added
+		}
+		return int64(rows), nil
+	}
+	answer, err := g.Read(ctx, id, Query{Requests: []read.Request{{Mode: read.Count}}})
+	if err != nil {
+		return 0, err
+	}
+	return answer.Results[0].Count, nil
+}
+
+// unsealedRows returns how many rows were written, and how many deleted, above the frontier.
+func (c *collection) unsealedRows(ctx context.Context) (written, deleted int, err error) {
+	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Eventually})
+	frontier := c.views()[0].Frontier
+	for _, shard := range at.Shards {
+		changes, _ := shard.Changes(frontier, max(frontier, at.Time)) // none if a newer view has sealed them
+		for _, change := range changes {
+			written, deleted = written+change.Rows.Len(), deleted+len(change.Deletes)
+		}
+	}
+	return written, deleted, err
 }

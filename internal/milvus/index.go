@@ -140,7 +140,7 @@ func (s *server) describeIndex(ctx context.Context, r *milvuspb.DescribeIndexReq
 	if len(names) == 0 {
 		return nil, coded{failure.NotFound.Errorf("index not found[collection=%s]", c.Name), indexNotFound}
 	}
-	rows, err := s.liveRows(ctx, c)
+	rows, err := s.gateway.EstimateRows(ctx, c.ID)
 	if err != nil {
 		return nil, err
 	}

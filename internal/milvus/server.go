@@ -45,6 +45,7 @@ type Gateway interface {
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
 	PendingRows(ctx context.Context, id catalog.ID) (int, error)
+	EstimateRows(context.Context, catalog.ID) (int64, error)
 	View(ctx context.Context, id catalog.ID) (*view.View, error)
 }
 

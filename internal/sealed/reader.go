@@ -241,9 +241,12 @@ func (r *Reader) countAll() {
 	for _, s := range r.sources[:r.asked] {
 		r.count += int64(s.count)
 	}
-	for _, key := range r.q.Exclude {
-		if s, _ := r.locate(key); s != nil {
-			r.count--
+	for keys := range slices.Chunk(r.q.Exclude, keysAhead) {
+		r.shelf.keys.expect(len(keys), func(i int) schema.Key { return keys[i] })
+		for _, key := range keys {
+			if s, _ := r.locate(key); s != nil {
+				r.count--
+			}
 		}
 	}
 }
