@@ -15,9 +15,9 @@ const (
 	// A gateway is crowded when more than longRunQueue goroutines wait for each
 	// processor. At the highest rate that met the latency target the median was one.
 	longRunQueue = 16
-	// minReadsPerCore for each processor are never refused. Fewer left cores idle, and
-	// twice as many missed the latency target.
-	minReadsPerCore = 32
+	// minReadsPerCore for each processor are never refused. A busy node's calls leave in batches, so about
+	// 30 are inside in normal running, and a floor of 32 refused reads while cores were idle.
+	minReadsPerCore = 64
 	// maxReads is about as many as the reads' budget holds, so the limiter is then wide open.
 	maxReads = 16 << 10
 	// The limit halves in each halving that the gateway is crowded, and doubles in each

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/panics"
 )
 
@@ -53,8 +54,10 @@ func Run(p Priority, job func() error) error {
 	t := <-started
 	long := t.awaitUse(p.after, ended)
 	if long {
-		addProcessors(1)
-		defer addProcessors(-1)
+		if p != Handoff || failpoint.Hit("cpu/add-processor") == nil {
+			addProcessors(1)
+			defer addProcessors(-1)
+		}
 		t.setNiceness(p.niceness)
 	}
 	lowered <- long
