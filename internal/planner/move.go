@@ -14,6 +14,10 @@ import (
 // pass over the deltas.
 const moveRegions = 16
 
+// bulkMoveRegions takes its place when the owners cannot lend. A pass over the deltas of 300 million
+// rows takes most of a minute however few regions it is for, so a node then loads one large batch at a time.
+const bulkMoveRegions = 512
+
 // stagger keeps a node's loans apart. Those that reach it together share its cores' loaders,
 // and on one core would wait for their links in turn.
 const stagger = 100 * time.Millisecond
@@ -27,6 +31,7 @@ type moving struct {
 	batches []*batch
 
 	hurry     bool // see loans
+	bulk      bool // the owners lack their regions' vectors; see bulkMoveRegions
 	settling  bool
 	stale     bool // the layout has changed since it was reviewed
 	notBefore time.Time
@@ -65,6 +70,7 @@ type batch struct {
 type traffic struct {
 	regions        map[view.RegionID]bool
 	reading, loans map[transport.Addr]int
+	loading        map[transport.Addr]bool // has a batch from an earlier step
 }
 
 func (t *traffic) count(m move, loaded bool) {
@@ -112,8 +118,9 @@ func (p *Planner) move() {
 	if p.settle(); len(m.wanted) == 0 {
 		return
 	}
-	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
+	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}, map[transport.Addr]bool{}}
 	for _, b := range m.batches {
+		t.loading[b.to] = t.loading[b.to] || !b.loaded
 		for _, move := range b.moves {
 			t.count(move, b.loaded)
 		}
@@ -175,7 +182,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && p.mayReadMore(m.to, t) && t.loans[m.to] < p.loans(h) {
 			return m, true
 		}
 	}
@@ -186,10 +193,18 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 	return move{region: r.ID, from: m.from}, arrived
 }
 
+// mayReadMore reports whether a node may be given another region to load from the store.
+func (p *Planner) mayReadMore(node transport.Addr, t *traffic) bool {
+	if p.moving.bulk {
+		return !t.loading[node] && t.reading[node] < bulkMoveRegions
+	}
+	return t.reading[node] < moveRegions
+}
+
 // borrows reports whether a move takes a region from an owner. Many nodes can pass rows
 // among themselves far faster than any store could hand them out.
 func (p *Planner) borrows(r *view.Region) bool {
-	return p.large() || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+	return p.large() || !p.moving.bulk && p.view.WorthBorrowing(r, p.collection.Schema.Dim)
 }
 
 // lender returns the owner to borrow a region from, or "" if none is free. One that is

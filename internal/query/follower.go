@@ -139,10 +139,16 @@ func (f *follower) preload(draft *view.View) {
 	f.wake.Raise()
 }
 
-func (f *follower) holds(regions []view.Region) bool {
+// holds reports whether a preload is complete. A moving region that has been compacted
+// meanwhile will never be loaded, and must not keep the others of its batch waiting.
+func (f *follower) holds(draft *view.View) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !slices.ContainsFunc(regions, func(r view.Region) bool { return f.regions[r.File] == nil })
+	moving := draft.Number != 0 && f.published != nil && f.published.Number >= draft.Number
+	return !slices.ContainsFunc(draft.Regions, func(r view.Region) bool {
+		compacted := moving && f.published.Region(r.ID) == nil
+		return f.regions[r.File] == nil && !compacted
+	})
 }
 
 // await reports whether done became true before ctx ended.

@@ -139,7 +139,7 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 		return nil, failure.NotFound.Errorf("region %d has been compacted", spec.ID)
 	case moving && len(spec.Owners) > 0:
 		return f.borrow(ctx, *spec, published, metric)
-	case listed && published.WorthBorrowing(spec, f.dim):
+	case listed && published.WorthBorrowing(spec, f.dim) && !published.OwnersLackVectors(f.dim):
 		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
 			return r, nil
 		}

@@ -202,7 +202,7 @@ func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error)
 	f.preload(&draft)
 	ctx, cancel := context.WithTimeout(ctx, preloadKeep)
 	defer cancel()
-	if !f.await(ctx, func() bool { return f.holds(draft.Regions) }) {
+	if !f.await(ctx, func() bool { return f.holds(&draft) }) {
 		return struct{}{}, failure.Unavailable.Errorf("the regions are still loading")
 	}
 	return struct{}{}, nil
