@@ -47,10 +47,11 @@ type stub struct {
 	mutation *gateway.Mutation
 }
 
-func (g *stub) Catalog(context.Context) *catalog.Catalog               { return &g.catalog }
-func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error) { return snapshotTime, g.nowErr }
-func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)   { return 0, nil }
-func (g *stub) View(context.Context, catalog.ID) (*view.View, error)   { return &view.View{}, nil }
+func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }
+func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error)  { return snapshotTime, g.nowErr }
+func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return 0, nil }
+func (g *stub) EstimateRows(context.Context, catalog.ID) (int64, error) { return 0, nil }
+func (g *stub) View(context.Context, catalog.ID) (*view.View, error)    { return &view.View{}, nil }
 
 func (g *stub) Drop(_ context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error {
 	if def := g.catalog.Named(name); def != nil {
