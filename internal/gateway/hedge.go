@@ -11,27 +11,38 @@ import (
 // fewNodes may stop at the same time. More than that are not to blame.
 const fewNodes = 4
 
+// stalledChecks is how many looks at a flight must find no new reply for the gateway to stop blaming itself.
+const stalledChecks = 3
+
 // chase hedges the legs that are late, of those left. A node that has answered nobody
 // since this flight began may be paused or cut off, and is hedged whatever the budget.
 // But if the others are silent too, it is more likely this gateway that is behind,
-// and hedging every leg would set it back further.
+// and hedging every leg would set it back further. A gateway that is merely behind soon reads
+// some reply, so if none comes the legs are hedged after all: a whole zone may have stopped.
 func (f *flight) chase(ctx context.Context, left int) error {
 	now, delay := elapsed(), f.g.peers.hedgeDelay(f.pace.hedge)
 	age, hearing := time.Duration(now-f.start), time.Duration(now-f.g.peers.lastReply.Load()) < f.pace.hedge/4
 	deaf := !hearing && left > max(fewNodes, len(f.legs)/2)
+	if left != f.lastLeft {
+		f.lastLeft, f.stalls = left, 0
+	} else {
+		f.stalls++
+	}
+	// A slow read that no node has finished may just have much to do.
+	stalled := f.stalls >= stalledChecks && (f.pace.lane == quick.lane || left < len(f.legs))
 	for i := range f.legs {
 		l := &f.legs[i]
 		if l.done {
 			continue
 		}
 		silence := time.Duration(now - max(f.start, l.peer.lastReply.Load()))
-		if age >= delay && !deaf {
+		if age >= delay && (!deaf || stalled) {
 			silent := hearing && silence >= delay || silence >= delay+2*f.pace.hedge
 			if !l.hedged && (silent || f.g.hedges.spend() && f.hasRelief(l, now)) {
 				f.hedge(ctx, i)
 			}
 			// A quick read that is late shows a long queue. A slow one may just have much to do.
-			if silent || age >= 2*delay && f.pace.lane == quick.lane && !f.mayUseStore {
+			if !deaf && (silent || age >= 2*delay && f.pace.lane == quick.lane && !f.mayUseStore) {
 				l.peer.suspect()
 			}
 		}

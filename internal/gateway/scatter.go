@@ -155,6 +155,9 @@ type flight struct {
 	legs   []leg
 	inbox  *inbox
 	stops  []context.CancelFunc
+
+	lastLeft int // legs that were unanswered when chase last looked
+	stalls   int // looks in a row that have found that unchanged
 }
 
 // requestWriters holds the buffers in which calls are encoded. The transport copies what it sends.

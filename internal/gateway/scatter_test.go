@@ -187,3 +187,20 @@ func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleGatewayHedgesWhenEveryNodeAskedIsInAZoneThatHasStopped(t *testing.T) {
+	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	g.peers.lastReply.Store(-int64(time.Hour))
+	shares := make([]share, 2*fewNodes)
+	for i := range shares {
+		stopped, working := listen(t), listen(t)
+		stopped.Handle(protocol.KindReadSealed, silent)
+		working.Handle(protocol.KindReadSealed, honest)
+		owners := g.peers.resolve([]transport.Addr{stopped.Self(), working.Self()})
+		shares[i] = share{owners[0], []part{{owners: owners}}}
+	}
+	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, 3 * time.Second, 0}, encode: func(*codec.Writer, []part) {}}
+	if replies, err := s.call(t.Context(), shares, nil); err != nil || len(replies) != len(shares) {
+		t.Errorf("got %d replies, and the error %v", len(replies), err)
+	}
+}
