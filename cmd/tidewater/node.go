@@ -23,6 +23,7 @@ func nodeCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringSliceVar(&c.Roles, "roles", nil, "what this node does, of meta, stream, query, index and gateway (default: all, but meta only if --meta lists this node)")
 	f.StringVar(&c.Name, "name", "", "a name for status and logs (default: --addr)")
+	f.StringVar(&c.Zone, "zone", "", "this node's failure domain, such as a rack; copies of the same data are kept in different ones")
 	f.StringVar(&c.Addr, "addr", "127.0.0.1:7530", "where other nodes reach this one; status and metrics take the next port, and etcd the two after")
 	f.StringVar(&c.Bind, "bind", "", "the host to listen on (default: that of --addr)")
 	f.StringVar(&c.Dir, "dir", "tidewater-data/node", "this node's own folder")

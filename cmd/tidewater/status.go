@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -38,7 +40,14 @@ func statusCommand() *cobra.Command {
 
 func printOverview(out io.Writer, o console.Overview) (err error) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tSTATE")
+	zoned := slices.ContainsFunc(o.Nodes, func(n console.Node) bool { return n.Zone != "" })
+	zoneColumn := func(text string) string {
+		if !zoned {
+			return ""
+		}
+		return cmp.Or(text, "-") + "\t"
+	}
+	fmt.Fprintf(w, "NODE\tROLES\t%sADDRESS\tSTATE\n", zoneColumn("ZONE"))
 	answering := map[string]bool{}
 	for _, n := range o.Nodes {
 		answering[n.Name] = n.Vitals != nil
@@ -48,7 +57,7 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 		if n.Vitals != nil && n.Vitals.Coordinator {
 			n.State += ", coordinating"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", n.Name, strings.Join(n.Roles, ","), n.Addr, n.State)
+		fmt.Fprintf(w, "%s\t%s\t%s%s\t%s\n", n.Name, strings.Join(n.Roles, ","), zoneColumn(n.Zone), n.Addr, n.State)
 	}
 	for _, c := range o.Collections {
 		fmt.Fprintf(w, "\n%s: %d dimensions, %s; view %d has %d regions and %d deltas\n", c.Name, c.Dim, c.Metric, c.View, len(c.Regions), c.Deltas)

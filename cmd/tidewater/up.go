@@ -44,6 +44,7 @@ func upCommand() *cobra.Command {
 	f.IntVar(&o.Query, "query", 0, "query nodes (default 3, likewise)")
 	f.IntVar(&o.Index, "index", 0, "index nodes (default 2, likewise)")
 	f.IntVar(&o.Meta, "meta", 0, "meta nodes (default 3, likewise)")
+	f.IntVar(&o.Zones, "zones", 0, "deal each role's nodes round this many zones (default none, or as many as DIR has)")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }

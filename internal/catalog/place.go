@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/zone"
 )
 
-// PlaceShards chooses the replicas of n new shards, spreading first the replicas
-// and then the first leaders. It uses dead nodes only to make up the number.
-func (c *Catalog) PlaceShards(n, replicas int, alive, dead []transport.Addr) []Shard {
+// PlaceShards chooses the replicas of n new shards, spreading each over the zones, then the
+// replicas over the nodes, and then the first leaders. It uses dead nodes only to make up the number.
+func (c *Catalog) PlaceShards(n, replicas int, alive, dead []transport.Addr, zones zone.Map) []Shard {
 	holds, leads := map[transport.Addr]int{}, map[transport.Addr]int{}
 	count := func(s Shard) {
 		leads[s.Founders[0]]++
@@ -26,10 +27,14 @@ func (c *Catalog) PlaceShards(n, replicas int, alive, dead []transport.Addr) []S
 	}
 	shards := make([]Shard, n)
 	for i := range shards {
-		chosen := fewest(fewest(alive, holds)[:min(replicas, len(alive))], leads)
-		chosen = append(chosen, dead[:replicas-len(chosen)]...)
+		chosen := fewest(zones.Interleave(fewest(alive, holds))[:min(replicas, len(alive))], leads)
+		chosen = append(chosen, without(zones.Interleave(slices.Concat(chosen, dead)), chosen)[:replicas-len(chosen)]...)
 		shards[i] = Shard{Founders: chosen, Members: slices.Clone(chosen)}
 		count(shards[i])
 	}
 	return shards
+}
+
+func without(addrs, unwanted []transport.Addr) []transport.Addr {
+	return slices.DeleteFunc(addrs, func(addr transport.Addr) bool { return slices.Contains(unwanted, addr) })
 }

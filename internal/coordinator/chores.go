@@ -18,6 +18,7 @@ import (
 // repairReplicas replaces the log replicas of stream nodes that cannot or should not keep them, and evens out the rest.
 func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal, surveys <-chan map[transport.Addr]protocol.Standings) {
 	var replicas planner.Replicas
+	s.setVoters(nil) // Those of an earlier term of office are out of date.
 	for {
 		membersChanged := s.node.Meta.Changed()
 		due, again := replicas.Review(time.Now(), s.node.State.Catalog(), s.node.Meta.Members())
@@ -33,11 +34,18 @@ func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal,
 		case <-catalogChanged:
 		case said := <-surveys:
 			replicas.Observe(said)
+			s.setVoters(replicas.Voters())
 		case <-soon:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (s *Server) setVoters(voters map[catalog.ShardID][]transport.Addr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.voters = voters
 }
 
 // diskSurveyEvery is the pause between asking the stream nodes about their disks and logs.

@@ -30,6 +30,7 @@ type driver struct {
 	policy     planner.Policy
 	metrics    *metrics
 	log        *slog.Logger
+	resign     func() // ends this node's term of office
 
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
@@ -42,11 +43,11 @@ type upkeep struct {
 	state chan<- protocol.UpkeepState
 }
 
-func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, policy planner.Policy, m *metrics) *driver {
+func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, policy planner.Policy, m *metrics, resign func()) *driver {
 	ctx, stop := context.WithCancel(ctx)
 	return &driver{
 		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
-		metrics: m, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
+		metrics: m, resign: resign, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
 	}
 }
 
@@ -90,6 +91,11 @@ func (d *driver) drive(p *planner.Planner) {
 		failpoint.Panic("coordinator/plan", d.collection.Name)
 		p.SetStoreSpace(d.node.StoreDisk.Space())
 		actions := p.Step(time.Now())
+		if p.CutOff() {
+			d.log.Warn("resigning as coordinator, since the query nodes of most zones are alive but do not answer")
+			d.resign()
+			return
+		}
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		misplaced.Set(float64(p.Misplaced()))
 		for _, call := range actions.Start {

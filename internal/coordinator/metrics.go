@@ -29,7 +29,7 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 			Name: "tidewater_coordinator_steps_total", Help: "Seals, compactions, publications and the coordinator's other steps.",
 		}, []string{"step", "outcome"}),
 		replaced: promauto.With(registry).NewCounter(prometheus.CounterOpts{
-			Name: "tidewater_coordinator_replicas_replaced_total", Help: "Log replicas moved off dead, drained, isolated or overloaded nodes.",
+			Name: "tidewater_coordinator_replicas_replaced_total", Help: "Log replicas moved off dead, drained, isolated or overloaded nodes, or to another zone.",
 		}),
 		miscounts: promauto.With(registry).NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_coordinator_miscounts_total", Help: "Compactions whose rows did not add up, and regions whose owners differed. Anything but zero is a bug.",

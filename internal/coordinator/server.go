@@ -28,6 +28,8 @@ const (
 	maxUpkeeps = 256
 	// retryPause follows a failure of the object store, or the loss of a race.
 	retryPause = time.Second
+	// resignFor is how long a coordinator that was cut off leaves the election to the others.
+	resignFor = 5 * time.Second
 	// storeTimeout is the deadline of one piece of work on the object store.
 	storeTimeout = 30 * time.Second
 )
@@ -38,16 +40,20 @@ type Server struct {
 	metrics *metrics
 	changed wait.Signal // the catalog or a view may have changed
 
+	embeddedEtcd bool
+
 	stuckDrops sync.Map // from catalog.ID to a sentence on why its drop has not finished
 
-	mu      sync.Mutex // guards drivers
+	mu      sync.Mutex // guards the rest
 	drivers map[catalog.ID]*driver
+	voters  map[catalog.ShardID][]transport.Addr // as last surveyed
 }
 
-// New registers the role's handlers.
-func New(node cluster.Node) *Server {
-	s := &Server{node: node, changed: wait.NewSignal(), drivers: map[catalog.ID]*driver{}}
+// New registers the role's handlers. embeddedEtcd says that the meta nodes run etcd themselves.
+func New(node cluster.Node, embeddedEtcd bool) *Server {
+	s := &Server{node: node, embeddedEtcd: embeddedEtcd, changed: wait.NewSignal(), drivers: map[catalog.ID]*driver{}}
 	s.metrics = newMetrics(node.Metrics, s.published)
+	node.Metrics.MustRegister(riskCollector(s.zoneRisks))
 	node.State.Subscribe(func(context.Context) { s.changed.Raise() })
 	protocol.Answer(node.Net, protocol.KindUpkeep, maxUpkeeps, s.upkeep)
 	return s
@@ -71,7 +77,12 @@ func (s *Server) Run(ctx context.Context) error {
 	defer panics.WaitOrExit(&warming)
 	// A successor must not find hundreds of links cold, and take their nodes for dead.
 	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) })
-	s.node.Meta.Campaign(ctx, func(ctx context.Context) { s.coordinate(ctx, policy) })
+	for ctx.Err() == nil {
+		candidacy, resign := context.WithCancel(ctx)
+		s.node.Meta.Campaign(candidacy, func(ctx context.Context) { s.coordinate(ctx, policy, resign) })
+		resign()
+		_ = wait.Sleep(ctx, resignFor)
+	}
 	return nil
 }
 
@@ -79,10 +90,10 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) Ready() bool { return s.node.Meta.Coordinator() != "" }
 
 // coordinate runs a driver for each collection, for one term of office.
-func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
+func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign func()) {
 	var running sync.WaitGroup
 	defer panics.WaitOrExit(&running)
-	defer s.follow(ctx, &catalog.Catalog{}, policy, &running)
+	defer s.follow(ctx, &catalog.Catalog{}, policy, resign, &running)
 	repair, sweep := wait.NewSignal(), wait.NewSignal()
 	surveys := make(chan map[transport.Addr]protocol.Standings)
 	running.Go(func() { s.surveyDisks(ctx, surveys) })
@@ -93,7 +104,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 	for version := uint64(0); ; {
 		failpoint.Panic("meta/run", "")
 		c := s.node.State.Catalog()
-		if s.follow(ctx, c, policy, &running); c.Version != version {
+		if s.follow(ctx, c, policy, resign, &running); c.Version != version {
 			version = c.Version
 			repair.Raise()
 			sweep.Raise()
@@ -107,7 +118,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy) {
 }
 
 // follow starts and stops drivers to match a catalog, and has the rest look for news.
-func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.Policy, running *sync.WaitGroup) {
+func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.Policy, resign func(), running *sync.WaitGroup) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, d := range s.drivers {
@@ -118,7 +129,7 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.
 	}
 	for _, collection := range c.Collections {
 		if s.drivers[collection.ID] == nil {
-			d := newDriver(ctx, s.node, collection, policy, s.metrics)
+			d := newDriver(ctx, s.node, collection, policy, s.metrics, resign)
 			s.drivers[collection.ID] = d
 			running.Go(d.run)
 		}

@@ -147,7 +147,8 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 			return failure.Exists.Errorf("collection %q", def.Name)
 		}
 		var alive, dead []transport.Addr
-		for _, m := range g.Meta.Members() {
+		members := g.Meta.Members()
+		for _, m := range members {
 			if m.Serves(meta.StreamRole) && !c.DiskFailed(m.Addr) {
 				alive = append(alive, m.Addr)
 			} else if m.Has(meta.StreamRole) {
@@ -164,7 +165,7 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 		def.ID, def.Epoch = catalog.ID(c.Version), 0
 		def.Created = hlc.At(failpoint.Wall())
 		def.Changed = def.Created
-		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead)
+		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
 		return nil
 	})

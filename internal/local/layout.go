@@ -36,6 +36,8 @@ type Options struct {
 	// Machines, unless zero, replaces those counts with so many nodes that each run every role.
 	// Only the first three have the meta role.
 	Machines int
+	// Zones is how many zones each role's nodes are dealt round. By default there are none.
+	Zones int
 }
 
 // Manifest is the content of cluster.json.
@@ -68,6 +70,7 @@ func ReadManifest(dir string) (m Manifest, err error) {
 type Node struct {
 	Name      string   `json:"name"`
 	Roles     []string `json:"roles"`
+	Zone      string   `json:"zone,omitempty"`
 	PID       int      `json:"pid"`
 	Dir       string   `json:"dir"`
 	Argv      []string `json:"argv"`
@@ -89,6 +92,10 @@ type layout map[string][]int
 // plan returns the cluster that o describes, keeping the nodes that o.Dir has.
 func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 	saved, err := loadLayout(o, claimed)
+	if err != nil {
+		return nil, err
+	}
+	zones, err := loadZones(o)
 	if err != nil {
 		return nil, err
 	}
@@ -120,6 +127,10 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 				o.Binary, "node", "--name", name, "--roles", strings.Join(n.Roles, ","), "--addr", n.Addr, "--dir", n.Dir,
 				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
 				"--cores", strconv.Itoa(cores(role, len(saved[role]))),
+			}
+			if zones > 0 {
+				n.Zone = fmt.Sprint("zone-", 1+i%zones)
+				n.Argv = append(n.Argv, "--zone", n.Zone)
 			}
 			if o.Security != "" {
 				n.Argv = append(n.Argv, "--security", o.Security)
@@ -202,6 +213,28 @@ func loadLayout(o Options, claimed *ports.Claims) (layout, error) {
 		}
 	}
 	return saved, writeJSON(path, saved)
+}
+
+// loadZones returns the number of zones. It is saved, so that a cluster resumes with the zones that it had.
+func loadZones(o Options) (zones int, err error) {
+	path := filepath.Join(o.Dir, "zones.json")
+	if o.Zones < 0 {
+		return 0, fmt.Errorf("a cluster cannot have %d zones", o.Zones)
+	}
+	if o.Zones > 0 {
+		return o.Zones, writeJSON(path, o.Zones)
+	}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &zones)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, err)
+	}
+	return zones, nil
 }
 
 func (l layout) uses(port int) bool {

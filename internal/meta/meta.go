@@ -44,6 +44,7 @@ type Member struct {
 	Name        string         `json:"name"`
 	Addr        transport.Addr `json:"addr"`
 	Roles       []string       `json:"roles"`
+	Zone        string         `json:"zone,omitempty"`
 	Cores       int            `json:"cores"`
 	StatusURL   string         `json:"status_url"`
 	Incarnation uint64         `json:"incarnation"` // differs at each start; Join sets it

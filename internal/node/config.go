@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -15,6 +17,8 @@ import (
 // Config is everything that an operator tells a node.
 type Config struct {
 	Name string
+	// Zone names the node's failure domain, or is empty.
+	Zone string
 	// Roles is nil for the default: see defaultRoles.
 	Roles []string
 	// Addr is the host and port at which other nodes reach this one, and its
@@ -77,6 +81,8 @@ func (c *Config) complete() error {
 	switch {
 	case len(c.Roles) == 0:
 		return errors.New("--roles is empty")
+	case strings.ContainsFunc(c.Zone, func(r rune) bool { return !unicode.IsGraphic(r) || unicode.IsSpace(r) || r == unicode.ReplacementChar }):
+		return fmt.Errorf("--zone: %q has spaces or unprintable characters", c.Zone)
 	case c.LogReplicas < 1:
 		return errors.New("--log-replicas must be positive")
 	case alone && !c.has(meta.MetaRole):

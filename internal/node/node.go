@@ -82,6 +82,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_node_unreachable_peers", Help: "Nodes that etcd lists as alive, and that this one needs but cannot connect to.",
 	}, func() float64 { return float64(len(n.unreachablePeers())) }))
+	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_node_info", Help: "Always 1. Its label gives the node's zone.", ConstLabels: prometheus.Labels{"zone": c.Zone},
+	}, func() float64 { return 1 }))
 	n.panics = panics.NewMonitor(n.log, n.metrics)
 	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
 	// Holding this port also keeps a second copy of the node away from its disk.
@@ -120,7 +123,7 @@ func (n *node) run(ctx context.Context) error {
 		defer p.etcd.Close()
 	}
 	p.meta = meta.Join(ctx, n.etcdEndpoints(), n.etcdTLS(), meta.Member{
-		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Cores: cpu.Cores(),
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Zone: n.Zone, Cores: cpu.Cores(),
 		StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
 	}, n.log)
 	defer p.meta.Close()

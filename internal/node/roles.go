@@ -39,7 +39,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 		env.Dir, env.Log = filepath.Join(n.Dir, name), n.log.With("role", name)
 		switch name {
 		case meta.MetaRole:
-			p.roles = append(p.roles, coordinator.New(env))
+			p.roles = append(p.roles, coordinator.New(env, n.embedsEtcd()))
 
 		case meta.StreamRole:
 			server := stream.New(env)

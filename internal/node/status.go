@@ -88,7 +88,7 @@ func reply(w http.ResponseWriter, v any) {
 }
 
 func (n *node) status() protocol.Status {
-	status := protocol.Status{Name: n.Name, Roles: n.Roles, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: cpu.Cores(), LeaderOf: []string{}}
+	status := protocol.Status{Name: n.Name, Roles: n.Roles, Zone: n.Zone, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: cpu.Cores(), LeaderOf: []string{}}
 	status.Problems = n.problems()
 	if n.has(meta.GatewayRole) {
 		status.API = n.publicAPI()

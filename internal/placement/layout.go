@@ -1,5 +1,6 @@
 // Package placement decides which query nodes hold each region. It keeps
-// neighbouring regions together, so that a query's cells have few owners.
+// neighbouring regions together, so that a query's cells have few owners, and
+// each region's copies in different zones.
 //
 // Invariant: it starts from where the copies are, and moves one only for a
 // reason, so a change in the cluster costs a proportionate share of the data.
@@ -20,7 +21,8 @@ const slack = 0.15
 // Node is what placement needs to know of one.
 type Node struct {
 	Addr  transport.Addr
-	Cores int // its share is in proportion; 0 counts as 1
+	Cores int    // its share is in proportion; 0 counts as 1
+	Zone  string // or empty
 }
 
 // Region is what placement needs to know of one.
@@ -39,11 +41,16 @@ type Layout struct {
 	byAddr  map[transport.Addr]*node
 	regions []*region
 	total   int // rows on all nodes
-	cores   int // of all nodes
+	weight  int // of all nodes
+	cursor  int // where in regions fill's next sample begins
+	// lopsided says that one zone is so large that the others cannot hold a copy of every region.
+	lopsided bool
 }
 
 type node struct {
 	Node
+	zone    int // see numberZones
+	weight  int // its fair share is in proportion
 	rows    int
 	regions []*region
 	sum     []float32 // of its regions' centres, each times its rows
@@ -64,8 +71,9 @@ func New(nodes []Node, regions []Region) *Layout {
 	for _, spec := range nodes {
 		spec.Cores = max(spec.Cores, 1)
 		n := &node{Node: spec, sum: make([]float32, sketchDim), home: make([]float32, sketchDim)}
-		l.nodes, l.byAddr[n.Addr], l.cores = append(l.nodes, n), n, l.cores+n.Cores
+		l.nodes, l.byAddr[n.Addr] = append(l.nodes, n), n
 	}
+	l.numberZones()
 	for _, r := range regions {
 		l.insert(r)
 	}
@@ -79,9 +87,13 @@ func (l *Layout) Place(r Region) []transport.Addr {
 	r.Owners = nil
 	placed := l.insert(r)
 	for l.short(placed) {
-		to := l.best(placed)
+		to, taken := l.best(placed, nil), placed.soleZone(nil)
 		for _, heir := range heirs {
-			if n := l.byAddr[heir]; n != nil && !placed.on(n) && l.fits(placed, n) && !better(placed, to, n) {
+			n := l.byAddr[heir]
+			if n == nil || n.zone == taken && to.zone != taken {
+				continue
+			}
+			if !placed.on(n) && l.fits(placed, n) && !better(placed, to, n) {
 				to = n
 				break
 			}
@@ -143,21 +155,32 @@ func (l *Layout) short(r *region) bool { return len(r.holders) < min(r.Copies, l
 
 // load returns what n would hold with some more rows, as a multiple of its fair share.
 func (l *Layout) load(n *node, more int) float64 {
-	return float64(n.rows+more) * float64(l.cores) / float64(n.Cores*max(l.total, 1))
+	return float64(n.rows+more) * float64(l.weight) / float64(n.weight*max(l.total, 1))
 }
 
 func (l *Layout) fits(r *region, n *node) bool { return l.load(n, r.Rows) <= 1+slack }
 
-// best returns the node for a further copy of r: the cheapest of those with
-// room, or else the emptiest.
-func (l *Layout) best(r *region) *node {
+// best returns the node for a further copy of r, which replaces the one on leaving unless that
+// is nil. If the other copies are all in one zone it is a node outside that zone, where possible.
+func (l *Layout) best(r *region, leaving *node) *node {
+	taken := r.soleZone(leaving)
+	n := l.bestOutside(r, taken)
+	if taken != noZone && (n == nil || l.lopsided && !l.fits(r, n)) {
+		return l.bestOutside(r, noZone)
+	}
+	return n
+}
+
+// bestOutside considers the nodes that lack r and are not in a zone. It returns the cheapest
+// of those with room, or else the emptiest, or nil if there are none.
+func (l *Layout) bestOutside(r *region, zone int) *node {
 	var cheapest, emptiest *node
 	var lowest float64
 	for _, n := range l.nodes {
-		if r.on(n) {
+		if n.zone == zone || r.on(n) {
 			continue
 		}
-		if emptiest == nil || n.rows*emptiest.Cores < emptiest.rows*n.Cores {
+		if emptiest == nil || n.rows*emptiest.weight < emptiest.rows*n.weight {
 			emptiest = n
 		}
 		if !l.fits(r, n) {

@@ -13,6 +13,9 @@ const (
 	worthGathering = 0.04
 	// maxGatherings bounds the work of one call to Settle.
 	maxGatherings = 6
+	// fillSample is how many regions a node looks through for its next few copies. When 200 empty nodes
+	// each searched all of 86,000 at every step, a layout took 43 s. Gathering makes up for the rougher choice.
+	fillSample = 10_000
 )
 
 // Settle returns each region's owners in a good layout. Only the outcome need be
@@ -20,11 +23,12 @@ const (
 func (l *Layout) Settle() [][]transport.Addr {
 	for _, r := range l.regions {
 		for l.short(r) {
-			l.add(r, l.best(r))
+			l.add(r, l.best(r, nil))
 		}
 		for !r.Pinned && len(r.holders) > r.Copies { // it has cooled
-			l.remove(r, worst(r, r.holders))
+			l.remove(r, worst(r, r.dispensable()))
 		}
+		l.separate(r)
 	}
 	for l.each(l.fill) {
 	}
@@ -68,9 +72,10 @@ type shift struct {
 	extra    float64
 }
 
-// levels reports whether a move brings two nodes' loads closer together.
+// levels reports whether a move brings two nodes' loads closer together, and is allowed.
 func (l *Layout) levels(r *region, from, to *node) bool {
-	return !r.Pinned && !r.on(to) && r.on(from) && (2*to.rows+r.Rows)*from.Cores < (2*from.rows-r.Rows)*to.Cores
+	return !r.Pinned && !r.on(to) && r.on(from) && !r.confines(from, to) &&
+		(2*to.rows+r.Rows)*from.weight < (2*from.rows-r.Rows)*to.weight
 }
 
 // fill gives a node that has too little the cheapest copies from those above the mean.
@@ -80,7 +85,9 @@ func (l *Layout) fill(to *node) (moved bool) {
 		return false
 	}
 	cheapest := make([]shift, 0, 2+len(to.regions)/2)
-	for _, r := range l.regions {
+	for seen := 0; seen < len(l.regions) && (seen < fillSample || len(cheapest) < cap(cheapest)-1); seen++ {
+		r := l.regions[l.cursor]
+		l.cursor = (l.cursor + 1) % len(l.regions)
 		for _, from := range r.holders {
 			if l.load(from, 0) > 1 && l.levels(r, from, to) {
 				cheapest = keepCheapest(cheapest, shift{r, from, to, cost(r, to) - cost(r, from)})
@@ -163,7 +170,8 @@ func (l *Layout) improvement(r *region, holders []*node) (from, to *node) {
 	if from = worst(r, holders); l.load(from, -r.Rows) < 1-slack {
 		return nil, nil
 	}
-	if to = l.best(r); !l.fits(r, to) || cost(r, to) >= cost(r, from) || slices.Contains(r.Owners, from.Addr) && !better(r, to, from) {
+	to = l.best(r, from)
+	if !l.fits(r, to) || r.confines(from, to) || cost(r, to) >= cost(r, from) || slices.Contains(r.Owners, from.Addr) && !better(r, to, from) {
 		return nil, nil
 	}
 	return from, to

@@ -206,8 +206,12 @@ func (p *Planner) loadOutputs(c *compaction) {
 	wanted := p.copiesFor(*p.view.Region(c.input.ID))
 	for i := range c.outputs {
 		r := &c.outputs[i]
-		r.Owners = p.view.Region(c.input.ID).Owners
+		before := p.view.Region(c.input.ID).Owners
+		r.Owners = before
 		r.Owners = layout.Place(p.placeable(*r, max(copies, wanted/len(c.outputs))))
+		if len(before) == 1 && slices.ContainsFunc(r.Owners, p.lacksRoom) && slices.Contains(p.healthy(), before[0]) {
+			r.Owners = before // A region that is waiting for room does not gain its second copy this way either.
+		}
 	}
 	shares := view.Shares(c.outputs)
 	c.loading = slices.Sorted(maps.Keys(shares))

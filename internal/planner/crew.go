@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/zone"
 )
 
 const (
@@ -23,8 +24,10 @@ const (
 
 // indexers are the index nodes.
 type indexers struct {
-	alive []transport.Addr // longest known first
-	known map[transport.Addr]*indexNode
+	// Both lists have the longest known first, but are reordered so that the start of
+	// alive and the end of forCouriers each span the zones.
+	alive, forCouriers []transport.Addr
+	known              map[transport.Addr]*indexNode
 }
 
 type indexNode struct {
@@ -34,7 +37,7 @@ type indexNode struct {
 	seasoned    bool // it has finished a job, so it has the regions' centres
 }
 
-func (s *indexers) list(members []meta.Member) {
+func (s *indexers) list(members []meta.Member, zones zone.Map) {
 	s.alive = nil
 	for _, m := range members {
 		if !m.Serves(meta.IndexRole) {
@@ -46,6 +49,10 @@ func (s *indexers) list(members []meta.Member) {
 		s.known[m.Addr], s.alive = n, append(s.alive, m.Addr)
 	}
 	slices.SortFunc(s.alive, func(a, b transport.Addr) int { return cmp.Compare(s.known[a].seniority, s.known[b].seniority) })
+	newestFirst := slices.Clone(s.alive)
+	slices.Reverse(newestFirst)
+	s.alive, s.forCouriers = zones.Interleave(s.alive), zones.Interleave(newestFirst)
+	slices.Reverse(s.forCouriers)
 }
 
 // steady reports whether jobs are kept to a few index nodes.
@@ -92,18 +99,18 @@ func (p *Planner) readiest() []transport.Addr {
 	return append(ready, rest...)
 }
 
-// Couriers returns the index node that hands new deltas to a query node, and a stand-in,
-// if the query nodes are many. They are the newest, who get jobs last or never, and they
-// stay the same until the nodes change.
+// Couriers returns the index node that hands new deltas to a query node, and a stand-in in
+// another zone, if the query nodes are many. They are the newest, who get jobs last or
+// never, and they stay the same until the nodes change.
 func (p *Planner) Couriers(node transport.Addr) (chosen []transport.Addr) {
-	hosts, all := len(p.hosts.all), p.spareDrained(p.indexers.alive, 1)
+	hosts, all := len(p.hosts.all), p.spareDrained(p.indexers.forCouriers, 1)
 	if hosts*leastShare <= p.policy.SealRows {
 		return nil
 	}
 	couriers := all[max(0, len(all)-2-hosts/nodesPerCourier):]
 	first := int(xxhash.Sum64String(string(node)) >> 33)
-	for i := range min(2, len(couriers)) {
+	for i := range couriers {
 		chosen = append(chosen, couriers[(first+i)%len(couriers)])
 	}
-	return chosen
+	return p.zones.Interleave(chosen)[:min(2, len(chosen))]
 }

@@ -32,6 +32,7 @@ type hosts struct {
 	all     []*host
 	byAddr  map[transport.Addr]*host
 	settled bool // a node that is not listed by now is down
+	cutOff  bool // see Planner.CutOff
 
 	shared *view.View
 	shares map[transport.Addr][]view.Region // shared's regions, by owner
@@ -67,6 +68,8 @@ type host struct {
 	headway  time.Time              // when a missing region last arrived
 	steps    uint64                 // of loading, as it last counted them
 	serves   *view.View             // the newest published view that it has whole
+
+	lowMemory bool // as it last said
 
 	known   []*region         // of the regions in its last share
 	probes  map[string]uint64 // each region's count, by file
@@ -122,6 +125,7 @@ func (p *Planner) watchHosts() {
 		p.hosts.settled = true
 		p.moving.review()
 	}
+	p.hosts.cutOff = p.mostZonesAreSilent()
 	awaited := p.awaitedHosts()
 	p.hosts.all = slices.DeleteFunc(p.hosts.all, func(h *host) bool {
 		gone := h.unlisted && h.err != nil && !awaited[h.addr]
@@ -138,13 +142,38 @@ func (p *Planner) watchHosts() {
 		if h.err != nil && p.view.Number == 0 && p.publishing.next == nil && p.due(h.retry) {
 			h.err = nil
 		}
-		down := h.err != nil && !awaited[h.addr] && p.due(h.since.Add(downAfter))
+		down := h.err != nil && !awaited[h.addr] && (h.down || !p.hosts.cutOff) && p.due(h.since.Add(downAfter))
 		if down != h.down {
 			p.log.Info("query node changed state", "node", h.addr, "down", down, "error", h.err)
 			h.down = down
 			p.moving.review()
 		}
 	}
+}
+
+// CutOff reports whether the planner seems to be on the smaller side of a partition between zones,
+// although etcd has yet to depose it. It then gives up on no node and proposes no view, since it would
+// move every region to its own zone, where most gateways cannot reach them. Another node should coordinate.
+func (p *Planner) CutOff() bool { return p.hosts.cutOff }
+
+// mostZonesAreSilent counts the zones in which etcd lists query nodes as alive, and reports whether in most of them none answers.
+func (p *Planner) mostZonesAreSilent() bool {
+	if !slices.ContainsFunc(p.hosts.all, func(h *host) bool { return h.silent }) {
+		return false
+	}
+	answers := map[string]bool{}
+	for _, h := range p.hosts.all {
+		if name := p.zones[h.addr]; name != "" && !h.unlisted {
+			answers[name] = answers[name] || !h.silent
+		}
+	}
+	silent := 0
+	for _, answered := range answers {
+		if !answered {
+			silent++
+		}
+	}
+	return silent > 1 && 2*silent > len(answers)
 }
 
 // awaitedHosts returns the silent nodes that keep their regions for now. A node is not
@@ -174,6 +203,13 @@ func (p *Planner) awaitedHosts() map[transport.Addr]bool {
 	return awaited
 }
 
+// lacksRoom reports whether a node should be given no copy that a region can be served without. The loss
+// of one zone in three adds half to what the rest hold, and a lone copy is better than running out of memory.
+func (p *Planner) lacksRoom(node transport.Addr) bool {
+	h := p.hosts.byAddr[node]
+	return h != nil && h.lowMemory && p.zones[node] != ""
+}
+
 // isSilence reports whether a call failed for lack of any answer.
 func isSilence(err error) bool {
 	return errors.Is(err, transport.ErrSilent) || errors.Is(err, context.DeadlineExceeded)
@@ -182,7 +218,7 @@ func isSilence(err error) bool {
 // healthy returns the nodes that may be given a region.
 func (p *Planner) healthy() (nodes []transport.Addr) {
 	for _, h := range p.hosts.all {
-		if h.err == nil {
+		if h.err == nil && !p.hosts.cutOff {
 			nodes = append(nodes, h.addr)
 		}
 	}

@@ -80,7 +80,7 @@ func (p *Planner) layout(regions []view.Region) *placement.Layout {
 func (p *Planner) sized(addrs []transport.Addr) []placement.Node {
 	nodes := make([]placement.Node, len(addrs))
 	for i, addr := range addrs {
-		nodes[i] = placement.Node{Addr: addr, Cores: p.hosts.byAddr[addr].cores}
+		nodes[i] = placement.Node{Addr: addr, Cores: p.hosts.byAddr[addr].cores, Zone: p.zones[addr]}
 	}
 	return nodes
 }

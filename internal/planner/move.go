@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -168,9 +169,7 @@ func (p *Planner) unsettled() []*view.Region {
 func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 	wanted, arrived := p.moving.wanted[r.ID], true
 	m.region = r.ID
-	if i := slices.IndexFunc(r.Owners, func(o transport.Addr) bool { return !slices.Contains(wanted, o) }); i >= 0 && len(r.Owners) >= len(wanted) {
-		m.from = r.Owners[i]
-	}
+	m.from = p.displaced(r, wanted, "")
 	borrowed := p.borrows(r)
 	if borrowed {
 		m.lender = p.lender(r, wanted, t)
@@ -182,7 +181,8 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && p.due(h.rested) && p.mayReadMore(m.to, t) && t.loans[m.to] < p.loans(h) {
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && p.mayReadMore(m.to, t) && t.loans[m.to] < p.loans(h) {
+			m.from = p.displaced(r, wanted, m.to)
 			return m, true
 		}
 	}
@@ -199,6 +199,24 @@ func (p *Planner) mayReadMore(node transport.Addr, t *traffic) bool {
 		return !t.loading[node] && t.reading[node] < bulkMoveRegions
 	}
 	return t.reading[node] < moveRegions
+}
+
+// displaced returns the owner that gives up its copy when to gains one, or "" if none does. When both
+// copies are to move, the wrong choice would leave them in one zone until the second move is made.
+func (p *Planner) displaced(r *view.Region, wanted []transport.Addr, to transport.Addr) (from transport.Addr) {
+	if len(r.Owners) < len(wanted) {
+		return ""
+	}
+	for _, owner := range r.Owners {
+		if slices.Contains(wanted, owner) {
+			continue
+		}
+		if to == "" || !p.zones.Confined(move{from: owner, to: to}.apply(r.Owners)) {
+			return owner
+		}
+		from = cmp.Or(from, owner)
+	}
+	return from
 }
 
 // borrows reports whether a move takes a region from an owner. Many nodes can pass rows

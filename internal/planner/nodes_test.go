@@ -17,9 +17,10 @@ import (
 type node struct {
 	addr        transport.Addr
 	incarnation uint64
-	dead        bool                     // calls fail at once
-	paused      bool                     // calls hang
-	unlisted    bool                     // etcd has noticed
+	dead        bool // calls fail at once
+	paused      bool // calls hang
+	unlisted    bool // etcd has noticed
+	lowMemory   bool
 	loading     time.Time                // until when it makes progress, but serves nothing
 	slips       map[view.RegionID]uint32 // by how much its digests are wrong
 }
@@ -76,7 +77,7 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, n.addr) })
 	holdings, err := w.replay(v, mine)
-	var prepared protocol.Prepared
+	prepared := protocol.Prepared{LowMemory: n.lowMemory}
 	for i, h := range holdings {
 		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: n.slips[mine[i].ID], Probes: w.probes(mine[i])})
 	}

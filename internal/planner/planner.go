@@ -13,6 +13,7 @@ package planner
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/zone"
 )
 
 // Config is what a Planner starts from.
@@ -45,6 +47,7 @@ type Planner struct {
 
 	started, now time.Time
 	drained      []transport.Addr
+	zones        zone.Map // of every node ever listed, since a rebuilt etcd forgets some for a while
 	deposed      bool
 	machines     int        // that the cluster's nodes are on
 	store        disk.Space // see SetStoreSpace
@@ -70,7 +73,7 @@ type Planner struct {
 func New(now time.Time, c Config) *Planner {
 	return &Planner{
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
-		started: now, now: now, store: disk.Unlimited,
+		started: now, now: now, store: disk.Unlimited, zones: zone.Map{},
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
 		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
@@ -85,7 +88,8 @@ func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
 // SetMembers tells the planner which nodes there are, in a stable order.
 func (p *Planner) SetMembers(members []meta.Member) {
 	p.machines = meta.Machines(members)
-	p.indexers.list(members)
+	maps.Copy(p.zones, meta.Zones(members))
+	p.indexers.list(members, p.zones)
 	p.listHosts(members)
 }
 

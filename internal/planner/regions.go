@@ -95,6 +95,10 @@ func (r *region) deadShare() float64 { return float64(r.dead) / float64(max(r.li
 
 // observe learns from a node's answer to the Prepare of its share of v.
 func (p *Planner) observe(h *host, v, share *view.View, prepared protocol.Prepared) {
+	if prepared.LowMemory != h.lowMemory {
+		p.log.Warn("query node's memory changed state", "node", h.addr, "low", prepared.LowMemory)
+		h.lowMemory = prepared.LowMemory
+	}
 	elapsed, probes := p.now.Sub(h.counted), map[string]uint64{}
 	h.known = p.regions.align(share.Regions, h.known)
 	for i, state := range prepared.Regions {
@@ -163,7 +167,8 @@ func (p *Planner) noteDamage(share *view.View, prepared protocol.Prepared) {
 
 // wantsHeat reports whether to ask a node for its counts although no view is new.
 func (p *Planner) wantsHeat(h *host) bool {
-	return len(p.hosts.all) > copies && len(h.loaded) > 0 && p.publishing.next == nil && p.due(h.counted.Add(heatEvery))
+	wanted := len(p.hosts.all) > copies && len(h.loaded) > 0 || p.lacksRoom(h.addr)
+	return wanted && p.publishing.next == nil && p.due(h.counted.Add(heatEvery))
 }
 
 // noteSeal learns from a cut whose view has just been published.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,12 +10,18 @@ import (
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/zone"
 )
 
 // replaceAfter is how long a stream node must have been listed as dead before
 // its replicas are replaced. With etcd's lease that makes about 10 s, which a
 // restart does not need.
 const replaceAfter = 6 * time.Second
+
+// doubleUpAfter takes its place when the successor would share a zone with more of the shard's replicas
+// than the dead one did, as when a whole zone is down. Until then every write is in two zones, and a
+// zone that returns needs no moves. Afterwards the shard can survive the loss of one more node.
+const doubleUpAfter = time.Minute
 
 const (
 	// isolatedAfter is how many surveys in a row must find that no leader reaches a node, for it to
@@ -26,11 +33,12 @@ const (
 )
 
 // Replicas decides which log replicas to replace, across all collections: those whose nodes are
-// dead, are drained, have a failed disk or are cut off from their peers, and those of a node
-// that has more than its share. The zero value is ready to use.
+// dead, are drained, have a failed disk or are cut off from their peers, those that share a zone,
+// and those of a node that has more than its share. The zero value is ready to use.
 type Replicas struct {
 	missing map[transport.Addr]time.Time         // since when
 	voters  map[catalog.ShardID][]transport.Addr // as each shard's leader last reported them
+	leaders map[catalog.ShardID]transport.Addr
 
 	unreached map[transport.Addr]int       // surveys in a row in which no leader of its shards reached it
 	isolated  map[transport.Addr]time.Time // when each last counted as dead for that
@@ -41,17 +49,20 @@ type Replicas struct {
 
 // Observe takes what the stream nodes have just said.
 func (r *Replicas) Observe(said map[transport.Addr]protocol.Standings) {
-	r.voters = map[catalog.ShardID][]transport.Addr{}
+	r.voters, r.leaders = map[catalog.ShardID][]transport.Addr{}, map[catalog.ShardID]transport.Addr{}
 	terms := map[catalog.ShardID]uint64{}
-	for _, node := range said {
+	for addr, node := range said {
 		for _, s := range node.Replicas {
 			if s.Leading && s.Term > terms[s.Shard] {
-				r.voters[s.Shard], terms[s.Shard] = s.Voters, s.Term
+				r.voters[s.Shard], r.leaders[s.Shard], terms[s.Shard] = s.Voters, addr, s.Term
 			}
 		}
 	}
 	r.countUnreached(said)
 }
+
+// Voters returns each shard's voters as of the last Observe. The map is never modified.
+func (r *Replicas) Voters() map[catalog.ShardID][]transport.Addr { return r.voters }
 
 // countUnreached finds the nodes that answer the coordinator, lead nothing, and are reached by no leader that tries.
 func (r *Replicas) countUnreached(said map[transport.Addr]protocol.Standings) {
@@ -134,7 +145,7 @@ type Replacement struct {
 // whether to look again soon even if nothing changes.
 func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Member) (due []Replacement, again bool) {
 	live := r.liveNodes(now, c, members)
-	load := r.survey(now, c, live)
+	load, zones := r.survey(now, c, live), meta.Zones(members)
 	for _, collection := range c.Collections {
 		for i, shard := range collection.Shards {
 			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(live, m) })
@@ -144,17 +155,21 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 			// After a forced recovery its voters are fewer than the catalog's members.
 			id := catalog.ShardID{Collection: collection.ID, Index: i}
 			hasMajority := majorityIn(live, shard.Members) || majorityIn(live, r.voters[id])
-			if len(leaving) == 0 || !hasMajority || len(spares) == 0 {
+			if !hasMajority || len(spares) == 0 {
 				continue
 			}
-			if again = true; len(dead) == 0 || now.Sub(r.missing[dead[0]]) >= replaceAfter {
-				trusted := r.trusted(spares)
-				if len(trusted) > 0 {
-					spares = trusted
-				}
-				spare := slices.MinFunc(spares, func(a, b transport.Addr) int { return load[a] - load[b] })
-				load[spare]++
-				due = append(due, Replacement{id, leaving[0], spare})
+			var next Replacement
+			var ready bool
+			if len(leaving) > 0 {
+				next = Replacement{id, leaving[0], r.successor(leaving[0], shard.Members, spares, zones, load)}
+				ready = len(dead) == 0 || now.Sub(r.missing[dead[0]]) >= next.delay(shard.Members, zones)
+			} else {
+				next, ready = r.separate(id, shard.Members, spares, zones, load)
+			}
+			again = again || ready || len(leaving) > 0
+			if ready {
+				load[next.New]++
+				due = append(due, next)
 			}
 		}
 	}
@@ -162,9 +177,49 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 		r.settledLive, r.settledAt = live, now
 	}
 	if now.Sub(r.settledAt) >= calmFor {
-		due, r.settledAt = r.evenOut(c, live, load), now
+		due, r.settledAt = r.evenOut(c, live, zones, load), now
 	}
 	return due, again
+}
+
+// crowding returns how many more of a shard's other replicas would share a zone with the new one than do with the old.
+func (r Replacement) crowding(members []transport.Addr, zones zone.Map) int {
+	more := zones.Sharing(r.New, members) - zones.Sharing(r.Old, members)
+	if zones.Same(r.Old, r.New) {
+		more-- // The old replica was counted, but it leaves.
+	}
+	return more
+}
+
+// delay returns how long the old replica must have been dead for the replacement to be made.
+func (r Replacement) delay(members []transport.Addr, zones zone.Map) time.Duration {
+	if r.crowding(members, zones) > 0 {
+		return doubleUpAfter
+	}
+	return replaceAfter
+}
+
+// successor returns the spare that should replace old: the least loaded of those that share a
+// zone with the fewest other members. One that has lately been isolated is a last resort.
+func (r *Replicas) successor(old transport.Addr, members, spares []transport.Addr, zones zone.Map, load map[transport.Addr]int) transport.Addr {
+	if trusted := r.trusted(spares); len(trusted) > 0 {
+		spares = trusted
+	}
+	crowding := func(spare transport.Addr) int { return Replacement{Old: old, New: spare}.crowding(members, zones) }
+	return slices.MinFunc(spares, func(a, b transport.Addr) int { return cmp.Or(crowding(a)-crowding(b), load[a]-load[b]) })
+}
+
+// separate returns a replacement that spreads a healthy shard over more zones, if there is one.
+// It waits for the last replacement to be complete, and moves a follower, which needs no election.
+func (r *Replicas) separate(id catalog.ShardID, members, spares []transport.Addr, zones zone.Map, load map[transport.Addr]int) (Replacement, bool) {
+	name, count := zones.Fullest(members)
+	if count < 2 || !sameOwners(r.voters[id], members) {
+		return Replacement{}, false
+	}
+	followers := slices.DeleteFunc(slices.Clone(members), func(m transport.Addr) bool { return zones[m] != name || m == r.leaders[id] })
+	old := slices.MaxFunc(followers, func(a, b transport.Addr) int { return load[a] - load[b] })
+	next := Replacement{id, old, r.successor(old, members, spares, zones, load)}
+	return next, next.crowding(members, zones) < 0 && r.isolated[next.New].IsZero()
 }
 
 // settled reports whether every shard has a leader, and its voters are live and are the catalog's members.
@@ -184,7 +239,8 @@ func (r *Replicas) settled(c *catalog.Catalog, live []transport.Addr) bool {
 // evenOut returns one move from a node with many replicas to one with at least two fewer, if there
 // is any. Each lowers the sum of the squares of the nodes' counts, so the moves come to an end. One
 // collection may carry most of the load, so the move that most evens out a collection comes first.
-func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, load map[transport.Addr]int) (best []Replacement) {
+// No move puts more of a shard's replicas in one zone.
+func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, zones zone.Map, load map[transport.Addr]int) (best []Replacement) {
 	takers := slices.DeleteFunc(r.trusted(live), c.Drains)
 	var bestGain [2]int
 	for _, collection := range c.Collections {
@@ -198,8 +254,9 @@ func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, load map[t
 			for _, from := range shard.Members {
 				for _, to := range takers {
 					gain := [2]int{holds[from] - holds[to], load[from] - load[to]}
-					if gain[1] >= 2 && !slices.Contains(shard.Members, to) && slices.Compare(gain[:], bestGain[:]) > 0 {
-						best, bestGain = []Replacement{{catalog.ShardID{Collection: collection.ID, Index: i}, from, to}}, gain
+					next := Replacement{catalog.ShardID{Collection: collection.ID, Index: i}, from, to}
+					if gain[1] >= 2 && !slices.Contains(shard.Members, to) && slices.Compare(gain[:], bestGain[:]) > 0 && next.crowding(shard.Members, zones) <= 0 {
+						best, bestGain = []Replacement{next}, gain
 					}
 				}
 			}

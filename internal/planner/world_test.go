@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/zone"
 )
 
 const testDim = 4
@@ -39,6 +40,7 @@ type world struct {
 	policy     Policy
 
 	nodes    []*node
+	zones    zone.Map
 	planners []*running // the first is the elected one
 	flights  []*flight
 	calls    []Call // all that were started
@@ -106,7 +108,7 @@ func (w *world) announce() {
 	var members []meta.Member
 	for _, n := range w.nodes {
 		role, _, _ := strings.Cut(string(n.addr), "-")
-		members = append(members, meta.Member{Addr: n.addr, Roles: []string{role}, Alive: !n.unlisted, Incarnation: n.incarnation})
+		members = append(members, meta.Member{Addr: n.addr, Roles: []string{role}, Zone: w.zones[n.addr], Alive: !n.unlisted, Incarnation: n.incarnation})
 	}
 	for _, p := range w.planners {
 		p.SetMembers(members)

@@ -53,6 +53,8 @@ type Prepared struct {
 	Damaged bool
 	// Steps counts the base files that the node has loaded, and the deltas applied.
 	Steps uint64
+	// LowMemory says that the node's machine has little room for more regions.
+	LowMemory bool
 }
 
 // RegionState is what a query node knows of a region and a view does not.

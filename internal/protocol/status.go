@@ -7,6 +7,8 @@ type Status struct {
 	Addr  string   `json:"addr"`
 	Dir   string   `json:"dir"`
 	PID   int      `json:"pid"`
+	// Zone is the node's failure domain, if it has one.
+	Zone string `json:"zone,omitempty"`
 	// Cores is how many the node may keep busy.
 	Cores int `json:"cores"`
 	// API is where a gateway serves clients.

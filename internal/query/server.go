@@ -41,6 +41,7 @@ type Server struct {
 	host     *sealed.Host
 	metrics  *metrics
 	reads    *reads
+	headroom headroom
 	noticing sync.Mutex // serialises changes to followers
 	// followers is replaced, never changed. It is nil until the first catalog.
 	followers atomic.Pointer[map[catalog.ID]*follower]
@@ -191,7 +192,9 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	ctx, cancel := context.WithTimeout(ctx, preparePatience)
 	defer cancel()
 	f.await(ctx, func() bool { return f.serves(&v) })
-	return protocol.Prepared{Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false), Steps: f.shelf.Steps()}, nil
+	return protocol.Prepared{
+		Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
+	}, nil
 }
 
 func (s *Server) preload(ctx context.Context, draft view.View) (struct{}, error) {

@@ -45,8 +45,8 @@ function showHealth({nodes, collections}) {
 }
 
 function showNodes(before, now, seconds) {
-  byId("nodes").replaceChildren(...now.nodes.map(({name, state, vitals}) => el("tr", {},
-    cell(name), cell(state, {ready: "good", degraded: "bad", silent: "bad", dead: "bad"}[state]),
+  byId("nodes").replaceChildren(...now.nodes.map(({name, zone, state, vitals}) => el("tr", {},
+    cell(zone ? `${name} (${zone})` : name), cell(state, {ready: "good", degraded: "bad", silent: "bad", dead: "bad"}[state]),
     cell(number(coresBusy(before, now, seconds, name), 2)),
     cell(vitals ? `${number(vitals.values.process_resident_memory_bytes / 1e6)} MB` : "–"),
     cell([...vitals?.coordinator ? ["the cluster"] : [], ...vitals?.leader_of ?? []].join(", ")))));
