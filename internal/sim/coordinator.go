@@ -38,7 +38,11 @@ func (w *world) buildSealedSide() {
 		w.coordinators = append(w.coordinators, c)
 		w.newProcess(meta.IndexRole, i+1, &indexNode{store: w.store})
 	}
-	for i := range 3 {
+	queryNodes := 3
+	if w.shape.zoned {
+		queryNodes = 3 + w.rand.IntN(4)
+	}
+	for i := range queryNodes {
 		w.newProcess(meta.QueryRole, i+1, idle{})
 	}
 	w.after(0, func() { e.survey(w) })
@@ -48,7 +52,7 @@ func (e *etcd) survey(w *world) {
 	alive := func(p *process) bool { return p.up && !p.paused && !w.cuts[link{p, p}] }
 	e.members = nil
 	for _, p := range w.processes {
-		e.members = append(e.members, meta.Member{Addr: p.addr, Roles: []string{p.role}, Alive: alive(p), Incarnation: uint64(p.life)})
+		e.members = append(e.members, meta.Member{Addr: p.addr, Roles: []string{p.role}, Zone: w.zones[p.addr], Alive: alive(p), Incarnation: uint64(p.life)})
 	}
 	if e.elected == nil || !alive(e.elected.process) {
 		e.elected = pick(w, w.coordinators...)
@@ -82,10 +86,14 @@ func (c *coordinatorNode) learn() {
 }
 
 func (c *coordinatorNode) repairReplicas() {
+	if c.shape.zoned {
+		c.replicas.Observe(c.standings())
+	}
 	due, _ := c.replicas.Review(c.clock(), c.catalog, c.etcd.members)
 	for _, r := range due {
 		next := *c.catalog
 		r.Apply(&next)
+		c.checkReplacement(r, c.catalog, &next)
 		c.catalog = &next
 		c.counts["replicas replaced"]++
 		c.note("%s replaces %+v", c.addr, r)

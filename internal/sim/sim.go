@@ -49,12 +49,16 @@ func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace,
 type variant struct {
 	conditional bool // a client makes conditional writes
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
+	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
 }
 
 func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	w := newWorld(seed, trace)
 	defer w.recoverViolation(seed, &err)
-	s := w.drawShape(seed%4 == 0)
+	s := w.drawShape(seed%4 == 0 || v.zoned && seed%2 == 0)
+	if v.zoned {
+		s.zoned, s.streams, s.gateways = true, replicas+w.rand.IntN(4), zoneCount
+	}
 	s.chunkBytes = v.chunkBytes
 	w.build(s)
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
@@ -62,15 +66,21 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	if v.conditional {
 		load.callConditionally()
 	}
-	if w.shape.gentle {
+	switch {
+	case s.gentle && s.zoned:
+		w.oneZoneAtATime()
+	case s.gentle:
 		w.oneFaultAtATime()
-	} else {
+	default:
 		w.storm()
 	}
 	w.runUntil("the cluster has healed", healTime, w.whole)
 	if seed%4 == 1 {
 		w.stutter()
 		w.runUntil("the cluster has healed again", healTime, w.whole)
+	}
+	if s.zoned {
+		w.runUntil("the cluster could lose any zone", healTime, w.spread)
 	}
 	load.stop()
 	w.checkProgress()

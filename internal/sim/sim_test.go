@@ -72,6 +72,12 @@ func TestStagedInserts(t *testing.T) {
 	testVariant(t, variant{conditional: true, chunkBytes: 18}, electionsWhileStaging, trimsWhileStaging)
 }
 
+// TestZones loses whole zones in half of its runs, within promise 9's limits. The rest have the
+// usual storms, after which the replicas and regions must spread over the zones again.
+func TestZones(t *testing.T) {
+	testVariant(t, variant{zoned: true}, zonesLost, replicasDoubledUp)
+}
+
 // testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
 func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4

@@ -16,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/zone"
 )
 
 // collectionID is the only collection's.
@@ -30,6 +31,7 @@ var epoch = time.Unix(1_800_000_000, 0)
 // shape is what a seed decides before the run begins.
 type shape struct {
 	gentle                    bool // one fault at a time
+	zoned                     bool
 	shards, streams, gateways int
 	keys                      int
 	callEvery                 time.Duration
@@ -54,6 +56,7 @@ type world struct {
 	streams      []*streamNode
 	gateways     []*gatewayNode
 	coordinators []*coordinatorNode
+	zones        zone.Map // or nil
 
 	store   *store
 	catalog *catalog.Catalog // the newest published, as is view
@@ -108,6 +111,9 @@ func (w *world) build(s shape) {
 		w.gateways = append(w.gateways, newGatewayNode(w, i+1))
 	}
 	w.buildSealedSide()
+	if s.zoned {
+		w.dealZones()
+	}
 	for _, p := range w.processes {
 		p.start()
 	}
