@@ -25,7 +25,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	gauges := func(name, help string, labels ...string) *prometheus.GaugeVec {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + name, Help: help}, append([]string{"collection"}, labels...))
 	}
-	return &metrics{
+	m := &metrics{
 		readSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: prefix + "read_seconds", Help: "Time taken to answer a read, after its wait.",
 			Buckets: prometheus.ExponentialBuckets(50e-6, 3, 12),
@@ -47,6 +47,8 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		evictedViews: counters("evicted_views_total", "Such views dropped early to bound memory.").WithLabelValues(),
 		view:         gauges("view", "Number of the newest published view that this node has acted on."),
 	}
+	m.failures.WithLabelValues("store") // An alert on its rate would miss the first failure if the series began with it.
+	return m
 }
 
 func (m *metrics) forget(collection string) {
