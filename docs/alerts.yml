@@ -112,6 +112,12 @@ groups:
         labels: {severity: warning, promise: "9"}
         annotations: {summary: "{{ $value }} regions of {{ $labels.collection }} have one copy"}
 
+      - alert: ZoneRisk
+        expr: tidewater_coordinator_zone_risks > 0
+        for: 5m
+        labels: {severity: warning, promise: "9"}
+        annotations: {summary: "The cluster might not survive the loss of one zone: {{ $value }} {{ $labels.kind }}"}
+
       - alert: RecallLow # the gauge has a sampling error of about 0.01
         expr: tidewater_search_recall{target="0.95", filter=""} < 0.94
         for: 10m

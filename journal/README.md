@@ -56,6 +56,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Why the log stalled during seals, compaction and trims](log-stalls.md)
 - [Sizing regions by their real bytes](wide-rows.md)
 - [Which machines hold a region](placement.md)
+- [Zones: surviving the loss of a rack](zones.md)
 
 ## The cluster
 
