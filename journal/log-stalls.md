@@ -18,11 +18,11 @@ We recorded every block request for 20 s of a failing run at 2,800 searches a se
 
 ## A seal could not be preempted
 
-Each gap of the first kind began just after a seal had written its record of deletes. The leader's profile had 0.22 s in the loop that copies a seal's vectors into
+The two gaps of the first kind that we read closely began just after a small object was stored, which a seal does first with its record of deletes. The leader's profile had 0.22 s in the loop that copies a seal's vectors into
 the file's buffer, for three seals. It had 0.19 s in `runtime.suspendG`, where the garbage collector spins until a goroutine stops to have its stack scanned.
 
 Go preempts a goroutine at a function's stack check or by a signal. This loop had no stack check, because its callback was a leaf. A signal cannot stop it inside
-`memmove`, and that is where it nearly always was, because each new page of the buffer faulted, at about 8 µs a page. The buffer, of about 35 MB, is also large enough to start a collection.
+`memmove`, and that is where it nearly always was, because each new page of the buffer faulted, at about 8 µs a page (calculated from the profile). The buffer, of about 35 MB, is also large enough to start a collection.
 
 We first guessed that the process was stopped by [the change of GOMAXPROCS](priorities.md) that lowers a seal's priority. The runtime's histograms showed only one such pause above 10 ms in a run,
 and no long pause for a collection. So most of the time the world was not stopped, and the other goroutines were held up by a collection that could not finish. We did not trace where they waited.
@@ -54,7 +54,7 @@ It replaces the query nodes' own `writeBehind`, which started writeback of a who
 
 ## A trim no longer waits for the unlink
 
-Freeing a segment's cached pages took the log's disk goroutine about 80 ms, before it could acknowledge the write that carried the checkpoint. The folder now holds the file open while it unlinks it, and closes it on another
+The log's disk goroutine unlinked trimmed segments before it acknowledged the write that carried the checkpoint. The discards came about 80 ms later, and we take that time to be the freeing of cached pages. The folder now holds the file open while it unlinks it, and closes it on another
 goroutine. The format, the writes and the syncs are unchanged. The space comes back that much later, which is less than the pause before a failed write is retried.
 
 ## What each change gained
@@ -68,6 +68,36 @@ These are two alternating rounds at 2,800 searches a second for k = 10, with win
 | With paced writeback and the background unlink too | 24, 23 | 22, 23 | 29, 37 | 23, 23 |
 
 The processor time of a query stayed between 1.06 and 1.16 ms.
+
+## Against 5685f9e
+
+The builds ran alternately as [before](wide-searches.md#against-5685f9e-both-goals-were-missed), and a build's rate rose a tenth after a pass and fell after a miss. The new build is a2abc76. Recall was not sampled.
+Each entry is a rate, with its strong p99 and its processor time a query in ms. Passes are in bold.
+
+| | Round 1 | Round 2 | Round 3 | Round 4 | Round 5 |
+|---|---|---|---|---|---|
+| k = 10, old | 2,600 (113, 1.81) | 2,363 (127, 1.72) | 2,148 (108, 1.78) | **1,952** (32, 1.73) | **2,147** (33, 1.53) |
+| k = 10, new | 4,300 (refusals, 1.43) | 3,909 (refusals, 1.38) | 3,553 (87, 1.27) | **3,230** (32, 1.25) | **3,553** (44, 1.17) |
+| k = 100, old | 1,450 (577, 3.98) | 1,318 (106, 4.09) | **1,198** (46, 3.78) | **1,317** (22, 3.22) | **1,448** (34, 3.20) |
+| k = 100, new | 2,500 (refusals, 2.43) | 2,272 (252, 2.47) | 2,065 (119, 2.41) | **1,877** (30, 2.22) | **2,064** (36, 2.13) |
+
+**The highest passing rates differ by 1.65 times at k = 10, where the goal is 1.5, and by 1.43 times at k = 100, where it is 2.** The machine grew faster during the series, and every last trial passed, so neither limit is
+bracketed well. Two profiled runs before the series, at 4,400 and 2,500, were overloaded too. In the new build's misses the bounded p99 now equals the strong one, so they are for want of processors.
+
+## Where the time goes now
+
+These shares are from those two profiled runs.
+
+| | k = 10 | k = 100 |
+|---|---|---|
+| Query nodes: scanning signs | 20% | 13% |
+| Query nodes: reading cached rows | 10% | 23% |
+| Query nodes: placing and rotating loaded rows, twice each | 8% | under 5% |
+| Query nodes: repacking | 2% | 4% |
+| Gateways: growing rows | 20% | 19% |
+
+We changed none of them. Rotating a row once would save at most 1.5% of the cluster's time, and would need a block's residuals to be kept, because all its records are written before any row is added.
+Repacking is at most 2.5% of the cluster's time. Both are far below this machine's noise. The goal at k = 100 needs the system call for each row to go, and a good deal more.
 
 ## Why the tests missed it
 
