@@ -108,7 +108,14 @@ func (g *growth) start(call Call) {
 	case call.Kind == protocol.KindSealJob:
 		ends = ends.Add(time.Second)
 	case call.Kind == protocol.KindPreload:
-		ends = g.loan(call.Request.(*view.View).Regions[0].Owners[0], call.To, ends)
+		regions := call.Request.(*view.View).Regions
+		if lenders := regions[0].Owners; len(lenders) > 0 {
+			ends = g.loan(lenders[0], call.To, ends)
+			break
+		}
+		// From the store, a batch takes one pass over the deltas, and then each region's base.
+		g.moves += len(regions)
+		ends = ends.Add(30*time.Second + time.Duration(len(regions))*200*time.Millisecond)
 	}
 	ends = ends.Truncate(crowdTick).Add(crowdTick)
 	g.results[ends] = append(g.results[ends], func() {
@@ -275,4 +282,30 @@ func TestGrowthOnAPoorNetwork(t *testing.T) {
 
 	g.stop(g.members[100:200], 15*time.Second)
 	g.settle("a hundred nodes out of reach", time.Minute, 4*share)
+}
+
+// Owners that hold few of their vectors cannot lend, so new nodes read the store, many regions at a time.
+func TestMovesAreBatchedWhenOwnersLackVectors(t *testing.T) {
+	g := newGrowth(t)
+	g.run(2 * downAfter)
+	if !g.moving.bulk {
+		t.Fatal("the owners should have more vectors than their caches hold")
+	}
+	g.add(10)
+	g.run(bulkMoveDelay + reviewEvery)
+	loading := map[transport.Addr]int{}
+	for _, b := range g.moving.batches {
+		loading[b.to]++
+		if slices.ContainsFunc(b.moves, func(m move) bool { return m.lender != "" }) {
+			t.Errorf("%s was told to borrow", b.to)
+		}
+	}
+	for node, batches := range loading {
+		if batches > 1 {
+			t.Errorf("%s is loading %d batches, each with its own pass over the deltas", node, batches)
+		}
+	}
+	if !slices.ContainsFunc(g.moving.batches, func(b *batch) bool { return len(b.moves) > moveRegions }) {
+		t.Errorf("none of the %d batches is large", len(g.moving.batches))
+	}
 }

@@ -19,6 +19,10 @@ const moveRegions = 16
 // rows takes most of a minute however few regions it is for, so a node then loads one large batch at a time.
 const bulkMoveRegions = 512
 
+// bulkMoveDelay is how long such batches wait after a node has joined. Nodes usually join
+// together, and a batch that was planned for the first of them would partly move again.
+const bulkMoveDelay = 5 * time.Second
+
 // stagger keeps a node's loans apart. Those that reach it together share its cores' loaders,
 // and on one core would wait for their links in turn.
 const stagger = 100 * time.Millisecond
@@ -128,7 +132,11 @@ func (p *Planner) move() {
 	}
 	started, compacting := map[transport.Addr][]move{}, p.compactions.inputs()
 	unsettled := p.unsettled()
-	for _, lone := range []bool{true, false} { // regions that lack a copy come first
+	passes := []bool{true, false} // regions that lack a copy come first
+	if m.bulk && !p.due(p.hosts.joined.Add(bulkMoveDelay)) {
+		passes = passes[:1]
+	}
+	for _, lone := range passes {
 		for _, r := range unsettled {
 			if lone != (len(r.Owners) < copies) || m.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !lone {
 				continue
