@@ -50,6 +50,9 @@ It waits for a minute, which covers a restart, and then doubles up. A replacemen
 and moves a follower. One window remains: a replacement passes through four voters, two of them in one zone. Losing that zone just then stalls the shard until it returns, but loses
 no acknowledged write. Closing it would take joint consensus.
 
+The older scenario `cut-from-peers`, which has no zones, fell into that window once during this work, and a shard stopped for 3.6 s. It kills a node as soon as all are ready. The new replica was ready once it could vote,
+but the leader removed the cut-off one only at its next tick, so two of four voters were left. Earlier runs had polled at luckier moments. The removal now follows as soon as the promotion commits, and the new replica is not ready before it.
+
 ## What the fault scenarios found
 
 The first run of `zone-loss-machines` failed: queries stopped for 3.5 s, beginning 13 s into a partition of the coordinator's zone. We had assumed that such a coordinator

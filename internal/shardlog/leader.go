@@ -124,6 +124,8 @@ func (r *Replica) govern() {
 		if members := r.nextMembers(); members != nil {
 			r.logger.Info("changing the shard's members", "from", r.known.members, "to", members)
 			o.proposals = append(o.proposals, roster{epoch: r.known.epoch, members: members}.entry())
+			// The next step follows as soon as this one commits. A log with a voter too many needs more of them for a majority.
+			o.review = true
 		}
 	}
 	if len(o.proposals) > 0 {

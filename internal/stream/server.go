@@ -23,6 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
+	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -241,12 +242,24 @@ func (s *Server) Ready() bool {
 				continue
 			}
 			r := s.all()[catalog.ShardID{Collection: collection.ID, Index: i}]
-			if r == nil || !r.report().serving || !r.report().voter {
+			if r == nil || !r.report().serving || !r.report().voter || awaitsRemoval(r.report().members, s.Net.Self(), len(placed.Members)) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// awaitsRemoval reports whether self is a log's newest member, and the voter that it replaces is still there.
+// Until that one is removed a majority is larger, so it is not yet safe to stop another node.
+func awaitsRemoval(members []shardlog.Member, self transport.Addr, wanted int) bool {
+	voters := 0
+	for _, m := range members {
+		if m.Voter {
+			voters++
+		}
+	}
+	return voters > wanted && members[len(members)-1].Addr == self
 }
 
 // Problems lists what is wrong with this node's replicas.
