@@ -23,6 +23,9 @@ const bulkMoveRegions = 512
 // together, and a batch that was planned for the first of them would partly move again.
 const bulkMoveDelay = 5 * time.Second
 
+// bulkLoadTimeout is how long a node may take over such a batch. That is longer than one call waits.
+const bulkLoadTimeout = 5 * time.Minute
+
 // stagger keeps a node's loans apart. Those that reach it together share its cores' loaders,
 // and on one core would wait for their links in turn.
 const stagger = 100 * time.Millisecond
@@ -189,7 +192,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && p.mayReadMore(m.to, t) && t.loans[m.to] < p.loans(h) {
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && p.mayReadMore(h, r, t) && t.loans[m.to] < p.loans(h) {
 			m.from = p.displaced(r, wanted, m.to)
 			return m, true
 		}
@@ -202,11 +205,17 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 }
 
 // mayReadMore reports whether a node may be given another region to load from the store.
-func (p *Planner) mayReadMore(node transport.Addr, t *traffic) bool {
-	if p.moving.bulk {
-		return !t.loading[node] && t.reading[node] < bulkMoveRegions
+func (p *Planner) mayReadMore(h *host, r *view.Region, t *traffic) bool {
+	if !p.moving.bulk {
+		return t.reading[h.addr] < moveRegions
 	}
-	return t.reading[node] < moveRegions
+	limit := bulkMoveRegions
+	if len(r.Owners) < copies && p.zones[h.addr] != "" {
+		// A lost zone's copies may not fit. lacksRoom takes effect only between batches,
+		// so one must fit in the tenth of its memory that the node still has.
+		limit = min(limit, max(moveRegions, len(h.loaded)/10))
+	}
+	return !t.loading[h.addr] && t.reading[h.addr] < limit
 }
 
 // displaced returns the owner that gives up its copy when to gains one, or "" if none does. When both
@@ -267,12 +276,26 @@ func (p *Planner) beginBatch(b *batch) {
 		}
 		regions[i] = r
 	}
-	h := p.hosts.byAddr[b.to]
-	b.call = p.preload(b.to, p.view.Number, regions, func(err error) {
-		if b.loaded = err == nil; err != nil {
+	p.awaitBatch(b, p.view.Number, regions, p.now.Add(bulkLoadTimeout))
+}
+
+// awaitBatch has a node load a batch's regions, which the view with this number lists. A large batch that
+// outlasts the call is asked for again unchanged, since any new region would need another pass over the deltas.
+func (p *Planner) awaitBatch(b *batch, number view.Number, regions []view.Region, deadline time.Time) {
+	asked := p.now
+	b.call = p.preload(b.to, number, regions, func(err error) {
+		b.loaded = err == nil
+		timedOut := p.now.Sub(asked) >= loadTimeout*9/10
+		switch {
+		case b.loaded:
+		case p.moving.bulk && timedOut && p.now.Before(deadline):
+			p.awaitBatch(b, number, regions, deadline)
+		default:
 			p.log.Warn("cannot move regions", "to", b.to, "error", err)
 			p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
-			h.rested = p.now.Add(4 * retryPause)
+			if h := p.hosts.byAddr[b.to]; h != nil {
+				h.rested = p.now.Add(4 * retryPause)
+			}
 		}
 	})
 }
