@@ -69,7 +69,10 @@ The simulator found a third, in one run of 400 (seed 1004): a bounded query wait
 in the previous fault, had held up one delete as it stopped and another as it caught up, and so had been judged slow, which withholds leases for 3 s. That could happen without zones too, but needs
 a leader to fail just then. We first forgave the earlier delay after a second of silence, which passed but missed shorter pauses. We dropped that for a fix of the cause, found separately: a gateway that returns from a stall now [catches up](../internal/shard/lease.go) before it has a lease.
 
-The longest gaps through the other zones' gateways, over the passing runs (two of `zone-loss-machines`, and one of each other):
+A later run of `zone-loss` failed too: three counts and exact searches waited 3.1 to 3.3 s, until their links to the partitioned zone broke. The logs do not say why their hedges did not help. Our reading is
+that the newest view had its only loaded copy of some region in that zone. Quick reads then turn to an older view, but slow ones never did, and a unit test reproduces that. Now they do, if one owner lacks the view and the other is silent.
+
+The longest gaps through the other zones' gateways, over the first passing runs:
 
 | Scenario | Strong | Bounded | Inserts | Deletes |
 |---|---|---|---|---|

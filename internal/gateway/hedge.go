@@ -46,11 +46,30 @@ func (f *flight) chase(ctx context.Context, left int) error {
 				l.peer.suspect()
 			}
 		}
+		if f.stranded(l, now) {
+			return l.refusal
+		}
 		if l.waiting == 1 && silence > f.pace.patience {
 			return failure.Unavailable.Errorf("%s has not answered for %v", l.peer.addr, silence.Round(time.Millisecond))
 		}
 	}
 	return nil
+}
+
+// restartWithin is how long a slow read may have run and still be given up for an older view.
+const restartWithin = 2 * time.Second
+
+// stranded reports whether one owner has refused a leg of a slow read, and the other seems to have stopped. The
+// newest view may have had its only loaded copy there. An older view is then a quicker way to an answer than
+// waiting for the link to break. A quick read needs no such rule, because its own timeout is short.
+func (f *flight) stranded(l *leg, now int64) bool {
+	if l.refusal == nil || !f.canRestart || f.pace.lane == quick.lane || time.Duration(now-f.start) > restartWithin {
+		return false
+	}
+	if l.refusedDirect {
+		return !f.hasRelief(l, now)
+	}
+	return l.peer.suspected(now)
 }
 
 // hasRelief reports whether a leg's stand-ins are likely to be quicker than it is. When

@@ -66,7 +66,10 @@ type leg struct {
 	call    transport.Pending
 	waiting int // attempts still out: the call, its stand-ins, or both
 	hedged  bool
-	done    bool
+	// refusal is the error of an attempt whose node lacks the view, and refusedDirect says that it was the node first asked.
+	refusal       error
+	refusedDirect bool
+	done          bool
 }
 
 // cancel ends the call to the node first asked, if it is still out.
@@ -263,6 +266,9 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 		// A view is published once each region has one copy, and that may be on a slow node.
 		// The view before it is a quicker way to an answer.
 		return nil, o.err
+	}
+	if errors.Is(o.err, failure.NotServed) {
+		l.refusal, l.refusedDirect = o.err, o.direct
 	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
 		return replies, nil

@@ -204,3 +204,17 @@ func TestAnIdleGatewayHedgesWhenEveryNodeAskedIsInAZoneThatHasStopped(t *testing
 		t.Errorf("got %d replies, and the error %v", len(replies), err)
 	}
 }
+
+func TestASlowReadGivesUpAViewWhoseOnlyLoadedCopyHasStopped(t *testing.T) {
+	for first := range 2 {
+		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+		behind, stopped := listen(t), listen(t)
+		behind.Handle(protocol.KindReadSealed, refusing)
+		stopped.Handle(protocol.KindReadSealed, silent)
+		owners := g.peers.resolve([]transport.Addr{behind.Self(), stopped.Self()})
+		s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Bulk, time.Millisecond, 5 * time.Second, 0}, canRestart: true, encode: func(*codec.Writer, []part) {}}
+		if _, err := s.call(t.Context(), []share{{owners[first], []part{{owners: owners}}}}, nil); !errors.Is(err, failure.NotServed) {
+			t.Errorf("asking owner %d first gave %v", first, err)
+		}
+	}
+}

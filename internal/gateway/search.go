@@ -160,7 +160,7 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 	}
 	scatter := s.g.scatter(s.view, request, pace)
 	scatter.asker = s
-	scatter.canRestart = s.patience == 0 && pace.lane == quick.lane
+	scatter.canRestart = s.patience == 0
 	return scatter
 }
 
