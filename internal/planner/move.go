@@ -26,6 +26,9 @@ const bulkMoveDelay = 5 * time.Second
 // bulkLoadTimeout is how long a node may take over such a batch. That is longer than one call waits.
 const bulkLoadTimeout = 5 * time.Minute
 
+// renewLoadedAfter is half the time for which a query node keeps a region that no view names.
+const renewLoadedAfter = 30 * time.Second
+
 // stagger keeps a node's loans apart. Those that reach it together share its cores' loaders,
 // and on one core would wait for their links in turn.
 const stagger = 100 * time.Millisecond
@@ -72,6 +75,7 @@ type batch struct {
 	moves            []move
 	call             CallID
 	loaded, proposed bool
+	loadedAt         time.Time
 }
 
 // traffic counts the moves under way.
@@ -108,8 +112,12 @@ func (m *moving) keep(v *view.View) {
 }
 
 // futile reports whether a batch's node is down, or its regions have been compacted. The
-// node would then never answer, and would keep its lender waiting.
+// node would then never answer, and would keep its lender waiting. A batch that has waited
+// long for a view is planned again too, which renews it before its node lets the regions go.
 func (p *Planner) futile(b *batch) bool {
+	if b.loaded && !b.proposed && b.moves[0].to != "" && p.due(b.loadedAt.Add(renewLoadedAfter)) {
+		return true
+	}
 	return p.down(b.to) || !b.loaded && !slices.ContainsFunc(b.moves, func(m move) bool { return p.view.Region(m.region) != nil })
 }
 
@@ -284,7 +292,7 @@ func (p *Planner) beginBatch(b *batch) {
 func (p *Planner) awaitBatch(b *batch, number view.Number, regions []view.Region, deadline time.Time) {
 	asked := p.now
 	b.call = p.preload(b.to, number, regions, func(err error) {
-		b.loaded = err == nil
+		b.loaded, b.loadedAt = err == nil, p.now
 		timedOut := p.now.Sub(asked) >= loadTimeout*9/10
 		switch {
 		case b.loaded:
