@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -153,8 +154,19 @@ func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query, 
 		}
 		c.g.metrics.unlocated.Inc()
 	}
-	for _, v := range c.views() {
-		if answer, err = c.answerFrom(ctx, v, at, q, head); !passing(err) {
+	views := c.views()
+	// A view is published during a few percent of all barriers. Searching again in the newer
+	// view would add a whole search to each of those queries, and so set the strong p99.
+	if head != nil && head.err == nil && head.view != views[0] && slices.Contains(views, head.view) {
+		answer, err = c.answerFrom(ctx, head.view, at, q, head)
+		if !passing(err) {
+			return answer, err
+		}
+		head = nil
+	}
+	for _, v := range views {
+		answer, err = c.answerFrom(ctx, v, at, q, head)
+		if !passing(err) {
 			break
 		}
 	}
