@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/panics"
 )
 
@@ -54,10 +53,8 @@ func Run(p Priority, job func() error) error {
 	t := <-started
 	long := t.awaitUse(p.after, ended)
 	if long {
-		if p != Handoff || failpoint.Hit("cpu/add-processor") == nil {
-			addProcessors(1)
-			defer addProcessors(-1)
-		}
+		addProcessors(1)
+		defer addProcessors(-1)
 		t.setNiceness(p.niceness)
 	}
 	lowered <- long

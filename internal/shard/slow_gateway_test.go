@@ -49,8 +49,10 @@ func TestAGatewayThatReturnsFromAStallCatchesUpBeforeItHasALease(t *testing.T) {
 	s.until(func() bool { return leased(s.newest) })
 	beforeStall := s.newest
 	s.runFor(leaseWait + roundEvery) // The leader has not yet forgotten it.
-	if leased(beforeStall) || leased(beforeStall) {
-		t.Fatal("a gateway that lacks much of the feed was given a lease")
+	for range 2 {
+		if leased(beforeStall) {
+			t.Fatal("a gateway that lacks much of the feed was given a lease")
+		}
 	}
 	if !leased(s.newest) {
 		t.Error("a gateway that has caught up was refused a lease")
