@@ -17,7 +17,7 @@ func main() {
 		Short:        "A distributed vector database that stays fresh and fast under churn",
 		SilenceUsage: true,
 	}
-	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand())
+	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
 	root.AddCommand(statusCommand(), drainCommand(), forceCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand())
