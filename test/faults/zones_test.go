@@ -26,6 +26,8 @@ func zoneScenarios() []scenario {
 		{name: "zone-loss-machines", options: machines, shards: 4, play: zoneLosses},
 		{name: "zone-isolated", options: machines, shards: 4, play: zoneIsolated},
 		{name: "zones-added", options: local.Options{Machines: 6}, shards: 4, play: zonesAdded},
+		{name: "zone-storm", options: roles, shards: 4, play: thenZoneSafety(storm("stream", "stream", "gateway", "query", "query", "meta", "index"))},
+		{name: "zone-random", options: roles, shards: 4, play: thenZoneSafety(overlapping(10, stopsAt("pause")...))},
 	}
 }
 
@@ -153,6 +155,16 @@ func zonesAdded(r *run) {
 		r.Error("no replica had to move, so the scenario proves little")
 	}
 	r.suffer(hold, killZone(target{"the first node", func(r *run) nodes { return r.Nodes[:1] }}))
+}
+
+// thenZoneSafety plays faults that take no account of zones. Whatever repairs they cause, the
+// placement must then become safe again, and survive the loss of a zone.
+func thenZoneSafety(play func(*run)) func(*run) {
+	return func(r *run) {
+		play(r)
+		r.awaitZoneSafety()
+		r.suffer(hold, killZone(leader))
+	}
 }
 
 // awaitZoneSafety waits until the coordinator reports no risk, and the object store bears that out.
