@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sort"
 	"sync"
@@ -67,8 +68,8 @@ const (
 	requestsPerFetcher = 128
 	// requestTimeout includes the wait for a turn.
 	requestTimeout = 5 * time.Second
-	// maxCachedParts bounds the directories kept to 100 MB. That covers 600 deltas of 7,000 regions.
-	maxCachedParts = 1 << 22
+	// maxCachedParts bounds the directories kept to 150 MB. That covers 750 deltas of 8,000 regions.
+	maxCachedParts = 6 << 20
 	// maxCachedFiles bounds them when they are small, since nothing removes those of deleted files.
 	maxCachedFiles = 1 << 12
 	// rowsHeader is the size of the two counts that precede a block's vectors.
@@ -237,7 +238,7 @@ func rangedReads(f *file, rows []located) (requests []func(context.Context) erro
 // fromDelta looks for some rows of one region in a delta. It is no error if the delta has been
 // deleted or lacks them, since another list may name a file that has them.
 func (f *Fetcher) fromDelta(ctx context.Context, name string, wants []*Want) error {
-	delta, err := f.openDelta(ctx, name)
+	delta, err := f.openDelta(ctx, name, wants[0].Files)
 	if err == nil {
 		label := uint32(wants[0].Files.Region)
 		i, found := slices.BinarySearchFunc(delta.parts, label, func(p part, label uint32) int { return cmp.Compare(p.label, label) })
@@ -308,7 +309,7 @@ func (f *file) readSectionByRanges(ctx context.Context, section part, wants []*W
 }
 
 // openDelta returns a delta's directory. Callers that want the same one share a read.
-func (f *Fetcher) openDelta(ctx context.Context, name string) (*file, error) {
+func (f *Fetcher) openDelta(ctx context.Context, name string, files *Files) (*file, error) {
 	f.mu.Lock()
 	delta := f.deltas[name]
 	f.mu.Unlock()
@@ -322,7 +323,7 @@ func (f *Fetcher) openDelta(ctx context.Context, name string) (*file, error) {
 			return nil, err
 		}
 		slices.SortFunc(delta.parts, func(a, b part) int { return cmp.Compare(a.label, b.label) })
-		f.remember(delta)
+		f.remember(delta, files)
 		return delta, nil
 	})
 	if err != nil {
@@ -331,21 +332,47 @@ func (f *Fetcher) openDelta(ctx context.Context, name string) (*file, error) {
 	return opened.(*file), nil
 }
 
-// remember caches a directory, and evicts others at random. Compactions go through the deltas
-// in cycles, in which the least recently used would always be the next one needed.
-func (f *Fetcher) remember(delta *file) {
+// remember caches the directory of a delta that files lists. If there is no room, it first evicts
+// the deltas of the same collection that are not listed, since they have probably been merged. It
+// then evicts at random. Compactions go through the deltas in cycles, in which the least recently
+// used would always be the next one needed.
+func (f *Fetcher) remember(delta *file, files *Files) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.deltas[delta.name] != nil {
 		return
 	}
 	f.parts += len(delta.parts)
-	for name, other := range f.deltas {
-		if f.parts <= maxCachedParts && len(f.deltas) < maxCachedFiles {
+	if f.full() {
+		f.evictUnlisted(path.Dir(delta.name), files)
+	}
+	for name := range f.deltas {
+		if !f.full() {
 			break
 		}
-		f.parts -= len(other.parts)
-		delete(f.deltas, name)
+		f.evict(name)
 	}
 	f.deltas[delta.name] = delta
+}
+
+func (f *Fetcher) full() bool { return f.parts > maxCachedParts || len(f.deltas) >= maxCachedFiles }
+
+func (f *Fetcher) evict(name string) {
+	f.parts -= len(f.deltas[name].parts)
+	delete(f.deltas, name)
+}
+
+// evictUnlisted evicts the deltas in a folder that none of the lists in files has.
+func (f *Fetcher) evictUnlisted(folder string, files *Files) {
+	listed := map[string]bool{}
+	for _, list := range files.Deltas {
+		for _, delta := range list {
+			listed[delta.File] = true
+		}
+	}
+	for name := range f.deltas {
+		if !listed[name] && path.Dir(name) == folder {
+			f.evict(name)
+		}
+	}
 }
