@@ -39,11 +39,14 @@ type Index struct {
 	cells   []cell
 	radii   []atomic.Uint32 // see radius
 	closed  atomic.Bool
+	// centroidChecksum covers origin and the centroids, as they were first computed.
+	centroidChecksum uint32
 
 	// These belong to the writer.
 	arena             arena
 	residual, scratch []float32
-	expanded          []int8 // a coarse code
+	expanded          []int8    // a coarse code
+	spare             []float32 // for checksumCodes
 }
 
 // cell lists its rows as runs. A writer stores the fields from last to first and a
@@ -66,21 +69,29 @@ func (c *cell) runs() []run {
 // New returns an empty index with one cell for each of the centres, which lie
 // end to end. It does not keep the slice.
 func New(metric vector.Metric, dim int, centres []float32) *Index {
-	l, n := newLayout(dim), len(centres)/dim
-	x := &Index{
-		layout: l, metric: metric, rotation: vector.RotationOf(l.width),
-		centres: make([]float32, n*l.width), cells: make([]cell, n), radii: make([]atomic.Uint32, n),
-		residual: make([]float32, l.width), scratch: make([]float32, l.width),
-	}
-	x.arena.large = n >= largeCells
+	n := len(centres) / dim
+	x := newIndex(metric, dim, make([]float32, n*vector.CodeWidth(dim)))
 	if metric != vector.IP && n > 0 {
-		x.origin = chooseOrigin(centres, dim, l.width)
+		x.origin = chooseOrigin(centres, dim, x.width)
 	}
 	for c := range n {
 		centre := x.centre(c)
 		copy(centre, centres[c*dim:][:dim])
 		x.rotate(centre, centre, x.scratch)
 	}
+	x.centroidChecksum = Centroids{Rotated: x.centres, Origin: x.origin}.checksum()
+	return x
+}
+
+func newIndex(metric vector.Metric, dim int, rotated []float32) *Index {
+	l := newLayout(dim)
+	n := len(rotated) / l.width
+	x := &Index{
+		layout: l, metric: metric, rotation: vector.RotationOf(l.width),
+		centres: rotated, cells: make([]cell, n), radii: make([]atomic.Uint32, n),
+		residual: make([]float32, l.width), scratch: make([]float32, l.width),
+	}
+	x.arena.large = n >= largeCells
 	return x
 }
 
@@ -119,6 +130,9 @@ func (x *Index) centre(c int) []float32 { return x.centres[c*x.width:][:x.width]
 // Wide reports whether every search of the index reads originals.
 func (x *Index) Wide() bool { return x.wide }
 
+// Metric returns the metric that the codes are for.
+func (x *Index) Metric() vector.Metric { return x.metric }
+
 // Cells returns the number of cells.
 func (x *Index) Cells() int { return len(x.cells) }
 
@@ -126,31 +140,46 @@ func (x *Index) Cells() int { return len(x.cells) }
 // numbers must rise within a cell if refinements are used. Searches are
 // fastest when a batch of rows is added cell by cell.
 func (x *Index) Add(cell int, row uint32, vec []float32) {
-	x.mustBeOpen()
-	residual, centre := x.residual, x.centre(cell)
-	directionless := x.setResidual(cell, vec)
+	r, block, lane := x.nextPlace(cell)
+	x.encode(r, block, lane, cell, x.setResidual(cell, vec))
+	r.row = row
+	x.commit(cell, block, lane)
+}
 
+// nextPlace returns the memory for the codes of a cell's next row.
+func (x *Index) nextPlace(cell int) (r *record, block []byte, lane int) {
+	x.mustBeOpen()
 	c := &x.cells[cell]
 	n := int(c.rows.Load())
 	if n == 0 {
-		c.centroid = x.arena.storeCentroid(x.layout, centre)
+		c.centroid = x.arena.storeCentroid(x.layout, x.centre(cell))
 	}
 	last := x.arena.runFor(x.layout, c, n)
-	r, block, lane := x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n%kernel.Lanes
+	return x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n % kernel.Lanes
+}
+
+// commit lets searches see the row that has been written to a cell's next place.
+func (x *Index) commit(cell int, block []byte, lane int) {
+	x.extendRadius(cell, kernel.LaneNorm(block, lane))
+	rows := &x.cells[cell].rows
+	rows.Store(rows.Load() + 1)
+}
+
+// encode stores the codes of x.residual in a record and in a lane of a block.
+func (x *Index) encode(r *record, block []byte, lane, cell int, directionless bool) {
+	centroid := x.centre(cell)
 	if x.wide {
-		squares := kernel.Dot(residual, residual)
-		x.setSigns(block, lane, centre, squares)
-		x.encodeCoarse(r, block, lane, centre, squares)
+		squares := kernel.Dot(x.residual, x.residual)
+		x.setSigns(block, lane, centroid, squares)
+		x.encodeCoarse(r, block, lane, centroid, squares)
 	} else {
-		code := kernel.Encode(x.code(r), residual, kernel.BytePeak)
-		x.setSigns(block, lane, centre, code.Exact)
+		code := kernel.Encode(x.code(r), x.residual, kernel.BytePeak)
+		x.setSigns(block, lane, centroid, code.Exact)
 		r.step = code.Step
 	}
-	if r.row = row; directionless {
+	if directionless {
 		r.step = noDirection
 	}
-	x.extendRadius(cell, kernel.LaneNorm(block, lane))
-	c.rows.Store(int32(n + 1))
 }
 
 // setResidual sets x.residual, and reports whether vec is a zero vector under Cosine.

@@ -21,16 +21,18 @@ type Refinement []float32
 
 // refinementHeader precedes the low bytes, and for a wide row the high step and the high bytes.
 type refinementHeader struct {
-	hash [2]uint32
-	cell uint32
-	step float32 // of the low bytes
+	hash  [2]uint32
+	cell  uint32
+	step  float32 // of the low bytes
+	codes uint32  // the checksum of the row's codes in memory; see Index.Verify
 }
 
 const headerFloats = int(unsafe.Sizeof(refinementHeader{})) / 4
 
 // RefinementLen returns the length of a Refinement of a vector of that dimension.
-func RefinementLen(dim int) int {
-	l := newLayout(dim)
+func RefinementLen(dim int) int { return newLayout(dim).refinementLen() }
+
+func (l layout) refinementLen() int {
 	if l.wide {
 		return headerFloats + 1 + l.width/2
 	}
@@ -57,7 +59,7 @@ func int8s(v []float32) []int8 { return unsafe.Slice((*int8)(unsafe.Pointer(&v[0
 // Refine fills dst with the refinement of a vector that Add will be given for the same cell.
 // Like Add, it is for the index's one writer.
 func (x *Index) Refine(dst Refinement, cell int, vec []float32) {
-	x.setResidual(cell, vec)
+	codes := x.checksumCodes(cell, x.setResidual(cell, vec))
 	x.expanded = vector.Resize(x.expanded, x.width)
 	step := kernel.Encode(x.expanded, x.residual, kernel.BytePeak).Step
 	if x.wide {
@@ -68,7 +70,7 @@ func (x *Index) Refine(dst Refinement, cell int, vec []float32) {
 	kernel.AddCode(x.residual, x.expanded, -step)
 	hash := vector.Hash(vec)
 	*dst.header() = refinementHeader{
-		hash: [2]uint32{uint32(hash), uint32(hash >> 32)}, cell: uint32(cell),
+		hash: [2]uint32{uint32(hash), uint32(hash >> 32)}, cell: uint32(cell), codes: codes,
 		step: kernel.Encode(dst.low(x.width), x.residual, kernel.BytePeak).Step,
 	}
 }

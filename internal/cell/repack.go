@@ -21,6 +21,7 @@ func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	packed := &Index{
 		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centres: x.centres, radii: x.radii,
 		cells: make([]cell, len(x.cells)), residual: make([]float32, x.width), scratch: make([]float32, x.width),
+		centroidChecksum: x.centroidChecksum,
 	}
 	packed.arena.large = x.arena.large
 	for i := range x.cells {

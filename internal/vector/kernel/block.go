@@ -65,6 +65,22 @@ func CopyLane(dst []byte, to int, src []byte, from int) {
 	}
 }
 
+// ReadLane copies one vector out of a block. It takes a Lanes-th of the block's bytes.
+func ReadLane(dst, block []byte, lane int) {
+	copy(dst[:4], block[4*lane:])
+	for i, at := 4, blockHeader+lane; at < len(block); i, at = i+1, at+Lanes {
+		dst[i] = block[at]
+	}
+}
+
+// WriteLane stores what ReadLane gave in a lane of a block, and writes no byte of the other lanes.
+func WriteLane(block []byte, lane int, src []byte) {
+	copy(block[4*lane:], src[:4])
+	for i, at := 4, blockHeader+lane; at < len(block); i, at = i+1, at+Lanes {
+		block[at] = src[i]
+	}
+}
+
 // BuildTables tabulates the sums of every subset of each four coordinates.
 func BuildTables(tables []byte, query []int8) {
 	tables = tables[:TableBytes(len(query))]
