@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,17 +26,9 @@ type growth struct {
 	busy    map[transport.Addr]time.Time    // until when its loans take all its cores
 	held    map[transport.Addr]map[view.RegionID]bool
 
-	deltaPass time.Duration            // how long a node takes to read the deltas
-	loadEnds  map[regionCopy]time.Time // of the loads from the store that no reply has yet reported
-
 	// Since the last report:
 	moves, replays  int
 	floorAge, pause time.Duration // the greatest, and the longest between views
-}
-
-type regionCopy struct {
-	node   transport.Addr
-	region view.RegionID
 }
 
 func newGrowth(t *testing.T) *growth {
@@ -45,7 +36,6 @@ func newGrowth(t *testing.T) *growth {
 		crowd: newCrowd(t), random: rand.New(rand.NewPCG(3, 4)), results: map[time.Time][]func(){},
 		stopped: map[transport.Addr]time.Time{}, used: map[[2]transport.Addr]time.Time{},
 		busy: map[transport.Addr]time.Time{}, held: map[transport.Addr]map[view.RegionID]bool{},
-		deltaPass: 30 * time.Second, loadEnds: map[regionCopy]time.Time{},
 	}
 	for i := range g.members {
 		g.members[i].Cores, g.held[g.members[i].Addr] = 3, map[view.RegionID]bool{}
@@ -118,18 +108,7 @@ func (g *growth) start(call Call) {
 	case call.Kind == protocol.KindSealJob:
 		ends = ends.Add(time.Second)
 	case call.Kind == protocol.KindPreload:
-		regions := call.Request.(*view.View).Regions
-		if lenders := regions[0].Owners; len(lenders) > 0 {
-			ends = g.loan(lenders[0], call.To, ends)
-			break
-		}
-		if g.large() { // The model's store has no limit, so this would pass for quick.
-			g.t.Fatalf("%s was sent to the store in a cluster of %d query nodes", call.To, len(g.hosts.all))
-		}
-		ends = g.loadFromStore(call.To, regions, ends)
-		if ends.Sub(g.now) > call.Timeout {
-			ends, err = g.now.Add(call.Timeout), context.DeadlineExceeded
-		}
+		ends = g.loan(call.Request.(*view.View).Regions[0].Owners[0], call.To, ends)
 	}
 	ends = ends.Truncate(crowdTick).Add(crowdTick)
 	g.results[ends] = append(g.results[ends], func() {
@@ -139,21 +118,6 @@ func (g *growth) start(call Call) {
 			g.Done(g.now, call.ID, g.answer(call), nil)
 		}
 	})
-}
-
-// loadFromStore returns when a node will have some regions. Those that it is not yet loading take one
-// pass over the deltas, and then each its base. A load goes on after the call that asked for it has timed out.
-func (g *growth) loadFromStore(node transport.Addr, regions []view.Region, begins time.Time) time.Time {
-	fresh := slices.DeleteFunc(slices.Clone(regions), func(r view.Region) bool { return !g.loadEnds[regionCopy{node, r.ID}].IsZero() })
-	g.moves += len(fresh)
-	for _, r := range fresh {
-		g.loadEnds[regionCopy{node, r.ID}] = begins.Add(g.deltaPass + time.Duration(len(fresh))*200*time.Millisecond)
-	}
-	ends := begins
-	for _, r := range regions {
-		ends = later(ends, g.loadEnds[regionCopy{node, r.ID}])
-	}
-	return ends
 }
 
 // loan returns when one ends. It takes a quarter of a second of a core at each end, and
@@ -184,7 +148,6 @@ func (g *growth) answer(call Call) any {
 	for _, r := range v.Regions {
 		if call.Kind == protocol.KindPreload {
 			g.held[call.To][r.ID] = true
-			delete(g.loadEnds, regionCopy{call.To, r.ID})
 		}
 		if g.held[call.To][r.ID] {
 			prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: r.ID, Live: r.Rows})
@@ -312,47 +275,6 @@ func TestGrowthOnAPoorNetwork(t *testing.T) {
 
 	g.stop(g.members[100:200], 15*time.Second)
 	g.settle("a hundred nodes out of reach", time.Minute, 4*share)
-}
-
-// Owners that hold few of their vectors cannot lend, so new nodes read the store, many regions at a time.
-func TestMovesAreBatchedWhenOwnersLackVectors(t *testing.T) {
-	g := newGrowth(t)
-	g.run(2 * downAfter)
-	if !g.moving.bulk {
-		t.Fatal("the owners should have more vectors than their caches hold")
-	}
-	g.add(10)
-	g.run(bulkMoveDelay + reviewEvery)
-	loading := map[transport.Addr]int{}
-	for _, b := range g.moving.batches {
-		loading[b.to]++
-		if slices.ContainsFunc(b.moves, func(m move) bool { return m.lender != "" }) {
-			t.Errorf("%s was told to borrow", b.to)
-		}
-	}
-	for node, batches := range loading {
-		if batches > 1 {
-			t.Errorf("%s is loading %d batches, each with its own pass over the deltas", node, batches)
-		}
-	}
-	if !slices.ContainsFunc(g.moving.batches, func(b *batch) bool { return len(b.moves) > moveRegions }) {
-		t.Errorf("none of the %d batches is large", len(g.moving.batches))
-	}
-}
-
-// Compaction keeps replacing the regions of a batch. If each timeout began a new batch,
-// each would have a region that needs a pass of its own, and none would ever be complete.
-func TestABatchOutlastsTheTimeoutOfItsCall(t *testing.T) {
-	g := newGrowth(t)
-	g.deltaPass = loadTimeout * 3 / 2
-	g.run(2 * downAfter)
-	g.add(10)
-	g.run(bulkMoveDelay + reviewEvery)
-	batches := slices.DeleteFunc(slices.Clone(g.moving.batches), func(b *batch) bool { return b.loaded })
-	g.run(bulkLoadTimeout)
-	if len(batches) == 0 || slices.ContainsFunc(batches, func(b *batch) bool { return !b.loaded }) {
-		t.Errorf("some of the %d batches were given up while their nodes were loading them", len(batches))
-	}
 }
 
 // A node says that it is low on memory only between batches, so no batch may be able to use up the rest.

@@ -31,9 +31,8 @@ const (
 type hosts struct {
 	all     []*host
 	byAddr  map[transport.Addr]*host
-	settled bool      // a node that is not listed by now is down
-	cutOff  bool      // see Planner.CutOff
-	joined  time.Time // when a node last joined
+	settled bool // a node that is not listed by now is down
+	cutOff  bool // see Planner.CutOff
 
 	shared *view.View
 	shares map[transport.Addr][]view.Region // shared's regions, by owner
@@ -98,7 +97,6 @@ func (p *Planner) listHosts(members []meta.Member) {
 		h := p.hosts.byAddr[m.Addr]
 		if h == nil || h.incarnation != m.Incarnation {
 			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores, reborn: h != nil}
-			p.hosts.joined = p.now
 		}
 		p.hosts.all, listed[m.Addr], h.unlisted = append(p.hosts.all, h), h, false
 	}

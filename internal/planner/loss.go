@@ -40,7 +40,6 @@ func (p *Planner) watchLosses() {
 	s := &p.losses
 	if s.view != p.view {
 		s.view, s.owners = p.view, p.view.Owners()
-		p.moving.bulk = !p.large() && p.view.OwnersLackVectors(p.collection.Schema.Dim)
 	}
 	before := s.since
 	if s.since, s.mass = nil, false; !p.large() {

@@ -15,17 +15,6 @@ import (
 // pass over the deltas.
 const moveRegions = 16
 
-// bulkMoveRegions takes its place when the owners cannot lend. A pass over the deltas of 300 million
-// rows takes most of a minute however few regions it is for, so a node then loads one large batch at a time.
-const bulkMoveRegions = 512
-
-// bulkMoveDelay is how long such batches wait after a node has joined. Nodes usually join
-// together, and a batch that was planned for the first of them would partly move again.
-const bulkMoveDelay = 5 * time.Second
-
-// bulkLoadTimeout is how long a node may take over such a batch. That is longer than one call waits.
-const bulkLoadTimeout = 5 * time.Minute
-
 // renewLoadedAfter is half the time for which a query node keeps a region that no view names.
 const renewLoadedAfter = 30 * time.Second
 
@@ -42,7 +31,6 @@ type moving struct {
 	batches []*batch
 
 	hurry     bool // see loans
-	bulk      bool // the owners lack their regions' vectors; see bulkMoveRegions
 	settling  bool
 	stale     bool // the layout has changed since it was reviewed
 	notBefore time.Time
@@ -82,7 +70,6 @@ type batch struct {
 type traffic struct {
 	regions        map[view.RegionID]bool
 	reading, loans map[transport.Addr]int
-	loading        map[transport.Addr]bool // has a batch from an earlier step
 }
 
 func (t *traffic) count(m move, loaded bool) {
@@ -134,20 +121,15 @@ func (p *Planner) move() {
 	if p.settle(); len(m.wanted) == 0 {
 		return
 	}
-	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}, map[transport.Addr]bool{}}
+	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
 	for _, b := range m.batches {
-		t.loading[b.to] = t.loading[b.to] || !b.loaded
 		for _, move := range b.moves {
 			t.count(move, b.loaded)
 		}
 	}
 	started, compacting := map[transport.Addr][]move{}, p.compactions.inputs()
 	unsettled := p.unsettled()
-	passes := []bool{true, false} // regions that lack a copy come first
-	if m.bulk && !p.due(p.hosts.joined.Add(bulkMoveDelay)) {
-		passes = passes[:1]
-	}
-	for _, lone := range passes {
+	for _, lone := range []bool{true, false} { // regions that lack a copy come first
 		for _, r := range unsettled {
 			if lone != (len(r.Owners) < copies) || m.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !lone {
 				continue
@@ -200,7 +182,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && p.mayReadMore(h, r, t) && t.loans[m.to] < p.loans(h) {
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
 			m.from = p.displaced(r, wanted, m.to)
 			return m, true
 		}
@@ -210,20 +192,6 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		return m, false
 	}
 	return move{region: r.ID, from: m.from}, arrived
-}
-
-// mayReadMore reports whether a node may be given another region to load from the store.
-func (p *Planner) mayReadMore(h *host, r *view.Region, t *traffic) bool {
-	if !p.moving.bulk {
-		return t.reading[h.addr] < moveRegions
-	}
-	limit := bulkMoveRegions
-	if len(r.Owners) < copies && p.zones[h.addr] != "" {
-		// A lost zone's copies may not fit. lacksRoom takes effect only between batches,
-		// so one must fit in the tenth of its memory that the node still has.
-		limit = min(limit, max(moveRegions, len(h.loaded)/10))
-	}
-	return !t.loading[h.addr] && t.reading[h.addr] < limit
 }
 
 // displaced returns the owner that gives up its copy when to gains one, or "" if none does. When both
@@ -247,7 +215,7 @@ func (p *Planner) displaced(r *view.Region, wanted []transport.Addr, to transpor
 // borrows reports whether a move takes a region from an owner. Many nodes can pass rows
 // among themselves far faster than any store could hand them out.
 func (p *Planner) borrows(r *view.Region) bool {
-	return p.large() || !p.moving.bulk && p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+	return p.large() || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
 }
 
 // lender returns the owner to borrow a region from, or "" if none is free. One that is
@@ -284,26 +252,13 @@ func (p *Planner) beginBatch(b *batch) {
 		}
 		regions[i] = r
 	}
-	p.awaitBatch(b, p.view.Number, regions, p.now.Add(bulkLoadTimeout))
-}
-
-// awaitBatch has a node load a batch's regions, which the view with this number lists. A large batch that
-// outlasts the call is asked for again unchanged, since any new region would need another pass over the deltas.
-func (p *Planner) awaitBatch(b *batch, number view.Number, regions []view.Region, deadline time.Time) {
-	asked := p.now
-	b.call = p.preload(b.to, number, regions, func(err error) {
+	h := p.hosts.byAddr[b.to]
+	b.call = p.preload(b.to, p.view.Number, regions, func(err error) {
 		b.loaded, b.loadedAt = err == nil, p.now
-		timedOut := p.now.Sub(asked) >= loadTimeout*9/10
-		switch {
-		case b.loaded:
-		case p.moving.bulk && timedOut && p.now.Before(deadline):
-			p.awaitBatch(b, number, regions, deadline)
-		default:
+		if err != nil {
 			p.log.Warn("cannot move regions", "to", b.to, "error", err)
 			p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
-			if h := p.hosts.byAddr[b.to]; h != nil {
-				h.rested = p.now.Add(4 * retryPause)
-			}
+			h.rested = p.now.Add(4 * retryPause)
 		}
 	})
 }
