@@ -171,6 +171,11 @@ groups:
         labels: {severity: warning, promise: "13"}
         annotations: {summary: "{{ $labels.queue }} reads are waiting on {{ $labels.instance }}"}
 
+      - alert: RegionCopyDamaged
+        expr: increase(tidewater_query_failures_total{at="disk"}[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found its copy of a region damaged, on disk or in memory"}
+
       - alert: VectorReadsFailing
         expr: rate(tidewater_query_failures_total{at="store"}[1m]) > 0
         for: 1m

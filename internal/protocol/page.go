@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -13,20 +14,31 @@ type AskPage struct {
 	Stamp      uint64 // of the view
 	Region     view.RegionID
 	Cursor     uint64 // zero at first, and then the same node's last Page.Next
-	Cells      bool   // asks for the page's Cells and Dead
+	Loan       bool   // asks for what a new owner needs, which is more than a compaction does
 }
 
 // Page answers an AskPage.
 type Page struct {
-	// Rows has no vectors if the node keeps none for them. Hashes then has the vector.Hash of each.
+	// Rows has no vectors if the node keeps none for them. A loan then has Encoded in their
+	// place, and any other page has Hashes.
 	Rows    schema.Rows
-	Hashes  []uint64
-	Origins []uint64 // the segment.Origin of each row
-	Next    uint64   // zero after the last page
-	// Cells has the cell of each row, of all the pages. Dead counts the rows in the
-	// region's files that no page has.
-	Cells []uint32
-	Dead  int
+	Hashes  []uint64  // the vector.Hash of each row
+	Encoded []float32 // the cell.EncodedRow of each row, end to end
+	Origins []uint64  // the segment.Origin of each row
+	Next    uint64    // zero after the last page
+
+	Cells  []uint32    // of each row, in a loan
+	Header *LoanHeader // in the first page of a loan
+}
+
+// LoanHeader describes a lent region as a whole.
+type LoanHeader struct {
+	Metric vector.Metric // that the codes are for
+	// These are the fields of cell.Centroids.
+	Centroids, Origin []float32
+	Checksum          uint32
+	// Dead counts the rows in the region's files that no page has.
+	Dead int
 }
 
 // Encode implements codec.Encoder.
@@ -35,7 +47,7 @@ func (m *AskPage) Encode(w *codec.Writer) {
 	w.Uint64(m.Stamp)
 	w.Uint(uint64(m.Region))
 	w.Uint64(m.Cursor)
-	w.Bool(m.Cells)
+	w.Bool(m.Loan)
 }
 
 // Decode implements codec.Decoder.
@@ -46,15 +58,22 @@ func (m *AskPage) Decode(r *codec.Reader) {
 // Encode implements codec.Encoder.
 func (m *Page) Encode(w *codec.Writer) {
 	w.Uint64(m.Next)
-	w.Count(len(m.Hashes))
-	for i, hash := range m.Hashes {
-		w.Uint64(hash)
-		m.Rows.Keys[i].Encode(w)
-		w.Bytes(m.Rows.Attrs[i])
-	}
-	if len(m.Hashes) == 0 {
+	hasVectors := len(m.Rows.Vectors) > 0
+	w.Bool(hasVectors)
+	if hasVectors {
 		m.Rows.Encode(w)
+	} else {
+		w.Count(m.Rows.Len())
+		for i, key := range m.Rows.Keys {
+			key.Encode(w)
+			w.Bytes(m.Rows.Attrs[i])
+		}
 	}
+	w.Count(len(m.Hashes))
+	for _, hash := range m.Hashes {
+		w.Uint64(hash)
+	}
+	w.Floats(m.Encoded)
 	// Neighbouring rows have equal or close origins, so the steps between them are short.
 	w.Count(len(m.Origins))
 	var last uint64
@@ -66,34 +85,49 @@ func (m *Page) Encode(w *codec.Writer) {
 	for _, cell := range m.Cells {
 		w.Uint(uint64(cell))
 	}
-	w.Uint(uint64(m.Dead))
+	w.Bool(m.Header != nil)
+	if h := m.Header; h != nil {
+		w.Uint(uint64(h.Metric))
+		w.Floats(h.Centroids)
+		w.Floats(h.Origin)
+		w.Uint32(h.Checksum)
+		w.Uint(uint64(h.Dead))
+	}
 }
 
 // Decode implements codec.Decoder.
 func (m *Page) Decode(r *codec.Reader) {
-	m.Next = r.Uint64()
+	*m = Page{Next: r.Uint64()}
+	hasVectors := r.Bool()
+	if hasVectors {
+		m.Rows.Decode(r)
+	} else {
+		n := r.Count(2)
+		m.Rows = schema.Rows{Keys: make([]schema.Key, n), Attrs: make([][]byte, n)}
+		for i := range n {
+			m.Rows.Keys[i].Decode(r)
+			m.Rows.Attrs[i] = r.Bytes()
+		}
+	}
 	m.Hashes = make([]uint64, r.Count(8))
-	m.Rows = schema.Rows{Keys: make([]schema.Key, len(m.Hashes)), Attrs: make([][]byte, len(m.Hashes))}
 	for i := range m.Hashes {
 		m.Hashes[i] = r.Uint64()
-		m.Rows.Keys[i].Decode(r)
-		m.Rows.Attrs[i] = r.Bytes()
 	}
-	if len(m.Hashes) == 0 {
-		m.Rows.Decode(r)
-	}
+	m.Encoded = r.Floats()
 	m.Origins = make([]uint64, r.Count(1))
 	var last uint64
 	for i := range m.Origins {
 		last += uint64(r.Int())
 		m.Origins[i] = last
 	}
-	if len(m.Origins) < len(m.Hashes) {
-		r.Fail("a row has neither a vector nor an origin")
+	if n := m.Rows.Len(); !hasVectors && (len(m.Origins) != n || len(m.Encoded) == 0 && len(m.Hashes) != n) {
+		r.Fail("a row has neither a vector nor the means to find it")
 	}
 	m.Cells = make([]uint32, r.Count(1))
 	for i := range m.Cells {
 		m.Cells[i] = uint32(r.Uint())
 	}
-	m.Dead = int(r.Uint())
+	if r.Bool() {
+		m.Header = &LoanHeader{vector.Metric(r.Uint()), r.Floats(), r.Floats(), r.Uint32(), int(r.Uint())}
+	}
 }

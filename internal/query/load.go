@@ -128,7 +128,8 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 
 // obtain borrows a region or reads it from the store, whichever is cheaper. One that is
 // merely moving is borrowed if the coordinator has named lenders, and can wait for them:
-// were a thousand nodes to turn to the store, it would serve nobody.
+// were a thousand nodes to turn to the store, it would serve nobody. The exception is a loan
+// that lacks vectors which this node needs, since only the store has those.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
 	f.mu.Lock()
 	published, moving := f.published, f.preloads[spec.File].moving != 0
@@ -138,8 +139,11 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 	case moving && !listed:
 		return nil, failure.NotFound.Errorf("region %d has been compacted", spec.ID)
 	case moving && len(spec.Owners) > 0:
-		return f.borrow(ctx, *spec, published, metric)
-	case listed && published.WorthBorrowing(spec, f.dim) && !published.OwnersLackVectors(f.dim):
+		r, err := f.borrow(ctx, *spec, published, metric)
+		if !errors.Is(err, sealed.ErrNeedsVectors) {
+			return r, err
+		}
+	case listed && published.WorthBorrowing(spec, f.dim):
 		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
 			return r, nil
 		}

@@ -47,7 +47,9 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		evictedViews: counters("evicted_views_total", "Such views dropped early to bound memory.").WithLabelValues(),
 		view:         gauges("view", "Number of the newest published view that this node has acted on."),
 	}
-	m.failures.WithLabelValues("store") // An alert on its rate would miss the first failure if the series began with it.
+	// An alert on a rate would miss the first failure if the series began with it.
+	m.failures.WithLabelValues("store")
+	m.failures.WithLabelValues("disk")
 	return m
 }
 

@@ -35,13 +35,10 @@ func (s *Server) page(_ context.Context, body, room []byte) (_ []byte, err error
 	f.views.extend(v, time.Now())
 	buf := pageBuffers.Get().(*sealed.PageBuffer)
 	defer pageBuffers.Put(buf)
-	page, err := v.Page(ask.Region, ask.Cursor, buf)
+	page, err := v.Page(ask, buf)
 	if err != nil {
 		f.noteFailure(err)
 		return nil, err
-	}
-	if ask.Cells {
-		v.Cells(ask.Region, &page)
 	}
 	reply := codec.Writer{Buf: room}
 	page.Encode(&reply)

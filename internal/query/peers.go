@@ -53,7 +53,7 @@ func (f *follower) borrow(ctx context.Context, spec view.Region, v *view.View, m
 			continue
 		}
 		r, err := f.shelf.Borrow(ctx, &spec, v, metric, func(cursor uint64) (page protocol.Page, err error) {
-			ask := &protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: spec.ID, Cursor: cursor, Cells: cursor == 0}
+			ask := &protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: spec.ID, Cursor: cursor, Loan: true}
 			body, err := f.call(ctx, owner, pagePatience, protocol.KindPage, ask)
 			if err == nil {
 				err = codec.Unmarshal(body, &page)

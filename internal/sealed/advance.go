@@ -166,7 +166,7 @@ func (c *climb) add(ctx context.Context, a *appender, r *climber, section *segme
 		section.Retain(func(i int) bool { a.step(); return !c.has(r, section.Keys[i]) })
 	}
 	first := r.columns.rows
-	if err := a.append(ctx, r.Region, section, segment.DeltaOrigin(c.delta).Run(section)); err != nil {
+	if err := a.append(ctx, r.Region, newRows{Block: section, origins: segment.DeltaOrigin(c.delta).Run(section)}); err != nil {
 		return err
 	}
 	r.draft.show(first, r.columns)

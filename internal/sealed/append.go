@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
@@ -21,18 +22,31 @@ type appender struct {
 // floatsPerWrite keeps one write to the local disk well inside a slice of work.
 const floatsPerWrite = 1 << 16
 
+// newRows is some rows on their way into a region.
+type newRows struct {
+	*segment.Block
+	origins []segment.Origin
+	// encoded has each row's cell.EncodedRow, if the rows were lent without their vectors.
+	encoded []float32
+}
+
+func (b newRows) encodedRow(i int) cell.EncodedRow {
+	length := len(b.encoded) / b.Len()
+	return b.encoded[i*length:][:length]
+}
+
 // append adds all of b, or none of it.
-func (a *appender) append(ctx context.Context, r *Region, b *segment.Block, origins []segment.Origin) error {
+func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 	dim, first, codes := r.originals.dim, r.columns.rows, r.codes.Load()
 	switch {
 	case ctx.Err() != nil || b.Len() == 0:
 		return ctx.Err()
-	case b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
+	case b.encoded == nil && b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
 		return fmt.Errorf("%w: rows for %s do not fit its cells", segment.ErrDamaged, r.file)
 	case int(first)+b.Len() > maxRows:
 		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
 	}
-	if err := a.writeRecords(r, b, origins); err != nil {
+	if err := a.writeRecords(r, b); err != nil {
 		return err
 	}
 	for i, key := range b.Keys {
@@ -41,19 +55,23 @@ func (a *appender) append(ctx context.Context, r *Region, b *segment.Block, orig
 		}
 		row := first + uint32(i)
 		r.columns.append(key, b.Attrs[i])
-		codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
+		if b.encoded == nil {
+			codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
+		} else {
+			codes.AddEncoded(int(b.Cells[i]), row, b.encodedRow(i))
+		}
 		r.shelf.keys.add(key, placeOf(r.slot, row))
 		a.step()
 	}
 	return nil
 }
 
-// writeRecords writes b's rows to the region's local file: their vectors if the collection's
-// vector cache has room for them, and otherwise their refinements.
-func (a *appender) writeRecords(r *Region, b *segment.Block, origins []segment.Origin) error {
+// writeRecords writes b's rows to the region's local file: their vectors if b has them and the
+// collection's vector cache has room for them, and otherwise their refinements.
+func (a *appender) writeRecords(r *Region, b newRows) error {
 	o, first, codes, host := r.originals, r.columns.rows, r.codes.Load(), r.shelf.host
 	vectorBytes := 4 * int64(b.Len()*o.stride())
-	if o.hasVector(first) && r.shelf.cachedBytes.Load()+vectorBytes > host.VectorCache {
+	if o.hasVector(first) && (b.encoded != nil || r.shelf.cachedBytes.Load()+vectorBytes > host.VectorCache) {
 		o.firstRefined.Store(first)
 	}
 	whole, length := o.hasVector(first), o.length(first, first+1)
@@ -64,13 +82,16 @@ func (a *appender) writeRecords(r *Region, b *segment.Block, origins []segment.O
 		a.buf = vector.Resize(a.buf, min(perWrite, b.Len()-start)*length)
 		i := start
 		for record := range slices.Chunk(a.buf, length) {
-			vec := b.Vectors[i*o.dim:][:o.dim]
-			if whole {
-				copy(record, vec)
-			} else {
-				codes.Refine(record[:o.refinementLen], int(b.Cells[i]), vec)
+			switch {
+			case b.encoded != nil:
+				refinement, _ := codes.Split(b.encodedRow(i))
+				copy(record, refinement)
+			case whole:
+				copy(record, b.Vectors[i*o.dim:][:o.dim])
+			default:
+				codes.Refine(record[:o.refinementLen], int(b.Cells[i]), b.Vectors[i*o.dim:][:o.dim])
 			}
-			o.seal(first+uint32(i), record, origins[i])
+			o.seal(first+uint32(i), record, b.origins[i])
 			i++
 		}
 		if err := o.write(first+uint32(start), a.buf); err != nil {

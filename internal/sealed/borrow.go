@@ -2,86 +2,119 @@ package sealed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// Pager returns a page of a region's rows. The first, at cursor 0, must list the cells.
+// This file copies a region from one node to another, without the object store. A row whose
+// vector is in the lender's cache travels as that vector, and any other as its codes and refinement.
+
+// ErrNeedsVectors means that a lender's codes are of no use to this node, which must encode the
+// region itself.
+var ErrNeedsVectors = errors.New("the region must be loaded from its vectors")
+
+// Pager returns the page of a loan that starts at a cursor. The first is at zero.
 type Pager func(cursor uint64) (protocol.Page, error)
 
-// Borrow is Load from another node's pages of a published view, which is where the region
-// then is. Vectors that the lender does not have are read from the view's files.
-func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, v *view.View, metric vector.Metric, page Pager) (*Region, error) {
-	first, err := page(0) // before the store is troubled
+// Borrow is Load from another node's pages of a published view, which is where the region then is.
+func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, v *view.View, metric vector.Metric, fetch Pager) (*Region, error) {
+	page, err := fetch(0)
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.load(ctx, spec, v.Frontier, metric, func(_ *segment.Base, add addRows) (err error) {
-		for p, cells := first, first.Cells; p.Rows.Len() <= len(cells); {
-			origins, err := s.completePage(ctx, &p, &segment.Files{Region: spec.ID, Base: spec.File, Deltas: [][]view.Delta{v.Deltas}})
+	header, dim := page.Header, s.schema.Dim
+	if header == nil {
+		return nil, fmt.Errorf("the loan of region %d has no header", spec.ID)
+	}
+	if header.Metric != encoding(spec.Normalized, metric) {
+		return nil, fmt.Errorf("%w: the lender has encoded region %d for another metric", ErrNeedsVectors, spec.ID)
+	}
+	index, err := cell.NewFromExport(header.Metric, dim, cell.Centroids{Rotated: header.Centroids, Origin: header.Origin, Checksum: header.Checksum})
+	if err != nil {
+		return nil, fmt.Errorf("borrowing region %d: %w", spec.ID, err)
+	}
+	// A collection that fits in the cache must be readable while the store is down. Its lender
+	// may still lack some vectors, for instance because the collection used to be larger.
+	fitsCache := v.VectorBytes(dim) <= s.host.VectorCache
+	r, err := s.load(ctx, spec, v.Frontier, index, func(add addRows) error {
+		for {
+			if fitsCache && len(page.Encoded) > 0 {
+				return fmt.Errorf("%w: the lender has not kept those of region %d", ErrNeedsVectors, spec.ID)
+			}
+			rows, err := lentRows(&page, index)
+			if err != nil {
+				return fmt.Errorf("borrowing region %d: %w", spec.ID, err)
+			}
+			if err := add(rows); err != nil || page.Next == 0 {
+				return err
+			}
+			page, err = fetch(page.Next)
 			if err != nil {
 				return err
 			}
-			if err := add(&segment.Block{Rows: p.Rows, Cells: cells[:p.Rows.Len()]}, origins); err != nil {
-				return err
-			}
-			if cells = cells[p.Rows.Len():]; p.Next == 0 && len(cells) == 0 {
-				return nil
-			} else if p.Next == 0 {
-				break
-			}
-			if p, err = page(p.Next); err != nil {
-				return err
-			}
 		}
-		return fmt.Errorf("the pages of region %d do not hold the %d rows promised", spec.ID, len(first.Cells))
 	})
 	if err == nil {
-		r.buried = first.Dead
+		r.buried = header.Dead
 	}
 	return r, err
 }
 
-// completePage fetches the vectors of a page that has only their hashes, and returns its rows' origins.
-func (s *Shelf) completePage(ctx context.Context, p *protocol.Page, files *segment.Files) ([]segment.Origin, error) {
-	if len(p.Origins) != p.Rows.Len() {
-		return nil, fmt.Errorf("a page of region %d has %d rows and %d origins", files.Region, p.Rows.Len(), len(p.Origins))
+// lentRows checks a page of a loan, and returns its rows.
+func lentRows(page *protocol.Page, index *cell.Index) (newRows, error) {
+	n := page.Rows.Len()
+	if len(page.Origins) != n || len(page.Cells) != n || len(page.Encoded) > 0 && len(page.Encoded) != n*index.EncodedLen() {
+		return newRows{}, fmt.Errorf("the parts of a page do not all have its %d rows", n)
 	}
-	origins := make([]segment.Origin, len(p.Origins))
-	for i, origin := range p.Origins {
-		origins[i] = segment.Origin(origin)
+	rows := newRows{Block: &segment.Block{Rows: page.Rows, Cells: page.Cells}, origins: make([]segment.Origin, n)}
+	for i, origin := range page.Origins {
+		rows.origins[i] = segment.Origin(origin)
 	}
-	if len(p.Hashes) == 0 {
-		return origins, nil
+	if len(page.Encoded) == 0 {
+		return rows, nil
 	}
-	dim, wants := s.schema.Dim, make([]segment.Want, len(p.Hashes))
-	p.Rows.Vectors = make([]float32, len(wants)*dim)
-	for i, hash := range p.Hashes {
-		wants[i] = segment.Want{Files: files, Key: p.Rows.Keys[i], Origin: origins[i], Hash: hash, Vector: p.Rows.Vectors[i*dim:][:dim]}
-	}
-	return origins, s.host.fetcher.Fetch(ctx, wants)
-}
-
-// Cells adds to a region's first page what a node needs to Borrow it.
-func (s *Snapshot) Cells(id view.RegionID, page *protocol.Page) {
-	p := s.byID[id]
-	codes, pacer := p.region.pinCodes(), s.shelf.host.newPacer()
-	defer codes.unpin()
-	cells := make([]uint32, p.columns.rows)
-	for cell := range codes.Cells() {
-		for place := range codes.Rows(cell) {
-			if row := codes.Row(cell, place); row < p.columns.rows {
-				cells[row] = uint32(cell)
-			}
-			pacer.step()
+	rows.encoded = page.Encoded
+	for i, c := range page.Cells {
+		if err := index.Verify(int(c), rows.encodedRow(i)); err != nil {
+			return newRows{}, err
 		}
 	}
-	page.Cells, page.Dead = cells[:0], p.dead()
-	for row := range p.live.all() {
-		page.Cells = append(page.Cells, cells[row])
+	return rows, nil
+}
+
+// loan adds to a page what a new owner needs and a compaction does not.
+type loan struct {
+	index     *cell.Index
+	first     uint32          // the row at which the page starts
+	positions []cell.Position // of the rows from first onward
+	room      []float32       // for the encoded rows
+}
+
+// add gives the page a row's cell. If the row has a refinement and no vector, it adds the encoded row too.
+func (l *loan) add(page *protocol.Page, row uint32, refinement cell.Refinement) error {
+	at := l.positions[row-l.first]
+	if at.Place < 0 {
+		return errors.New("no cell holds it")
 	}
+	page.Cells = append(page.Cells, uint32(at.Cell))
+	if refinement == nil {
+		return nil
+	}
+	start := len(page.Encoded)
+	page.Encoded = l.room[:start+l.index.EncodedLen()]
+	return l.index.ExportRow(page.Encoded[start:], at, refinement)
+}
+
+func (p *part) loanHeader(index *cell.Index) (*protocol.LoanHeader, error) {
+	c, err := index.ExportCentroids()
+	if err != nil {
+		return nil, p.region.damage(fmt.Errorf("%s: %w", p.region.file, err))
+	}
+	return &protocol.LoanHeader{Metric: index.Metric(), Centroids: c.Rotated, Origin: c.Origin, Checksum: c.Checksum, Dead: p.dead()}, nil
 }

@@ -17,7 +17,7 @@ import (
 var (
 	// ErrSlow is how a quick Reader turns down a read that would hold it for long.
 	ErrSlow = errors.New("the read needs a patient reader")
-	// ErrBadDisk means that a read has just found a region Damaged.
+	// ErrBadDisk means that a read has just found a region Damaged: its local file, or in a loan its codes.
 	ErrBadDisk = errors.New("the local copy of a region is damaged")
 )
 

@@ -45,24 +45,28 @@ type Region struct {
 // Load reads a region's base file, and encodes it for the collection's metric. The
 // region is then at its Base, and the caller must close it.
 func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
-	return s.load(ctx, spec, spec.Base, metric, func(base *segment.Base, add addRows) error {
-		return base.Stream(ctx, func(b *segment.Block, first segment.Origin) error { return add(b, first.Run(b)) })
-	})
-}
-
-// rowSource passes a region's rows to add, a block at a time.
-type rowSource func(base *segment.Base, add addRows) error
-
-// addRows takes some rows, and the origin of each.
-type addRows func(*segment.Block, []segment.Origin) error
-
-// load makes a region of the base file's cells, and of the rows that were live at a time.
-func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, metric vector.Metric, rows rowSource) (*Region, error) {
 	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.newRegion(spec, base.Centres, encoding(spec.Normalized, metric))
+	dim := s.schema.Dim
+	if len(base.Centres)%dim != 0 {
+		return nil, fmt.Errorf("%w: the centroids in %s are not of dimension %d", segment.ErrDamaged, spec.File, dim)
+	}
+	index := cell.New(encoding(spec.Normalized, metric), dim, base.Centres)
+	return s.load(ctx, spec, spec.Base, index, func(add addRows) error {
+		return base.Stream(ctx, func(b *segment.Block, first segment.Origin) error {
+			return add(newRows{Block: b, origins: first.Run(b)})
+		})
+	})
+}
+
+// addRows adds some rows to a region that is being loaded.
+type addRows func(newRows) error
+
+// load makes a region of an empty index, and of the rows that were live at a time.
+func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, index *cell.Index, rows func(addRows) error) (*Region, error) {
+	r, err := s.newRegion(spec, index)
 	if err != nil {
 		return nil, err
 	}
@@ -75,11 +79,11 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
 		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
 	}
-	err = rows(base, func(b *segment.Block, origins []segment.Origin) error {
+	err = rows(func(b newRows) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
-		defer a.ration(time.Now(), 4*len(b.Vectors))
-		return a.append(ctx, r, b, origins)
+		defer a.ration(time.Now(), 4*(len(b.Vectors)+len(b.encoded)))
+		return a.append(ctx, r, b)
 	})
 	if err != nil {
 		return nil, err
@@ -90,25 +94,21 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, m
 	return r, nil
 }
 
-func (s *Shelf) newRegion(spec *view.Region, centres []float32, metric vector.Metric) (*Region, error) {
-	dim := s.schema.Dim
-	if len(centres)%dim != 0 {
-		return nil, fmt.Errorf("%w: the centres in %s are not of dimension %d", segment.ErrDamaged, spec.File, dim)
-	}
+func (s *Shelf) newRegion(spec *view.Region, index *cell.Index) (*Region, error) {
 	slot, err := s.takeSlot()
 	if err != nil {
 		return nil, err
 	}
-	originals, err := createOriginals(s.host.newPath(), dim)
+	originals, err := createOriginals(s.host.newPath(), s.schema.Dim)
 	if err != nil {
 		s.returnSlot(slot)
 		return nil, err
 	}
 	r := &Region{
-		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: metric, originals: originals,
+		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: index.Metric(), originals: originals,
 		columns: newColumns(s.schema), copy: rand.Uint64() | 1,
 	}
-	r.codes.Store(&codes{Index: cell.New(metric, dim, centres)})
+	r.codes.Store(&codes{Index: index})
 	return r, nil
 }
 
@@ -130,7 +130,7 @@ func (r *Region) Suits(metric vector.Metric) bool { return r.metric == encoding(
 // File returns the name of the region's base file.
 func (r *Region) File() string { return r.file }
 
-// Damaged reports whether a read has found the region's local file bad. Such a
+// Damaged reports whether a read has found the region's local file or codes bad. Such a
 // region refuses every read, and must be loaded afresh.
 func (r *Region) Damaged() bool { return r.damaged.Load() }
 

@@ -92,9 +92,7 @@ func TestALoanOfWrongRowsShowsInTheDigests(t *testing.T) {
 		slip(lender.byID[1])
 		other := shelf.host.NewShelf(shelf.schema)
 		r, err := other.Borrow(t.Context(), v.Region(1), v, vector.L2, func(cursor uint64) (protocol.Page, error) {
-			page, err := lender.Page(1, cursor, new(PageBuffer))
-			lender.Cells(1, &page)
-			return page, err
+			return lender.Page(protocol.AskPage{Region: 1, Cursor: cursor, Loan: true}, new(PageBuffer))
 		})
 		must(t, err)
 		if same := other.Snapshot([]*Region{r}, v).States()[0].Digest == lender.States()[0].Digest; same != (name == "") {
@@ -213,7 +211,7 @@ func TestPagesGiveEachLiveRowOnceFromOneLoading(t *testing.T) {
 	must(t, shelf.Advance(t.Context(), regions, v, 3))
 	snapshot, seen, cursors := shelf.Snapshot(regions, v), map[int64]int{}, []uint64{0}
 	for {
-		page, err := snapshot.Page(1, cursors[len(cursors)-1], new(PageBuffer))
+		page, err := snapshot.Page(protocol.AskPage{Region: 1, Cursor: cursors[len(cursors)-1]}, new(PageBuffer))
 		must(t, err)
 		for i, key := range page.Rows.Keys {
 			if seen[key.Int]++; seen[key.Int] > 1 || key.Int == 7 || !slices.Equal(page.Rows.Row(i).Vector, data.Row(uint64(key.Int))) {
@@ -227,7 +225,7 @@ func TestPagesGiveEachLiveRowOnceFromOneLoading(t *testing.T) {
 	if len(seen) != 18_599 || len(cursors) < 4 {
 		t.Errorf("%d rows in %d pages", len(seen), len(cursors)-1)
 	}
-	if _, err := snapshot.Page(1, cursors[1]^1<<40, new(PageBuffer)); err == nil {
+	if _, err := snapshot.Page(protocol.AskPage{Region: 1, Cursor: cursors[1] ^ 1<<40}, new(PageBuffer)); err == nil {
 		t.Error("a cursor from another loading of the region was accepted")
 	}
 }

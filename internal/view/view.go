@@ -172,17 +172,10 @@ const DefaultVectorCache = 512 << 20
 
 // OutgrowsVectorCache reports whether the rows have more vectors than fit in DefaultVectorCache,
 // so that a query node may have to read some from the object store.
-func (v *View) OutgrowsVectorCache(dim int) bool { return v.vectorBytes(dim) > DefaultVectorCache }
+func (v *View) OutgrowsVectorCache(dim int) bool { return v.VectorBytes(dim) > DefaultVectorCache }
 
-// OwnersLackVectors reports whether the average owner has more vectors than it keeps on its disk.
-// It can then lend few regions whole. A borrower would have to fetch their vectors from the store
-// a few at a time, which takes thousands of requests for each region.
-func (v *View) OwnersLackVectors(dim int) bool {
-	const copies = 2
-	return copies*v.vectorBytes(dim) > DefaultVectorCache*int64(max(len(v.Owners()), copies))
-}
-
-func (v *View) vectorBytes(dim int) int64 {
+// VectorBytes returns the size of the float32 vectors of all the regions' rows, live or dead.
+func (v *View) VectorBytes(dim int) int64 {
 	var rows int64
 	for i := range v.Regions {
 		rows += int64(v.Regions[i].Rows + v.Regions[i].Added)

@@ -30,7 +30,7 @@ func workloadScenarios() []scenario {
 			workloads: []history.Workload{history.BulkDeletes, history.Iterators, history.Backups}, play: func(r *run) {
 				inTurn(nothing, kill.to(queryNode), pause.to(queryNode), kill.to(coordinator), kill.to(indexNode),
 					storeFails.to(queryNode), storeSlow.to(queryNode), storeFails.toAll(everyNode))(r)
-				outlast(kill.to(queryNode))(r) // Its regions move, and their new owners fetch the vectors.
+				outlast(kill.to(queryNode))(r) // Its regions move, and their new owners have no vectors either.
 			}},
 		{name: "catalog-changes", workloads: only(history.CatalogChanges), play: commonAnd(
 			storeFails.to(gateway), storeFails.toAll(every("stream")), storeSlow.to(gateway), kill.to(coordinator), storeFails.toAll(everyNode))},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -134,5 +136,50 @@ func TestAnIteratorKeepsTheFilesOfItsVectors(t *testing.T) {
 		pace := time.After(300 * time.Millisecond)
 		writeRandom(t, c, 0, rows, 2)
 		<-pace
+	}
+}
+
+func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) {
+	const rows = 50
+	nodes, c := startWithoutVectors(t)
+	queries := nodes.WithRole(meta.QueryRole)
+	writeRandom(t, c, 0, rows, 1)
+	must(t, c.Compact(t.Context()))
+	// From now on no compaction can finish, so the deltas come to outweigh the region and it is worth borrowing.
+	for _, n := range nodes.WithRole(meta.IndexRole) {
+		setFailpoint(t, n, "compact/before", "fail")
+	}
+	absent := make([]int64, 10_000)
+	for round := range 8 {
+		for i := range absent {
+			absent[i] = rows + int64(round*len(absent)+i)
+		}
+		_, err := c.Delete(t.Context(), absent...)
+		must(t, err)
+	}
+	must(t, c.Flush(t.Context()))
+	bases, err := filepath.Glob(filepath.Join(nodes.Dir, "store", "collections", "*", "files", "*.base"))
+	if err != nil || len(bases) == 0 {
+		t.Fatalf("no base files: %v", err)
+	}
+	for _, name := range bases {
+		must(t, os.Truncate(name, 0))
+	}
+	// The second node borrows what the first has borrowed. Neither uses the instructions that encoded the rows.
+	t.Setenv("GODEBUG", "cpu.avx2=off")
+	for _, n := range queries {
+		n.Kill()
+		must(t, nodes.Launch(n))
+		must(t, nodes.AwaitReady(t.Context(), n))
+		awaitMetric(t, "tidewater_query_borrowed_total", []*local.Node{n}, positive, func() {})
+	}
+	for key := range int64(rows) {
+		query := randomVector(key, 1)
+		query[0] += 0.5
+		found, err := c.Search(t.Context(), query, 1, client.Options{Level: client.Strong})
+		must(t, err)
+		if len(found.Hits) != 1 || found.Hits[0].Key != key || math.Abs(float64(found.Hits[0].Score)-0.25) > 0.0025 {
+			t.Errorf("near row %d, the search found %v", key, found.Hits)
+		}
 	}
 }
