@@ -31,6 +31,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Bulk load](bulk-load.md)
 - [A load's memory and disk, backfills, and waves of splits](load-memory.md)
 - [Query nodes without float32, and a smaller store](vectors-on-disk.md)
+- [Lending encoded rows](lending-encoded-rows.md)
 - [Backups, takedowns and erasure](backups-and-erasure.md)
 - [Drops and other catalog changes](catalog-changes.md)
 - [A panic in one collection](panics.md)

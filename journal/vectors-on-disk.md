@@ -36,7 +36,7 @@ A read names all the rows that it will want before it fetches any. Near ranges s
 Such reads wait in a queue of their own with 64 slots, since the other queues' slots are sized for CPU.
 
 Compaction and moves still learn from the owners which rows are live, and compaction still requires two owners to agree, now on the vectors' hashes. The vectors come from the files, once.
-This costs a request for each delta that holds a live row of the region, which may be hundreds in a large collection. It was run against a folder only.
+This costs a request for each delta that holds a live row of the region, which may be hundreds in a large collection. It was run against a folder only. That proved far too slow for moves, which now [copy encoded rows](lending-encoded-rows.md).
 
 A view that a gateway has leased needs its files after the coordinator would have deleted them. The query node writes a hold, as a backup does, but one that spares only that view and later ones.
 Without it, the iterator test failed with "no such object".
