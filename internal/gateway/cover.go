@@ -109,7 +109,7 @@ const suspectPrice = 1e9
 func (a *auction) claimOf(owner *peer, now int64) int32 {
 	at, ok := a.byPeer[owner]
 	if !ok {
-		c := claim{peer: owner, appeal: 1 / owner.price(now), least: visitCost, holding: -1, suspect: owner.suspected(now)}
+		c := claim{peer: owner, appeal: 1 / owner.price(), least: visitCost, holding: -1, suspect: owner.suspected(now)}
 		if c.suspect {
 			c.appeal /= suspectPrice
 		}

@@ -28,7 +28,6 @@ type peer struct {
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
-	queueWait    atomic.Int64 // a moving average of what its replies report
 
 	small    atomic.Bool   // it has one core; the rest are kept only if so
 	work     atomic.Int64  // asked of it since it was last weighed; see callWork

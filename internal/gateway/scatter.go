@@ -12,7 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -178,19 +177,14 @@ func (f *flight) send(shares []share) {
 	f.legs = make([]leg, len(shares))
 	w := requestWriters.Get().(*codec.Writer)
 	inbox, peers, start, timed := f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge && !f.mayUseStore
-	reportsWait := f.kind == protocol.KindReadSealed
 	for i, share := range shares {
 		w.Buf = w.Buf[:0]
 		f.encode(w, share.parts)
 		peer := share.peer
 		peer.asked(share.parts)
 		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
-			peers.ended(peer, err)
-			if timed && err == nil {
+			if peers.ended(peer, err); timed && err == nil {
 				peers.timed(time.Duration(elapsed() - start))
-			}
-			if reportsWait && err == nil {
-				peer.noteQueueWait(read.QueueWaitOf(reply))
 			}
 			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
 		})

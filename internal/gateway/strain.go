@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -35,41 +34,16 @@ const (
 
 // price returns what it costs to ask p, as a multiple of an idle node. A little
 // chance spreads the reads among equals.
-func (p *peer) price(now int64) float64 {
+func (p *peer) price() float64 {
 	queue := float64(p.inFlight.Load()) + rand.Float64()
 	if p.local {
-		return localPrice + queue/longQueue + p.waitPrice(now)
+		return localPrice + queue/longQueue
 	}
 	if !p.small.Load() {
-		return 1 + queue/longQueue + p.waitPrice(now)
+		return 1 + queue/longQueue
 	}
 	strain := float64(p.workRate.Load()) / easyWork
 	return 1 + queue/smallQueue + strain*strain
-}
-
-const (
-	// A node whose reads wait longWait for a worker costs one idle node more, up to maxWaitPrice more.
-	// The wait shows what this gateway's own calls cannot: that the machine is slower than the others,
-	// or is busy with other gateways' calls, a compaction or a garbage collection.
-	longWait, maxWaitPrice = 2 * time.Millisecond, 4
-	// Each reply counts for one part in waitAverage. A report that is waitMemory old counts for
-	// half, so that a node which is no longer asked gets another chance.
-	waitAverage, waitMemory = 4, 50 * time.Millisecond
-)
-
-// noteQueueWait takes the wait that a reply has reported. A note that loses a race does not matter.
-func (p *peer) noteQueueWait(wait time.Duration) {
-	average := p.queueWait.Load()
-	p.queueWait.Store(average + (int64(wait)-average)/waitAverage)
-}
-
-// waitPrice returns what the node's recent queue waits add to its price.
-func (p *peer) waitPrice(now int64) float64 {
-	if failpoint.Hit("gateway/wait-price") != nil {
-		return 0
-	}
-	age := float64(max(0, now-p.lastReply.Load())) / float64(waitMemory)
-	return min(float64(p.queueWait.Load())/float64(longWait), maxWaitPrice) / (1 + age)
 }
 
 // asked notes a call to p.

@@ -41,8 +41,7 @@ type reads struct {
 type task struct {
 	request transport.Request
 	arrived time.Time
-	waited  time.Duration // for a quick worker
-	view    *servedView   // pinned by the quick worker, so that it outlasts the slow queue
+	view    *servedView // pinned by the quick worker, so that it outlasts the slow queue
 }
 
 func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
@@ -119,8 +118,7 @@ func (w *worker) run(ctx context.Context) {
 
 func (w *worker) serve(ctx context.Context, t task, m meter) {
 	start := time.Now()
-	t.waited = start.Sub(t.arrived)
-	if err := admission.CheckInboxWait(t.waited); err != nil {
+	if err := admission.CheckInboxWait(start.Sub(t.arrived)); err != nil {
 		w.fail(t, err)
 		return
 	}
@@ -201,7 +199,6 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error)
 	} else if m.Room > 0 && size > m.Room {
 		return failure.TooLarge.Errorf("a reply of %d bytes needs a lane to itself", size)
 	}
-	result.QueueWait = t.waited
 	result.Encode(&w.reply)
 	return nil
 }

@@ -4,7 +4,6 @@ package read
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -100,13 +99,6 @@ type Result struct {
 	Count int64
 	// Complete lists the regions that a Nearest searched whole, though it was not asked to.
 	Complete []uint32
-	// QueueWait is how long the read waited for a query node's worker.
-	QueueWait time.Duration
-}
-
-// QueueWaitOf returns the QueueWait of an encoded Result, without decoding the rest.
-func QueueWaitOf(encoded []byte) time.Duration {
-	return time.Duration(codec.NewReader(encoded).Uint()) * time.Microsecond
 }
 
 // Size returns about how much memory a takes, which is more than its encoding does.
@@ -154,7 +146,6 @@ func (q *Request) Decode(r *codec.Reader) {
 
 // Encode implements codec.Encoder.
 func (a *Result) Encode(w *codec.Writer) {
-	w.Uint(uint64(a.QueueWait.Microseconds()))
 	w.Int(a.Count)
 	w.Count(len(a.Complete))
 	for _, id := range a.Complete {
@@ -174,7 +165,6 @@ func (a *Result) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (a *Result) Decode(r *codec.Reader) {
-	a.QueueWait = time.Duration(r.Uint()) * time.Microsecond
 	a.Count, a.Complete = r.Int(), nil
 	for range r.Count(1) {
 		a.Complete = append(a.Complete, uint32(r.Uint()))
