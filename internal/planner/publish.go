@@ -67,7 +67,11 @@ func (p *Planner) propose() {
 // Under load the next seal says so, and this never fires.
 func (p *Planner) caughtUp() bool {
 	s := &p.publishing
-	if p.view.Oldest >= s.changed || !p.due(s.last.Add(2*p.policy.SealAge)) {
+	pause := 2 * p.policy.SealAge
+	if p.collection.Resharding() { // The old logs are kept until the floor has passed them.
+		pause = reshardPollEvery
+	}
+	if p.view.Oldest >= s.changed || !p.due(s.last.Add(pause)) {
 		return false
 	}
 	slowest := p.slowest(p.view, slices.Values(p.losses.owners))

@@ -61,10 +61,7 @@ func (r *Replica) forget() {
 		r.forgottenExpiry = 0 // See leader.expired.
 	}
 	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
-		expired := x.expiry < r.newest
-		if x.clientExpiry {
-			expired = x.expiry < r.loggedWall
-		}
+		expired := r.hasExpired(&x)
 		if expired && x.clientExpiry {
 			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
 		}
@@ -73,6 +70,7 @@ func (r *Replica) forget() {
 		}
 		return expired
 	})
+	r.forgetInherited()
 	r.tombstones.expire(r.newest)
 }
 
