@@ -204,12 +204,6 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Deleted rows of {{ $labels.collection }} may outstay their limit"}
 
-      - alert: ReshardUnfinished
-        expr: max(tidewater_resharding_collections) > 0
-        for: 10m
-        labels: {severity: warning}
-        annotations: {summary: "A reshard has begun and has not finished"}
-
       - alert: RestoreUnfinished # raise the wait if your restores take longer
         expr: max(tidewater_restoring_collections) > 0
         for: 3h

@@ -10,7 +10,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Full disks](full-disks.md)
 - [Large inserts, and capacity for deletes](large-inserts.md)
 - [Recovering a shard whose replicas will not return](force-recover.md)
-- [Changing the number of shards under load](resharding.md)
 - [A log disk that has failed](failed-disks.md)
 - [Snapshots and ticks](snapshots-and-ticks.md)
 - [A leader that no gateway can reach](hidden-leader.md)

@@ -19,7 +19,7 @@ func main() {
 	}
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
-	root.AddCommand(statusCommand(), drainCommand(), reshardCommand(), forceCommand())
+	root.AddCommand(statusCommand(), drainCommand(), forceCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -64,9 +64,6 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 		if c.Restoring {
 			fmt.Fprintln(w, "RESTORING: it refuses clients until its restore finishes. If that was interrupted, drop it and restore again.")
 		}
-		if c.ReshardingTo != 0 {
-			fmt.Fprintf(w, "RESHARDING: the %d shards named next-N are about to replace the others.\n", c.ReshardingTo)
-		}
 		fmt.Fprintln(w, "SHARD\tLEADER\tREPLICAS\tUNSEALED")
 		for _, s := range c.Shards {
 			if s.Stalled {

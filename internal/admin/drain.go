@@ -43,7 +43,7 @@ func (s *Server) drain(ctx context.Context, r drainRequest, _ reply) error {
 func checkRoom(c *catalog.Catalog, node meta.Member, members []meta.Member) error {
 	needed := map[string]int{meta.StreamRole: 1, meta.QueryRole: 2, meta.IndexRole: 1, meta.GatewayRole: 1}
 	for _, collection := range c.Collections {
-		for _, shard := range collection.Logs() {
+		for _, shard := range collection.Shards {
 			needed[meta.StreamRole] = max(needed[meta.StreamRole], len(shard.Members))
 		}
 	}

@@ -90,8 +90,9 @@ func (s *Server) recoverShards(ctx context.Context, request recoverRequest, out 
 	}
 	var jobs []*shardRecovery
 	for _, collection := range s.State.Catalog().Collections {
-		for id, placed := range collection.Logs() {
-			if name := collection.ShardName(id.Index); len(request.Shards) == 0 || slices.Contains(request.Shards, name) {
+		for i, placed := range collection.Shards {
+			if name := collection.ShardName(i); len(request.Shards) == 0 || slices.Contains(request.Shards, name) {
+				id := catalog.ShardID{Collection: collection.ID, Index: i}
 				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, acceptLoss: request.AcceptLoss})
 			}
 		}
@@ -243,11 +244,6 @@ func (j *shardRecovery) assess(ctx context.Context) (a assessment, err error) {
 	}
 	a.weighLoss(best, newest.Frontier, longest, time.Now())
 	a.force.Shard = j.id
-	if err := j.State.Refresh(ctx); err != nil {
-		return a, fmt.Errorf("cannot tell whether the shard is being replaced: %w", err)
-	}
-	def := j.State.Catalog().Get(j.id.Collection)
-	a.force.Close = def != nil && def.ShardsOf(j.id.Generation()+1) != nil
 	return a, nil
 }
 

@@ -1,5 +1,5 @@
 // Package admin is what an operator's commands say to a node's status port, and
-// how the node answers: draining, resharding, recovering shards, and moving whole collections in and out.
+// how the node answers: draining, recovering shards, and moving whole collections in and out.
 //
 // Invariant: rows come in through the log, like any write, and go out from one
 // published view, so at one timestamp.
@@ -80,7 +80,6 @@ func (s *Server) Handler() http.Handler {
 	route("holdings", true, decoded(s.holdings))
 	route("describe", s.Gateway != nil, decoded(s.describe))
 	route("create", s.Gateway != nil, decoded(s.create))
-	route("reshard", s.Gateway != nil, decoded(s.reshard))
 	route("write", s.Gateway != nil, decoded(s.write))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))

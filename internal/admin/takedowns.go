@@ -147,7 +147,7 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 	case unreachable != nil:
 		reading, err = s.readStalled(ctx, all[i], r.After, send)
 	default:
-		reading, err = s.readLive(ctx, s.afterReshard(ctx, all[i]), r.After, recent, send)
+		reading, err = s.readLive(ctx, all[i], r.After, recent, send)
 	}
 	if err != nil {
 		return err
@@ -194,37 +194,5 @@ func (s *Server) scanRecord(ctx context.Context, def *catalog.Collection, wanted
 	if len(def.Shards) == 0 { // Its definition is lost, so nothing can show that its record is complete.
 		return []takedown.Interval{wanted}, nil
 	}
-	return takedown.NewRecord(s.Store, uint64(def.ID)).Scan(ctx, wanted, sourcesOf(def), send)
-}
-
-// sourcesOf lists every log that a collection has had. While a reshard is under way the catalog does
-// not say when the logs switched, so both generations must account for all the time that is in doubt.
-func sourcesOf(def *catalog.Collection) (sources []takedown.Source) {
-	var since hlc.Timestamp
-	for generation, retired := range def.Retired {
-		for position := range retired.Count {
-			interval := takedown.Interval{After: since, Through: retired.Until}
-			sources = append(sources, takedown.Source{Shard: def.ID.Shard(generation, position).Index, Interval: interval})
-		}
-		since = retired.Until
-	}
-	for id := range def.Logs() {
-		sources = append(sources, takedown.Source{Shard: id.Index, Interval: takedown.Interval{After: since, Through: hlc.Max}})
-	}
-	return sources
-}
-
-// afterReshard returns a live collection's definition once any reshard in def has finished, so that
-// the record shows no false gap. It leaves out a later reshard, which began after the logs were read.
-func (s *Server) afterReshard(ctx context.Context, def *catalog.Collection) *catalog.Collection {
-	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
-	defer cancel()
-	if !def.Resharding() || s.Gateway.AwaitReshard(ctx, def) != nil {
-		return def
-	}
-	newest := *cmp.Or(s.State.Catalog().Get(def.ID), def)
-	if newest.Generation() > def.Generation() {
-		newest.Next = nil
-	}
-	return &newest
+	return takedown.NewRecord(s.Store, uint64(def.ID)).Scan(ctx, wanted, len(def.Shards), send)
 }

@@ -54,10 +54,6 @@ type Collection struct {
 	// Indexed names the fields whose scalar indexes are made before a filter needs them.
 	Indexed []string `json:",omitempty"`
 	Shards  []Shard
-	// Next are the logs that will replace Shards, while a reshard is under way.
-	Next []Shard `json:",omitempty"`
-	// Retired describes the logs that earlier reshards replaced, oldest first.
-	Retired []RetiredShards `json:",omitempty"`
 	// Notes holds what the public API must remember and repeat to clients, such
 	// as index names. Nothing else reads it.
 	Notes map[string]string `json:",omitempty"`
@@ -123,21 +119,14 @@ type Shard struct {
 // ShardID identifies one shard of one collection.
 type ShardID struct {
 	Collection ID
-	// Index numbers the collection's logs, and is never used again. See Generation and Position.
-	Index int
+	Index      int
 }
 
 // Folder returns where the collection's objects are kept in the store.
 func (id ID) Folder() string { return fmt.Sprintf("collections/%d/", id) }
 
-// ShardName returns the name by which operators know the log with a ShardID.Index.
-func (c *Collection) ShardName(index int) string {
-	id := ShardID{Index: index}
-	if id.Generation() > c.Generation() {
-		return fmt.Sprintf("%s/next-%d", c.Name, id.Position())
-	}
-	return fmt.Sprintf("%s/%d", c.Name, id.Position())
-}
+// ShardName returns the name by which operators know shard i.
+func (c *Collection) ShardName(i int) string { return fmt.Sprintf("%s/%d", c.Name, i) }
 
 // Dropping reports whether the collection's drop has begun. It cannot be undone.
 func (c *Collection) Dropping() bool { return c.Epoch == DropEpoch }

@@ -67,6 +67,6 @@ func (h *History) add(c *Catalog) {
 		return
 	}
 	for _, def := range c.Collections {
-		h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Next: def.Next, Retired: def.Retired, Origin: def.Origin}
+		h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin}
 	}
 }

@@ -18,7 +18,7 @@ func (c *Catalog) PlaceShards(n, replicas int, alive, dead []transport.Addr, zon
 		}
 	}
 	for _, collection := range c.Collections {
-		for _, s := range collection.Logs() {
+		for _, s := range collection.Shards {
 			count(s)
 		}
 	}

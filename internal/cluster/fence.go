@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,11 +25,10 @@ const firstFencePause, longestFencePause = 5 * time.Millisecond, 100 * time.Mill
 func (n Node) Fence(ctx context.Context, def *catalog.Collection) error {
 	ctx, cancel := context.WithTimeout(ctx, protocol.FenceTimeout)
 	defer cancel()
-	logs := slices.Collect(maps.Keys(maps.Collect(def.Logs())))
-	errs := make([]error, len(logs))
+	errs := make([]error, len(def.Shards))
 	var shards sync.WaitGroup
-	for i, id := range logs {
-		shards.Go(func() { errs[i] = n.fenceShard(ctx, def, id) })
+	for i := range def.Shards {
+		shards.Go(func() { errs[i] = n.fenceShard(ctx, def, i) })
 	}
 	shards.Wait()
 	if n.State.Catalog().Dropped(def.ID) {
@@ -45,12 +43,11 @@ func (n Node) Fence(ctx context.Context, def *catalog.Collection) error {
 }
 
 // fenceShard asks all the replicas at once, so that one that is paused delays nothing.
-func (n Node) fenceShard(ctx context.Context, def *catalog.Collection, id catalog.ShardID) error {
+func (n Node) fenceShard(ctx context.Context, def *catalog.Collection, index int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := protocol.Fence{Shard: id, Epoch: def.Epoch}
-	placed, _ := def.Log(id)
-	members := placed.Members
+	request := protocol.Fence{Shard: catalog.ShardID{Collection: def.ID, Index: index}, Epoch: def.Epoch}
+	members := def.Shards[index].Members
 	errs := make([]error, len(members))
 	var replicas sync.WaitGroup
 	for i, addr := range members {
@@ -64,15 +61,14 @@ func (n Node) fenceShard(ctx context.Context, def *catalog.Collection, id catalo
 		return nil
 	}
 	return failure.Unavailable.Errorf("shard %s did not confirm the change; a majority of %v must be up: %v",
-		def.ShardName(id.Index), members, errors.Join(errs...))
+		def.ShardName(index), members, errors.Join(errs...))
 }
 
-// fenceReplica repeats a request until it succeeds, ctx ends, or the log is gone. No gateway
-// answers from a log that a reshard has retired.
+// fenceReplica repeats a request until it succeeds, ctx ends, or the collection is gone.
 func (n Node) fenceReplica(ctx context.Context, addr transport.Addr, request protocol.Fence) error {
 	for pause := firstFencePause; ; pause = min(2*pause, longestFencePause) {
 		_, err := protocol.Ask[struct{}](ctx, n.Net, addr, protocol.KindFence, request)
-		if err == nil || n.State.Catalog().Removed(request.Shard) {
+		if err == nil || n.State.Catalog().Dropped(request.Shard.Collection) {
 			return nil
 		}
 		if wait.Sleep(ctx, pause) != nil {

@@ -15,7 +15,7 @@ const maxRelays = 4
 // no one of them carries all of a leader's feeds.
 func (s *State) Relays() (relays []transport.Addr) {
 	for _, c := range s.Catalog().Collections {
-		for _, shard := range c.Logs() {
+		for _, shard := range c.Shards {
 			relays = append(relays, shard.Members...)
 		}
 	}

@@ -52,8 +52,6 @@ type Collection struct {
 	Regions []Region    `json:"regions"`
 	// Restoring says that a restore into it has not finished, so it refuses clients.
 	Restoring bool `json:"restoring"`
-	// ReshardingTo is how many shards it will have when the reshard that is under way ends, or 0.
-	ReshardingTo int `json:"resharding_to"`
 }
 
 // Shard is one log.
@@ -132,20 +130,20 @@ func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Colle
 		return names
 	}
 	d := Collection{Name: def.Name, Dim: def.Schema.Dim, Metric: def.Metric.String(), View: v.Number, Oldest: v.Oldest, Deltas: len(v.Deltas), Regions: []Region{}}
-	d.Restoring, d.ReshardingTo = def.Restoring(), len(def.Next)
+	d.Restoring = def.Restoring()
 	for _, r := range v.Regions {
 		d.Regions = append(d.Regions, Region{r.ID, r.Rows, r.Added, names(r.Owners)})
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for id, placed := range def.Logs() {
-		s := Shard{Name: def.ShardName(id.Index), Replicas: names(placed.Members), Stalled: true}
+	for i, placed := range def.Shards {
+		s := Shard{Name: def.ShardName(i), Replicas: names(placed.Members), Stalled: true}
 		for _, n := range nodes {
 			if n.Vitals == nil || !slices.Contains(n.Vitals.LeaderOf, s.Name) || !s.Stalled {
 				continue
 			}
 			s.Leader, s.Stalled = n.Name, n.Vitals.Values["stream_tick_age_seconds:"+s.Name] > stalledAfter
-			ask := protocol.AskBacklog{Shard: id, After: v.Frontier}
+			ask := protocol.AskBacklog{Shard: catalog.ShardID{Collection: def.ID, Index: i}, After: v.Frontier}
 			backlog, _ := protocol.Ask[protocol.Backlog](ctx, c.node.Net, n.Addr, protocol.KindBacklog, ask) // none, if just sealed
 			s.Growing = backlog.Changes
 		}

@@ -34,11 +34,8 @@ type driver struct {
 
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
-	// retirements goes from the planner to retireLogs. The planner repeats one until it is made.
-	retirements chan catalog.Retirement
 
-	dropping bool         // Server.finishDrop has been started; guarded by Server.mu
-	reshard  reshardWatch // guarded by Server.mu
+	dropping bool // Server.finishDrop has been started; guarded by Server.mu
 }
 
 type upkeep struct {
@@ -51,7 +48,6 @@ func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, po
 	return &driver{
 		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
 		metrics: m, resign: resign, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
-		retirements: make(chan catalog.Retirement, 1),
 	}
 }
 
@@ -111,9 +107,6 @@ func (d *driver) drive(p *planner.Planner) {
 		}
 		for _, id := range actions.Cancel {
 			calls.cancel(id)
-		}
-		if r, due := p.Retirement(); due && len(d.retirements) == 0 {
-			d.retirements <- r
 		}
 		timer.Reset(time.Until(actions.Wake))
 		select {

@@ -32,7 +32,7 @@ func (s *Server) finishDrop(ctx context.Context, id catalog.ID) {
 	}
 }
 
-// Problems lists the drops and reshards that this node, as the coordinator, has failed to finish, and what would not survive the loss of a zone.
+// Problems lists the drops that this node, as the coordinator, has failed to finish, and what would not survive the loss of a zone.
 func (s *Server) Problems() (problems []protocol.Problem) {
 	for _, detail := range s.stuckDrops.Range {
 		problems = append(problems, protocol.Problem{Kind: "drop_stuck", Detail: detail.(string)})
@@ -40,5 +40,5 @@ func (s *Server) Problems() (problems []protocol.Problem) {
 	for _, risk := range s.zoneRisks() {
 		problems = append(problems, protocol.Problem{Kind: "zone_risk", Detail: risk.Detail})
 	}
-	return append(problems, s.reshardProblems()...)
+	return problems
 }

@@ -132,9 +132,7 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.
 			d := newDriver(ctx, s.node, collection, policy, s.metrics, resign)
 			s.drivers[collection.ID] = d
 			running.Go(d.run)
-			running.Go(d.retireLogs)
 		}
-		s.drivers[collection.ID].reshard.update(collection)
 		if d := s.drivers[collection.ID]; collection.Dropping() && !d.dropping {
 			d.dropping = true
 			running.Go(func() { s.finishDrop(d.ctx, collection.ID) })

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// maxShards is far more than the write rate of any cluster calls for.
+	maxShards = 64
 	// refreshPatience is how long a change of catalog waits for any one node or read.
 	refreshPatience = time.Second
 	// catalogReadTimeout bounds a read of the catalog that a call cannot do without.
@@ -122,8 +124,8 @@ func find(c *catalog.Catalog, name string) (*catalog.Collection, error) {
 // Create adds a collection with def's name, schema and notes. Zero shards means
 // the default: as many as give each stream node one replica.
 func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int) error {
-	if shards < 0 || shards > catalog.MaxShards {
-		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", catalog.MaxShards, shards)
+	if shards < 0 || shards > maxShards {
+		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
 	for {
 		old, err := g.create(ctx, def, shards)
@@ -144,39 +146,30 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 		if old != nil {
 			return failure.Exists.Errorf("collection %q", def.Name)
 		}
-		placed, err := g.placeShards(c, shards, g.logReplicas)
-		if err != nil {
-			return err
+		var alive, dead []transport.Addr
+		members := g.Meta.Members()
+		for _, m := range members {
+			if m.Serves(meta.StreamRole) && !c.DiskFailed(m.Addr) {
+				alive = append(alive, m.Addr)
+			} else if m.Has(meta.StreamRole) {
+				dead = append(dead, m.Addr)
+			}
+		}
+		if 2*len(alive) <= g.logReplicas || len(alive)+len(dead) < g.logReplicas {
+			return failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive with a working disk",
+				g.logReplicas, len(alive)+len(dead), len(alive))
+		}
+		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {
+			alive = staying
 		}
 		def.ID, def.Epoch = catalog.ID(c.Version), 0
 		def.Created = hlc.At(failpoint.Wall())
 		def.Changed = def.Created
-		def.Shards, def.Next, def.Retired = placed, nil, nil
+		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
 		return nil
 	})
 	return old, err
-}
-
-// placeShards chooses the replicas of some new logs. Zero shards means the default.
-func (g *Gateway) placeShards(c *catalog.Catalog, shards, replicas int) ([]catalog.Shard, error) {
-	var alive, dead []transport.Addr
-	members := g.Meta.Members()
-	for _, m := range members {
-		if m.Serves(meta.StreamRole) && !c.DiskFailed(m.Addr) {
-			alive = append(alive, m.Addr)
-		} else if m.Has(meta.StreamRole) {
-			dead = append(dead, m.Addr)
-		}
-	}
-	if 2*len(alive) <= replicas || len(alive)+len(dead) < replicas {
-		return nil, failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive with a working disk",
-			replicas, len(alive)+len(dead), len(alive))
-	}
-	if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= replicas {
-		alive = staying
-	}
-	return c.PlaceShards(cmp.Or(shards, min(max(len(alive)/replicas, 1), catalog.MaxShards)), replicas, alive, dead, meta.Zones(members)), nil
 }
 
 // Alter applies edit to a copy of the newest definition, perhaps more than once. It may change

@@ -70,7 +70,7 @@ func (c *collection) views() []*heldView {
 
 func (c *collection) define(def *catalog.Collection) {
 	if c.def.Swap(def) != def {
-		c.logs.SetCollection(def)
+		c.logs.SetMembers(def.Shards)
 	}
 }
 
@@ -97,7 +97,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	}
 	next := c.hold(v, def, cells)
 	if len(held) > 0 && held[0].searched.Load() {
-		next.fileAhead(held[0], max(len(def.Shards), len(def.Next)))
+		next.fileAhead(held[0])
 	}
 	if len(held) > 0 {
 		held[0].replaced.Store(elapsed())
@@ -108,7 +108,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 }
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *atlas.Atlas) *heldView {
-	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], catalog.MaxShards)}
+	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
 	h.usesStore = v.OutgrowsVectorCache(def.Schema.Dim)
 	var last []part
 	if held := c.views(); len(held) > 0 {

@@ -67,7 +67,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	}
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
-	exportUnfinished(node)
+	exportRestores(node)
 	g.open.Store(&map[catalog.ID]*collection{})
 	node.Metrics.MustRegister(recallCollector{g})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)

@@ -49,17 +49,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 }
 
 // exportRestores lets an alert find a restore that was interrupted and forgotten.
-func exportUnfinished(node cluster.Node) {
-	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidewater_resharding_collections", Help: "Collections whose reshard has begun and not finished.",
-	}, func() (n float64) {
-		for _, def := range node.State.Catalog().Collections {
-			if def.Resharding() {
-				n++
-			}
-		}
-		return n
-	})
+func exportRestores(node cluster.Node) {
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_restoring_collections", Help: "Collections that refuse clients because their restore has not finished.",
 	}, func() (n float64) {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -115,15 +114,6 @@ func (t *pinTable) renew(c *collection, at hlc.Timestamp, finished bool, now tim
 // catchUp copies into the pin's own segments whatever the mirrors have gained. It returns false
 // if a mirror has skipped writes, as happens to a gateway that was cut off for longer than a seal.
 func (p *pin) catchUp(mirrors []*growing.Segment) bool {
-	if len(p.segments) != len(mirrors) {
-		// After a reshard, each new segment has keys from several old ones, and is complete only as far as they all were.
-		through := hlc.Max
-		for _, segment := range p.segments {
-			_, newest := segment.Bounds()
-			through = min(through, newest)
-		}
-		p.segments = growing.Reshard(p.segments, len(mirrors), through)
-	}
 	for i, mirror := range mirrors {
 		_, have := p.segments[i].Bounds()
 		_, newest := mirror.Bounds()
@@ -155,7 +145,7 @@ func (p *pin) detach(shards int, now time.Time) {
 	v := p.view
 	p.view = &heldView{
 		View: v.View, metric: v.metric, schema: v.schema, atlas: v.atlas, regions: v.regions, routed: v.routed, strays: v.strays,
-		grown: make([]atomic.Pointer[growing.Cells], catalog.MaxShards),
+		grown: make([]atomic.Pointer[growing.Cells], shards),
 	}
 	p.segments = make([]*growing.Segment, shards)
 	for i := range p.segments {

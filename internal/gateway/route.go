@@ -103,12 +103,12 @@ func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
 // fileAhead files the growing rows that a search of the last view had to, before
 // any search can see this one. Rows whose regions were rewritten are routed again,
 // and every search would otherwise wait for that: up to half a second, each view.
-func (v *heldView) fileAhead(last *heldView, count int) {
+func (v *heldView) fileAhead(last *heldView) {
 	if v.atlas.Table.Cells() == 0 {
 		return
 	}
 	var shards panics.Group
-	for i := range count { // of shards; any others were retired by a reshard
+	for i := range v.grown {
 		if cells := last.grown[i].Load(); cells != nil {
 			file := func() error {
 				v.grown[i].Store(cells.Next(v.Frontier, v))

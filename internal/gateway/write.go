@@ -43,7 +43,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	}
 	defer c.recoverPanic("a write", &err)
 	failpoint.Panic("gateway/write", c.name)
-	parts, newest := split(m, c.logs.Shards()), c.views()[0]
+	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	if m.Retry.CheckFirst && spansShards(parts) {
 		err = c.dryRun(ctx, parts, m.Retry)
 		if err != nil {
@@ -79,12 +79,17 @@ func (c *collection) dryRun(ctx context.Context, parts []schema.Write, retry sna
 
 // split returns each shard's part of m.
 func split(m Mutation, shards int) []schema.Write {
-	whole := schema.Write{Deletes: m.Deletes, Rows: m.Rows}
 	if shards == 1 {
-		return []schema.Write{whole}
+		return []schema.Write{{Deletes: m.Deletes, Rows: m.Rows}}
 	}
 	writes := make([]schema.Write, shards)
-	whole.SplitInto(writes)
+	for _, key := range m.Deletes {
+		w := &writes[key.Shard(shards)]
+		w.Deletes = append(w.Deletes, key)
+	}
+	for i, key := range m.Rows.Keys {
+		writes[key.Shard(shards)].Rows.Append(m.Rows.Row(i))
+	}
 	return writes
 }
 

@@ -232,9 +232,6 @@ func (r *Recorder) Compact(ctx context.Context, gateway int) error {
 	return failed(reply.GetStatus(), err)
 }
 
-// Collection returns the name of the collection that the clients use.
-func (r *Recorder) Collection() string { return r.gateways[0].collection }
-
 // Drop removes the collection. The clients of every part must have been stopped.
 func (r *Recorder) Drop(ctx context.Context) error {
 	return r.library.Drop(ctx, r.gateways[0].collection)

@@ -58,9 +58,8 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 	}
 	// All the keys fall on one shard, which the request decides. So every attempt at a call
 	// goes to the shard that knows whether an earlier one was applied.
-	// The fingerprint is placed as a key's hash is, so after a reshard it goes to a log that has
-	// inherited the earlier one's records. During one, the keys must suit the old logs and the new.
-	current, next := schema.RangeOf(retry.Fingerprint, max(len(c.Shards), 1)), schema.RangeOf(retry.Fingerprint, max(len(c.Next), 1))
+	shards := max(len(c.Shards), 1)
+	shard := int(retry.Fingerprint % uint64(shards))
 	for len(keys) > 0 {
 		n := int64(len(keys))
 		first, ok := s.autoIDs.take(c.ID, n)
@@ -79,7 +78,7 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 			if c.key.Type == schema.String {
 				key = schema.Key{Str: strconv.FormatInt(id, 10)}
 			}
-			if current.Contains(key) && next.Contains(key) {
+			if key.Shard(shards) == shard {
 				keys[0], keys = key, keys[1:]
 			}
 		}

@@ -25,10 +25,9 @@ const (
 
 // sealing is the state of the handoff from the growing side.
 type sealing struct {
-	cuts     []*cut                             // consecutive, from the view's frontier
-	leaders  map[catalog.ShardID]transport.Addr // of each shard, as last heard
+	cuts     []*cut           // consecutive, from the view's frontier
+	leaders  []transport.Addr // of each shard, as last heard
 	polling  bool
-	polled   time.Time // when the last poll began
 	nextPoll time.Time
 	backoff  backoff
 	retryAt  time.Time     // after a failure; unlike nextPoll, nothing brings it forward
@@ -71,34 +70,26 @@ func (p *Planner) cutThrough() hlc.Timestamp {
 // cut asks every shard what it holds above the last cut, when it is time to.
 func (p *Planner) cut() {
 	s := &p.sealing
-	if soon := s.polled.Add(reshardPollEvery); p.collection.Resharding() && soon.Before(s.nextPoll) {
-		s.nextPoll = soon
-	}
 	if s.polling || !p.roomToCut() || !p.due(s.nextPoll) || !p.due(s.retryAt) {
 		return
 	}
-	after, wanted := p.cutThrough(), s.wanted
-	logs := p.logsAfter(after)
-	shards := len(logs)
-	s.polling, s.nextPoll = shards > 0, p.now.Add(p.policy.SealAge/2)
-	s.polled = p.now
-	backlogs := make([]protocol.Backlog, shards)
-	answers, successes := 0, 0
-	for i, shard := range logs {
-		ask := protocol.AskBacklog{Shard: shard, After: after, Budget: p.sealBytes() / shards}
+	s.polling, s.nextPoll = true, p.now.Add(p.policy.SealAge/2)
+	shards, after, wanted := len(p.collection.Shards), p.cutThrough(), s.wanted
+	var backlogs []protocol.Backlog
+	answers := 0
+	for i := range shards {
+		ask := protocol.AskBacklog{Shard: p.shard(i), After: after, Budget: p.sealBytes() / shards}
 		p.send(&errand{
-			nodes: p.replicas(shard), kind: protocol.KindBacklog, patience: replicaPatience,
+			nodes: p.replicas(i), kind: protocol.KindBacklog, patience: replicaPatience,
 			request: func() any { return ask },
 			done: func(_, reply any, err error) {
 				if err == nil {
-					backlogs[i] = reply.(protocol.Backlog)
-					p.heardLeader(shard, backlogs[i].Leader)
-					successes++
+					backlogs = append(backlogs, reply.(protocol.Backlog))
+					p.heardLeader(i, reply.(protocol.Backlog).Leader)
 				}
 				answers++
-				s.polling = answers < shards
-				if successes == shards && after == p.cutThrough() && slices.Equal(logs, p.logsAfter(after)) {
-					p.consider(logs, backlogs, wanted)
+				if s.polling = answers < shards; len(backlogs) == shards && after == p.cutThrough() {
+					p.consider(backlogs, wanted)
 				}
 			},
 		})
@@ -118,17 +109,21 @@ func (p *Planner) roomToCut() bool {
 	return !p.sealing.backoff.failing() && len(cuts) < maxCuts && writing < cutsAtOnce && (cuts[len(cuts)-1].full && !p.overfull() || p.needsCut())
 }
 
-// replicas returns a shard's replicas, the likeliest leader first.
-func (p *Planner) replicas(shard catalog.ShardID) []transport.Addr {
-	placed, _ := p.collection.Log(shard)
-	first := max(0, slices.Index(placed.Members, p.sealing.leaders[shard]))
-	return slices.Concat(placed.Members[first:], placed.Members[:first])
+func (p *Planner) shard(i int) catalog.ShardID {
+	return catalog.ShardID{Collection: p.collection.ID, Index: i}
 }
 
-func (p *Planner) heardLeader(shard catalog.ShardID, leader transport.Addr) {
+// replicas returns a shard's replicas, the likeliest leader first.
+func (p *Planner) replicas(shard int) []transport.Addr {
+	members := p.collection.Shards[shard].Members
+	first := max(0, slices.Index(members, p.sealing.leaders[shard]))
+	return slices.Concat(members[first:], members[:first])
+}
+
+func (p *Planner) heardLeader(shard int, leader transport.Addr) {
 	// A replica that knows of no leader may be cut off, and would report an
 	// empty backlog for ever. Try its neighbour next.
-	if replicas := p.replicas(shard); len(replicas) > 0 && !slices.Contains(replicas, leader) {
+	if replicas := p.replicas(shard); !slices.Contains(replicas, leader) {
 		leader = replicas[1%len(replicas)]
 	}
 	p.sealing.leaders[shard] = leader
@@ -136,12 +131,8 @@ func (p *Planner) heardLeader(shard catalog.ShardID, leader transport.Addr) {
 
 // consider begins a cut if the backlogs, which were asked for after wanted was,
 // are large enough or old enough.
-func (p *Planner) consider(logs []catalog.ShardID, backlogs []protocol.Backlog, wanted hlc.Timestamp) {
+func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	s, after := &p.sealing, p.cutThrough()
-	end := p.noteReshard(logs[0].Generation(), backlogs)
-	if after >= end {
-		return // The next poll is of the logs that have replaced these.
-	}
 	changes, bytes, newest, limit := 0, 0, after, hlc.Max
 	for _, b := range backlogs {
 		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
@@ -153,10 +144,6 @@ func (p *Planner) consider(logs []catalog.ShardID, backlogs []protocol.Backlog, 
 		// No log has got there. Sealing to a client's guess at the future would
 		// drag the shards' clocks along, so wait to be asked again.
 		s.wanted, p.compactions.wanted = 0, min(p.compactions.wanted, p.view.Frontier)
-	}
-	closed := end != hlc.Max
-	if closed {
-		newest = end
 	}
 	full := changes >= p.policy.SealRows || limit != hlc.Max
 	old := changes > 0 && p.now.Sub(s.since) >= p.policy.SealAge
@@ -170,12 +157,12 @@ func (p *Planner) consider(logs []catalog.ShardID, backlogs []protocol.Backlog, 
 	switch {
 	case len(s.cuts) >= usualCuts && limit == hlc.Max && (changes > 0 || !p.needsCut()):
 		s.nextPoll = p.now.Add(p.policy.SealAge / 16)
-	case full || old || closed || after < s.wanted && s.wanted <= newest || changes == 0 && p.needsCut():
+	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && p.needsCut():
 		// No delta spans an empty interval, so an idle log is made to tick.
 		p.beginCut(&cut{
 			after: after, through: max(after+1, min(newest, limit)), full: full,
 			bytes: min(bytes, p.sealBytes()),
-		}, logs, backlogs)
+		})
 		s.since = p.now
 		if full || s.wanted > newest || p.needsCut() {
 			s.nextPoll = p.now
@@ -188,18 +175,18 @@ func (p *Planner) consider(logs []catalog.ShardID, backlogs []protocol.Backlog, 
 }
 
 // beginCut has a replica of each shard write its seal file.
-func (p *Planner) beginCut(c *cut, logs []catalog.ShardID, backlogs []protocol.Backlog) {
-	c.born, c.seals = p.birth(), make([]string, len(logs))
+func (p *Planner) beginCut(c *cut) {
+	c.born, c.seals = p.birth(), make([]string, len(p.collection.Shards))
 	p.sealing.cuts = append(p.sealing.cuts, c)
-	for i, shard := range logs {
+	for i := range c.seals {
 		e := &errand{
-			nodes: p.replicas(shard), kind: protocol.KindSeal, patience: allow(2*replicaPatience, c.bytes),
+			nodes: p.replicas(i), kind: protocol.KindSeal, patience: allow(2*replicaPatience, c.bytes),
 			request: func() any {
-				return protocol.Seal{Shard: shard, After: c.after, Through: c.through, Closed: backlogs[i].Closed, File: p.job(c.born).Prefix + ".seal"}
+				return protocol.Seal{Shard: p.shard(i), After: c.after, Through: c.through, File: p.job(c.born).Prefix + ".seal"}
 			},
 			done: func(request, _ any, err error) {
 				if err != nil {
-					p.sealAgain(c, "no replica of "+p.collection.ShardName(shard.Index)+" could seal", err)
+					p.sealAgain(c, "no replica of "+p.collection.ShardName(i)+" could seal", err)
 					return
 				}
 				c.seals[i] = request.(protocol.Seal).File

@@ -78,7 +78,8 @@ func (l *Leaders) survey(now time.Time, c *catalog.Catalog, said map[transport.A
 	}
 	reigns := map[catalog.ShardID]reign{}
 	for _, collection := range c.Collections {
-		for id, shard := range collection.Logs() {
+		for i, shard := range collection.Shards {
+			id := catalog.ShardID{Collection: collection.ID, Index: i}
 			r, ok := reignOf(id, shard.Members, said)
 			if !ok {
 				continue
@@ -129,15 +130,16 @@ func (l *Leaders) judgeGifts(now time.Time) {
 // is calm and they differ by two or more.
 func (l *Leaders) steepest(now time.Time, c *catalog.Catalog, collection *catalog.Collection) (best Succession, ok bool) {
 	leads := map[transport.Addr]int{}
-	for id := range collection.Logs() {
-		r, ok := l.reigns[id]
-		if !ok || collection.Resharding() || now.Sub(r.since) < calmFor {
+	for i := range collection.Shards {
+		r, ok := l.reigns[catalog.ShardID{Collection: collection.ID, Index: i}]
+		if !ok || now.Sub(r.since) < calmFor {
 			return Succession{}, false
 		}
 		leads[r.leader]++
 	}
 	var moves []Succession
-	for id, shard := range collection.Logs() {
+	for i, shard := range collection.Shards {
+		id := catalog.ShardID{Collection: collection.ID, Index: i}
 		r := l.reigns[id]
 		for _, m := range shard.Members {
 			if leads[r.leader]-leads[m] >= 2 && !c.Drains(m) && !now.Before(l.barred[m]) {

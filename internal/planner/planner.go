@@ -54,7 +54,6 @@ type Planner struct {
 
 	calls       calls
 	sealing     sealing
-	resharding  resharding
 	compactions compactions
 	merging     merging
 	deltaUse    deltaUse
@@ -76,7 +75,7 @@ func New(now time.Time, c Config) *Planner {
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
 		started: now, now: now, store: disk.Unlimited, zones: zone.Map{},
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
-		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: map[catalog.ShardID]transport.Addr{}},
+		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
 		indexers:   indexers{known: map[transport.Addr]*indexNode{}},
 		publishing: publishing{changed: c.View.Number},

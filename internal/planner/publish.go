@@ -67,11 +67,7 @@ func (p *Planner) propose() {
 // Under load the next seal says so, and this never fires.
 func (p *Planner) caughtUp() bool {
 	s := &p.publishing
-	pause := 2 * p.policy.SealAge
-	if p.collection.Resharding() { // The old logs are kept until the floor has passed them.
-		pause = reshardPollEvery
-	}
-	if p.view.Oldest >= s.changed || !p.due(s.last.Add(pause)) {
+	if p.view.Oldest >= s.changed || !p.due(s.last.Add(2*p.policy.SealAge)) {
 		return false
 	}
 	slowest := p.slowest(p.view, slices.Values(p.losses.owners))

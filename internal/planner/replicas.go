@@ -147,12 +147,13 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 	live := r.liveNodes(now, c, members)
 	load, zones := r.survey(now, c, live), meta.Zones(members)
 	for _, collection := range c.Collections {
-		for id, shard := range collection.Logs() {
+		for i, shard := range collection.Shards {
 			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(live, m) })
 			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) || c.Drains(m) })
 			leaving := slices.Concat(dead, slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return !c.Drains(m) }))
 			// Without a majority the log cannot change its members, and needs the dead back.
 			// After a forced recovery its voters are fewer than the catalog's members.
+			id := catalog.ShardID{Collection: collection.ID, Index: i}
 			hasMajority := majorityIn(live, shard.Members) || majorityIn(live, r.voters[id])
 			if !hasMajority || len(spares) == 0 {
 				continue
@@ -224,8 +225,8 @@ func (r *Replicas) separate(id catalog.ShardID, members, spares []transport.Addr
 // settled reports whether every shard has a leader, and its voters are live and are the catalog's members.
 func (r *Replicas) settled(c *catalog.Catalog, live []transport.Addr) bool {
 	for _, collection := range c.Collections {
-		for id, shard := range collection.Logs() {
-			voters := r.voters[id]
+		for i, shard := range collection.Shards {
+			voters := r.voters[catalog.ShardID{Collection: collection.ID, Index: i}]
 			dead := slices.ContainsFunc(voters, func(m transport.Addr) bool { return !slices.Contains(live, m) })
 			if dead || !sameOwners(voters, shard.Members) {
 				return false
@@ -244,16 +245,16 @@ func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, zones zone
 	var bestGain [2]int
 	for _, collection := range c.Collections {
 		holds := map[transport.Addr]int{}
-		for _, shard := range collection.Logs() {
+		for _, shard := range collection.Shards {
 			for _, m := range shard.Members {
 				holds[m]++
 			}
 		}
-		for id, shard := range collection.Logs() {
+		for i, shard := range collection.Shards {
 			for _, from := range shard.Members {
 				for _, to := range takers {
 					gain := [2]int{holds[from] - holds[to], load[from] - load[to]}
-					next := Replacement{id, from, to}
+					next := Replacement{catalog.ShardID{Collection: collection.ID, Index: i}, from, to}
 					if gain[1] >= 2 && !slices.Contains(shard.Members, to) && slices.Compare(gain[:], bestGain[:]) > 0 && next.crowding(shard.Members, zones) <= 0 {
 						best, bestGain = []Replacement{next}, gain
 					}
@@ -268,7 +269,7 @@ func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, zones zone
 func (r *Replicas) survey(now time.Time, c *catalog.Catalog, live []transport.Addr) map[transport.Addr]int {
 	load, missing := map[transport.Addr]int{}, map[transport.Addr]time.Time{}
 	for _, collection := range c.Collections {
-		for _, shard := range collection.Logs() {
+		for _, shard := range collection.Shards {
 			for _, m := range shard.Members {
 				if load[m]++; slices.Contains(live, m) {
 					continue
@@ -286,12 +287,17 @@ func (r *Replicas) survey(now time.Time, c *catalog.Catalog, live []transport.Ad
 // Apply makes the replacement in a catalog that is being edited, unless events
 // have overtaken it. It copies what it changes.
 func (r Replacement) Apply(c *catalog.Catalog) {
-	placed, _ := c.Log(r.Shard)
-	members := slices.Clone(placed.Members)
+	at := slices.IndexFunc(c.Collections, func(c *catalog.Collection) bool { return c.ID == r.Shard.Collection })
+	if at < 0 {
+		return
+	}
+	collection := *c.Collections[at]
+	members := slices.Clone(collection.Shards[r.Shard.Index].Members)
 	if i := slices.Index(members, r.Old); i >= 0 && !slices.Contains(members, r.New) {
 		members[i] = r.New
-		c.Edit(r.Shard.Collection, func(def *catalog.Collection) {
-			def.ShardsOf(r.Shard.Generation())[r.Shard.Position()].Members = members
-		})
+		collection.Shards = slices.Clone(collection.Shards)
+		collection.Shards[r.Shard.Index].Members = members
+		c.Collections = slices.Clone(c.Collections)
+		c.Collections[at] = &collection
 	}
 }

@@ -89,10 +89,10 @@ func (a zoneAudit) fatalZone(nodes []transport.Addr, needed int) string {
 
 func (a zoneAudit) shards(c *catalog.Collection, voters map[catalog.ShardID][]transport.Addr) []ZoneRisk {
 	count, example := 0, ""
-	for id, shard := range c.Logs() {
-		for _, replicas := range [][]transport.Addr{shard.Members, voters[id]} {
+	for i, shard := range c.Shards {
+		for _, replicas := range [][]transport.Addr{shard.Members, voters[catalog.ShardID{Collection: c.ID, Index: i}]} {
 			if name := a.fatalZone(replicas, len(replicas)/2+1); name != "" {
-				count, example = count+1, fmt.Sprintf("%s with zone %s", c.ShardName(id.Index), name)
+				count, example = count+1, fmt.Sprintf("%s with zone %s", c.ShardName(i), name)
 				break
 			}
 		}

@@ -20,8 +20,6 @@ type Feed struct {
 	Floor hlc.Timestamp
 	// Epoch is the highest that the log had committed when this piece was sent.
 	Epoch catalog.Epoch
-	// Closed, unless zero, says that a reshard has closed the log, and that it has no write after that time.
-	Closed hlc.Timestamp
 	// LogEpoch is the sender's; see Request.
 	LogEpoch uint64
 	// Urgent says that a delete is waiting for the gateway to acknowledge.
@@ -38,7 +36,6 @@ func (m *Feed) Encode(w *codec.Writer) {
 	w.Uint(m.LogEpoch)
 	w.Bool(m.Urgent)
 	w.Uint(uint64(m.Epoch))
-	w.Uint(uint64(m.Closed))
 	w.Count(len(m.Changes))
 	for _, c := range m.Changes {
 		c.Encode(w)
@@ -50,7 +47,6 @@ func (m *Feed) Decode(r *codec.Reader) {
 	*m = Feed{
 		Shard: decodeShard(r), After: hlc.Timestamp(r.Uint64()), Through: hlc.Timestamp(r.Uint64()),
 		Floor: hlc.Timestamp(r.Uint64()), LogEpoch: r.Uint(), Urgent: r.Bool(), Epoch: catalog.Epoch(r.Uint()),
-		Closed: hlc.Timestamp(r.Uint()),
 	}
 	changes := make([]growing.Change, r.Count(12))
 	m.Changes = make([]*growing.Change, len(changes))

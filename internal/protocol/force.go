@@ -39,8 +39,6 @@ type Force struct {
 	Sealed hlc.Timestamp
 	// Deletes were committed by the old log and are missing from this replica. They are applied again.
 	Deletes []schema.Key
-	// Close says that the log has successors, which may have begun to take writes, so that it must take no more.
-	Close bool
 }
 
 // AskMirror asks a gateway what it has seen of a shard's writes after some time.

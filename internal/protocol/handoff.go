@@ -25,9 +25,6 @@ type Backlog struct {
 	Bytes   int
 	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
 	Cut hlc.Timestamp
-	// Closed is as in Feed. Activated says that a log made by a reshard needs nothing more from the old ones.
-	Closed    hlc.Timestamp
-	Activated bool
 }
 
 // Seal asks any replica of a shard to store the net effect of its writes in
@@ -37,8 +34,6 @@ type Seal struct {
 	Shard          catalog.ShardID
 	After, Through hlc.Timestamp
 	File           string
-	// Closed repeats the Backlog's. A replica refuses if its log has since closed before Through.
-	Closed hlc.Timestamp
 }
 
 // Prepare asks a query node to be ready to serve a view.

@@ -19,10 +19,6 @@ const (
 	KindAskVouch transport.Kind = 14
 	// KindVouch is a message from a stream node to a gateway: Vouch.
 	KindVouch transport.Kind = 15
-	// KindAskFinalState is a message from the leader of a new log to the replicas of an old one: AskFinalState.
-	KindAskFinalState transport.Kind = 90
-	// KindFinalState is a message from the leader of an old log to that of a new one: FinalState.
-	KindFinalState transport.Kind = 91
 	// KindFence is a call from a gateway or the coordinator to a stream node: Fence, struct{}.
 	KindFence transport.Kind = 19
 

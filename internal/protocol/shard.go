@@ -44,9 +44,7 @@ type Request struct {
 	Leaving bool
 	// Stranded says that the gateway hears this replica, and not the leader that it names.
 	Stranded bool
-	// ReadyToSwitch says that a reshard is under way, and that the gateway holds a lease from every new log.
-	ReadyToSwitch bool
-	Attempts      []Attempt
+	Attempts []Attempt
 }
 
 // Attempt is one try at one shard's part of a write.
@@ -84,7 +82,6 @@ func (m *Request) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.TickTo))
 	w.Bool(m.Leaving)
 	w.Bool(m.Stranded)
-	w.Bool(m.ReadyToSwitch)
 	w.Uint(m.LogEpoch)
 	w.Count(len(m.Attempts))
 	for i := range m.Attempts {
@@ -106,7 +103,7 @@ func (m *Request) Decode(r *codec.Reader) {
 	*m = Request{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Have: hlc.Timestamp(r.Uint64()),
 		Probe: time.Duration(r.Int()), TickTo: hlc.Timestamp(r.Uint64()), Leaving: r.Bool(), Stranded: r.Bool(),
-		ReadyToSwitch: r.Bool(), LogEpoch: r.Uint(),
+		LogEpoch: r.Uint(),
 		Attempts: make([]Attempt, r.Count(31)),
 	}
 	for i := range m.Attempts {
@@ -131,8 +128,6 @@ type Reply struct {
 	Term   uint64
 	// Epoch is the highest that the log has committed. Only a leader sets it.
 	Epoch catalog.Epoch
-	// Closed is as in Feed. Only a leader sets it.
-	Closed hlc.Timestamp
 	// LogEpoch is the replica's; see Request.
 	LogEpoch uint64
 	// Clock is about what the leader would stamp now. Expiries count from it, so
@@ -180,7 +175,6 @@ const (
 	DiskFull                  // no majority of the replicas has room for the insert
 	Expired                   // Expiry has passed, or is too far ahead to remember
 	Superseded                // the write could undo or repeat a later one: see Guard
-	Resharded                 // the log has closed, and the write must go to its successors
 )
 
 // Encode implements codec.Encoder.
@@ -191,7 +185,6 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Uint(m.Term)
 	w.Uint(m.LogEpoch)
 	w.Uint(uint64(m.Epoch))
-	w.Uint(uint64(m.Closed))
 	w.Uint64(uint64(m.Clock))
 	w.Bool(m.Full)
 	w.Bool(m.DiskFull)
@@ -211,14 +204,14 @@ func (m *Reply) Encode(w *codec.Writer) {
 func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(), LogEpoch: r.Uint(),
-		Epoch: catalog.Epoch(r.Uint()), Closed: hlc.Timestamp(r.Uint()),
+		Epoch: catalog.Epoch(r.Uint()),
 		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},
 		Outcomes: make([]Outcome, r.Count(10)),
 	}
 	for i := range m.Outcomes {
 		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r)}
-		if m.Outcomes[i].Verdict > Resharded {
+		if m.Outcomes[i].Verdict > Superseded {
 			r.Fail("unknown verdict")
 		}
 	}

@@ -27,7 +27,7 @@ func (k Key) Hash() uint64 {
 
 // Shard returns which of n shards orders the writes to k. It uses the hash's
 // high bits, leaving the low ones to hash tables.
-func (k Key) Shard(n int) int { return RangeOf(k.Hash(), n).Shard }
+func (k Key) Shard(n int) int { return int((k.Hash() >> 32) * uint64(n) >> 32) }
 
 // Compare orders keys by value.
 func (k Key) Compare(other Key) int {

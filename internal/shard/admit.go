@@ -22,25 +22,11 @@ func (l *leader) overfull() bool { return l.segment.Size() > l.MaxBacklog+l.MaxB
 // Repeats and refusals wait for the entry too, since the original, or the delete
 // that supersedes an insert, may itself be uncommitted.
 func (l *leader) admit(now Now, e *entry, p *proposal) {
-	if l.unopened() {
-		return
-	}
 	wall, overfull, checked := l.logClock(now), l.overfull(), 0
 	late := lateCheck{leader: l, entry: e}
 	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
 	for s := range l.dequeue(e, l.stamped.Next(wall)) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
-		// An old log may have applied some of the write, or all of it, before a reshard.
-		var earlier protocol.Outcome
-		late.ownParts = l.inheritedBy(s.ID)
-		if len(late.ownParts) > 0 {
-			rest := *s.Attempt
-			rest.Write, earlier.Time, earlier.Skipped = late.ownParts.subtract(&s.Write)
-			s.Attempt, s.staged = &rest, false
-			if outcome.Time == 0 && rest.Write.Rows.Len()+len(rest.Write.Deletes) == 0 {
-				outcome.Time = earlier.Time
-			}
-		}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
 			outcome.Verdict = l.judge(s.Attempt, t, overfull, &late)
@@ -62,9 +48,6 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		} else if s.Condition.Set() {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
-		if len(earlier.Skipped) > 0 {
-			outcome.Skipped = append(earlier.Skipped, outcome.Skipped...)
-		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && outcome.Verdict == protocol.Applied})
 		if checked >= maxCheckedKeys {
 			break
@@ -76,9 +59,6 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late *lateCheck) protocol.Verdict {
 	if l.dropping() {
 		return protocol.Dropped
-	}
-	if l.closed() {
-		return protocol.Resharded
 	}
 	if l.expired(a, t) {
 		return protocol.Expired

@@ -6,8 +6,7 @@ import (
 )
 
 // Backlog describes the writes in a replica's segment above ask.After.
-func Backlog(segment *growing.Segment, lifecycle Lifecycle, ask protocol.AskBacklog) (b protocol.Backlog, err error) {
-	b.Closed, b.Activated = lifecycle.Closed, lifecycle.Activated != 0
+func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Backlog, err error) {
 	_, b.Newest = segment.Bounds()
 	changes, err := segment.Changes(ask.After, b.Newest)
 	for _, c := range changes {

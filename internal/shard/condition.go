@@ -57,12 +57,11 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 
 // changesAfter returns the writes after t that precede the next one in the log, oldest first,
 // and their number of keys. That includes the uncommitted ones: if the next write commits, so
-// have they. It returns false if the log has been trimmed past t, if some of them were in
-// the logs that a reshard replaced, or if they are too many.
+// have they. It returns false if the log has been trimmed past t, or if they are too many.
 func (l *leader) changesAfter(t hlc.Timestamp, e *entry) (changes []*growing.Change, keys int, ok bool) {
 	// The segment's slice has no spare capacity, so appending to it makes a copy.
 	changes, err := l.segment.Changes(t, l.newest)
-	if err != nil || t < l.lifecycle.Opened {
+	if err != nil {
 		return nil, 0, false
 	}
 	for w := range l.uncommitted(e) {

@@ -17,9 +17,6 @@ const (
 	// revokingFormat begins instead an entry that revokes leases. It lists them before
 	// its writes, so that they can be read without those.
 	revokingFormat = 2
-	// reshardingFormat is revokingFormat with a step of a reshard at the end. It also begins
-	// the snapshot of a log that has taken such a step.
-	reshardingFormat = 3
 )
 
 // entry is what a leader puts in the log in one round. With nothing but a time,
@@ -33,8 +30,6 @@ type entry struct {
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
 	chunk        chunk             // of a write that a later entry may apply
 	epoch        catalog.Epoch     // raises the log's, if it is higher
-	lifecycle    Lifecycle         // the steps of a reshard that it takes
-	inheritance  *inheritance      // if it opens the log
 }
 
 // write is a change, with what later attempts are checked against.
@@ -64,16 +59,11 @@ func (e *entry) follows(t hlc.Timestamp) bool {
 
 // Encode implements codec.Encoder.
 func (e *entry) Encode(w *codec.Writer) {
-	reshards := e.lifecycle != Lifecycle{}
-	switch {
-	case reshards:
-		w.Byte(reshardingFormat)
-		encodeHolders(w, e.revoked)
-	case len(e.revoked) > 0:
+	if len(e.revoked) == 0 {
+		w.Byte(format)
+	} else {
 		w.Byte(revokingFormat)
 		encodeHolders(w, e.revoked)
-	default:
-		w.Byte(format)
 	}
 	w.Uint64(uint64(e.time))
 	w.Uint(uint64(e.floor))
@@ -98,17 +88,11 @@ func (e *entry) Encode(w *codec.Writer) {
 	encodeHolders(w, e.left)
 	e.chunk.Encode(w)
 	w.Uint(uint64(e.epoch))
-	if reshards {
-		e.lifecycle.Encode(w)
-	}
-	if e.lifecycle.Opened != 0 {
-		e.inheritance.Encode(w)
-	}
 }
 
 // Decode implements codec.Decoder.
 func (e *entry) Decode(r *codec.Reader) {
-	version := e.decodeHead(r)
+	e.decodeHead(r)
 	e.floor = hlc.Timestamp(r.Uint())
 	e.wall = e.time - hlc.Timestamp(r.Int())
 	e.writes = make([]write, r.Count(34))
@@ -128,23 +112,14 @@ func (e *entry) Decode(r *codec.Reader) {
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
 	e.chunk.Decode(r)
 	e.epoch = catalog.Epoch(r.Uint())
-	if version == reshardingFormat {
-		e.lifecycle.Decode(r)
-	}
-	if e.lifecycle.Opened != 0 {
-		e.inheritance = new(inheritance)
-		e.inheritance.Decode(r)
-	}
 }
 
-// decodeHead reads the entry's revocations and its time, and returns its format.
-func (e *entry) decodeHead(r *codec.Reader) byte {
-	version := decodeFormat(r, reshardingFormat)
-	if version >= revokingFormat {
+// decodeHead reads the entry's revocations and its time.
+func (e *entry) decodeHead(r *codec.Reader) {
+	if decodeFormat(r, revokingFormat) == revokingFormat {
 		e.revoked = decodeHolders(r)
 	}
 	e.time = hlc.Timestamp(r.Uint64())
-	return version
 }
 
 func decodeFormat(r *codec.Reader, newest byte) byte {

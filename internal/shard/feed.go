@@ -89,7 +89,6 @@ func (l *leader) feed(now Now) {
 func (l *leader) nextPiece(after hlc.Timestamp) (*protocol.Feed, int) {
 	floor, _ := l.segment.Bounds()
 	m := &protocol.Feed{Shard: l.ID, After: max(after, floor), Through: l.newest, Floor: floor, Epoch: l.epoch, LogEpoch: l.Log.Status().Epoch}
-	m.Closed = l.lifecycle.Closed
 	m.Urgent = len(l.takedowns) > 0 && l.takedowns[len(l.takedowns)-1].time > after
 	changes, _ := l.segment.Changes(m.After, m.Through)
 	size := 0

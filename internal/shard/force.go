@@ -41,12 +41,6 @@ func (r *Replica) Force(order *protocol.Force) error {
 	if len(order.Deletes) > 0 {
 		e.writes = []write{{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}}}}
 	}
-	if order.Close {
-		e.lifecycle.Closed = max(e.time-1, 1) // A successor's first write may be just after what is sealed.
-		if len(e.writes) > 0 {
-			e.lifecycle.Closed = e.time
-		}
-	}
 	_, err := r.Log.Force(order.LogEpoch, codec.Marshal(&e))
 	return err
 }

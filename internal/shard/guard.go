@@ -27,8 +27,6 @@ type lateCheck struct {
 	// enter the replica's table, since they may never commit. It is filled on demand.
 	pending tombstones
 	indexed hlc.Timestamp
-	// ownParts are what old logs applied of the attempt that is being judged. They left its fingerprint.
-	ownParts inheritedRetries
 }
 
 // supersedes reports whether applying an attempt at t could undo a delete, or repeat a
@@ -43,8 +41,8 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 			return true
 		}
 		if g.Fingerprint != 0 {
-			times, repeated := c.find(g.Fingerprint, g.Since)
-			return repeated && !c.ownParts.stamped(times.time)
+			_, repeated := c.find(g.Fingerprint, g.Since)
+			return repeated
 		}
 		if slices.ContainsFunc(keys, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
 			return true

@@ -58,9 +58,6 @@ type leader struct {
 	proposedEpoch catalog.Epoch // of the last entry proposed
 	fences        []fence       // for the next round
 
-	closing closing
-	opening opening
-
 	gateways []*gateway
 	replying []*gateway // those with something to be told
 }
@@ -133,7 +130,6 @@ func (l *leader) tick(now Now) {
 	l.yieldIfSlow(now)
 	l.withholdLeases(now)
 	l.updateBudget(now)
-	l.askPredecessors(now)
 	l.tickTo = max(l.tickTo, hlc.At(l.logClock(now).Truncate(idleTickEvery)))
 	switch {
 	case !l.clock.median.Before(now.Wall):
@@ -152,7 +148,7 @@ func (l *leader) tick(now Now) {
 }
 
 func (l *leader) needsEntry() bool {
-	return l.hasWrites() || l.tickTo > l.stamped || l.needsFence() || l.needsLifecycleEntry() ||
+	return l.hasWrites() || l.tickTo > l.stamped || l.needsFence() ||
 		slices.ContainsFunc(l.gateways, func(g *gateway) bool { return g.standing == stranger || g.standing == gone || l.blames(g) })
 }
 
@@ -202,7 +198,6 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	// A mere tick goes no further than was asked. If it followed the wall clock,
 	// each barrier's ticks would raise the next one's T, and need ticks again.
 	e.time = max(e.time, l.tickTo, l.stamped+1)
-	l.addLifecycle(&e)
 
 	data := slices.Clone(l.scratch.Marshal(&e))
 	var err error
@@ -217,7 +212,6 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	l.proposedBytes += p.size
 	l.stamped, l.proposals = e.time, append(l.proposals, p)
 	l.proposedEpoch = e.epoch
-	l.proposedLifecycle(e.lifecycle)
 	if e.time.Time().After(l.anchor.atHalfSpeed(now)) {
 		l.anchor = reading{e.time.Time(), now.Elapsed}
 	}
@@ -321,5 +315,4 @@ func (l *leader) flush(now Now) {
 	l.feed(now)
 	l.release(now)
 	l.reply(now, l.Self)
-	l.sendFinalState(now)
 }

@@ -41,7 +41,6 @@ type gateway struct {
 	// One that asks but does not listen would otherwise delay every delete.
 	owed hlc.Timestamp
 	feed
-	readyToSwitch bool // see protocol.Request
 
 	heldDeleteAt  time.Duration // when it last held up a delete for slowDelete; 0 if it never has
 	withheldUntil time.Duration // when it may have a lease again
@@ -90,9 +89,6 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 		g.owed = l.newest
 	}
 	g.addr, g.heard = from, now.Elapsed
-	if req.Probe != 0 {
-		g.readyToSwitch = req.ReadyToSwitch
-	}
 	l.noteReach(now, g, req.Have)
 	g.acknowledge(now, req.Have)
 	l.tickTo = max(l.tickTo, req.TickTo, req.Have)
@@ -140,9 +136,6 @@ func (l *leader) grant(probes []probe) {
 // release acknowledges the deletes that no gateway can now miss. A lease offered
 // after a delete was applied covers it, so none waits longer than one lease.
 func (l *leader) release(now Now) {
-	if l.holdsDeletes() {
-		return
-	}
 	safe := hlc.Max
 	for _, g := range l.gateways {
 		if now.Elapsed < g.leased {
@@ -186,7 +179,7 @@ func (l *leader) reply(now Now, leader transport.Addr) {
 		l.post(g.addr, protocol.KindReply, &protocol.Reply{
 			Shard: l.ID, Holder: g.id, Leader: leader, Term: l.term, LogEpoch: l.Log.Status().Epoch, Clock: clock, Full: l.full(),
 			DiskFull: l.budget.reported == 0,
-			Grant:    g.grant, Outcomes: g.outcomes, Epoch: l.epoch, Closed: l.lifecycle.Closed,
+			Grant:    g.grant, Outcomes: g.outcomes, Epoch: l.epoch,
 		})
 		g.grant, g.outcomes, g.replying = protocol.Grant{}, g.outcomes[:0], false
 	}

@@ -60,9 +60,6 @@ func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 
 // hasWrites reports whether the next entry would take anything from the queue.
 func (l *leader) hasWrites() bool {
-	if l.unopened() {
-		return false
-	}
 	return l.queued.deletes > 0 || l.queued.inserts > 0 && l.proposedBytes < maxUncommittedInserts ||
 		l.queued.largeDeletes > 0 && l.staging.remaining() == 0 && l.roomForKeys()
 }

@@ -83,7 +83,6 @@ type Replica struct {
 	lastRead uint64
 	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
 	publishedEpoch catalog.Epoch
-	collection     *catalog.Collection // nil until SetCollection
 
 	called  time.Duration // when a peer last sent a message
 	sought  time.Duration // until when to tell the leader of a stranded gateway

@@ -31,8 +31,6 @@ type state struct {
 	// replica that starts from one vouches only for later leases.
 	revocations []revocation
 	recalled    hlc.Timestamp
-
-	inheritedByID *retryIndex // nil until it is needed
 }
 
 // mark is where an entry lies, in the log and in time.
@@ -54,8 +52,6 @@ type memory struct {
 	forgottenExpiry hlc.Timestamp
 	tombstones      tombstones
 	epoch           catalog.Epoch
-	lifecycle       Lifecycle
-	inherited       inheritedRetries
 }
 
 // retry says that the write with some ID has been applied.
@@ -64,30 +60,6 @@ type retry struct {
 	time, expiry hlc.Timestamp
 	skipped      []schema.Key // see write.skipped
 	clientExpiry bool         // see protocol.Attempt
-}
-
-// Encode implements codec.Encoder.
-func (x *retry) Encode(w *codec.Writer) {
-	w.Buf = append(w.Buf, x.id[:]...)
-	w.Uint64(uint64(x.time))
-	w.Uint64(uint64(x.expiry))
-	schema.EncodeKeys(w, x.skipped)
-	w.Bool(x.clientExpiry)
-}
-
-// Decode implements codec.Decoder.
-func (x *retry) Decode(r *codec.Reader) {
-	copy(x.id[:], r.Take(len(x.id)))
-	x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
-	x.skipped, x.clientExpiry = schema.DecodeKeys(r), r.Bool()
-}
-
-// hasExpired reports whether no attempt with a retry's ID can apply any more.
-func (s *state) hasExpired(x *retry) bool {
-	if x.clientExpiry {
-		return x.expiry < s.loggedWall
-	}
-	return x.expiry < s.newest
 }
 
 // deleteSent returns a time at or before the sending of the write's deletes, by
@@ -124,10 +96,6 @@ func (s *state) apply(committed shardlog.Entry) error {
 }
 
 func (s *state) applyEntry(e *entry) {
-	s.lifecycle.merge(e.lifecycle)
-	if e.inheritance != nil {
-		s.inherit(e.inheritance, e.time)
-	}
 	for i := range e.writes {
 		w := &e.writes[i]
 		s.segment.Append(&w.Change)
@@ -158,10 +126,6 @@ func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
 	cut := *m
 	cut.newest, cut.floor, cut.retries, cut.tombstones = t, min(floor, t), m.retries[:retries], m.tombstones.asOf(t)
-	cut.lifecycle = m.lifecycle.asOf(t)
-	if t < m.lifecycle.Opened {
-		cut.inherited = nil
-	}
 	return &cut
 }
 
@@ -185,21 +149,18 @@ func (s *state) restore(snapshot []byte) (err error) {
 
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
-	resharded := m.lifecycle != Lifecycle{}
-	if resharded {
-		w.Byte(reshardingFormat)
-		m.lifecycle.Encode(w)
-		m.inherited.Encode(w)
-	} else {
-		w.Byte(format)
-	}
+	w.Byte(format)
 	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))
 	w.Uint64(uint64(m.floor))
 	encodeHolders(w, m.holders)
 	w.Count(len(m.retries))
-	for i := range m.retries {
-		m.retries[i].Encode(w)
+	for _, x := range m.retries {
+		w.Buf = append(w.Buf, x.id[:]...)
+		w.Uint64(uint64(x.time))
+		w.Uint64(uint64(x.expiry))
+		schema.EncodeKeys(w, x.skipped)
+		w.Bool(x.clientExpiry)
 	}
 	w.Uint64(uint64(m.forgottenExpiry))
 	m.tombstones.Encode(w)
@@ -207,15 +168,15 @@ func (m *memory) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (m *memory) Decode(r *codec.Reader) {
-	if decodeFormat(r, reshardingFormat) == reshardingFormat {
-		m.lifecycle.Decode(r)
-		m.inherited = decodeInheritedRetries(r)
-	}
+	decodeFormat(r, format)
 	m.epoch = catalog.Epoch(r.Uint())
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
 	m.retries = make([]retry, r.Count(32))
 	for i := range m.retries {
-		m.retries[i].Decode(r)
+		x := &m.retries[i]
+		copy(x.id[:], r.Take(len(x.id)))
+		x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
+		x.skipped, x.clientExpiry = schema.DecodeKeys(r), r.Bool()
 	}
 	m.forgottenExpiry = hlc.Timestamp(r.Uint64())
 	m.tombstones.Decode(r)

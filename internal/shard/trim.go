@@ -61,7 +61,10 @@ func (r *Replica) forget() {
 		r.forgottenExpiry = 0 // See leader.expired.
 	}
 	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
-		expired := r.hasExpired(&x)
+		expired := x.expiry < r.newest
+		if x.clientExpiry {
+			expired = x.expiry < r.loggedWall
+		}
 		if expired && x.clientExpiry {
 			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
 		}
@@ -70,7 +73,6 @@ func (r *Replica) forget() {
 		}
 		return expired
 	})
-	r.forgetInherited()
 	r.tombstones.expire(r.newest)
 }
 

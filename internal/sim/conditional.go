@@ -110,7 +110,7 @@ func (m *model) checkSkipped(x *write) {
 				continue
 			}
 			m.w.counts[keysUnchecked]++
-			if max(m.w.view.Floor, m.opened) <= x.Condition.UnchangedSince {
+			if m.w.view.Floor <= x.Condition.UnchangedSince {
 				m.w.fail("write %d skipped key %v, which is unchanged since %v and above the floor", x.number, key, x.Condition.UnchangedSince)
 			}
 		}

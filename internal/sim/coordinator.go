@@ -106,7 +106,6 @@ func (c *coordinatorNode) step() {
 		return
 	}
 	actions := p.Step(c.clock())
-	c.retireLogs()
 	// A cancelled call goes on, as it may in life. The planner ignores its result.
 	for _, call := range actions.Start {
 		done := func(reply any, err error) {

@@ -35,7 +35,7 @@ var stutters = []fault{{"pause", pause}, {"isolate", isolate}, {"cut some links 
 
 // victim chooses a node, most often a shard's leader or a gateway.
 func (w *world) victim() *process {
-	leader := w.leader(w.someLog())
+	leader := w.leader(w.rand.IntN(w.shape.shards))
 	switch n := w.rand.IntN(10); {
 	case n < 3 && leader != nil:
 		return leader.process
@@ -102,7 +102,7 @@ func (w *world) stutter() {
 		w.after(w.upTo(longest), w.inflict(pick(w, stutters...), pick(w, w.gateways...).process))
 		if w.runFor(w.upTo(longest / 4)); w.chance(0.5) {
 			victim := pick(w, w.streams...)
-			if leader := w.leader(w.someLog()); leader != nil && w.chance(0.5) {
+			if leader := w.leader(w.rand.IntN(w.shape.shards)); leader != nil && w.chance(0.5) {
 				victim = leader
 			}
 			harm := pick(w, pick(w, stutters...), pick(w, stutters...), fault{"cut the power of", cutPower})

@@ -61,16 +61,13 @@ func (g *gatewayNode) stop() {
 
 func (g *gatewayNode) learn() {
 	g.known = g.view
-	g.machine.SetCollection(g.elapsed(), g.collection())
+	g.machine.SetMembers(g.collection().Shards)
 	floor := g.known.Floor
 	if len(g.pinned) > 0 {
 		floor = min(floor, g.pinned[0].Frontier)
 	}
 	for _, mirror := range g.machine.Mirrors() {
 		mirror.Trim(floor)
-	}
-	if g.shape.reshards {
-		g.step()
 	}
 }
 
@@ -105,14 +102,10 @@ func (g *gatewayNode) checkLeases() {
 	if ok {
 		g.checkEpoch(bounded, g.model.fenced())
 	}
-	for slice, takenDown := range g.model.takenDown {
-		if !ok {
-			return
-		}
-		shard := slice * len(at.Shards) / len(g.model.takenDown)
-		if _, have := at.Shards[shard].Bounds(); have < takenDown {
+	for shard, mirror := range at.Shards {
+		if _, have := mirror.Bounds(); ok && have < g.model.logs[shard].takenDown {
 			g.fail("promise 6: %s would answer from shard %d at %v, without an acknowledged delete at %v",
-				g.addr, shard, have, takenDown)
+				g.addr, shard, have, g.model.logs[shard].takenDown)
 		}
 	}
 }

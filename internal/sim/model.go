@@ -19,18 +19,13 @@ import (
 // model knows what clients were told, and when. It takes each shard's history
 // from the first replica to apply it, and holds everybody to that for ever.
 type model struct {
-	w      *world
-	writes []*write  // by number
-	logs   []history // by the index of the log
-	// takenDown is the newest delete acknowledged in each slice of the keys. A slice is a
-	// shard, or in a run that reshards is a part of one, whatever their number.
-	takenDown []hlc.Timestamp
-	opened    hlc.Timestamp // when a new log last began to take writes
-	final     hlc.Timestamp // the latest snapshot or frontier, in a run that reshards
-	versions  map[schema.Key][]version
-	keys      []schema.Key      // of versions, in the order first written
-	acks      []acknowledgement // in order
-	sealed    map[view.Number]rows
+	w        *world
+	writes   []*write // by number
+	logs     []history
+	versions map[schema.Key][]version
+	keys     []schema.Key      // of versions, in the order first written
+	acks     []acknowledgement // in order
+	sealed   map[view.Number]rows
 }
 
 // history is one shard's writes.
@@ -38,6 +33,7 @@ type history struct {
 	changes      []*growing.Change
 	newest       hlc.Timestamp
 	acknowledged hlc.Timestamp
+	takenDown    hlc.Timestamp     // the newest delete acknowledged
 	holders      []protocol.Holder // every gateway that it has ever registered
 	fenced       catalog.Epoch     // the highest that it has confirmed
 }
@@ -47,8 +43,7 @@ type write struct {
 	snapshot.Write
 	number       int
 	made         time.Duration
-	applied      []hlc.Timestamp // by slice, as are Parts and appliedBy
-	appliedBy    []int           // the index of the log
+	applied      []hlc.Timestamp // by shard
 	open         int             // attempts that have not been refused
 	refused      bool
 	skipped      []schema.Key  // as the client was last told, if the write is conditional
@@ -69,13 +64,8 @@ type acknowledgement struct {
 }
 
 func newModel(w *world) *model {
-	parts := w.shape.shards
-	if w.shape.reshards {
-		parts = reshardSlices
-	}
 	return &model{
-		takenDown: make([]hlc.Timestamp, parts),
-		w:         w, logs: make([]history, w.shape.shards), versions: map[schema.Key][]version{},
+		w: w, logs: make([]history, w.shape.shards), versions: map[schema.Key][]version{},
 		sealed: map[view.Number]rows{0: {}},
 	}
 }
@@ -86,8 +76,8 @@ const markers = 1000
 // newWrite returns a write whose every part bears its number: in its vectors, or
 // in a negative key that it deletes.
 func (m *model) newWrite(deletes, inserts []schema.Key) *write {
-	n := len(m.takenDown)
-	x := &write{number: len(m.writes), made: m.w.now, applied: make([]hlc.Timestamp, n), appliedBy: make([]int, n)}
+	n := len(m.logs)
+	x := &write{number: len(m.writes), made: m.w.now, applied: make([]hlc.Timestamp, n)}
 	x.Parts = make([]schema.Write, n)
 	for _, key := range deletes {
 		part := &x.Parts[key.Shard(n)]
@@ -126,7 +116,6 @@ func (m *model) observe(node transport.Addr, r *replica) {
 			h.holders = append(h.holders, holder)
 		}
 	}
-	m.opened = max(m.opened, r.Lifecycle().Opened)
 	if r.segment != r.Segment() {
 		r.segment, r.checked = r.Segment(), 0
 	}
@@ -157,36 +146,20 @@ func (m *model) observe(node transport.Addr, r *replica) {
 	}
 }
 
-func (m *model) extend(log int, c *growing.Change) {
-	m.logs[log].changes = append(m.logs[log].changes, c)
-	parts := make([]schema.Write, len(m.takenDown))
-	c.SplitInto(parts)
-	for slice := range parts {
-		m.extendSlice(log, slice, m.source(&c.Write), &growing.Change{Time: c.Time, Write: parts[slice]})
-	}
-}
-
-// extendSlice takes one slice of a write that a log has applied.
-func (m *model) extendSlice(log, shard int, x *write, c *growing.Change) {
+func (m *model) extend(shard int, c *growing.Change) {
+	m.logs[shard].changes = append(m.logs[shard].changes, c)
+	x := m.source(&c.Write)
 	switch {
-	case m.source(&c.Write) == nil:
+	case x == nil:
 		return
-	case c.Time <= m.final:
-		m.w.fail("promise 7: write %d was applied at %v, after a snapshot or a frontier at %v", x.number, c.Time, m.final)
-	case m.logs[log].fenced == catalog.DropEpoch:
+	case m.logs[shard].fenced == catalog.DropEpoch:
 		m.w.fail("promise 1: write %d was applied to shard %d after its drop, and is lost", x.number, shard)
 	case x.refused:
 		m.w.fail("promise 5: write %d was refused, and then applied at %v", x.number, c.Time)
 	case x.applied[shard] != 0:
 		m.w.fail("write %d was applied to shard %d at %v and again at %v", x.number, shard, x.applied[shard], c.Time)
 	}
-	for slice, t := range x.applied {
-		if t != 0 && x.appliedBy[slice]/catalog.MaxShards != log/catalog.MaxShards {
-			m.w.counts[writesStraddling]++
-			break
-		}
-	}
-	x.applied[shard], x.appliedBy[shard] = c.Time, log
+	x.applied[shard] = c.Time
 	if x.Condition.Set() {
 		m.checkCondition(x, shard, c)
 	}
@@ -196,8 +169,6 @@ func (m *model) extendSlice(log, shard int, x *write, c *growing.Change) {
 		}
 		if m.versions[key] == nil {
 			m.keys = append(m.keys, key)
-		} else if last := m.versions[key][len(m.versions[key])-1]; last.write != x && last.time >= c.Time {
-			m.w.fail("key %v was written at %v, and then at %v", key, last.time, c.Time)
 		}
 		m.versions[key] = append(m.versions[key], version{c.Time, i < len(c.Deletes), x})
 	}
@@ -231,13 +202,12 @@ func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
 		if m.source(&x.Parts[shard]) != nil && !x.skippedWhole(shard) && (x.applied[shard] == 0 || x.applied[shard] > t) {
 			m.w.fail("promise 1: write %d was acknowledged at %v, but its shards applied it at %v", x.number, t, x.applied)
 		}
-		if x.applied[shard] != 0 && m.w.syncedSince(x.appliedBy[shard], x.made) <= replicas/2 {
+		if x.applied[shard] != 0 && m.w.syncedSince(shard, x.made) <= replicas/2 {
 			m.w.fail("promise 1: write %d was acknowledged before a majority of shard %d could have synced it", x.number, shard)
 		}
-		h := &m.logs[x.appliedBy[shard]]
-		h.acknowledged = max(h.acknowledged, x.applied[shard])
+		m.logs[shard].acknowledged = max(m.logs[shard].acknowledged, x.applied[shard])
 		if len(x.Parts[shard].Deletes) > 0 {
-			m.takenDown[shard] = max(m.takenDown[shard], x.applied[shard])
+			m.logs[shard].takenDown = max(m.logs[shard].takenDown, x.applied[shard])
 		}
 	}
 	for _, g := range m.w.gateways {
@@ -276,10 +246,6 @@ func (m *model) checkGrant(reply *protocol.Reply) {
 
 // checkFinal checks that no write at or before t is still to come.
 func (m *model) checkFinal(what string, t hlc.Timestamp) {
-	if m.w.shape.reshards { // Which logs must have reached t is the very thing in question, so extendSlice checks each later write.
-		m.final = max(m.final, t)
-		return
-	}
 	for shard, h := range m.logs {
 		if h.newest < t {
 			m.w.fail("promise 7: %s is at %v, but shard %d has reached only %v", what, t, shard, h.newest)

@@ -63,7 +63,7 @@ func (n *streamNode) backlog(ask protocol.AskBacklog) (protocol.Backlog, error) 
 	if err != nil {
 		return protocol.Backlog{}, err
 	}
-	backlog, err := shard.Backlog(r.Segment(), r.Lifecycle(), ask)
+	backlog, err := shard.Backlog(r.Segment(), ask)
 	backlog.Leader = r.Log.Status().Leader
 	return backlog, err
 }
@@ -75,9 +75,6 @@ func (n *streamNode) seal(seal protocol.Seal) error {
 	}
 	r, err := n.holding(seal.Shard.Index, seal.Through)
 	if err != nil {
-		return err
-	}
-	if err := r.Lifecycle().CheckSeal(seal); err != nil {
 		return err
 	}
 	changes, err := r.Segment().Changes(seal.After, seal.Through)

@@ -50,7 +50,6 @@ type variant struct {
 	conditional bool // a client makes conditional writes
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
-	reshards    bool // an operator changes the number of shards again and again
 }
 
 func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
@@ -60,15 +59,12 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	if v.zoned {
 		s.zoned, s.streams, s.gateways = true, replicas+w.rand.IntN(4), zoneCount
 	}
-	s.chunkBytes, s.reshards = v.chunkBytes, v.reshards
+	s.chunkBytes = v.chunkBytes
 	w.build(s)
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
 	load := w.startLoad()
 	if v.conditional {
 		load.callConditionally()
-	}
-	if v.reshards {
-		load.reshardRepeatedly()
 	}
 	switch {
 	case s.gentle && s.zoned:
@@ -106,7 +102,6 @@ func (w *world) recoverViolation(seed uint64, err *error) {
 // and answer through every gateway, and to let go of what it no longer needs.
 func (w *world) checkProgress() {
 	w.runFor(6 * time.Second) // Calls made during the faults end.
-	w.runUntil("the last reshard has finished", healTime, func() bool { return !w.collection().Resharding() })
 	w.awaitSeal()
 	w.runFor(5 * time.Second) // The backlog is trimmed.
 	for _, g := range w.gateways {

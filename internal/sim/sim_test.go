@@ -78,11 +78,6 @@ func TestZones(t *testing.T) {
 	testVariant(t, variant{zoned: true}, zonesLost, replicasDoubledUp)
 }
 
-// TestReshards changes the number of shards all through each run, with conditional and staged writes too.
-func TestReshards(t *testing.T) {
-	testVariant(t, variant{reshards: true, conditional: true, chunkBytes: 18}, reshardsFinished, writesStraddling)
-}
-
 // testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
 func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4

@@ -27,7 +27,6 @@ type streamNode struct {
 	slowness time.Duration     // added to each write
 	replicas []*replica        // by shard; nil if none is open
 	synced   []time.Duration   // by shard: when the last write to reach the disk began
-	opened   map[int]bool      // the logs that it has ever opened
 	links    map[transport.Addr]*transport.LinkMeter
 }
 
@@ -44,7 +43,7 @@ type replica struct {
 
 func newStreamNode(w *world, number int) *streamNode {
 	n := &streamNode{disks: make([]*shardlog.MemFS, w.shape.shards), replicas: make([]*replica, w.shape.shards)}
-	n.synced, n.opened = make([]time.Duration, w.shape.shards), map[int]bool{}
+	n.synced = make([]time.Duration, w.shape.shards)
 	n.process, n.backup = w.newProcess(meta.StreamRole, number, n), slices.Clone(n.disks)
 	return n
 }
@@ -66,11 +65,7 @@ func (n *streamNode) halt() {
 }
 
 func (n *streamNode) learn() {
-	for i := range n.collection().Generation() * catalog.MaxShards {
-		n.replicas[i], n.disks[i] = nil, nil
-	}
-	for id, placed := range n.collection().Logs() {
-		i := id.Index
+	for i, placed := range n.collection().Shards {
 		wanted := slices.Contains(placed.Members, n.addr)
 		if n.replicas[i] == nil && (wanted || n.disks[i] != nil) {
 			n.open(i, placed.Founders)
@@ -82,7 +77,6 @@ func (n *streamNode) learn() {
 		default:
 			r.Log.SetMembers(placed.Members)
 			r.SetFloor(n.view.Floor)
-			r.SetCollection(n.collection())
 		}
 	}
 }
@@ -98,13 +92,7 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 	if err != nil {
 		return
 	}
-	owes := n.model.logs[i].acknowledged
-	if i >= catalog.MaxShards && slices.Contains(founders, n.addr) && !n.opened[i] {
-		// A reshard made this log while the node was away. It has forgotten nothing, and is merely a follower that lags.
-		owes = 0
-	}
-	n.opened[i] = true
-	n.replicas[i] = &replica{owes: owes, Replica: shard.New(shard.Config{
+	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
 		ID: catalog.ShardID{Collection: collectionID, Index: i}, Self: n.addr, Log: log, Send: n.send,
 		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n,
 	}, n.clocks())}
@@ -116,9 +104,7 @@ func (n *streamNode) receive(from transport.Addr, kind transport.Kind, body []by
 	case protocol.KindRaft:
 		var m protocol.Raft
 		if n.decode(body, &m); n.replicas[m.Shard.Index] == nil {
-			if placed, exists := n.catalog.Log(m.Shard); exists {
-				n.open(m.Shard.Index, placed.Founders)
-			}
+			n.open(m.Shard.Index, n.collection().Shards[m.Shard.Index].Founders)
 		} else if err := n.replicas[m.Shard.Index].Raft(n.clocks(), from, &m); err != nil {
 			n.fail("%s: %v", n.addr, err)
 		}
@@ -126,18 +112,6 @@ func (n *streamNode) receive(from transport.Addr, kind transport.Kind, body []by
 		var m protocol.AskVouch
 		if n.decode(body, &m); n.replicas[m.Shard.Index] != nil {
 			n.replicas[m.Shard.Index].AskVouch(from, &m)
-		}
-	case protocol.KindAskFinalState:
-		var m protocol.AskFinalState
-		n.decode(body, &m)
-		if r := n.replicas[m.Shard.Index]; r != nil {
-			r.AskFinalState(n.clocks(), &m)
-		}
-	case protocol.KindFinalState:
-		var m protocol.FinalState
-		n.decode(body, &m)
-		if r := n.replicas[m.Shard.Index]; r != nil && r.FinalState(&m) != nil {
-			n.fail("%s cannot read the final state of shard %d", n.addr, m.Predecessor.Index)
 		}
 	default:
 		var m protocol.Request
@@ -258,8 +232,7 @@ func (w *world) leader(shard int) (leader *streamNode) {
 // whole reports whether every shard has a leader and just the members that the
 // catalog wants, each of which serves, votes and has lately heard from it.
 func (w *world) whole() bool {
-	for id, placed := range w.collection().Logs() {
-		i := id.Index
+	for i, placed := range w.collection().Shards {
 		leader := w.leader(i)
 		if leader == nil {
 			return false
@@ -282,8 +255,7 @@ func (w *world) whole() bool {
 // tidy reports whether every member holds no writes and little log, and has
 // registered only the gateways that are running.
 func (w *world) tidy() bool {
-	for id, placed := range w.collection().Logs() {
-		i := id.Index
+	for i, placed := range w.collection().Shards {
 		for _, n := range w.streams {
 			r := n.replicas[i]
 			if slices.Contains(placed.Members, n.addr) &&
@@ -298,8 +270,7 @@ func (w *world) tidy() bool {
 func (w *world) describeReplicas() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "view %d has frontier %v and floor %v\n", w.view.Number, w.view.Frontier, w.view.Floor)
-	for id, placed := range w.collection().Logs() {
-		i := id.Index
+	for i, placed := range w.collection().Shards {
 		fmt.Fprintf(&text, "shard %d should be on %v\n", i, placed.Members)
 		for _, n := range w.streams {
 			if r := n.replicas[i]; r != nil {

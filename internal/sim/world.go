@@ -34,7 +34,6 @@ type shape struct {
 	zoned                     bool
 	shards, streams, gateways int
 	keys                      int
-	reshards                  bool // the number of shards keeps changing
 	callEvery                 time.Duration
 	latency, sync             time.Duration // the most that a healthy hop or write takes
 	maxBacklog                int
@@ -100,7 +99,13 @@ func (w *world) build(s shape) {
 		w.streams = append(w.streams, newStreamNode(w, i+1))
 	}
 	c := &catalog.Collection{ID: collectionID, Name: "c", Schema: schema.Schema{Dim: dim}}
-	c.Shards = w.placeShards(s.shards, 0)
+	for i := range s.shards {
+		var members []transport.Addr
+		for j := range replicas {
+			members = append(members, w.streams[(i+j)%s.streams].addr)
+		}
+		c.Shards = append(c.Shards, catalog.Shard{Founders: members, Members: members})
+	}
 	w.catalog = &catalog.Catalog{Version: uint64(collectionID), Collections: []*catalog.Collection{c}}
 	for i := range s.gateways {
 		w.gateways = append(w.gateways, newGatewayNode(w, i+1))

@@ -103,14 +103,13 @@ func (w *world) spread() bool {
 // standings is what the leaders that a coordinator can reach would tell it of their logs.
 func (c *coordinatorNode) standings() map[transport.Addr]protocol.Standings {
 	said := map[transport.Addr]protocol.Standings{}
-	for id := range c.collection().Logs() {
-		i := id.Index
+	for i := range c.collection().Shards {
 		n := c.leader(i)
 		if n == nil || n.paused || c.cuts[link{n.process, c.process}] {
 			continue
 		}
 		status := n.replicas[i].Log.Status()
-		standing := protocol.Standing{Shard: id, Term: status.Term, Leading: true}
+		standing := protocol.Standing{Shard: catalog.ShardID{Collection: collectionID, Index: i}, Term: status.Term, Leading: true}
 		for _, m := range status.Members {
 			if m.Voter {
 				standing.Voters = append(standing.Voters, m.Addr)
@@ -123,10 +122,7 @@ func (c *coordinatorNode) standings() map[transport.Addr]protocol.Standings {
 
 // checkReplacement fails if a replica that is alive is moved to a zone that has more of its shard.
 func (c *coordinatorNode) checkReplacement(r planner.Replacement, before, after *catalog.Catalog) {
-	members := func(in *catalog.Catalog) []transport.Addr {
-		placed, _ := in.Log(r.Shard)
-		return placed.Members
-	}
+	members := func(in *catalog.Catalog) []transport.Addr { return in.Get(collectionID).Shards[r.Shard.Index].Members }
 	_, was := c.zones.Fullest(members(before))
 	_, is := c.zones.Fullest(members(after))
 	for _, m := range c.etcd.members {

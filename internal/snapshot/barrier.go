@@ -84,17 +84,9 @@ func (m *Machine) target() hlc.Timestamp {
 // advance completes the barriers that the feeds have reached, publishes the
 // horizon, and answers the queries that it satisfies.
 func (m *Machine) advance(now time.Duration) {
-	if !m.switchLogs(now) {
-		return
-	}
 	h := horizon{time: hlc.Max, leased: never, unrevoked: never}
 	for _, l := range m.links {
 		h.time, h.leased, h.unrevoked = min(h.time, l.have()), min(h.leased, l.leased), min(h.unrevoked, l.unrevoked)
-	}
-	for _, l := range m.links {
-		if l.closed != 0 {
-			l.mirror.Advance(h.time) // Some other log was still open then, so no new one has a write so early.
-		}
 	}
 	for len(m.barriers) > 0 && m.barriers[0].time <= h.time {
 		m.began = m.barriers[0].began

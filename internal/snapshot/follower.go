@@ -77,7 +77,7 @@ func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp, onPanic func(reco
 	f.machine.sendLarge = h.net.SendLarge
 	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
 	h.followers.Store(c.ID, f)
-	f.SetCollection(c)
+	f.SetMembers(c.Shards)
 	return f
 }
 
@@ -93,7 +93,7 @@ type Follower struct {
 	onPanic func(recovered any)
 	broken  chan struct{} // closed when the machine has panicked
 
-	mu      sync.Mutex // guards the fields below, except for machine.Peek, Ready, Epoch and Shards
+	mu      sync.Mutex // guards the fields below, except for machine.Peek, Ready and Epoch
 	machine *Machine
 	stopped bool // the machine has panicked, and must not run again
 	timer   *time.Timer
@@ -134,13 +134,10 @@ func (f *Follower) recoverPanic() {
 	f.onPanic(recovered)
 }
 
-// SetCollection says which logs the catalog now lists, and where it puts them.
-func (f *Follower) SetCollection(c *catalog.Collection) {
-	f.do(func(m *Machine, now time.Duration) { m.SetCollection(now, c) })
+// SetMembers says where the catalog now puts the shards.
+func (f *Follower) SetMembers(shards []catalog.Shard) {
+	f.do(func(m *Machine, _ time.Duration) { m.SetMembers(shards) })
 }
-
-// Shards returns how many parts a Write should have.
-func (f *Follower) Shards() int { return f.machine.Shards() }
 
 // Trim forgets the writes at or below floor, which a published view must hold.
 // At full load that takes tens of milliseconds, so it holds up no feed or write.
@@ -156,7 +153,7 @@ func (f *Follower) Mirror(ask protocol.AskMirror) (mirror protocol.Mirror) {
 	return mirror
 }
 
-// Mirrors returns each shard's mirror. One is replaced if its feed skips writes, and all are by a reshard.
+// Mirrors returns each shard's mirror. One is replaced if its feed skips writes.
 func (f *Follower) Mirrors() []*growing.Segment {
 	f.mu.Lock()
 	defer f.mu.Unlock()

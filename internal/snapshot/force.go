@@ -14,7 +14,6 @@ func (m *Machine) enterLogEpoch(l *link, epoch uint64) {
 	floor, _ := l.mirror.Bounds()
 	l.logEpoch, l.mirror = epoch, growing.New(floor)
 	l.leader, l.grant, l.offer, l.leased = "", protocol.Grant{}, protocol.Grant{}, 0
-	l.closed, l.fed = 0, floor
 	m.began, m.barriers = 0, nil
 	m.horizon.Store(nil)
 }
@@ -26,7 +25,7 @@ func (m *Machine) Mirror(now time.Duration, ask protocol.AskMirror) (mirror prot
 		return mirror
 	}
 	mirror.LogEpoch, mirror.HasLeader = l.logEpoch, l.grant.Probe != 0 && now < l.grant.Probe+protocol.Lease
-	_, mirror.Newest = l.mirror.Bounds()
+	mirror.Newest = l.have()
 	for _, c := range l.mirror.Since(ask.After) {
 		mirror.Writes = append(mirror.Writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Deletes: c.Deletes})
 	}

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -75,15 +74,8 @@ type link struct {
 	canvassed time.Duration // when the replicas were last asked to vouch for it
 	vouchers  []voucher     // for moments after unrevoked
 
-	logEpoch uint64 // of the log that mirror copies
-	mirror   *growing.Segment
-	// closed is as in protocol.Feed. The ticks after it raise fed and not the mirror's time,
-	// since other logs may have writes for the mirror's keys by then.
-	closed hlc.Timestamp
-	// fed is how far the feed has got. A reshard can put the mirror ahead of it, but the leader is
-	// told only this, since it takes any progress as a sign that the gateway can hear it.
-	fed hlc.Timestamp
-
+	logEpoch       uint64 // of the log that mirror copies
+	mirror         *growing.Segment
 	unacknowledged int        // bytes of the feed
 	takedowns      []feedMark // the last pieces of the feed for which deletes were waiting, oldest first
 
@@ -145,14 +137,13 @@ func (l *link) logTimeAt(at time.Duration) hlc.Timestamp {
 
 func (l *link) have() hlc.Timestamp {
 	_, newest := l.mirror.Bounds()
-	return max(newest, l.fed)
+	return newest
 }
 
 // apply adds a piece of the feed to the mirror, unless that would leave a gap.
 // The leader sends again what stays unacknowledged.
 func (l *link) apply(feed *protocol.Feed) {
 	have := l.have()
-	l.closed = cmp.Or(l.closed, feed.Closed)
 	if feed.After > have {
 		if feed.After != feed.Floor {
 			return
@@ -165,9 +156,7 @@ func (l *link) apply(feed *protocol.Feed) {
 			l.unacknowledged += c.Size()
 		}
 	}
-	l.fed = max(l.fed, feed.Through)
-	l.mirror.Advance(min(feed.Through, cmp.Or(l.closed, hlc.Max)))
-	if l.mirror.Size() > maxMirrorBytes {
+	if l.mirror.Advance(feed.Through); l.mirror.Size() > maxMirrorBytes {
 		l.mirror.Trim(feed.Floor)
 	}
 	if feed.Urgent {

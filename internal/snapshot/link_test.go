@@ -50,7 +50,7 @@ func TestAReplicaThatIsBeingReplacedIsAskedToVouch(t *testing.T) {
 	m.Feed(2, &protocol.Feed{Through: 1})
 	m.Reply(2, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 1, Leased: true}})
 	for range 2 { // as any later catalog does
-		m.SetCollection(2, &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader", "stays", "learns"}}}})
+		m.SetMembers([]catalog.Shard{{Members: []transport.Addr{"leader", "stays", "learns"}}})
 	}
 	answered, now := false, time.Second
 	m.Acquire(now, Freshness{Level: Bounded, Bound: DefaultBound}, func(_ Snapshot, err error) { answered = err == nil })

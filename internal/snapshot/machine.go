@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -33,20 +32,16 @@ var ErrDropped = failure.Unavailable.Errorf("the collection has been dropped, an
 // goroutines or sockets: its owner passes in the elapsed time, which must be
 // positive, and calls Step after any other method and when Step last asked.
 //
-// Only Peek, Ready, Epoch and Shards are safe for concurrent use. Callbacks run inside the methods, and
+// Only Peek, Ready and Epoch are safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
 	holder    protocol.Holder
 	send      protocol.Send
 	sendLarge protocol.SendLarge
 	links     []*link // one for each shard
-	// followed has links, and during a reshard those of the other generation of logs, by rising index.
-	followed   []*link
-	generation int          // of links
-	shards     atomic.Int32 // the length of links
-	pacer      protocol.Pacer
-	scratch    codec.Scratch
-	closed     error // why it no longer follows the logs, or nil
+	pacer     protocol.Pacer
+	scratch   codec.Scratch
+	closed    error // why it no longer follows the logs, or nil
 
 	// epoch is the highest that any shard has reported. Like horizon, it is stored before
 	// any acknowledgement of the feed leaves.
@@ -71,9 +66,22 @@ type Machine struct {
 // holder must never have been used before.
 func NewMachine(c *catalog.Collection, floor hlc.Timestamp, holder protocol.Holder, send protocol.Send) *Machine {
 	m := &Machine{holder: holder, send: send, sendLarge: send.Inline(), pacer: protocol.Pacer{Longest: requestEvery}}
-	m.follow(c, max(floor, c.ShardsSince())) // An older view needs writes that no log has any more.
-	m.use(0, m.linksOf(c.Generation()))
+	for i, shard := range c.Shards {
+		m.links = append(m.links, &link{
+			id: catalog.ShardID{Collection: c.ID, Index: i}, name: c.ShardName(i), members: shard.Members,
+			mirror: growing.New(floor), parts: map[uint64]*part{},
+		})
+	}
 	return m
+}
+
+// SetMembers says where the catalog now puts the shards.
+func (m *Machine) SetMembers(shards []catalog.Shard) {
+	for i, l := range m.links {
+		if !slices.Equal(l.members, shards[i].Members) {
+			l.former, l.members = l.members, shards[i].Members
+		}
+	}
 }
 
 // Mirrors returns each shard's mirror. The owner may trim them, from any
@@ -107,7 +115,6 @@ func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.
 		m.enterLogEpoch(l, reply.LogEpoch)
 	}
 	l.hear(now, from, reply)
-	l.closed = cmp.Or(l.closed, reply.Closed)
 	for _, outcome := range reply.Outcomes {
 		if p := l.parts[outcome.Number]; p != nil {
 			p.settle(now, outcome)
@@ -137,11 +144,10 @@ func (m *Machine) learnEpoch(epoch catalog.Epoch) bool {
 }
 
 func (m *Machine) link(id catalog.ShardID) *link {
-	i, found := slices.BinarySearchFunc(m.followed, id.Index, func(l *link, index int) int { return cmp.Compare(l.id.Index, index) })
-	if m.closed != nil || !found {
+	if m.closed != nil || id.Index < 0 || id.Index >= len(m.links) {
 		return nil
 	}
-	return m.followed[i]
+	return m.links[id.Index]
 }
 
 // Step sends what is due, and returns when to call it next.
@@ -154,10 +160,10 @@ func (m *Machine) Step(now time.Duration) (wake time.Duration) {
 		// Shards are probed together, which makes barriers complete sooner and
 		// lets messages to one node share a packet.
 		background := false
-		for _, l := range m.followed {
+		for _, l := range m.links {
 			background = background || now >= l.probed+barrierEvery
 		}
-		for _, l := range m.followed {
+		for _, l := range m.links {
 			m.request(now, l, background || l.probeDue(m.wanted) <= now)
 		}
 	}
@@ -176,7 +182,7 @@ func (m *Machine) waiting() int {
 // due returns when some shard next needs a request.
 func (m *Machine) due() time.Duration {
 	due := never
-	for _, l := range m.followed {
+	for _, l := range m.links {
 		if l.owed(m.target()) {
 			return 0
 		}
@@ -190,13 +196,13 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 	if !probe && !l.owed(m.target()) {
 		return
 	}
-	req := protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Have: l.fed, TickTo: m.target()}
+	req := protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Have: l.have(), TickTo: m.target()}
 	if len(l.queued) > 0 { // so the shard makes an entry anyway
 		req.TickTo = max(req.TickTo, m.fastestClock())
 	}
 	l.unacknowledged, l.tickedTo = 0, req.TickTo
 	if probe {
-		req.Probe, req.ReadyToSwitch = now, m.readyToSwitch(now, l)
+		req.Probe = now
 		l.probe(now)
 	}
 	if l.lost(now) {
@@ -248,7 +254,7 @@ func (m *Machine) close(why error) {
 		c.Abandon(why)
 	}
 	m.queries, m.calls, m.held = nil, nil, nil
-	for _, l := range m.followed {
+	for _, l := range m.links {
 		m.broadcast(l, &protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Leaving: true})
 	}
 }

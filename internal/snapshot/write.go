@@ -74,12 +74,6 @@ func (r *Retry) life() time.Duration {
 
 // Call is a Write in progress.
 type Call struct {
-	template protocol.Attempt
-	confirm  bool
-	life     time.Duration // how long its ID must be remembered, unless the client chose the expiry
-	// mayHaveApplied says so of the parts that it had before a reshard.
-	mayHaveApplied bool
-
 	parts    []part
 	open     int // parts not yet ended
 	started  time.Duration
@@ -97,7 +91,8 @@ type part struct {
 	protocol.Attempt
 	call          *Call
 	link          *link
-	size          int // of the write
+	life          time.Duration // how long its ID must be remembered, unless the client chose the expiry
+	size          int           // of the write
 	queued, ended bool
 	inWindow      bool
 	doubts        int // attempts that were sent and not refused
@@ -109,20 +104,20 @@ type part struct {
 // Write starts w and calls done once, with its timestamp or an error. Any error
 // but failure.Unknown means that no part of it was applied, or ever will be.
 func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
-	c := &Call{started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
-	c.template, c.confirm, c.life = m.newAttempt(&w), w.Confirm, w.Retry.life()
-	writes := w.Parts
-	if len(writes) != len(m.links) || w.DryRun {
-		writes = make([]schema.Write, len(m.links))
-		for _, write := range w.Parts {
+	c := &Call{parts: make([]part, 0, len(w.Parts)), started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
+	for i, write := range w.Parts {
+		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
 			if w.DryRun {
 				write = schema.Write{Deletes: write.Rows.Keys}
 			}
-			write.SplitInto(writes)
+			c.parts = append(c.parts, part{
+				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], life: w.Retry.life(),
+			})
+			c.parts[len(c.parts)-1].Condition = w.Condition
+			c.parts[len(c.parts)-1].Guard.DryRun = w.DryRun
 		}
 	}
-	m.addParts(c, writes)
-	switch {
+	switch c.open = len(c.parts); {
 	case c.open == 0:
 		done(0, nil)
 	case m.closed != nil:
@@ -135,30 +130,15 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 	return c
 }
 
-// newAttempt returns what the attempts at all of a write's parts have in common.
-func (m *Machine) newAttempt(w *Write) protocol.Attempt {
-	a := protocol.Attempt{ID: w.Retry.ID, Expiry: w.Retry.Expiry, ClientExpiry: w.Retry.Expiry != 0, Sent: w.Retry.Sent, Condition: w.Condition}
-	a.Guard = protocol.Guard{Strict: w.Retry.Strict, Fingerprint: w.Retry.Fingerprint, DryRun: w.DryRun}
+func (m *Machine) newAttempt(write schema.Write, takedown bool, retry Retry) protocol.Attempt {
+	m.numbered++
+	a := protocol.Attempt{Number: m.numbered, ID: retry.ID, Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
+	a.ClientExpiry, a.Guard = retry.Expiry != 0, protocol.Guard{Strict: retry.Strict, Fingerprint: retry.Fingerprint}
 	if a.ID == [16]byte{} {
 		binary.LittleEndian.PutUint64(a.ID[:], uint64(m.holder))
-		binary.LittleEndian.PutUint64(a.ID[8:], m.numbered+1)
+		binary.LittleEndian.PutUint64(a.ID[8:], a.Number)
 	}
 	return a
-}
-
-// addParts gives a call a part for each shard that has something to do, in place of any that it had.
-func (m *Machine) addParts(c *Call, writes []schema.Write) {
-	c.parts = make([]part, 0, len(writes))
-	for i, write := range writes {
-		if !c.confirm && len(write.Deletes)+write.Rows.Len() == 0 {
-			continue
-		}
-		m.numbered++
-		a := c.template
-		a.Number, a.Write, a.Takedown = m.numbered, write, c.confirm || len(write.Deletes) > 0 && !a.Guard.DryRun
-		c.parts = append(c.parts, part{Attempt: a, size: write.Size(), call: c, link: m.links[i]})
-	}
-	c.open = len(c.parts)
 }
 
 // start queues the call's parts, and reports whether it need be held no longer.
@@ -220,7 +200,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		}
 		p.queued = false
 		if !p.ClientExpiry && p.doubts == 0 {
-			p.Expiry = l.clock.Add(now - l.clockAt + p.call.life)
+			p.Expiry = l.clock.Add(now - l.clockAt + p.life)
 		}
 		if p.call.guarded && p.attempts == 0 {
 			p.Guard.Since = l.logTimeAt(p.call.earliest)
@@ -273,7 +253,9 @@ func (p *part) end(err error) {
 	if p.ended {
 		return
 	}
-	p.drop()
+	p.leaveWindow()
+	p.ended, p.Write = true, schema.Write{}
+	delete(p.link.parts, p.Number)
 	c := p.call
 	if c.err == nil {
 		c.err = err
@@ -282,18 +264,11 @@ func (p *part) end(err error) {
 	case c.open > 0:
 	case c.err == nil:
 		c.done(c.time, nil)
-	case c.mayHaveApplied || slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
+	case slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
 		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %w", cause{c.err}))
 	default:
 		c.done(0, c.err)
 	}
-}
-
-// drop makes no more attempts at the part.
-func (p *part) drop() {
-	p.leaveWindow()
-	p.ended, p.Write = true, schema.Write{}
-	delete(p.link.parts, p.Number)
 }
 
 // cause hides the code of the error behind an unknown outcome, which would otherwise match

@@ -39,8 +39,8 @@ func (r *runner) holding(t hlc.Timestamp) (*growing.Segment, error) {
 	if !last.serving {
 		return nil, failure.NotServed.Errorf("shard %s on %s has not caught up", r.name, r.server.Name)
 	}
-	if last.newest < t {
-		return nil, failure.NotServed.Errorf("shard %s on %s has reached %v, not %v", r.name, r.server.Name, last.newest, t)
+	if _, newest := last.segment.Bounds(); newest < t {
+		return nil, failure.NotServed.Errorf("shard %s on %s has reached %v, not %v", r.name, r.server.Name, newest, t)
 	}
 	return last.segment, nil
 }
@@ -72,7 +72,7 @@ func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.B
 	if err != nil {
 		return protocol.Backlog{}, err
 	}
-	backlog, err := shard.Backlog(held, r.report().lifecycle, ask)
+	backlog, err := shard.Backlog(held, ask)
 	backlog.Leader = r.report().leader
 	return backlog, err
 }
@@ -88,10 +88,6 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	if err != nil {
 		return none, err
 	}
-	lifecycle := r.report().lifecycle
-	if err := lifecycle.CheckSeal(seal); err != nil {
-		return none, err
-	}
 	changes, err := held.Changes(seal.After, seal.Through)
 	if err != nil {
 		return none, err
@@ -101,7 +97,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	}
 	var writes panics.Group
 	writes.Go(func() error {
-		sealed := takedown.Interval{After: lifecycle.NoWritesSince(r.id, seal.After), Through: seal.Through}
+		sealed := takedown.Interval{After: seal.After, Through: seal.Through}
 		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(ctx, r.id.Index, sealed, takedowns(changes))
 	})
 	writes.Go(func() error {

@@ -26,11 +26,9 @@ func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}
 	// The segment is nil if the fence failed. It is taken on the replica's goroutine, so that
 	// it is sure to hold every write before the fence.
 	fenced := make(chan *growing.Segment, 1)
-	var lifecycle shard.Lifecycle
 	r.offer(0, func(replica *shard.Replica, _ shard.Now) {
 		replica.Fence(fence.Epoch, func(ok bool) {
 			if ok {
-				lifecycle = replica.Lifecycle()
 				fenced <- replica.Segment()
 			}
 			close(fenced)
@@ -48,14 +46,14 @@ func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}
 	if fence.Epoch != catalog.DropEpoch {
 		return none, nil
 	}
-	return none, r.recordLastDeletes(ctx, unsealed, lifecycle)
+	return none, r.recordLastDeletes(ctx, unsealed)
 }
 
 // forwardFence passes a fence on to a leader that is being replaced. The caller asks only the
 // members that the catalog lists, and such a leader is no longer among them.
 func (s *Server) forwardFence(ctx context.Context, fence protocol.Fence, leader transport.Addr) (none struct{}, err error) {
-	placed, exists := s.State.Catalog().Log(fence.Shard)
-	if !exists || leader == "" || leader == s.Net.Self() || slices.Contains(placed.Members, leader) {
+	def := s.State.Catalog().Get(fence.Shard.Collection)
+	if def == nil || leader == "" || leader == s.Net.Self() || slices.Contains(def.Shards[fence.Shard.Index].Members, leader) {
 		return none, failure.NotServed.Errorf("%s does not lead the shard", s.Name)
 	}
 	return protocol.Ask[struct{}](ctx, s.Net, leader, protocol.KindFence, fence)
@@ -63,11 +61,11 @@ func (s *Server) forwardFence(ctx context.Context, fence protocol.Fence, leader 
 
 // recordLastDeletes stores the deletes of a dropped shard that no seal has, so that a restore
 // leaves those rows out. No write follows a drop in the log, so the record is then complete.
-func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segment, lifecycle shard.Lifecycle) error {
+func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segment) error {
 	floor, newest := unsealed.Bounds()
 	changes, err := unsealed.Changes(floor, newest)
 	if err != nil {
 		return err // A seal has just raised the floor, and the caller will ask again.
 	}
-	return takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(ctx, r.id.Index, lifecycle.NoWritesSince(r.id, floor), takedowns(changes))
+	return takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(ctx, r.id.Index, floor, takedowns(changes))
 }

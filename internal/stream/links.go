@@ -41,8 +41,11 @@ func (s *Server) peersToWatch() (peers []transport.Addr) {
 
 // placedMembers returns where the catalog puts a shard.
 func (s *Server) placedMembers(id catalog.ShardID) []transport.Addr {
-	placed, _ := s.State.Catalog().Log(id)
-	return placed.Members
+	c := s.State.Catalog().Get(id.Collection)
+	if c == nil {
+		return nil
+	}
+	return c.Shards[id.Index].Members
 }
 
 // Link implements shard.Links.

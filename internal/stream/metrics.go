@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/shard"
 )
@@ -17,7 +18,7 @@ type metrics struct {
 	deleteWait, sync prometheus.Histogram
 }
 
-func newMetrics(reg prometheus.Registerer, runners func() map[string]*runner, diskFailed func() bool) *metrics {
+func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*runner, diskFailed func() bool) *metrics {
 	reg.MustRegister(shardCollector(runners))
 	with := promauto.With(reg)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
@@ -91,7 +92,7 @@ var gauges = []gauge{
 }
 
 // shardCollector measures the replicas when it is asked.
-type shardCollector func() map[string]*runner
+type shardCollector func() map[catalog.ShardID]*runner
 
 // Describe implements prometheus.Collector.
 func (c shardCollector) Describe(descs chan<- *prometheus.Desc) {
@@ -102,10 +103,10 @@ func (c shardCollector) Describe(descs chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c shardCollector) Collect(out chan<- prometheus.Metric) {
-	for name, r := range c() {
+	for _, r := range c() {
 		if last := r.report(); last.segment != nil {
 			for _, g := range gauges {
-				out <- prometheus.MustNewConstMetric(g.desc, prometheus.GaugeValue, g.value(last), name)
+				out <- prometheus.MustNewConstMetric(g.desc, prometheus.GaugeValue, g.value(last), r.name)
 			}
 		}
 	}

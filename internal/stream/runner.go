@@ -70,16 +70,14 @@ type runner struct {
 
 // placement is what the catalog and the views say about a shard.
 type placement struct {
-	members    []transport.Addr
-	floor      hlc.Timestamp
-	collection *catalog.Collection
+	members []transport.Addr
+	floor   hlc.Timestamp
+	epoch   catalog.Epoch
 }
 
 // report describes a replica after a step.
 type report struct {
 	segment                 *growing.Segment // nil until the log is open
-	newest                  hlc.Timestamp    // as of the step, as is lifecycle; the segment may be ahead
-	lifecycle               shard.Lifecycle
 	leader                  transport.Addr
 	term                    uint64
 	serving, leading, voter bool
@@ -93,19 +91,17 @@ type report struct {
 	holders, logBytes       int
 }
 
-func startRunner(ctx context.Context, s *Server, c *catalog.Collection, id catalog.ShardID, workers *sync.WaitGroup) *runner {
-	placed, _ := c.Log(id)
-	name := c.ShardName(id.Position()) // It will have this name for most of its life.
+func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
 	r := &runner{
-		server: s, id: id, collection: c.Name, name: name,
-		log: s.Log.With("shard", name, "generation", id.Generation()), wake: wait.NewSignal(), done: make(chan struct{}),
-		shards: len(c.ShardsOf(id.Generation())),
+		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
+		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
+		shards: len(c.Shards),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
 		defer close(r.done)
 		var backoff panics.Backoff
-		for r.openAndRun(ctx, placed.Founders) != nil {
+		for r.openAndRun(ctx, c.Shards[index].Founders) != nil {
 			r.reset()
 			if wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
 				return
@@ -260,8 +256,7 @@ func (r *runner) collect(spent []event) (events []event) {
 		events = append(events, func(replica *shard.Replica, _ shard.Now) {
 			replica.Log.SetMembers(p.members)
 			replica.SetFloor(p.floor)
-			replica.RaiseEpoch(p.collection.Epoch)
-			replica.SetCollection(p.collection)
+			replica.RaiseEpoch(p.epoch)
 		})
 	}
 	return events
@@ -274,9 +269,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
-		lifecycle: replica.Lifecycle(),
 	}
-	_, next.newest = next.segment.Bounds()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if next.dismissed && !r.last.dismissed {

@@ -53,12 +53,10 @@ func New(node cluster.Node) *Server {
 	s.gateways.Store(new([]transport.Addr))
 	s.backlogLimit.Store(firstBacklog)
 	s.room.Store(s.roomForInserts())
-	s.metrics = newMetrics(node.Metrics, s.named, s.diskFailed)
+	s.metrics = newMetrics(node.Metrics, s.all, s.diskFailed)
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
 	node.Net.Handle(protocol.KindAskVouch, s.handleAskVouch)
-	node.Net.Handle(protocol.KindAskFinalState, s.handleAskFinalState)
-	node.Net.Handle(protocol.KindFinalState, s.handleFinalState)
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
 	protocol.Answer(node.Net, protocol.KindFence, maxCalls, s.fence)
@@ -125,30 +123,6 @@ func (s *Server) handleAskVouch(req transport.Request) {
 	}
 }
 
-func (s *Server) handleAskFinalState(req transport.Request) {
-	var m protocol.AskFinalState
-	if codec.Unmarshal(req.Body, &m) != nil || failpoint.Hit("reshard/close") != nil {
-		return
-	}
-	if r := s.all()[m.Shard]; r != nil {
-		r.offer(len(req.Body), func(replica *shard.Replica, now shard.Now) { replica.AskFinalState(now, &m) })
-	}
-}
-
-func (s *Server) handleFinalState(req transport.Request) {
-	var m protocol.FinalState
-	if codec.Unmarshal(req.Body, &m) != nil || failpoint.Hit("reshard/open") != nil {
-		return
-	}
-	if r := s.all()[m.Shard]; r != nil {
-		r.offer(len(req.Body), func(replica *shard.Replica, _ shard.Now) {
-			if err := replica.FinalState(&m); err != nil {
-				r.log.Warn("dropped an old log's final state", "from", req.From, "error", err)
-			}
-		})
-	}
-}
-
 // Run keeps the replicas that the catalog gives this node, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
@@ -176,19 +150,19 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // follow runs a replica of each shard that the catalog gives this node, and of
-// each that has a folder here. It discards those of dropped collections, and those that a reshard has retired.
+// each that has a folder here. It discards those of dropped collections.
 func (s *Server) follow(ctx context.Context, c *catalog.Catalog, workers *sync.WaitGroup) {
 	for _, id := range slices.AppendSeq(s.folders(), maps.Keys(s.all())) {
-		if c.Removed(id) {
+		if c.Dropped(id.Collection) {
 			s.discard(id)
 		} else {
 			s.start(ctx, c, id, workers)
 		}
 	}
 	for _, collection := range c.Collections {
-		for id, placed := range collection.Logs() {
+		for i, placed := range collection.Shards {
 			if slices.Contains(placed.Members, s.Net.Self()) {
-				s.start(ctx, c, id, workers)
+				s.start(ctx, c, catalog.ShardID{Collection: collection.ID, Index: i}, workers)
 			}
 		}
 	}
@@ -196,11 +170,12 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, workers *sync.W
 
 // start runs a replica of a shard, if the shard exists and has none here.
 func (s *Server) start(ctx context.Context, c *catalog.Catalog, id catalog.ShardID, workers *sync.WaitGroup) {
-	if _, exists := c.Log(id); !exists || s.all()[id] != nil {
+	collection := c.Get(id.Collection)
+	if collection == nil || id.Index < 0 || id.Index >= len(collection.Shards) || s.all()[id] != nil {
 		return
 	}
 	runners := maps.Clone(s.all())
-	runners[id] = startRunner(ctx, s, c.Get(id.Collection), id, workers)
+	runners[id] = startRunner(ctx, s, collection, id.Index, workers)
 	s.runners.Store(&runners)
 }
 
@@ -225,12 +200,12 @@ func (s *Server) discard(id catalog.ShardID) {
 // neither the catalog nor the log wants.
 func (s *Server) update(c *catalog.Catalog) {
 	for id, r := range s.all() {
-		placed, _ := c.Log(id)
-		if !slices.Contains(placed.Members, s.Net.Self()) && r.report().dismissed {
+		members := c.Get(id.Collection).Shards[id.Index].Members
+		if !slices.Contains(members, s.Net.Self()) && r.report().dismissed {
 			s.discard(id)
 			continue
 		}
-		next := placement{members: placed.Members, collection: c.Get(id.Collection)}
+		next := placement{members: members, epoch: c.Get(id.Collection).Epoch}
 		if v := s.State.View(id.Collection); v != nil {
 			next.floor = v.Floor
 		}
@@ -262,11 +237,11 @@ func (s *Server) Ready() bool {
 		return false
 	}
 	for _, collection := range s.State.Catalog().Collections {
-		for id, placed := range collection.Logs() {
+		for i, placed := range collection.Shards {
 			if !slices.Contains(placed.Members, s.Net.Self()) {
 				continue
 			}
-			r := s.all()[id]
+			r := s.all()[catalog.ShardID{Collection: collection.ID, Index: i}]
 			if r == nil || !r.report().serving || !r.report().voter || awaitsRemoval(r.report().members, s.Net.Self(), len(placed.Members)) {
 				return false
 			}
@@ -307,23 +282,12 @@ func (s *Server) clockProblems() (problems []protocol.Problem) {
 	return problems
 }
 
-// named returns the replicas by their present names. A reshard's new logs take those of the old when it ends.
-func (s *Server) named() map[string]*runner {
-	c, named := s.State.Catalog(), map[string]*runner{}
-	for id, r := range s.all() {
-		if _, exists := c.Log(id); exists {
-			named[c.Get(id.Collection).ShardName(id.Index)] = r
-		}
-	}
-	return named
-}
-
 // LeaderOf names the shards that this node leads.
 func (s *Server) LeaderOf() []string {
 	names := []string{}
-	for name, r := range s.named() {
+	for _, r := range s.all() {
 		if r.report().leading {
-			names = append(names, name)
+			names = append(names, r.name)
 		}
 	}
 	slices.Sort(names)

@@ -237,7 +237,7 @@ func TestShardMovesAndIsDropped(t *testing.T) {
 	r.edit(func(next *catalog.Catalog) {
 		next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards}
 	})
-	r.logs.SetCollection(&catalog.Collection{ID: 1, Name: "c", Shards: shards})
+	r.logs.SetMembers(shards)
 	r.awaitReady()
 	r.expect(spare, 1)
 	empty := func(n *node) func() bool {
@@ -265,7 +265,7 @@ func TestAReplacedNodeStillAnswersItsPeers(t *testing.T) {
 	r.edit(func(next *catalog.Catalog) {
 		next.Collections[0] = &catalog.Collection{ID: 1, Name: "c", Shards: shards}
 	})
-	r.logs.SetCollection(&catalog.Collection{ID: 1, Name: "c", Shards: shards})
+	r.logs.SetMembers(shards)
 	r.nodes[0], r.nodes[1] = r.start(r.members[0], t.TempDir()), r.start(r.members[1], r.nodes[1].Dir)
 	r.awaitReady()
 	r.expect(spare, 1)

@@ -96,18 +96,12 @@ func (r Record) add(ctx context.Context, f file, entries []Entry) error {
 	return err
 }
 
-// Source is a log whose deletes are in the record, and the interval in which it could have any.
-type Source struct {
-	Shard int
-	Interval
-}
-
 // Scan passes to visit, in batches, the deletes later than wanted.After. Some may come twice.
 // It returns the parts of wanted in which some shard's deletes are missing or unreadable.
 //
 // The interval must end at the frontier of a published view or, for a dropped collection,
 // at hlc.Max.
-func (r Record) Scan(ctx context.Context, wanted Interval, sources []Source, visit func([]Entry) error) (gaps []Interval, err error) {
+func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
 	files, err := r.list(ctx, wanted)
 	if err != nil {
 		return nil, err
@@ -141,9 +135,8 @@ func (r Record) Scan(ctx context.Context, wanted Interval, sources []Source, vis
 			return nil, err
 		}
 	}
-	for _, source := range sources {
-		needed := Interval{max(wanted.After, source.After), min(wanted.Through, source.Through)}
-		gaps = append(gaps, needed.Without(covered[source.Shard])...)
+	for shard := range shards {
+		gaps = append(gaps, wanted.Without(covered[shard])...)
 	}
 	// Taking the complement twice merges the gaps that several shards share.
 	return wanted.Without(wanted.Without(gaps)), nil

@@ -15,11 +15,7 @@ import (
 // scan returns the entries that a record holds for an interval, and its gaps.
 func scan(t *testing.T, r Record, wanted Interval, shards int) (got []Entry, gaps []Interval) {
 	t.Helper()
-	var sources []Source
-	for shard := range shards {
-		sources = append(sources, Source{shard, Interval{0, hlc.Max}})
-	}
-	gaps, err := r.Scan(t.Context(), wanted, sources, func(batch []Entry) error {
+	gaps, err := r.Scan(t.Context(), wanted, shards, func(batch []Entry) error {
 		got = append(got, batch...)
 		return nil
 	})

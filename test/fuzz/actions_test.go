@@ -53,7 +53,6 @@ var allActions = []action{
 	{"server information", 1, 0, (*caller).serverInformation},
 
 	{"backup and restore", 1, 0, (*caller).backupAndRestore},
-	{"reshard", 2, 0, (*caller).reshard},
 	{"export and import", 1, 0, (*caller).exportAndImport},
 }
 

@@ -25,15 +25,6 @@ func (c *caller) command(args ...string) *outcome {
 	return o
 }
 
-// reshard changes the number of shards under the background traffic. No answer may show it.
-func (c *caller) reshard() error {
-	shards := pick(c.Rand, 1, 2, 3, 4, 7)
-	if c.model.spec.shards != 0 { // The collection is created again with the same count, which must then match.
-		c.model.spec.shards = shards
-	}
-	return c.command("reshard", c.model.name, fmt.Sprint(shards)).failure()
-}
-
 func (c *caller) backupAndRestore() error { return c.copyCollection("backup", "restore") }
 
 func (c *caller) exportAndImport() error { return c.copyCollection("export", "import") }

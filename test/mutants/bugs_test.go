@@ -14,7 +14,6 @@ type edit struct{ file, right, wrong string }
 const (
 	simulator = "simulator"
 	drops     = "simulated drops"
-	reshards  = "simulated reshards"
 	stories   = "stories" // the simulator's, for what its seeds seldom reach
 	// otherRule stands for a rule that has no number. Any failure catches its bugs.
 	otherRule = 0
@@ -104,12 +103,6 @@ var bugs = []bug{
 	{6, "leave the epoch out of the feed", drops, in("shard/feed.go", ", Epoch: l.epoch", "")},
 	{6, "answer after hearing of a drop", drops, in("snapshot/machine.go", "m.close(ErrDropped)", "")},
 	{1, "take writes after a drop", drops, in("shard/admit.go", "if l.dropping() {", "if false {")},
-	{6, "acknowledge deletes as soon as a new log opens", reshards, in("shard/lease.go", "if l.holdsDeletes() {", "if false {")},
-	{7, "seal an old log past its close", reshards, in("shard/reshard.go", "c.Closed != seal.Closed", "false")},
-	{7, "open a new log at its own time", reshards, in("shard/reshard.go", "max(e.time, p.newest+1)", "e.time")},
-	{otherRule, "pass on no retry IDs", reshards, in("shard/inherit.go", "append(in.retries, inheritedRetry{x, own})", "append(in.retries, inheritedRetry{retry{time: x.time}, own})")},
-	{1, "hold an inherited ID against every key", reshards, in("shard/inherit.go", "return x.keys.Contains(key)", "return true")},
-	{otherRule, "check a condition against a new log alone", reshards, in("shard/condition.go", " || t < l.lifecycle.Opened", "")},
 	{9, "ask nobody to vouch", simulator, in("snapshot/barrier.go", "m.doubted = now", "m.doubted = 0")},
 	{9, "revoke when no gateway is ahead", simulator, in("shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 

@@ -26,7 +26,7 @@ const (
 func (b bug) String() string { return fmt.Sprintf("%d %s, by %s", b.promise, b.name, b.checker) }
 
 func (b bug) simulated() bool {
-	return b.checker == simulator || b.checker == stories || b.checker == drops || b.checker == reshards
+	return b.checker == simulator || b.checker == stories || b.checker == drops
 }
 
 func TestEveryPromiseHasABugOnRealProcesses(t *testing.T) {
@@ -116,7 +116,7 @@ func (b bug) simulate(t *testing.T) (failures []string) {
 	goTool(t, "test", "-c", "-vet=off", "-overlay", b.overlay(t), "-o", program, "./internal/sim")
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	test := map[string]string{simulator: "TestSeeds", stories: "TestStories", drops: "TestDrops", reshards: "TestReshards"}[b.checker]
+	test := map[string]string{simulator: "TestSeeds", stories: "TestStories", drops: "TestDrops"}[b.checker]
 	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", test, "-test.cpu", "3", "-seeds", seeds)
 	out, err := run.StdoutPipe()
 	must(t, err)
