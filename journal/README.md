@@ -92,6 +92,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The benchmark](benchmark.md)
 - [The marketplace workload, and real embeddings](marketplace-workload.md)
 - [The baseline](baseline.md)
+- [One machine, against 5685f9e](one-machine.md)
 - [The sealed search against Faiss](against-faiss.md)
 - [Milvus under the same workload](peers.md)
 

@@ -74,7 +74,7 @@ The p99 still doubles, but stays under half of its limit of 80 ms. Halving the r
 A second run at 2 MiB/s, on a later build, had p99s of 26, 13 and 34 ms and no failure.
 
 The rate is fixed. One that followed the searches' latency could use an idle cluster better and protect a nearly full one, but slow exact searches would starve the backfill, and
-compaction's cost arrives too late to steer by. So a cluster with less than about a fifth of its cores to spare may still miss its p99. A backfill in small calls, or through a gateway
+compaction's cost arrives too late to steer by. So a cluster with less than about a fifth of its cores to spare may still miss its p99, and [a later run](one-machine.md#a-backfill) missed with a third to spare. A backfill in small calls, or through a gateway
 that serves no reads, is not paced.
 
 ## Waves

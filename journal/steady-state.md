@@ -1,7 +1,7 @@
 # Queries a core, in a steady state
 
 Short windows at 10M rows reached 750 queries/s a core, and long runs missed the p99. The goal was 1,000. It was not reached:
-[the figures](../docs/performance.md#a-steady-state) are about a tenth less CPU a query, and a truer idea of what a steady state costs.
+[the figures](#a-steady-state-side-by-side) are about a tenth less CPU a query, and a truer idea of what a steady state costs.
 In that state neither 625 nor 700 a core met the p99 at first. After [more work](#why-the-tail-rose-with-cores-to-spare), 725 did.
 
 Profiles and small trials are from a shared Xeon whose load average was 20 to 70, at 7M rows and 5,000 queries/s. Two gateways under one load
@@ -94,7 +94,7 @@ programs strayed onto the cores during the worse one. We did not measure the fou
 strong p99 was 158 ms with it and 908 without, for the same CPU. That is one run too, but it agrees with the trace, and we kept it. In the same run 61fcf09 never
 recovered from its load: it visited 2.2 nodes a query, against 1.5, and failed calls to the end. At 6,800 all three did.
 
-[Side by side in a steady state](../docs/performance.md#a-steady-state), the rate that passes went from 600 a core to 725, for only 3% less CPU at the same rate. Part of that
+[Side by side in a steady state](#a-steady-state-side-by-side), the rate that passes went from 600 a core to 725, for only 3% less CPU at the same rate. Part of that
 may be owed to other changes between the two, such as the gateways' slower hedging. The p99 now goes when about 7.3 cores of 8 are busy, where it went at about 6.5, so further gains
 must come from CPU. Compaction offers little: an index node is 8% of the whole, and no part of it is over a sixth of that. The new build also made more regions, and wrote a tenth more. We do not know why.
 
@@ -109,3 +109,60 @@ seed at a load average of 100, the builds before and after both passed, with 93 
 - **Fewer allocations.** A gateway allocates 35 KB a query, and spends about 15% on that and on collecting. No site is over 9% of it, and a quarter is gRPC's.
 - **Short codes for growing rows.** They would matter with a long backlog, and are about 1% otherwise.
 - **Rewriting hot regions sooner.** A fresh region gives the same recall from about half the rows. Now that a rewrite is cheaper, this is where we would look next.
+
+The two sections below are the measurements of that time, on AMD EPYC Milan unless stated. [Later ones](one-machine.md) supersede them.
+
+## Longer runs
+
+80ac686 ran for 240 to 330 s on 6 cores of quiet 8-core EPYC virtual machines with AVX-512, from 10M rows.
+All three missed the query p99.
+
+| Queries/s | A core | Mean rows | p99 ms: strong, bounded, delete | Recall | CPU ms a query | Outcome |
+|---|---|---|---|---|---|---|
+| 6,500 | 1,080 | 11.5M | 136, 134, 106 | 0.962 | 0.73 | [too slow](../docs/performance/80ac686-10m.txt) |
+| 5,400 | 900 | 11.6M | 86, 82, 77 | 0.965 | 0.86 | [too slow](../docs/performance/80ac686-10m-5400.txt) |
+| 4,800 | 800 | 11.4M | 103, 101, 86 | 0.966 | 1.00 | [too slow](../docs/performance/80ac686-10m-4800.txt), on a slower machine |
+
+At 6,500, for 165 s the strong p99 was 40 ms or less, with 4.2 to 4.7 cores busy. Then regions began to come due, 5.4
+cores were busy, and it missed the limit in every interval. A short window would have passed at over 1,000 a core.
+
+The same code then ran for 270 s on 8 cores of a Xeon with AVX-512, as two clusters side by side on one disk:
+
+| Queries/s | A core | Mean rows | p99 ms: strong, bounded, delete | Recall | Regions rewritten | Outcome |
+|---|---|---|---|---|---|---|
+| 5,600 | **700** | 11.4M | 36, 26, 118 | 0.965 | 14 | [pass](../docs/performance/80ac686-10m-5600.txt) |
+| 4,400 | 550 | 11.1M | 28, 17, 240 | 0.962 | 78 | [writes too slow](../docs/performance/80ac686-10m-4400.txt) |
+
+The second's writes stalled for 200 to 500 ms in four intervals, while its queries did not. We suspect syncs
+waiting on the shared disk, and did not confirm it. The baseline has had no long run.
+
+    scripts/tidewater-run.sh 8 --rows 10000000 --rate 5600 --duration 270s --interval 15s --skip-compaction
+
+## A steady state, side by side
+
+Compaction reaches its full rate, two or three rewrites of each row inserted, only some five minutes after a load, and a query
+then costs about a quarter more. So these windows were 180 s, after 240 s of the same load. **8bc1ae8 met every condition at 725 queries/s
+a core, in both tries, and 61fcf09 at 600.** The two ran side by side, on a machine with nothing else to do, and changed cores after each round.
+Each began every round from a copy of its own freshly loaded collection, and all had one seed.
+
+| Round | Commit | Queries/s | A core | Rows | p99 ms: strong, bounded, delete | Recall | CPU ms a query | Regions rewritten | Outcome |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 61fcf09 | 5,400 | 675 | 10.4M | 143, 141, 76 | 0.955 | 1.23 | 102 | too slow |
+| | 8bc1ae8 | 5,400 | **675** | 10.4M | 43, 36, 54 | 0.957 | 1.19 | 120 | pass |
+| 2 | 61fcf09 | 4,800 | **600** | 10.1M | 43, 40, 45 | 0.962 | 1.25 | 103 | pass |
+| | 8bc1ae8 | 5,800 | **725** | 10.6M | 45, 39, 58 | 0.957 | 1.12 | 112 | pass |
+| 3 | 61fcf09 | 5,200 | 650 | 10.3M | 100, 96, 72 | 0.961 | 1.24 | 101 | too slow |
+| | 8bc1ae8 | 6,200 | 775 | 10.8M | 134, 126, 112 | 0.956 | 1.15 | 125 | too slow, and failed calls while warming up |
+| 4 | 61fcf09 | 4,600 | **575** | 10.0M | 50, 47, 53 | 0.962 | 1.36 | 82 | pass |
+| | 8bc1ae8 | 5,800 | **725** | 10.6M | 68, 62, 80 | 0.960 | 1.23 | 106 | pass |
+
+At 725 it held 557 to 571 bytes of memory a live row, and 1,930 of disk. There is little to spare: in round 4 the host was busier, 7.1 cores
+were in use, and the last half-minute's strong p99 was 82 ms. [The gain](#why-the-tail-rose-with-cores-to-spare) is mostly in the
+tail. At the same rate 8bc1ae8 took 3% less CPU and 2% more memory, and wrote 6.3 bytes to the store for each inserted, against 5.7.
+Revocable leases, detours, view differences and owners' digests all came between the two, and no cost of theirs shows: gateways took 445 µs a query
+against 463, and stream nodes 81 against 79. Refusing calls at a gateway's door, 5a80621, came later.
+
+Other runs did worse. 97b7d98 had a strong p99 of 96 ms at 700 a core, and 164 at 625. With three clusters on the machine, and a load that had not
+settled, none passed at 750 from 9M rows: 61fcf09 failed calls throughout, and a build like 8bc1ae8 had 158 ms.
+
+    scripts/tidewater-run.sh 8 --rows 7500000 --skip-compaction --max-wait 60s --rate 5800 --warm-up 240s --duration 180s
