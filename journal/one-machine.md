@@ -3,7 +3,7 @@
 The goals were a highest passing rate of 1.4 times that of 5685f9e at 10M rows of 128 dimensions, and at 1M rows of 768 dimensions 1.5 times for k = 10 and twice for k = 100.
 `tidewater up` was also to load 10M rows within 10 GB of memory and 15 GB of disk, and searches were to keep their p99 while a backfill doubles a collection.
 
-**All three goals for the rate were missed.** At 10M rows the gain was 1.16 and 1.10 times in two rounds, and in the third the new build passed nothing. At 768 dimensions it was about 1.1 times for k = 10, and at best 1.56 for k = 100.
+**All three goals for the rate were missed.** At 10M rows the gain was 1.16 and 1.10 times in two rounds, and in the third the new build passed nothing. At 768 dimensions the best rounds gave 1.08 times for k = 10, and 1.56 for k = 100.
 The load met its limits twice. A backfill kept the p99 at 3,500 queries a second, and did not at 5,000.
 
 ## The method, and why
