@@ -4,6 +4,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/admission"
@@ -13,10 +14,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 func TestOnlyOneApproximateStrongSearchStartsEarly(t *testing.T) {
@@ -127,4 +131,65 @@ func testHeadStart(t *testing.T, s *earlyShop) {
 			t.Errorf("it took %+v", head)
 		}
 	})
+}
+
+func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
+	s := newEarlyShop(t)
+	sealedHits, err := s.finish(t, nil)
+	must(t, err)
+	older, query := s.view, s.query.Requests[0].Vector
+	older.grown = make([]atomic.Pointer[growing.Cells], 1)
+	// The newer view has no regions, so any sealed row in an answer comes from the older one.
+	newer := s.hold(&view.View{Number: older.Number + 1, Frontier: older.Frontier + 3}, &catalog.Collection{Schema: *shopSchema}, &atlas.Atlas{Table: older.atlas.Table})
+	newer.metric = vector.IP // It is searched whole, as after a change of metric.
+	added, replaced, deleted, takenDown := schema.Key{Int: -1}, sealedHits[0].Key, sealedHits[1].Key, sealedHits[2].Key
+
+	// answer begins a search in the older view. The writes and the newer view arrive during its barrier.
+	answer := func(t *testing.T, floor hlc.Timestamp, held ...*heldView) Answer {
+		head := s.start(t, older)
+		mirror := growing.New(older.Frontier)
+		write := func(after hlc.Timestamp, key schema.Key, vec []float32) {
+			change := &growing.Change{Time: older.Frontier + after}
+			if vec == nil {
+				change.Deletes = []schema.Key{key}
+			} else {
+				change.Rows.Append(schema.Row{Key: key, Vector: vec})
+			}
+			mirror.Append(change)
+		}
+		write(1, replaced, query)
+		write(2, deleted, nil)
+		write(4, added, query)
+		write(5, takenDown, nil)
+		mirror.Trim(floor)
+		s.held.Store(&held)
+		got, err := s.answer(t.Context(), snapshot.Snapshot{Time: older.Frontier + 4, Shards: []*growing.Segment{mirror}}, s.query, head)
+		must(t, err)
+		return got
+	}
+
+	t.Run("and reflects the writes that the newer view has sealed", func(t *testing.T) {
+		got := answer(t, older.Frontier, newer, older)
+		hits := got.Results[0].Hits
+		if len(hits) != 10 || hits[0].Key != added || hits[1].Key != replaced || hits[1].Distance != 0 || hits[2].Key != sealedHits[3].Key {
+			t.Errorf("got %v, where the view alone gives %v", hits, sealedHits)
+		}
+		if got.Snapshot != older.Frontier+4 || got.Token != older.Frontier+5 {
+			t.Errorf("the snapshot is %v and the token %v, over frontier %v", got.Snapshot, got.Token, older.Frontier)
+		}
+	})
+	for name, c := range map[string]struct {
+		floor hlc.Timestamp
+		held  []*heldView
+	}{
+		"unless those writes have been trimmed": {newer.Frontier, []*heldView{newer, older}},
+		"unless the view has been released":     {older.Frontier, []*heldView{newer}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hits := answer(t, c.floor, c.held...).Results[0].Hits
+			if len(hits) != 1 || hits[0].Key != added {
+				t.Errorf("got %v, want only the row above the newer view", hits)
+			}
+		})
+	}
 }
