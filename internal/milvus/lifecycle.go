@@ -228,20 +228,22 @@ func (c *collection) loadState() commonpb.LoadState {
 }
 
 func (s *server) statistics(ctx context.Context, r *milvuspb.GetCollectionStatisticsRequest) (*milvuspb.GetCollectionStatisticsResponse, error) {
-	c, err := s.described(ctx, r.CollectionName)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := s.liveRows(ctx, c)
+	rows, err := s.liveRows(ctx, r.CollectionName)
 	stats := []*commonpb.KeyValuePair{{Key: "row_count", Value: strconv.FormatInt(rows, 10)}}
 	return &milvuspb.GetCollectionStatisticsResponse{Status: success, Stats: stats}, err
 }
 
 // liveRows counts at the Strong level.
-func (s *server) liveRows(ctx context.Context, c *collection) (int64, error) {
-	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Count}}})
-	if err != nil {
-		return 0, err
-	}
-	return answer.Results[0].Count, nil
+func (s *server) liveRows(ctx context.Context, name string) (int64, error) {
+	return withCurrentDefinition(func() (int64, error) {
+		c, err := s.described(ctx, name)
+		if err != nil {
+			return 0, err
+		}
+		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Count}}})
+		if err != nil {
+			return 0, err
+		}
+		return answer.Results[0].Count, nil
+	})
 }

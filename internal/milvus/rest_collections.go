@@ -34,11 +34,7 @@ func (s *server) restList(ctx context.Context, _ inDatabase) (restReply, error) 
 }
 
 func (s *server) restStatistics(ctx context.Context, r inCollection) (restReply, error) {
-	c, err := s.described(ctx, r.CollectionName)
-	if err != nil {
-		return restReply{}, err
-	}
-	rows, err := s.liveRows(ctx, c)
+	rows, err := s.liveRows(ctx, r.CollectionName)
 	return restReply{Data: record{"rowCount": rows}}, err
 }
 
