@@ -51,6 +51,31 @@ func (m *mask) all() (sealed, grown []schema.Key) {
 	return sealed, grown
 }
 
+// size returns how many writes and deletes are above the frontier. No more keys than that are hidden.
+func (m *mask) size() (keys int) {
+	for _, shard := range m.shards {
+		for _, c := range shard.Since(m.frontier) {
+			keys += c.Rows.Len() + len(c.Deletes)
+		}
+	}
+	return keys
+}
+
+// hiddenGrown lists the keys that the mask hides on the growing side, some perhaps twice.
+// Unlike all, it looks only at the deletes after the snapshot.
+func (m *mask) hiddenGrown() (keys []schema.Key) {
+	for _, shard := range m.shards {
+		for _, c := range shard.Since(m.snapshot) {
+			for _, key := range c.Deletes {
+				if m.fate(key).Changed && m.hides(key, false) {
+					keys = append(keys, key)
+				}
+			}
+		}
+	}
+	return keys
+}
+
 // intact returns an error unless the feeds have held everything above the
 // frontier all along. Floors only rise, so one check after the last use will do.
 func (m *mask) intact() error {

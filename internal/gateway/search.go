@@ -66,9 +66,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 // needs a longer list, and in the end the whole mask goes with the question.
 func (s *search) converge(ctx context.Context) (read.Result, error) {
 	if s.request.Mode == read.Count {
-		sealed, grown := s.mask.all()
-		found, err := s.ask(ctx, 0, sealed, grown)
-		return read.Result{Count: found.count()}, err
+		return s.count(ctx)
 	}
 	limit := s.request.Limit
 	ask := firstAsk(limit)

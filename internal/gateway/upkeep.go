@@ -95,11 +95,7 @@ func (g *Gateway) EstimateRows(ctx context.Context, id catalog.ID) (int64, error
 		return 0, g.explain(id, err)
 	}
 	if written+deleted > maxCountedBacklog {
-		rows := written
-		for _, r := range c.views()[0].Regions {
-			rows += r.Rows + r.Added
-		}
-		return int64(rows), nil
+		return int64(written) + c.views()[0].StoredRows(), nil
 	}
 	answer, err := g.Read(ctx, id, Query{Requests: []read.Request{{Mode: read.Count}}})
 	if err != nil {

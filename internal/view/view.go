@@ -175,12 +175,14 @@ const DefaultVectorCache = 512 << 20
 func (v *View) OutgrowsVectorCache(dim int) bool { return v.VectorBytes(dim) > DefaultVectorCache }
 
 // VectorBytes returns the size of the float32 vectors of all the regions' rows, live or dead.
-func (v *View) VectorBytes(dim int) int64 {
-	var rows int64
+func (v *View) VectorBytes(dim int) int64 { return v.StoredRows() * 4 * int64(dim) }
+
+// StoredRows returns how many rows the regions have, live or dead.
+func (v *View) StoredRows() (rows int64) {
 	for i := range v.Regions {
 		rows += int64(v.Regions[i].Rows + v.Regions[i].Added)
 	}
-	return rows * 4 * int64(dim)
+	return rows
 }
 
 // DeltasAfter returns the deltas that hold any change later than t.

@@ -1,0 +1,40 @@
+package model_test
+
+import (
+	"testing"
+
+	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
+)
+
+// With far more unsealed changes than sealed rows, the gateway counts those rows itself.
+func TestCountsBehindAnUnsealedBulkDelete(t *testing.T) {
+	t.Parallel()
+	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 2, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_SEAL=1000000,1h"}})
+	c := open[int64](t, nodes, client.Spec{Name: "c", Dim: 2, Shards: 2})
+	insert := func(first, end int64) {
+		var rows []client.Row[int64]
+		for key := first; key < end; key++ {
+			rows = append(rows, client.Row[int64]{Key: key, Vector: []float32{float32(key), 1}})
+		}
+		_, err := c.Insert(t.Context(), rows...)
+		must(t, err)
+	}
+	insert(0, 1000)
+	must(t, c.Flush(t.Context()))
+	deleted := make([]int64, 80_000)
+	for i := range deleted {
+		deleted[i] = int64(900 + i)
+	}
+	_, err := c.Delete(t.Context(), deleted...)
+	must(t, err)
+	insert(850, 920) // Fifty replace sealed rows, and twenty bring deleted keys back.
+	insert(2000, 2005)
+	for filter, want := range map[string]int{"": 925, "id >= 800": 125, "id in [1, 860, 910, 950, 2001]": 4} {
+		result, err := c.Count(t.Context(), client.Options{Level: client.Strong, Filter: filter})
+		if err != nil || int(result.Count) != want {
+			t.Errorf("with the filter %q, counted %d of %d rows: %v", filter, result.Count, want, err)
+		}
+	}
+}
