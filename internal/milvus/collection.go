@@ -157,6 +157,13 @@ func withCurrentDefinition[Reply any](read func() (Reply, error)) (Reply, error)
 // since the sender of a delete would conclude that its rows are gone. Unlike a read, the write is not
 // run again, because it may have been meant for the old collection.
 func (s *server) explainDrop(ctx context.Context, c *collection, err error) error {
+	if errors.Is(err, snapshot.ErrDropped) && !errors.Is(err, failure.Unknown) {
+		// The logs have told of the drop before the catalog has. If the name is now free, a retry is of no use.
+		_, lookupErr := s.described(ctx, c.Name)
+		if errors.Is(lookupErr, failure.NotFound) {
+			return lookupErr
+		}
+	}
 	if !errors.Is(err, gateway.ErrDropped) {
 		return err
 	}

@@ -29,3 +29,21 @@ func TestStatisticsOfACollectionThatIsDroppedMeanwhile(t *testing.T) {
 		t.Errorf("the call fails with %v; want not found", err)
 	}
 }
+
+func TestAWriteThatMeetsADropInTheLogs(t *testing.T) {
+	g, s := newStub(t)
+	c, err := s.collection(t.Context(), "items")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.explainDrop(t.Context(), c, snapshot.ErrDropped); errors.Is(err, failure.NotFound) {
+		t.Errorf("while the name is in use, the write fails with %v", err)
+	}
+	g.catalog.Collections = nil
+	if err := s.explainDrop(t.Context(), c, snapshot.ErrDropped); !errors.Is(err, failure.NotFound) {
+		t.Errorf("the write fails with %v; want not found", err)
+	}
+	if err := s.explainDrop(t.Context(), c, errors.Join(failure.Unknown, snapshot.ErrDropped)); !errors.Is(err, failure.Unknown) {
+		t.Errorf("a write that may have applied fails with %v", err)
+	}
+}
