@@ -175,6 +175,65 @@ A longer grace on query nodes would have cost memory all the time, and only move
 After the fix for the slow store, all 80 scenarios ran once more at 46e79b4, with TLS and tokens, one at a time on each of twelve 8-core virtual machines. All passed, through 1,160 faults and 3,256,041 calls.
 The machines' seeds were 14566994861087512727, 4771452961818035460, 2059353180314441540, 5190447526442493914, 2609078575614240351, 11319667027126042941, 10117514955349941634, 1481492614639447725, 2035321592785027745, 7344551581432448817, 4623927388097563416, 2491002495037484224.
 
+## The fifth closing check
+
+Somebody who had written none of the code listed the promises again, above all those added since 407823f, and read the changes that only their authors had seen.
+
+### What the reading found
+
+| Change | What could have gone wrong | Finding |
+|---|---|---|
+| Paced writeback (770d523) | An error is lost, or a harmless one is taken for a failure | **The second.** gVisor's source shows that it accepts a request to start writing, and answers ENOSYS to one that only waits. The code excused a refusal of its first call alone. We imitated that answer with a seccomp filter: real processes then failed every seal of a load of 60,000 rows, and after 75d0e16 they passed. The old test had used a pipe, which refuses the first call. We did not run gVisor itself |
+| Large batches of moves (9aac4e7, e4a903f) | The model of growth became less strict | **It had.** Its limits were the same, but its batches took longer than their call's timeout and still succeeded, and a large cluster could read the store unnoticed. In the planner a batch that timed out was planned again with new regions. With zones, a batch could also outrun the check on low memory. 85857ba fixed those. [Lending](../internal/sealed/borrow.go) then replaced the batches, and the model is as it was before them |
+| An index's estimated rows (6e8687e) | The documented bounds do not hold | They hold, but nothing tested them. A test on real processes now does |
+| Queue waits and the limiter's floor (1dcc3db) | A node is shunned for good | No, since a report fades. The feedback has since been removed |
+| Hedging stalled reads (56fdcd9, 6c30819) | A gateway that is behind multiplies its own load | Each call is hedged once at most. We did not test this at saturation |
+| Zones (da385ac) | Repairs after several faults leave copies in one zone | Not in the new `zone-storm` and `zone-random`. Earlier zone scenarios had one fault at a time |
+| Derived routing tables and the planner's caches (7388aea to 2171448) | State outlives its view, coordinator or metric | We found none, by reading alone. Entries match by file, a new metric builds a new table, shares are keyed by number and stamp, and a view with an ownerless region is still refused. No scenario has enough regions for a table with levels |
+| An early answer is kept across views (c24c030) | A strong search misses a write | No. It takes the existing path to an older view, and the mask is checked afterwards |
+| Lending encoded rows (a4a371e) | A new owner's rows or scores are wrong | Not in a run of the benchmark with 4M rows at 1,500 queries a second, in which one zone's two query nodes were killed for 55 s. No answer was wrong, and recall was 0.966. Its only missed condition was that it could not measure the killed processes |
+
+`tidewater version` was missing, and was added.
+
+### The first run
+
+Every scenario ran once with TLS and tokens: 63 at e4a903f, and 27 at be8ee97. Fifteen of those 27 ran on four reserved cores of a busy machine, and the rest each had an 8-core virtual machine to itself.
+88 of 90 passed, and no reply was wrong. `slow-query-node` passed. It had failed twice that day on a machine whose log syncs were slow, and one pass elsewhere does not prove that to be the cause.
+Three API fuzzers ran for five minutes at be8ee97 (seeds 377657353, 829789951 and 667460454), and one at c2eeed0 (686697559). One of the four failed.
+
+**`cut-from-peers`** (e4a903f, seed 4927086567725085391) stopped strong queries and writes for 3.8 s. The logs show two shards with four voters, between promoting a replica and removing the one that was cut off.
+Every node said that it was ready, so the scenario killed one, and two of four were no majority. e575fdf had fixed exactly that a few minutes after our build. We ran the scenario six times at c2eeed0, a number chosen beforehand, and all passed.
+
+**`failover-after-bulk-delete`** (be8ee97, seed 13861561553061074243) had a bounded count wait 1.17 s while a leader was down. The failover was not the cause: counts had been taking up to 3.9 s since the
+deletes began, five seconds earlier. A count sends every unsealed key to every query node, and here there were up to three million. Earlier runs presumably passed because that backlog was nearly sealed by the time of the first kill.
+We measured the longest count in the first ten seconds, once for each build, with the failed seed:
+
+| Build | Longest count |
+|---|--:|
+| 5685f9e | 1.9 s |
+| c2eeed0 | 2.0 s |
+| The gateway lists the keys without removing repeats, and the query nodes ignore those | 3.5 s |
+| The gateway fetches the sealed rows' keys, when those are far fewer (27272ff) | 0.2 s |
+
+Our first guess, the gateway's map of keys, was wrong, and we dropped that change. Stacks showed the counts queued for the query nodes' slot for slow reads. **The fix applies only below 16,384 sealed rows.**
+In a larger collection a count still takes time in proportion to the unsealed keys, which [the guarantees](../docs/guarantees.md#what-is-not-promised) now say.
+
+**The fuzzer** with seed 667460454 asked for a collection's statistics while it was being dropped, and was told "unavailable" where it should have been "not found". Searches and queries already looked the collection up again
+in that case. Statistics and index descriptions now do too (e94b9cc).
+
+### The run after the fixes
+
+At 27272ff all 90 scenarios ran once more, with TLS and tokens and a fresh seed each, one at a time on each of seven 8-core virtual machines. All passed, through 1,352 faults and 4,113,686 calls.
+The fuzzer's failed seed passed too. Fresh seeds for the fuzzer and the simulator then found two more failures.
+
+**The fuzzer** passed three rounds of two minutes, and failed the fourth (seed 440048440). An insert that raced a drop was refused as "unavailable", as the statistics had been. We had fixed the reads and overlooked the writes.
+19a3e44 fixes those. On it, `catalog-changes`, `backups`, `every-workload` and `sdk-retries-without-reads` passed, and so did four fuzzers of 90 s (seeds 608134820, 329887203, 126025271 and 842658021).
+
+**The simulator's `TestZones` fails with seeds 1406832674 and 1406832696, and that is not fixed.** The rest of a run with `-seed 1406832473 -seeds 1000` passed. In both, a zone is partitioned for under 90 ms. Just after it heals,
+the leader in that zone revokes the leases of the other zones' gateways, and a bounded query through one of them waits 226 or 252 ms. The simulator allows 100 ms; promise 9 is documented as a second. No answer is wrong.
+From the code, the cause is that a leader takes any one gateway that keeps up as proof that it is well itself, and the gateway in its own zone does keep up. Requiring most gateways, or one in another zone, should end that.
+But deletes would then wait out a whole lease more often, and there was no time to measure that and repeat this check. The test is unchanged.
+
 ## Bugs in the system
 
 **A. A hedge read a request that the search was changing.** Once the sealed side had answered, a search reused its
