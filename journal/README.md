@@ -75,6 +75,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Planning for 86,000 regions](planning-at-scale.md)
 - [Where the slowest searches came from](tails.md)
 - [The full load](full-load.md)
+- [The full load on fewer cores](fewer-cores.md)
 - [Six hundred machines](six-hundred-machines.md)
 - [Views as differences](view-differences.md)
 

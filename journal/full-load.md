@@ -143,7 +143,7 @@ Other machines were starting on the same network, and the checker was still at w
 
 ## 13. Fewer cores, and more machines
 
-[On 128 cores](../docs/performance.md#on-128-cores) the rates were answered, but too slowly. [On 600 machines](six-hundred-machines.md) the bottleneck became the gateways' packets.
+[On 128 cores](../docs/performance.md#on-96-and-128-cores) the rates were answered, but too slowly. [On 600 machines](six-hundred-machines.md) the bottleneck became the gateways' packets.
 
 ## Weak owners
 
