@@ -88,7 +88,8 @@ Every query machine also held log replicas, so each of those faults struck both 
   the hosts were also taking 15 to 38% of three gateways' processors when we looked. The planner took its queue of seals for a bulk load, and ran over a hundred compactions at once. So compaction and a late seal can feed each other, which is a fault of the design that we have not mended.
 - **One handover went to the slowest machine.** In the first minute a lead moved to the machine that the host was starving. It handed the lead back after 4.3 s, which is over promise 14's three, and 19,000 calls failed in that interval.
 - **The last twelve minutes were close.** No call failed, and the strong p99 of the ten-second intervals was 66 to 124 ms, with a median of 82. The backlog was still about 450,000 rows, three times that of the first layout.
-- **No answer was wrong.** Recall was 0.960, all 420,097 just-written rows were found, and 99,661 keys read back correctly.
+- **No answer was wrong.** Recall was 0.960, all 420,097 just-written rows were found, and 99,661 keys read back correctly. `tidewater check` ran beside the benchmark in three parts, on a small collection of its own.
+  It found no broken promise in 1,076,545 calls that succeeded. It does not judge recovery times, and the first part did see bounded queries refused during the overload, and stalls of up to 1.33 s.
 - **Exact searches** took 1.8 s at the median and 7.9 s at most, and all 30 agreed with brute force. **`query(limit=10)`** took 0.65 s at the median, but 29 s once, against a limit of 1 s. On 16 shared machines without faults the longest were 1.8 and 0.9 s.
 
 ## What to try next
