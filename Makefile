@@ -9,17 +9,22 @@ PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
 # The test cache cannot see the program that those build, so it is turned off.
 GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
 
-.PHONY: build test race faults fuzz mutants vectordbbench lint tools clean
+.PHONY: build test race regression faults fuzz mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
 	CGO_ENABLED=0 go build -o bin/tidewater ./cmd/tidewater
 
-test: tools ## every test, with real stock clients and a real S3 server
+test: tools ## every Go test, with real stock clients and a real S3 server
 	$(GO_TEST) $(PACKAGES)
+	@echo "Left to other targets: each known bug's test on a real cluster (make regression), and the fault suite (make faults)."
 
 race: tools ## the tests again under the race detector, less the long ones
 	$(GO_TEST) -race -short $(PACKAGES)
+
+ONLY ?=
+regression: ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
+	test/regression/run $(ONLY)
 
 SUITE ?= full
 faults: ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races

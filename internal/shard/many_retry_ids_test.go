@@ -1,0 +1,61 @@
+//go:build linux
+
+package shard
+
+import (
+	"encoding/binary"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/test/regression"
+)
+
+// For five minutes a shard gets 15,000 small deletes a second, each with a retry ID that expires as late as the leader
+// allows. It may refuse any of them. Then a new leader is elected. Its first step must take well under the 500 ms
+// after which its followers campaign. Otherwise each leader is deposed before it has committed an entry, and IDs
+// expire only when entries commit. The step is timed in processor time, so a busy machine does not fail the test.
+func TestElectionAfterManyRetryIDs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is long, and timed")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	s := newSoloShard(t)
+	var calls uint64
+	for range 290 * 10 {
+		attempts := make([]protocol.Attempt, 1500)
+		for i := range attempts {
+			calls++
+			attempts[i] = protocol.Attempt{Number: 1, Write: oneDelete(7), ClientExpiry: true, Expiry: hlc.At(s.now.Wall.Add(295 * time.Second))}
+			binary.LittleEndian.PutUint64(attempts[i].ID[:], calls)
+		}
+		s.Request(s.now, "gateway", &protocol.Request{Holder: 1, Attempts: attempts})
+		s.stepAfter(100 * time.Millisecond)
+		s.SetFloor(s.newest)
+		s.answered = s.answered[:0]
+	}
+
+	s.leader = nil // The next step takes office afresh, as after an election.
+	before := threadTime(t)
+	s.step()
+	took := threadTime(t) - before
+	if s.leader == nil {
+		t.Fatal("set-up: the replica did not take office again")
+	}
+	if took > 400*time.Millisecond {
+		regression.Fatalf(t, 67, "with %d retry IDs, a new leader is silent for %v; its followers campaign after 500ms", len(s.retries), took)
+	}
+}
+
+func threadTime(t *testing.T) time.Duration {
+	const thisThread = 1 // RUSAGE_THREAD
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(thisThread, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

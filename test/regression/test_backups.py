@@ -1,0 +1,357 @@
+"""Backup, export and restore."""
+import json, os, random, re, subprocess, time
+from signal import SIGCONT, SIGSTOP
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
+from scenarios import all_ready, live, lone, one_sealed_row, rest, s3_behind_a_proxy, sealed_and_unsealed, store_vanishes
+
+
+def backed_up(k):
+    """Makes and backs up collection c, with keys 0 to 99."""
+    client = k.client()
+    create(client)
+    client.insert("c", [row(key) for key in range(100)])
+    k.cli("backup", "c", k.dir / "backups")
+    return client
+
+
+def restore(k, name):
+    """The keys restored as `name`, or None if the command refused or warned."""
+    done = k.cli("restore", "c", k.dir / "backups", "--as", name, check=False)
+    return None if done.returncode or "warning" in done.stdout.lower() else ids(k.client(), name)
+
+
+def test_restore_as_remembers_takedowns(up):
+    """Service moves to a copy restored --as c2, where a row is taken down. Later c2 is restored from the same backup.
+    The row is left out, or restore refuses or warns."""
+    k = up()
+    client = backed_up(k)
+    assert restore(k, "c2") == list(range(100))
+    client.drop_collection("c")
+    client.delete("c2", ids=[7])
+    assert 7 not in ids(client, "c2")
+    client.flush("c2")
+    client.drop_collection("c2")
+    keys = restore(k, "c2")
+    assert keys is None or set(range(100)) ^ set(keys) == {7}, "restore silently brought back a row that was taken down"
+
+
+@pytest.mark.parametrize("target", ["c", "c2"], ids=["same_name", "as_new_name"])
+def test_delete_during_restore(up, target):
+    """Rows of c are deleted while a restore runs: into c itself, or --as c2 with c still live.
+    Every delete acknowledged before the restore ends holds in the restored collection."""
+    k = up()
+    client, keys = k.client(), list(range(1, 400_000, 4000))
+    create(client, dimension=8)
+    k.load("c", np.random.default_rng(0).normal(size=(400_000, 8)))
+    k.cli("backup", "c", k.dir / "backups")
+    began = time.monotonic()
+    k.cli("restore", "c", k.dir / "backups", "--as", "rehearsal")
+    usual = time.monotonic() - began
+    if target == "c":
+        client.drop_collection("c")
+    job = k.spawn([BINARY, "restore", "c", k.dir / "backups", "--as", target, "--node", k.dir])
+    eventually(lambda: client.has_collection(target), 0.7 * usual, every=0.01)
+    job.send_signal(SIGSTOP)
+    assert job.poll() is None, "set-up: the restore ended too soon"
+    acknowledged = attempt(client.delete, "c", ids=keys, timeout=10)
+    job.send_signal(SIGCONT)
+    assert job.wait(120) == 0 and ids(client, target, [0, 399_999]) == [0, 399_999]
+    assert acknowledged or target == "c"  # only a collection that is being restored may refuse
+    back = ids(client, target, keys) if acknowledged else []
+    assert not back, f"{len(back)} of 100 rows deleted during the restore are in {target}"
+
+
+def test_damaged_or_missing_takedown_record(up):
+    """A file of the store's record of takedowns has a bit flipped, and is then lost altogether.
+    A restore leaves the deleted row out all the same, or it refuses or warns."""
+    k = up()
+    client, survivors = backed_up(k), [key for key in range(100) if key != 7]
+    client.delete("c", ids=[7])
+    client.flush("c")
+    assert restore(k, "healthy") == survivors
+    files = [file for file in (k.dir / "store/takedowns").rglob("*") if file.is_file()]
+    assert files
+    for i, file in enumerate(files):
+        good = file.read_bytes()
+        file.unlink()
+        file.write_bytes(good[:-1] + bytes([good[-1] ^ 1]))
+        assert restore(k, f"damaged{i}") in (None, survivors), "a damaged record silently brought the row back"
+        file.unlink(missing_ok=True)
+        assert restore(k, f"missing{i}") in (None, survivors), "a missing record silently brought the row back"
+        attempt(file.write_bytes, good)
+
+
+@bug(12)
+def test_restore_keeps_a_row_written_after_its_takedown(up):
+    """A key is deleted in a copy named c2, which is then dropped. Later the key is written anew in c, and c is backed up and restored
+    as c2. That new write was acknowledged and is in the backup, so the copy has it, or the restore refuses or warns."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(10)])
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "c2")
+    client.delete("c2", ids=[7])
+    client.drop_collection("c2")
+    time.sleep(1)
+    client.upsert("c", [row(7, edition=2)])
+    k.cli("backup", "c", place)
+    done = k.cli("restore", "c", place, "--as", "c2", check=False)
+    assert done.returncode or "warning" in done.stdout.lower() or 7 in ids(client, "c2"), f"the new row is lost: {done.stdout}"
+
+
+@bug(11)
+def test_restore_with_a_gap_in_an_earlier_namesake(up):
+    """A row is taken down in the copy c2. A second c2 is restored from a later backup of c's, rightly without the row, and is dropped too.
+    The store then loses the first c2's record of takedowns. A third c2 leaves the row out, or the restore refuses or warns."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(10)])
+    k.cli("backup", "c", k.dir / "first")
+    k.cli("restore", "c", k.dir / "first", "--as", "c2")
+    first = str(client.describe_collection("c2")["collection_id"])
+    client.delete("c2", ids=[7])
+    client.drop_collection("c2")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "c2")
+    assert 7 not in ids(client, "c2"), "set-up: the second restore is wrong"
+    client.drop_collection("c2")
+    lost = [file for file in (k.dir / "store/takedowns" / first).rglob("*") if file.is_file()]
+    assert lost, "set-up: no record was found"
+    for file in lost:
+        file.unlink()
+    done = k.cli("restore", "c", place, "--as", "c2", check=False)
+    assert done.returncode or "warning" in done.stdout.lower() or 7 not in ids(client, "c2"), "the restore silently brought the row back"
+
+
+@bug(100)
+def test_two_exports_to_one_file(up):
+    """A scheduled export stalls. The collection changes, and the next export, to the same path, runs and succeeds. Then the first
+    goes on. Whichever of the two fails or wins, the file is one whole export (P94)."""
+    k, rng = up(), np.random.default_rng(0)
+    create(client := k.client(), dimension=16)
+    client.insert("c", [{"id": key, "vector": rng.normal(size=16).astype("f4")} for key in range(2000)])
+    (folder := k.dir / "exports").mkdir()
+    k.failpoint(k.streams, "seal/before", "sleep 3s")  # so that the first export cannot finish before it is stopped
+    client.upsert("c", [{"id": 0, "vector": [0.0] * 16}])
+    first = k.spawn([BINARY, "export", "c", file := folder / "c.parquet", "--node", k.dir])
+    eventually(lambda: any(folder.iterdir()), 1, 0.001)
+    first.send_signal(SIGSTOP)
+    client.delete("c", ids=list(range(1000)))
+    k.failpoint(k.streams, "seal/before", "")
+    client.flush("c", timeout=30)
+    client.upsert("c", [{"id": key, "vector": rng.normal(size=16).astype("f4")} for key in range(2000, 5000)])
+    second = k.cli("export", "c", file, check=False)
+    client.delete("c", ids=list(range(2000, 5000)))
+    first.send_signal(SIGCONT)
+    if first.wait(60) == 0 or second.returncode == 0:
+        keys = attempt(lambda: sorted(pq.read_table(file)["id"].to_pylist()))
+        assert keys in [list(range(*span)) for span in ((0, 2000), (1000, 2000), (1000, 5000))], (
+            f"the exports exited with {first.returncode} and {second.returncode}, and the file " + (f"has {len(keys)} rows" if keys else "cannot be read"))
+
+
+@bug(99)
+def test_restore_checks_the_manifest_too(up):
+    """A row is taken down after a backup. One bit of the backup's manifest flips, in a digit of a timestamp. "A restore checks every
+    file", so it refuses, or else it leaves the row out."""
+    k = up()
+    create(client := k.client())
+    client.insert("c", [row(key) for key in range(100)])
+    k.cli("backup", "c", place := k.dir / "backups")
+    client.delete("c", ids=[7])
+    (manifest,) = place.glob("c/*/manifest.json")
+    text = bytearray(manifest.read_bytes())
+    position = re.search(rb'"Position": "?(\d+)', text)
+    assert position, "set-up: the manifest has no position"
+    text[next(i for i in range(*position.span(1)) if text[i] % 2 == 0)] ^= 1
+    manifest.write_bytes(text)
+    done = k.cli("restore", "c", place, "--as", "copy", check=False)
+    if done.returncode == 0:
+        assert 7 not in ids(client, "copy"), f"the row that was taken down is back, and restore said only: {done.stdout}"
+
+
+@bug(118)
+@pytest.mark.parametrize("other", ["of_an_old_version", "damaged"])
+def test_bad_manifest_does_not_block_a_good_backup(up, other):
+    """A place has two backups of a collection. The older one's manifest is from an earlier version of the program, or is cut short.
+    The newer one is whole, and is restored by name, which needs nothing from the older one."""
+    k = up(gateways=1)
+    client, place = one_sealed_row(k)[0], k.dir / "backups"
+    k.cli("backup", "c", place)
+    client.insert("c", [row(2)])
+    k.cli("backup", "c", place)
+    older, newer = sorted(place.glob("c/*/manifest.json"))
+    text = older.read_text()
+    older.write_text(text[:100] if other == "damaged" else json.dumps({**json.loads(text), "Version": 1}))
+    restore = k.cli("restore", "c", place, "--as", "copy", "--backup", newer.parent.name, check=False)
+    assert restore.returncode == 0, f"the backup {newer.parent.name} cannot be restored: {restore.stdout}"
+    assert ids(client, "copy") == [1, 2]
+
+
+def opening(k):
+    return b'"opening"' in max((k.dir / "store/catalog/records").iterdir()).read_bytes()
+
+
+def restore_in_its_last_step(k):
+    """Backs up c, starts to restore it as `copy`, and returns the command once its last replay before the opening has read c's deletes.
+    The failpoint only widens that moment, which otherwise lasts some tens of milliseconds."""
+    client, place = k.client(1), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(100)])
+    k.cli("backup", "c", place)
+    k.failpoint(["gateway-1"], "restore/replay", "sleep 2s")  # The command uses the first gateway.
+    job = k.spawn([BINARY, "restore", "c", place, "--as", "copy", "--node", k.dir])
+    assert eventually(lambda: opening(k), 30, every=0.02), "set-up: the restore never reached its last step"
+    time.sleep(0.7)
+    return job
+
+
+@bug(8)
+def test_restore_keeps_writes_made_to_the_opened_copy(up):
+    """While c is restored as `copy`, a seller relists ten rows: deletes them in c, and when that is acknowledged upserts them in
+    `copy`, where calls wait until it opens. The acknowledged upserts are there when the restore has ended."""
+    k = up()
+    job, keys = restore_in_its_last_step(k), list(range(10))
+    k.client(1).delete("c", ids=keys)
+    upsert = lambda: rest(k, 1, "entities/upsert", collectionName="copy", data=[row(key) for key in keys])["code"] == 0
+    assert eventually(upsert, 30, every=0) and job.wait(60) == 0, "set-up: the restore or the upsert failed"
+    lost = set(keys) - set(live(k, "copy"))
+    assert not lost, f"the restore erased {len(lost)} of 10 acknowledged upserts, each sent after its key's delete was acknowledged"
+
+
+@bug(9)
+def test_restore_honours_takedowns_in_a_namesake_that_was_itself_restored(up):
+    """c is replaced by a rebuilt collection, v2, in the only way that renames one: backup, and restore --as c. A row is taken down in
+    the new c. The change is then rolled back by restoring the old c. Deletes count in any collection "created later under its name",
+    so the row is left out, or restore refuses or warns."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    for name in "c", "v2":
+        create(client, name)
+        client.insert(name, [row(key) for key in range(20)])
+        k.cli("backup", name, place)
+    client.drop_collection("c")
+    k.cli("restore", "v2", place, "--as", "c")
+    client.delete("c", ids=[7])
+    assert 7 not in ids(client), "set-up: the delete did not apply"
+    client.drop_collection("c")
+    done = k.cli("restore", "c", place, check=False)
+    if done.returncode == 0 and "WARNING" not in done.stdout:
+        assert 7 not in ids(client), f"a row that was taken down in c is back in c, and restore said only: {done.stdout}"
+
+
+def stalled_restore(k):
+    """Restores c as `copy`, and pauses the gateway that runs the last step. Row 7 is deleted in c through the other gateway, and c
+    stays in use for 10 s, so that the delete is sealed. Returns the command, which is still waiting."""
+    job, client = restore_in_its_last_step(k), k.client(1)
+    k.failpoint(["gateway-1"], "restore/replay", "")
+    k.signal("gateway-1", SIGSTOP)
+    client.delete("c", ids=[7])
+    for key in range(100, 110):
+        client.insert("c", [row(key)])
+        time.sleep(1)
+    assert job.poll() is None and opening(k), "set-up: the restore was not held up"
+    return job
+
+
+@bug(10)
+def test_killed_restore_does_not_open_with_a_deleted_row(up):
+    """The gateway that runs a restore's last step stalls. A row is taken down in the original, and the operator kills the command,
+    which hangs. Then the gateway goes on. The copy stays closed, as the runbook says of a killed restore, or else it lacks the row."""
+    k = up()
+    stalled_restore(k).kill()
+    k.signal("gateway-1", SIGCONT)
+    time.sleep(10)
+    keys = live(k, "copy", gateway=1)
+    assert keys is None or 7 not in keys, "the copy opened after its restore was killed, with a row deleted 10 s before that"
+
+
+@bug(8)
+def test_restore_that_repeats_its_last_step_keeps_writes_to_the_opened_copy(up):
+    """The same stall, but the command is left to finish. The key that was deleted in the original 10 s earlier is written to the
+    copy as soon as that takes writes. The acknowledged row is there when the command has ended."""
+    k = up()
+    job = stalled_restore(k)
+    k.signal("gateway-1", SIGCONT)
+    upsert = lambda: rest(k, 1, "entities/upsert", collectionName="copy", data=[row(7)])["code"] == 0
+    written = eventually(upsert, 30, every=0)
+    if job.wait(60) == 0:
+        assert written, "set-up: the copy took no write"
+        assert 7 in live(k, "copy", gateway=1), "the restore erased an acknowledged upsert, sent 10 s after its key's delete"
+
+
+@bug(13)
+def test_restore_takes_the_newest_backup_after_a_clock_jump(up):
+    """The stream nodes' clocks are an hour ahead for 70 s, which the log follows, and are then corrected. The collection is backed up,
+    dropped and restored, takes more rows, and is backed up again. A restore with no --backup uses that last backup, or refuses."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(100)])
+    k.failpoint(k.streams, "clock", "shift 1h")
+    time.sleep(70)
+    k.failpoint(k.streams, "clock", "")
+    k.cli("backup", "c", place)
+    client.drop_collection("c")
+    k.cli("restore", "c", place)
+    client.insert("c", [row(key) for key in range(100, 200)])
+    k.cli("backup", "c", place)
+    client.drop_collection("c")
+    done = k.cli("restore", "c", place, check=False)
+    assert done.returncode or len(ids(client)) == 200, f"the last backup has 200 rows, and restore said: {done.stdout}"
+
+
+@bug(93)
+def test_backup_to_the_root_of_a_disk(up):
+    """The place is a mounted disk, like the runbook's /mnt/backups, and so has a lost+found that the operator's account cannot read.
+    Backup and restore work there."""
+    unprivileged = ["unshare", "--user"] if os.geteuid() == 0 else []
+    if unprivileged and not attempt(subprocess.run, [*unprivileged, "true"], check=True):
+        pytest.skip("it needs unshare, or an account other than root")
+    k = up()
+    keys, place = sealed_and_unsealed(k), k.dir / "backups"
+    place.mkdir()
+    run = lambda *args: subprocess.run([*unprivileged, BINARY, *args, "--node", k.dir], text=True, capture_output=True, timeout=60)
+    assert run("backup", "c", place).returncode == 0, "set-up: a backup failed even without lost+found"
+    (place / "lost+found").mkdir(mode=0)
+    try:
+        results = [run("backup", "c", place), run("restore", "c", place, "--as", "copy")]
+    finally:
+        (place / "lost+found").rmdir()
+    assert [done.stderr for done in results if done.returncode] == []
+    assert live(k, "copy") == keys
+
+
+@bug(3)
+def test_backup_does_not_succeed_empty(up):
+    """The nightly backup runs while the store is unmounted under a running cluster. It fails, or it has every row."""
+    k = up()
+    acknowledged = store_vanishes(k)
+    done = k.cli("backup", "c", k.dir / "backups", check=False)
+    if done.returncode == 0:
+        rows = sum(pq.read_metadata(file).num_rows for file in (k.dir / "backups").rglob("*.parquet"))
+        assert rows >= len(acknowledged), f"c has {len(acknowledged)} rows, and the command said: {done.stdout}"
+
+
+@bug(3)
+def test_backup_behind_a_proxy_that_answers_404(s3_behind_a_proxy, lone, tmp_path):
+    """A proxy in front of the store answers one request in ten with its own plain "404 page not found", as one does that is losing
+    its routes. The store itself is whole. Each of 40 backups fails, or has every row."""
+    k = lone(s3_behind_a_proxy.url)
+    assert all_ready(k), "set-up: the node did not start"
+    client, dice = k.client(), random.Random(1)
+    create(client)
+    for start in range(0, 500, 100):
+        client.insert("c", [row(key) for key in range(start, start + 100)])
+        client.flush("c")
+    assert "has 500 rows" in k.cli("backup", "c", tmp_path / "healthy", node="node").stdout, "set-up: a backup with no fault is wrong"
+    s3_behind_a_proxy.fault = lambda request: dice.random() < 0.1 and not request.reply(404, b"404 page not found\n")
+    backups = [k.cli("backup", "c", tmp_path / f"place{i}", node="node", check=False) for i in range(40)]
+    short = [done.stdout.splitlines()[-1] for done in backups if done.returncode == 0 and "has 500 rows" not in done.stdout]
+    assert not short, f"{len(short)} of 40 backups of 500 rows succeeded with fewer, such as: {short[0]}"

@@ -1,0 +1,312 @@
+"""The shards' logs: bad and full disks, replicas that come and go, and force-recover."""
+import os, re, shutil, subprocess, time
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP
+
+import numpy as np
+import pytest
+from pymilvus import DataType
+
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
+from scenarios import SECRET, comes_back, one_sealed_row, put_disk, reconnect, rows_within
+
+
+def test_force_recover_on_lagging_replica(up):
+    """After a power cut the leader is gone for good. Of two running survivors, force-recover is given the one behind.
+    Nothing is lost: the shard recovers alone, or the command uses the complete replica, or refuses this one."""
+    k = up(stream=4)
+    client = k.client()
+    create(client)
+    client.insert("c", [row(1)])
+    time.sleep(1)
+    leader, lagging, complete = k.replicas()
+    k.signal("index-1", SIGSTOP)  # nothing more is sealed
+    k.signal(lagging, SIGSTOP)
+    time.sleep(0.2)
+    client.delete("c", ids=[1])
+    client.insert("c", [row(2)])
+    assert ids(client) == [2]
+    for node in k.nodes:
+        k.kill(node)
+    for node in k.nodes.keys() - {leader}:
+        k.start(node)
+    writable = lambda: k.rest("entities/insert", {"collectionName": "c", "data": [row(3)]})
+    force = lambda node, check: k.cli("force-recover", "c/0", "--accept-data-loss", node=node, check=check)
+    if not eventually(writable, 15) and force(lagging, check=False).returncode:
+        k.kill(lagging)
+        force(complete, check=True)
+        k.start(lagging)
+    k.kill("gateway-1")  # it may remember writes that the log has lost
+    k.start("gateway-1")
+    assert eventually(writable)
+    keys = ids(k.client())
+    assert keys == [2, 3], f"the rows are {keys}, not [2, 3], though a running replica had every write"
+
+
+def test_failed_log_disk(up):
+    """Every log write fails on one follower, with a spare node at hand. Up to 40 s later the other follower dies.
+    The node or `tidewater status` has reported the fault, and the spare has taken over, so writes go on."""
+    k = up(stream=4)
+    client, reported = k.client(), False
+    create(client)
+    insert = lambda: client.insert("c", [row(1)], timeout=8)
+    insert()
+    time.sleep(1)
+    _, bad, other = k.replicas()
+
+    def looks_healthy():
+        status = k.cli("status", check=False)
+        return k.status(bad).get("ready") and not status.returncode and re.search(rf"^{bad} .*\d +ready$", status.stdout, re.M)
+
+    assert looks_healthy()
+    k.failpoint([bad], "log/write", "fail")
+    end = time.monotonic() + 40
+    while time.monotonic() < end:
+        assert eventually(insert, 10)
+        reported = reported or not looks_healthy()
+        time.sleep(0.2)
+    k.kill(other)
+    replaced = eventually(insert, 10)
+    assert reported and replaced, f"the failed disk was reported: {reported}; writes survive one more loss: {replaced}"
+
+
+def test_full_log_disks(up):
+    """Sealing pauses until the log replicas' 40 MB disks are full and inserts stop. Then it resumes.
+    Within 45 s, and with no restart, the shard takes deletes and inserts again."""
+    small_disk = lambda folder: ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=40m tmpfs "$0" && exec "$@"', folder]
+    if not attempt(subprocess.run, [*small_disk(os.environ["REGRESSION_CACHE"]), "true"], check=True, capture_output=True):
+        pytest.skip("unshare cannot mount a tmpfs here")
+    k = up()
+    for node in k.streams:
+        k.kill(node)
+        os.makedirs(k.nodes[node]["dir"], exist_ok=True)
+        k.start(node, small_disk(k.nodes[node]["dir"]))
+        assert eventually(lambda: k.status(node)["ready"])
+    client, rows = k.client(), 0
+    create(client, dimension=256)
+
+    def insert(n):
+        vectors = np.random.rand(n, 256).astype("f4")
+        return client.insert("c", [{"id": rows + i, "vector": v} for i, v in enumerate(vectors)], timeout=8)
+
+    k.signal("index-1", SIGSTOP)
+    for n in 1000, 1:
+        while rows < 60_000 and attempt(insert, n):
+            rows += n
+    assert 0 < rows < 60_000, "set-up: the disks did not fill"
+    k.signal("index-1", SIGCONT)
+    recovered = eventually(lambda: client.delete("c", ids=[1], timeout=8) and insert(1000), 45)
+    assert recovered, "the shard still takes no writes 45 s after sealing resumed"
+    assert ids(client, among=[0, 1, rows - 1]) == [0, rows - 1]
+
+
+def await_replacement(k, dead):
+    assert eventually(lambda: dead not in k.replicas(), 40), "set-up: the dead replica was not replaced"
+
+
+@bug(5)
+def test_old_disk_meets_a_replaced_replica(up):
+    """One replica's node dies and is replaced, and another's is drained. Later the power fails. The third replica comes back with an
+    old disk, the node that was dead comes back too, and the two newer replicas are slow to start. Only one disk is bad, so
+    the shard waits for them (promise 10): row 1 stays deleted, and every acknowledged insert is there in the end."""
+    k = up(stream=5)
+    client, (drained, old, dead) = one_sealed_row(k)
+    k.signal(old, SIGSTOP)
+    shutil.copytree(k.nodes[old]["dir"], k.dir / "snapshot")
+    k.signal(old, SIGCONT)
+    k.kill(dead)
+    await_replacement(k, dead)
+    k.cli("drain", drained)
+    newer = set(k.replicas()) - {old}
+    assert len(newer) == 2, "set-up: the third replica has moved too"
+    k.signal("index-1", SIGSTOP)  # the next two writes are only in the log
+    client.delete("c", ids=[1])
+    client.insert("c", [row(2)])
+
+    for node in k.nodes.keys() - {dead}:
+        k.kill(node)
+    put_disk(k, old, k.dir / "snapshot")
+    for node in k.nodes.keys() - newer:
+        k.start(node)
+    client = reconnect(k)
+    early = rows_within(client, 12)
+    expected = [2, 3] if attempt(client.insert, "c", [row(3)], timeout=8) else [2]
+    time.sleep(5)  # for a seal
+    for node in newer:
+        k.start(node)
+    assert eventually(lambda: all(k.status(node)["ready"] for node in newer), 30), "the shard did not recover"
+    final = rows_within(client, 20)
+    assert early in (None, [2]) and final in (expected, [2, 3]), f"the rows were {early} at first, and are {final}, not {expected}"
+
+
+@bug(6)
+def test_force_recover_after_an_earlier_one(up):
+    """Two replicas are down, and force-recover goes on from the third, which then acknowledges a delete. The power fails, and only
+    the first two come back. force-recover without its flag must not go on from their older log and say that nothing is lost.
+    If it does go on, what they acknowledge must survive the third one's return."""
+    k = up()
+    client, (forced, *others) = one_sealed_row(k)
+    k.kill("index-1")  # as when the two machines took etcd's majority with them, and nothing more is sealed
+    for node in others:
+        k.kill(node)
+    k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    assert eventually(lambda: client.delete("c", ids=[1], timeout=8)) and ids(client) == [], "set-up: the forced shard does not work"
+
+    for node in forced, "gateway-1", "gateway-2":
+        k.kill(node)
+    for node in *others, "gateway-1", "gateway-2":
+        k.start(node)
+    client = reconnect(k)
+    second = k.cli("force-recover", node="meta-1", check=False)
+    meanwhile, expected = None, []
+    if second.returncode == 0:
+        assert eventually(lambda: client.insert("c", [row(2)], timeout=8)), "set-up: the resumed shard does not work"
+        meanwhile, expected = ids(client), [2]
+    k.start(forced)
+    assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "the shard did not recover"
+    time.sleep(2)
+    final = rows_within(client, 20)
+    assert meanwhile in (None, [2]) and final == expected, \
+        f"the rows were {meanwhile}, and are {final} now that {forced} is back, not {expected}. The command said:\n{second.stdout}"
+
+
+@bug(7)
+def test_force_recover_without_etcd_keeps_takedowns(up):
+    """A replica is down during a delete. Then the other two are lost, with two of the three meta nodes, and it comes back.
+    Both gateways have run throughout and have seen the delete, so force-recover applies it again, as its help says, or refuses."""
+    k = up(meta=3)
+    client, (*lost, survivor) = one_sealed_row(k)
+    k.kill("index-1")  # the delete is only in the log
+    k.kill(survivor)
+    assert eventually(lambda: client.delete("c", ids=[1], timeout=8))
+    assert ids(client) == ids(k.client(1)) == []
+    for node in *lost, "meta-1", "meta-2":
+        k.kill(node)
+    k.start(survivor)
+    time.sleep(5)
+    forced = k.cli("force-recover", "--accept-data-loss", node=survivor, check=False)
+    if forced.returncode == 0:
+        assert rows_within(client, 20) == [], f"the deleted row is back. The command said:\n{forced.stdout}"
+
+
+@bug(7)
+def test_force_recover_without_etcd(up):
+    """Two machines of three are lost for good, each with its stream node and its meta node, as is usual when every machine
+    runs every role. force-recover --accept-data-loss brings the shard back on the third."""
+    k = up(meta=3)
+    client, (*lost, survivor) = one_sealed_row(k)
+    for node in "meta-1", "meta-2", *lost:
+        k.kill(node)
+    time.sleep(15)
+    forced = k.cli("force-recover", "--accept-data-loss", node=survivor, check=False)
+    assert forced.returncode == 0, forced.stdout
+    assert eventually(lambda: client.insert("c", [row(2)], timeout=8), 15) and ids(client) == [1, 2]
+
+
+def log_files(k, node):
+    return sorted(Path(k.nodes[node]["dir"]).rglob("shard-*/*.wal"))
+
+
+@bug(59)
+def test_log_file_with_a_bad_sector(up):
+    """A follower comes back with a log file that gives an I/O error when read. The rest of its disk works, and there is a spare node.
+    Within 30 s it has copied the log afresh (promise 10) or been replaced, so the shard survives the restart of another replica."""
+    k = up(stream=4)
+    client, (_, damaged, other) = one_sealed_row(k)
+    k.kill(damaged)
+    file = log_files(k, damaged)[-1]
+    file.unlink()
+    file.symlink_to("/proc/self/mem")  # reading this from its start fails with EIO
+    k.start(damaged)
+    mended = eventually(lambda: k.status(damaged)["ready"], 30)  # a node that has been replaced is ready too
+    time.sleep(2)
+    k.kill(other)
+    k.start(other)
+    writable = eventually(lambda: client.insert("c", [row(2)], timeout=3), 20)
+    assert mended and writable, f"mended: {mended}; writes go on after a restart: {writable}; {k.status(damaged).get('problems')}"
+    assert ids(client) == [1, 2]
+
+
+@bug(60)
+def test_deletes_fill_the_log_disks(up):
+    """Sealing pauses, and deletes go on until the replicas' 16 MB disks are full or the deletes are refused. Then sealing resumes,
+    and seals them all. Within 45 s, and with no restart, the logs have let go of them and the shard takes a delete."""
+    small_disk = lambda folder: ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=16m tmpfs "$0" && exec "$@"', folder]
+    if not attempt(subprocess.run, [*small_disk(os.environ["REGRESSION_CACHE"]), "true"], check=True, capture_output=True):
+        pytest.skip("unshare cannot mount a tmpfs here")
+    k = up()
+    for node in k.streams:
+        k.kill(node)
+        os.makedirs(k.nodes[node]["dir"], exist_ok=True)
+        k.start(node, small_disk(k.nodes[node]["dir"]))
+        assert eventually(lambda: k.status(node)["ready"])
+    client, deleted = k.client(), 0
+    schema = client.create_schema().add_field("id", DataType.VARCHAR, is_primary=True, max_length=100)
+    client.create_collection("c", schema=schema.add_field("vector", DataType.FLOAT_VECTOR, dim=4), num_shards=1)
+    client.insert("c", [{"id": "stolen", "vector": [1, 0, 0, 0]}])
+
+    k.signal("index-1", SIGSTOP)
+    while deleted < 400_000 and attempt(client.delete, "c", ids=[f"{deleted + i:0100}" for i in range(2000)], timeout=8):
+        deleted += 2000
+    assert 50_000 < deleted < 400_000, "set-up: the disks did not fill"
+    k.signal("index-1", SIGCONT)
+    assert eventually(lambda: client.delete("c", ids=["stolen"], timeout=8), 45), \
+        f"the shard still takes no delete 45 s after sealing resumed:\n{k.cli('status', check=False).stdout}"
+
+
+def logs_hold(k, nodes, text):
+    return [node for node in nodes if any(text.encode() in (attempt(file.read_bytes) or b"") for file in log_files(k, node))]
+
+
+@bug(70)
+def test_returning_replica_whose_peers_have_moved(up):
+    """A stream node dies and is replaced, a row is deleted, and the shard's other two replicas are moved by a drain. The node returns.
+    It catches up, as operations.md says: within 30 s its log of the deleted row is gone, and a drain of it ends."""
+    k = up(stream=6)
+    client = k.client()
+    create(client)
+    client.insert("c", [row(1, note=SECRET)])
+    *peers, dead = k.replicas()
+    assert eventually(lambda: logs_hold(k, [dead], SECRET), 2), "set-up: the row is not in the log"
+    k.kill(dead)
+    client.delete("c", ids=[1])
+    await_replacement(k, dead)
+    k.cli("drain", *peers)
+    k.start(dead)
+    assert eventually(lambda: k.status(dead)["ready"])
+    erased = eventually(lambda: not logs_hold(k, [dead], SECRET), 30)
+    drained = attempt(subprocess.run, [BINARY, "drain", dead, "--node", k.dir], timeout=15, check=True, capture_output=True)
+    assert erased and drained, f"the row was erased: {erased}; the drain ended: {bool(drained)}"
+
+
+@bug(92)
+def test_delete_that_matches_nothing(up):
+    """A row is deleted by a filter and sealed. The same delete is sent again and matches nothing, and the collection then lies idle.
+    The logs lose the row's bytes within a couple of minutes, as they do without the second delete. This takes 150 s when it fails."""
+    k = up()
+    client = k.client()
+    create(client)
+    client.insert("c", [row(1, seller=7, note=SECRET)])
+    assert logs_hold(k, k.streams, SECRET), "set-up: the row is not in the log"
+    assert client.delete("c", filter="seller == 7")["delete_count"] == 1
+    client.flush("c", timeout=30)
+    time.sleep(10)
+    client.delete("c", filter="seller == 7")
+    assert eventually(lambda: not logs_hold(k, k.streams, SECRET), 135, every=1), \
+        f"the deleted row is still in the logs of {logs_hold(k, k.streams, SECRET)}, which are no longer trimmed"
+
+
+@bug(61)
+def test_force_recover_when_every_replica_is_gone_for_good(up):
+    """All three machines that hold a shard are lost, with their addresses. Three other stream nodes are alive, and every row is sealed.
+    As the runbook's table says for "fewer, or none", force-recover --accept-data-loss brings the shard back with its sealed rows."""
+    k = up(stream=6)
+    client = k.client()
+    create(client)
+    client.insert("c", [row(key) for key in range(100)])
+    client.flush("c")
+    for node in k.replicas():
+        k.kill(node)
+    time.sleep(12)
+    done = k.cli("force-recover", "--accept-data-loss", check=False)
+    assert done.returncode == 0 and comes_back(k, list(range(100))), done.stdout
