@@ -9,7 +9,7 @@ PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
 # The test cache cannot see the program that those build, so it is turned off.
 GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
 
-.PHONY: build test race regression faults fuzz mutants vectordbbench lint tools clean
+.PHONY: build test race regression faults fuzz promises mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
@@ -34,6 +34,10 @@ DURATION ?= 10m
 SEED ?= 0
 fuzz: ## send random valid calls to a real cluster for DURATION, and check each answer against a model; SEED repeats a run
 	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED)
+
+SECONDS ?= 90
+promises: build $(TOOLS)/weed ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
+	TIDEWATER=bin/tidewater WEED=$(TOOLS)/weed test/promises/run suite $(SEED) $(SECONDS) $(PROFILE)
 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
 	cd test/mutants && go test -v -timeout 0 -parallel $(PARALLEL) -run Caught -plant
