@@ -55,3 +55,19 @@ def test_restore_keeps_rows_whose_auto_ids_a_relative_also_gave_out(up):
     second.delete("c", ids=only_in_c)
     done = k.cli("restore", "copy", place, "--as", "again")
     assert ids(first, "again") == ids(first, "copy"), done.stdout
+
+
+@bug(122)
+def test_auto_id_inserts_go_on_without_the_store(up):
+    """P58. A collection with auto IDs has taken inserts through one gateway. The object store then fails for every node.
+    Inserts go on through that gateway, and through the other one too."""
+    k = up()
+    first, second = k.client(0), k.client(1)
+    first.create_collection("c", dimension=4, metric_type="L2", auto_id=True, num_shards=1)
+    insert = lambda client: client.insert("c", [{"vector": [1.0, 0, 0, 0]}], timeout=10)
+    insert(first)
+    assert len(ids(second)) == 1, "set-up: the second gateway does not serve the collection"
+    for point in "blob/read", "blob/write":
+        k.failpoint(k.nodes, point, "fail")
+    insert(first)
+    assert attempt(insert, second) is not None, "a gateway's first insert with auto IDs failed while the store was down"
