@@ -52,10 +52,11 @@ type cached[T any] struct {
 
 // entry is what is kept of one base file. It is immutable.
 type entry struct {
-	file   string
-	cells  int
-	piece  *router.Piece
-	middle []float32
+	file    string
+	cells   int
+	piece   *router.Piece
+	middle  []float32
+	lineage router.Lineage
 }
 
 // NewCache returns an empty cache.
@@ -84,6 +85,7 @@ func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric
 	} else {
 		a.Table = router.NewTable(metric, pieces)
 	}
+	a.Table.SetLineages(func(i int) (uint32, *router.Lineage) { return uint32(a.Regions[i]), &a.entries[i].lineage })
 	a.places = newPlaces(a.Regions, a.entries)
 	c.finish(folder, a, base.without(previous))
 	return a, nil
@@ -191,7 +193,7 @@ func (c *Cache) read(ctx context.Context, file string, dim int) (*entry, error) 
 		return nil, err
 	}
 	piece := router.NewPiece(dim, base.Centres)
-	e := &entry{file: file, cells: piece.Cells(), piece: piece, middle: Middle(base.Centres, dim)}
+	e := &entry{file: file, cells: piece.Cells(), piece: piece, middle: Middle(base.Centres, dim), lineage: base.Lineage}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.loose[file] = cached[*entry]{e, c.opens}

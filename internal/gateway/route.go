@@ -54,14 +54,6 @@ func (v *heldView) cellsIn(parts []part) (cells int) {
 	return cells
 }
 
-func (v *heldView) tags(probes []router.Probe) []schema.Tag {
-	cells := make([]schema.Tag, len(probes))
-	for i, probe := range probes {
-		cells[i] = v.atlas.Tag(probe)
-	}
-	return cells
-}
-
 // tag returns the cell for each of rows, or nil if the view has none. It is worked
 // out once, here, and travels with the write to the other gateways and the indexer.
 func (v *heldView) tag(rows *schema.Rows) []schema.Tag {

@@ -10,19 +10,16 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A gateway measures recall by taking some of the answers that it really gave, and comparing
-// each with a much deeper search of the same snapshot, under the same filter. So whatever
-// lowers recall is counted: cells not probed, nodes left out, shed load and quantisation.
+// each with a search of every cell and every growing row of the same snapshot, under the same filter.
+// That reference does no routing, so whatever lowers recall is counted: cells not probed, rows that
+// lie where no route leads, nodes left out, shed load and quantisation.
 
 const (
-	// The reference search probes referenceFactor times the cells of the search that it checks,
-	// and at least minReferenceCells. Unlike an exact search, it costs no more in a larger
-	// collection. On real embeddings it misses about a tenth of what the search did.
-	referenceFactor   = 8
-	minReferenceCells = 256
 	// scoreTolerance is twice the error that a score may have.
 	scoreTolerance = 0.02
 	// sampleTimeout ends a reference search that a costly filter or a failed node holds up.
@@ -31,8 +28,8 @@ const (
 	maxWaitingSamples = 4
 	// After a sample, the sampler rests for restPerCell for each cell of the reference, which is
 	// several times the processor time that they took. That keeps sampling to a fraction of one
-	// core even while every class of search is new.
-	restPerCell, maxRest = 5 * time.Microsecond, time.Second
+	// core even while every class of search is new, so a larger collection is sampled less often.
+	restPerCell = 5 * time.Microsecond
 )
 
 // finish tells the calibrator about an approximate search that gave some hits, and hands it to
@@ -52,15 +49,6 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request}
 	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true}
 	reference.request.Vector = slices.Clone(s.request.Vector)
-	reference.referenceCells = max(referenceFactor*sealed.nprobe, minReferenceCells)
-	if sealed.cells == nil {
-		// The search was offered every region. Those that it took were cheap, and the reference takes
-		// them too. Probing all the cells of the others would cost as much as the collection is large.
-		regions := len(s.view.routed)
-		reference.referenceCells += referenceFactor * regions
-		reference.referenceWhole = make([]bool, regions)
-		copy(reference.referenceWhole, sealed.complete)
-	}
 	s.view.readers.Add(1)
 	select {
 	case s.g.samples <- sample{reference, slices.Clone(hits)}:
@@ -82,7 +70,8 @@ func (g *Gateway) takeSamples(ctx context.Context) {
 		select {
 		case next := <-g.samples:
 			next.take(ctx)
-			_ = wait.Sleep(ctx, min(time.Duration(next.reference.referenceCells)*restPerCell, maxRest))
+			v := next.reference.view
+			_ = wait.Sleep(ctx, time.Duration(v.atlas.Table.Cells()*vector.Breadth(v.schema.Dim))*restPerCell)
 		case <-ctx.Done():
 			return
 		}
@@ -106,36 +95,6 @@ func (x sample) take(ctx context.Context) {
 	if err == nil && s.mask.intact() == nil {
 		s.calibration.AddSample(missed(x.hits, truth.Hits, limit))
 	}
-}
-
-// askReference searches the sealed side for a sample, in one round that leaves out no node.
-func (s *search) askReference(ctx context.Context, request read.Request) (sealedAnswer, error) {
-	parts, cells := s.referenceParts(request.Vector)
-	pace := s.pace()
-	if s.view.cellsIn(parts) > quickCells {
-		pace = slow
-	}
-	results, err := s.scatter(request, pace).ask(ctx, parts)
-	return sealedAnswer{results: results, cells: cells}, err
-}
-
-// referenceParts returns what a reference search asks of the sealed side, and the cells that
-// it searches on the growing side, where nil means all.
-func (s *search) referenceParts(query []float32) (parts []part, cells []schema.Tag) {
-	for position, whole := range s.referenceWhole {
-		if whole {
-			parts = append(parts, s.view.routed[position])
-		}
-	}
-	table := s.view.atlas.Table
-	if 2*s.referenceCells >= table.Cells()-s.view.cellsIn(parts) {
-		return s.view.regions, nil
-	}
-	probes := table.RouteWide(query, s.referenceCells, s.referenceWhole, nil)
-	if s.referenceWhole == nil {
-		cells = s.view.tags(probes)
-	}
-	return slices.Concat(parts, s.view.parts(probes), s.view.strays), cells
 }
 
 // missed returns the fraction of the first limit rows of truth that hits lack. Any row as near

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
@@ -42,21 +44,34 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	})
 }
 
-func TestTheSampleOfASweptSearchDoesNotProbeEveryCell(t *testing.T) {
-	store := blob.NewMemory()
-	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
-	swept := search{collection: s.collection, view: s.view, request: read.Request{Vector: shopData.Query(0), Limit: 10}}
-	swept.plan(recall.Default)
-	complete := make([]bool, shopRegions)
-	complete[3] = true
-	swept.finish(&sealedAnswer{nprobe: 20, complete: complete}, nil)
-
-	parts, growingCells := (<-s.g.samples).reference.referenceParts(swept.request.Vector)
-	whole := slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.id != s.view.routed[3].id })
-	if len(whole) != 1 || whole[0].cells != nil || growingCells != nil {
-		t.Errorf("the region that the search took whole is asked for as %v, and the growing rows in %d cells", whole, len(growingCells))
+// The gateway routes by centroids that are not those of the cells, so half of the rows lie where no route leads.
+func TestTheRecallMetricSeesRowsThatRoutingCannotReach(t *testing.T) {
+	store, misleading := blob.NewMemory(), blob.NewMemory()
+	v := writeShop(t, store)
+	for i, r := range v.Regions {
+		base, err := segment.OpenBase(t.Context(), store, r.File)
+		must(t, err)
+		if i%2 == 0 {
+			for j := range base.Centres {
+				base.Centres[j] += 100
+			}
+		}
+		must(t, segment.WriteBase(t.Context(), misleading, r.File, &segment.Region{Centres: base.Centres}))
 	}
-	if cells := s.view.cellsIn(parts); 2*cells > s.view.atlas.Table.Cells() {
-		t.Errorf("the reference probes %d cells of %d", cells, s.view.atlas.Table.Cells())
+	serveShop(t, store, v, vector.L2)
+	// Each search has a gateway of its own, which has not yet learnt to probe more.
+	var truth, estimate float64
+	const searches = 30
+	for query := range uint64(searches) {
+		s := newGatewayFor(t, misleading, v, vector.L2)
+		request := read.Request{Vector: shopData.Query(query), Limit: 10}
+		got := s.keys(request, recall.Default)
+		request.Mode = read.Exact
+		want := s.keys(request, recall.Default)
+		truth += float64(len(slices.DeleteFunc(got, func(key int64) bool { return !slices.Contains(want, key) }))) / 10 / searches
+		estimate += s.calibrator.Estimates()[0].Recall / searches
+	}
+	if truth > 0.8 || math.Abs(truth-estimate) > 0.01 {
+		t.Errorf("the recall is %.3f, which should be poor, and is estimated at %.3f", truth, estimate)
 	}
 }

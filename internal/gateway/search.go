@@ -19,10 +19,6 @@ type search struct {
 	mask    mask
 	request read.Request
 	searchPlan
-	// referenceCells, unless zero, makes this the reference search of a sample, which probes that many.
-	referenceCells int
-	// referenceWhole, unless nil, has the regions that the reference searches whole besides, by position.
-	referenceWhole []bool
 
 	keysOnly bool          // the sealed side is asked for no attributes or vectors, which fillRows adds
 	bulky    bool          // its replies may be of any length
@@ -131,10 +127,7 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 // only if it has searched every cell.
 func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAnswer, error) {
 	request.Precise = s.precise
-	switch {
-	case s.referenceCells > 0:
-		return s.askReference(ctx, request)
-	case s.nprobe > 0:
+	if s.approximate() {
 		return s.probe(ctx, request)
 	}
 	parts := s.view.regions
@@ -146,7 +139,7 @@ func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAns
 }
 
 // approximate reports whether the search probes cells, and not every region.
-func (s *search) approximate() bool { return s.nprobe > 0 || s.referenceCells > 0 }
+func (s *search) approximate() bool { return s.nprobe > 0 }
 
 func (s *search) scatter(request read.Request, pace pace) *scatter {
 	if s.bulky {

@@ -2,12 +2,14 @@ package indexer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -37,6 +39,16 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 		kept.Centres = nil
 	}
 	parts, evicted := redraw(job.Job, kept, neighbours)
+	// A centroid may as well be traced to a neighbour's, if those of the input cannot be read.
+	before, err := w.atlases.Open(ctx, v.Regions, job.Dim, job.Metric)
+	if errors.Is(err, segment.ErrDamaged) {
+		before = neighbours
+	} else if err != nil {
+		return result, err
+	}
+	for i, part := range parts {
+		part.Lineage = router.Lineage{Horizon: uint32(v.LastRegion), Sibling: uint32(i), Moves: before.Table.Trace(part.Centres, job.Dim)}
+	}
 	remnant := &segment.Region{Block: evicted}
 
 	result.Dropped = holding.Dropped

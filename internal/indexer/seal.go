@@ -175,5 +175,9 @@ func (w *Worker) writeFirstRegions(ctx context.Context, job protocol.SealJob, ro
 		region.Add(row.Row, 0)
 	}
 	drawCells(job.Job, &region)
-	return w.writeRegions(ctx, job.Job, job.Through, split(job.Job, &region))
+	parts := split(job.Job, &region)
+	for i, part := range parts {
+		part.Lineage.Sibling = uint32(i)
+	}
+	return w.writeRegions(ctx, job.Job, job.Through, parts)
 }

@@ -35,9 +35,9 @@ const (
 	penaltyRate = 2
 	maxOverrun  = 12
 
-	// A sample costs as much as about eight searches of the sealed side, so one in maxSampleGap
-	// is 1% of that work. A class with n samples is sampled once in n²/sampleRamp searches:
-	// each of its first twenty, and one in 25 when it has a hundred.
+	// A sample searches every cell, so at a million rows one in maxSampleGap is about 8% of the cells
+	// searched. The gateway bounds that cost in a larger collection. A class with n samples is sampled
+	// once in n²/sampleRamp searches: each of its first twenty, and one in 25 when it has a hundred.
 	maxSampleGap = 800
 	sampleRamp   = 400
 	// sampleAtLeastEvery keeps the samples of a class with little traffic from growing old.

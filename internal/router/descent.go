@@ -60,6 +60,12 @@ type descent struct {
 	nearby []float32 // the scores of the regions in queue
 	queue  []uint32  // see nearestRegions
 
+	// These serve withFormerCells.
+	former   []formerCell
+	nearests []nearestOf // of the regions opened
+	passed   []bool      // by position, the regions that one turn leaves out
+	least    []float32   // by position, the least score in each region opened
+
 	from          offset
 	signs         vector.SignScanner
 	scratch       []float32
@@ -73,22 +79,31 @@ func (t *Table) beginDescent(vec []float32) *descent {
 	d := descents.Get().(*descent)
 	d.table, d.byProduct = t, false
 	d.query, d.scratch = vector.Resize(d.query, t.width), vector.Resize(d.scratch, t.width)
-	t.metric.Place(d.query, vec)
-	t.rotation.Apply(d.query, d.scratch)
+	if vec != nil {
+		t.metric.Place(d.query, vec)
+		t.rotation.Apply(d.query, d.scratch)
+	}
 	return d
+}
+
+// enter makes the query a point that is already placed, as a centroid is.
+func (d *descent) enter(point []float32) {
+	clear(d.query[copy(d.query, point):])
+	d.table.rotation.Apply(d.query, d.scratch)
 }
 
 func (d *descent) end() {
 	for level := d; level != nil; level = level.above {
 		level.table, level.skip = nil, nil
 	}
+	clear(d.nearests[:cap(d.nearests)])
 	descents.Put(d)
 }
 
 // home finds the cell in which the vector belongs.
 func (d *descent) home() Probe {
 	d.scoreRegions(nil)
-	d.open(min(d.table.regionsHolding(homeBreadth), maxHomeRegions))
+	d.open(d.table.homeRegions())
 	d.rerank(kernel.Cutoff(d.bounds, homeReranks, homeReranks/4))
 	d.rerank(kernel.Min(d.scores))
 	d.chosen = vector.Resize(d.chosen, len(d.scores))

@@ -59,16 +59,40 @@ func Partition(vectors []float32, dim int, o Options) (centres []float32, cells 
 	}
 	clusters = p.splitFat(nil, clusters)
 
-	centres, cells = make([]float32, 0, len(clusters)*dim), make([]uint32, len(rows))
-	centre := make([]float32, p.points.width)
+	means := newMatrix(p.points.width, len(clusters))
 	for c, members := range clusters {
-		p.points.mean(centre, members)
-		centres = append(centres, centre[:dim]...)
+		p.points.mean(means.row(c), members)
+	}
+	centres, cells = make([]float32, 0, len(clusters)*dim), make([]uint32, len(rows))
+	for c, members := range p.moveToNearest(clusters, means) {
 		for _, row := range members {
-			cells[row] = uint32(c)
+			cells[row] = uint32(len(centres) / dim)
+		}
+		if len(members) > 0 {
+			centres = append(centres, means.row(c)[:dim]...)
 		}
 	}
 	return centres, cells
+}
+
+// moveToNearest returns the clusters once each row has gone to its nearest centroid. The rounds
+// of k-means compare a row only with the centroids around its own, and a fat cluster is split
+// with no regard for the rest. Either can leave a row far from where searches will look for it.
+func (p *partitioner) moveToNearest(clusters [][]int32, means matrix) [][]int32 {
+	m := newKMeans(p.points, sequence(p.points.len()))
+	m.centres = means
+	m.beginRound()
+	moved := make([][]int32, len(clusters))
+	for c, members := range clusters {
+		for _, row := range members {
+			to, point := m.nearest(row), p.points.row(int(row))
+			if to != c && !(kernel.SquaredL2(point, means.row(to)) < kernel.SquaredL2(point, means.row(c))) {
+				to = c
+			}
+			moved[to] = append(moved[to], row)
+		}
+	}
+	return moved
 }
 
 type partitioner struct {

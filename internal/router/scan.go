@@ -64,8 +64,11 @@ func (d *descent) list(chosen []uint32) (ahead []*byte) {
 }
 
 // rerank scores the cells whose bound is below limit, and reports whether there were any.
-func (d *descent) rerank(limit float32) bool {
-	positions, start := d.below(d.bounds, limit), len(d.found)
+func (d *descent) rerank(limit float32) bool { return d.score(d.below(d.bounds, limit)) }
+
+// score is rerank for the cells at some positions in d.bounds.
+func (d *descent) score(positions []uint32) bool {
+	start := len(d.found)
 	if len(positions) == 0 {
 		return false
 	}

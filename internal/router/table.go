@@ -2,8 +2,10 @@
 // near a vector. Its geometry is always Euclidean: that of the vectors
 // themselves under L2 and IP, and of their directions under Cosine.
 //
-// Invariant: on one Table, Route includes the cell that Nearest gives for the
-// same vector, so a search for a new row's own vector looks where the row went.
+// Invariant: Route includes the cell that Nearest gives for the same vector, so a
+// search for a row's own vector looks where the row went. On one Table that is
+// exact. It also holds for the cell that an earlier Table gave, for as long as the
+// cell exists and as far as Nearest finds the nearest cell: see Lineage.
 package router
 
 import (
@@ -31,6 +33,9 @@ type Table struct {
 	width    int // of a rotated vector
 	rotation *vector.Rotation
 	length   float32 // of a typical centre, for IP
+
+	ages          []age // by position, or nil; see SetLineages
+	oldestHorizon uint32
 
 	// above finds the nearest regions if they are many. Otherwise it is nil, and the rest is set.
 	above    *level
@@ -113,9 +118,13 @@ func (t *Table) wholeEffort(effort float64) int { return max(1, int(min(effort, 
 // regionsHolding returns how many regions of the mean size have so many cells.
 func (t *Table) regionsHolding(cells int) int { return cells*len(t.pieces)/t.cells + 1 }
 
+// homeRegions returns in how many regions a new row's cell is sought.
+func (t *Table) homeRegions() int { return min(t.regionsHolding(homeBreadth), maxHomeRegions) }
+
 // Route appends to buf the cells that query should search, nearest first.
 // Effort is about how many on average: an easy query gets as few as a quarter
-// of that and a hard one up to twice, or more inside a burst of near-duplicates.
+// of that and a hard one up to twice, or more inside a burst of near-duplicates,
+// or where centroids have moved since the rows were placed.
 // At Cells or more it means every one. The cell that Nearest gives for the same
 // vector always comes first, so a caller that drops some of the last keeps it.
 func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
@@ -126,6 +135,7 @@ func (t *Table) Route(query []float32, effort float64, buf []Probe) []Probe {
 	defer d.end()
 	homes, start := d.homes(), len(buf)
 	buf = d.appendProbes(buf, d.gather(t.wholeEffort(effort)))
+	buf = d.withFormerCells(buf, start, &homes[0], nil)
 	for _, home := range homes {
 		if !includes(buf[start:], home) {
 			if len(buf) > start {
@@ -163,7 +173,7 @@ func (t *Table) RouteWide(query []float32, n int, skip []bool, buf []Probe) []Pr
 	}
 	// In few dimensions the signs say little, and some of the nearest cells do not have the lowest bounds.
 	d.rerank(kernel.Cutoff(d.scores, n, n/32))
-	return d.appendProbes(buf, kernel.Cutoff(d.scores, n, n/32))
+	return d.withFormerCells(d.appendProbes(buf, kernel.Cutoff(d.scores, n, n/32)), len(buf), nil, skip)
 }
 
 // promote moves one of the probes to the front, as if it were as near as the nearest.

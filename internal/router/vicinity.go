@@ -12,6 +12,10 @@ const vicinityCells = 256
 // vicinityBreadth is how many centroids are scanned to find those cells.
 const vicinityBreadth = 35 * vicinityCells
 
+// vicinityShare is the share of the squared distance to a vicinity's edge within which it serves a
+// row. A row farther out, such as the first of a new category, is looked up in the whole table.
+const vicinityShare = 0.75
+
 // Vicinity is the cells of a table around one point. For the rows of a cell centred
 // there it does the work of Table.Nearest, in a fraction of the time. The zero value
 // is ready for Reset.
@@ -19,7 +23,8 @@ type Vicinity struct {
 	table   *Table
 	point   []float32 // rotated
 	cells   []Probe
-	centres panels // theirs, as offsets from point
+	centres panels  // theirs, as offsets from point
+	edge    float32 // the squared distance within which no other cell lies
 
 	from                       offset
 	rotated, scratch, distance []float32
@@ -34,7 +39,8 @@ func (v *Vicinity) Reset(t *Table, point []float32) {
 	d.open(t.regionsHolding(vicinityBreadth))
 	d.rerank(kernel.Cutoff(d.bounds, 2*vicinityCells, vicinityCells/8))
 	v.table, v.point, v.cells = t, append(v.point[:0], d.query...), v.cells[:0]
-	for _, i := range d.below(d.scores, kernel.Cutoff(d.scores, vicinityCells-kernel.Lanes, kernel.Lanes)) {
+	v.edge = kernel.Cutoff(d.scores, vicinityCells-kernel.Lanes, kernel.Lanes)
+	for _, i := range d.below(d.scores, v.edge) {
 		v.cells = append(v.cells, d.found[i])
 	}
 	width, lanes := len(v.point), kernel.WholeLanes(len(v.cells))
@@ -47,7 +53,7 @@ func (v *Vicinity) Reset(t *Table, point []float32) {
 	}
 }
 
-// Distance returns the squared distance from a placed vector to the nearest of the cells.
+// Distance returns the squared distance from a placed vector to the nearest cell of the table.
 func (v *Vicinity) Distance(placed []float32) float32 {
 	if len(v.cells) == 0 { // all were too far for a float32
 		return infinity
@@ -59,5 +65,12 @@ func (v *Vicinity) Distance(placed []float32) float32 {
 	v.centres.distances(v.distance, &v.from)
 	cell := v.cells[argMin(v.distance, v.chosen)]
 	p := v.table.pieces[cell.Region]
-	return kernel.CodeL2(v.rotated, p.origin, p.code(int(cell.Cell)), p.steps[cell.Cell])
+	nearest := kernel.CodeL2(v.rotated, p.origin, p.code(int(cell.Cell)), p.steps[cell.Cell])
+	if v.from.Exact <= vicinityShare*v.edge {
+		return nearest
+	}
+	d := v.table.beginDescent(nil)
+	defer d.end()
+	copy(d.query, v.rotated)
+	return min(nearest, d.squareTo(d.home()))
 }

@@ -253,7 +253,7 @@ func (r *Reader) plan(s *source, takeOffer bool) error {
 		if err != nil {
 			return err
 		}
-		s.region.probes.Add(uint64(len(cells)))
+		r.countProbes(s, len(cells))
 	}
 	if s.driver != nil && (s.entries <= cheapLists+len(cells)*cellCost || s.ifCheap > 0 && takeOffer) {
 		r.complete = append(r.complete, uint32(s.id))

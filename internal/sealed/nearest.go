@@ -37,7 +37,7 @@ func (r *Reader) nearest() error {
 		}
 		r.searcher.Scan(s.codes.Index, cells, s.shows)
 		r.scanned = append(r.scanned, s)
-		s.region.probes.Add(uint64(len(cells)))
+		r.countProbes(s, len(cells))
 		if pending += len(cells); pending > sliceCells {
 			if err := r.finishSlice(); err != nil {
 				return err
@@ -46,6 +46,14 @@ func (r *Reader) nearest() error {
 		}
 	}
 	return r.collect()
+}
+
+// countProbes adds to a region's load, by which the planner places copies and paces compaction. It
+// leaves out a precise search of the whole region. That is how recall is sampled, in every region alike.
+func (r *Reader) countProbes(s *source, cells int) {
+	if len(s.cells) > 0 || !r.q.Precise {
+		s.region.probes.Add(uint64(cells))
+	}
 }
 
 // prefetchCodes carries on from Snapshot.lookUp, to the headers of the regions' indexes.

@@ -6,11 +6,13 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/router"
 )
 
 // Region is a region's cells and the rows in them.
 type Region struct {
 	Centres []float32 // one for each cell, end to end
+	Lineage router.Lineage
 	Block
 }
 
@@ -18,13 +20,16 @@ type Region struct {
 // directory is trivial, small enough to stay in a core's cache while loaded.
 const blockBytes = 1 << 20
 
-// WriteBase stores a region's base file: its centres, then its rows by cell.
+// WriteBase stores a region's base file: its centres and their lineage, then its rows by cell.
 func WriteBase(ctx context.Context, store blob.Store, name string, region *Region) error {
 	size := region.encodedSize()
 	perBlock := max(1, blockBytes*region.Len()/max(size, 1))
 	blocks := slices.Collect(slices.Chunk(region.byCell(), perBlock))
-	b := newBuilder(baseFile, 1+len(blocks), 4*len(region.Centres)+size)
-	b.add(0, func(w *codec.Writer) { w.Floats(region.Centres) })
+	b := newBuilder(baseFile, 1+len(blocks), 4*len(region.Centres)+32*len(region.Lineage.Moves)+size)
+	b.add(0, func(w *codec.Writer) {
+		w.Floats(region.Centres)
+		region.Lineage.Encode(w)
+	})
 	for _, order := range blocks {
 		b.add(0, func(w *codec.Writer) { region.encode(w, order) })
 	}
@@ -34,6 +39,7 @@ func WriteBase(ctx context.Context, store blob.Store, name string, region *Regio
 // Base is a base file, of which only the centres have been read.
 type Base struct {
 	Centres []float32
+	Lineage router.Lineage // the zero value in a file that was written before there were any
 	file    *file
 }
 
@@ -46,6 +52,9 @@ func OpenBase(ctx context.Context, store blob.Store, name string) (*Base, error)
 	base := &Base{file: f}
 	err = f.read(ctx, f.parts[:1], func(_ part, r *codec.Reader) error {
 		base.Centres = r.Floats()
+		if r.Len() > 0 {
+			base.Lineage.Decode(r)
+		}
 		return f.finish(r)
 	})
 	if err != nil {

@@ -130,8 +130,8 @@ func TestStreamsThatShareMemoryEachGiveTheirOwnRows(t *testing.T) {
 // by when key 2 had been rewritten and had so left region 1.
 func history(t *testing.T) (blob.Store, []view.Region, []view.Delta) {
 	ctx, store, centres := t.Context(), blob.NewMemory(), []float32{0, 0, 1, 1}
-	must(t, WriteBase(ctx, store, "r1", &Region{centres, block(1, 1, 2, 3)}))
-	must(t, WriteBase(ctx, store, "r2", &Region{centres, block(2, 2, 4)}))
+	must(t, WriteBase(ctx, store, "r1", &Region{Centres: centres, Block: block(1, 1, 2, 3)}))
+	must(t, WriteBase(ctx, store, "r2", &Region{Centres: centres, Block: block(2, 2, 4)}))
 	must(t, WriteDelta(ctx, store, "d1", changed(15, 2, 4, 5), []Section{{1, block(2, 5)}, {7, block(2, 2, 4)}}))
 	must(t, WriteDelta(ctx, store, "d2", changed(25, 4, 5, 6), []Section{{2, block(3, 5, 6)}, {1, Block{}}}))
 	must(t, WriteDelta(ctx, store, "d3", changed(35, 1, 6), []Section{{1, block(4, 1)}}))

@@ -31,6 +31,7 @@ func scenarios() []scenario {
 		{name: "storm-on-the-sealed-side", play: storm("query", "query", "meta", "index")},
 		{name: "random-unsealed", seal: rareSeals, play: overlapping(10, provoked(stops)...)},
 		{name: "random-large", seal: usualSeals, rows: 200_000, play: overlapping(6, provoked(stops)...)},
+		{name: "new-markets", seal: usualSeals, play: newMarkets},
 		{name: "gets-by-directory", options: spares, seal: usualSeals, rows: 50_000, play: getsByDirectory},
 		{name: "indexed-filters", options: local.Options{Query: 4}, rows: 20_000, play: indexed(indexedFilters)},
 		{name: "kill-at-each-step", play: inTurn(stopsAt("kill")...)},
