@@ -46,6 +46,7 @@ type Gateway struct {
 	bulkyReads  *admission.Queue
 	searches    admission.SearchQueue
 	pins        pinTable
+	shared      sharedMirrors
 	peers       peers // query nodes
 	holders     peers // other gateways
 	keeper      *directory.Keeper
@@ -73,6 +74,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	protocol.Answer(node.Net, protocol.KindPinSnapshot, maxPinCalls, g.servePin)
 	protocol.Answer(node.Net, protocol.KindAvailable, maxAvailableCalls, g.serveAvailable)
+	node.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, g.shared.serve)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
 	node.State.Subscribe(g.follow)
 	return g

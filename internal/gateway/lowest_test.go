@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -18,6 +19,7 @@ func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 	store := blob.NewMemory()
 	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
 	s.g.slowReads = admission.NewGrowingScanQueue()
+	s.g.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, s.g.shared.serve)
 	frontier := s.view.Frontier
 	iterator := pin{view: s.view} // Its pages read a copy of the view.
 	iterator.detach(1, time.Now())

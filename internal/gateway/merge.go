@@ -35,47 +35,6 @@ func (m *mask) hides(key schema.Key, sealed bool) bool {
 	return fate.Takedown != 0 || sealed && fate.Changed
 }
 
-// all lists every key that the mask hides on each side.
-func (m *mask) all() (sealed, grown []schema.Key) {
-	fates := map[schema.Key]growing.Fate{}
-	for _, shard := range m.shards {
-		shard.Fates(fates, m.frontier, m.snapshot)
-	}
-	sealed = make([]schema.Key, 0, len(fates))
-	for key, fate := range fates {
-		if sealed = append(sealed, key); fate.Changed && fate.Takedown != 0 {
-			grown = append(grown, key)
-		}
-		m.token = max(m.token, fate.Takedown)
-	}
-	return sealed, grown
-}
-
-// size returns how many writes and deletes are above the frontier. No more keys than that are hidden.
-func (m *mask) size() (keys int) {
-	for _, shard := range m.shards {
-		for _, c := range shard.Since(m.frontier) {
-			keys += c.Rows.Len() + len(c.Deletes)
-		}
-	}
-	return keys
-}
-
-// hiddenGrown lists the keys that the mask hides on the growing side, some perhaps twice.
-// Unlike all, it looks only at the deletes after the snapshot.
-func (m *mask) hiddenGrown() (keys []schema.Key) {
-	for _, shard := range m.shards {
-		for _, c := range shard.Since(m.snapshot) {
-			for _, key := range c.Deletes {
-				if m.fate(key).Changed && m.hides(key, false) {
-					keys = append(keys, key)
-				}
-			}
-		}
-	}
-	return keys
-}
-
 // intact returns an error unless the feeds have held everything above the
 // frontier all along. Floors only rise, so one check after the last use will do.
 func (m *mask) intact() error {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -93,7 +94,7 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 				var m protocol.ReadSealed
 				if err := codec.Unmarshal(r.Body, &m); err != nil {
 					r.Fail(err)
-				} else if result, err := reader.Read(t.Context(), snapshot, &m); err != nil {
+				} else if result, err := readFor(t.Context(), r.From, node, &reader, snapshot, &m); err != nil {
 					r.Fail(err)
 				} else {
 					r.Reply(codec.Marshal(&result))
@@ -105,6 +106,23 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 		v.Regions[i].Owners = []transport.Addr{nodes[i%2].Self()}
 	}
 	return func() { shelf.Index(regions...) }
+}
+
+// readFor answers a gateway's read as a query node does, which fetches any changes that the read names.
+func readFor(ctx context.Context, gateway transport.Addr, node *transport.Network, reader *sealed.Reader, snapshot *sealed.Snapshot, m *protocol.ReadSealed) (read.Result, error) {
+	for _, changes := range m.Request.Masked {
+		err := snapshot.Learn(ctx, changes, func(ask protocol.AskChangedKeys) (page protocol.ChangedKeys, err error) {
+			body, err := node.Call(ctx, gateway, transport.Bulk, protocol.KindChangedKeys, codec.Marshal(&ask))
+			if err == nil {
+				err = codec.Unmarshal(body, &page)
+			}
+			return page, err
+		})
+		if err != nil {
+			return read.Result{}, err
+		}
+	}
+	return reader.Read(ctx, snapshot, m)
 }
 
 // shopper searches the shop through a gateway that has seen no search before.

@@ -62,14 +62,18 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 // needs a longer list, and in the end the whole mask goes with the question.
 func (s *search) converge(ctx context.Context) (read.Result, error) {
 	if s.request.Mode == read.Count {
-		return s.count(ctx)
+		hidden := s.mask.exclusion(&s.g.shared)
+		defer hidden.release()
+		found, err := s.ask(ctx, 0, hidden)
+		return read.Result{Count: found.count()}, err
 	}
 	limit := s.request.Limit
 	ask := firstAsk(limit)
-	var sealed, grown []schema.Key
+	var hidden exclusion
+	defer func() { hidden.release() }()
 	s.keysOnly = false
 	for round := 0; ; round++ {
-		found, err := s.ask(ctx, ask, sealed, grown)
+		found, err := s.ask(ctx, ask, hidden)
 		if err != nil {
 			return read.Result{}, err
 		}
@@ -93,15 +97,17 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 			s.keysOnly, ask = true, max(ask, keysOnlyAsk)
 		}
 		if round > 0 {
-			sealed, grown = s.mask.all()
+			hidden.release()
+			hidden = s.mask.exclusion(&s.g.shared)
 		}
 	}
 }
 
 // ask has each side give its best limit rows, less those excluded.
-func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown []schema.Key) (found findings, err error) {
+func (s *search) ask(ctx context.Context, limit int, hidden exclusion) (found findings, err error) {
 	request, pace := s.request, s.pace()
-	request.Limit, request.Exclude, found.asked = limit, excludeSealed, limit
+	request.Limit, found.asked = limit, limit
+	request.Exclude, request.Masked = hidden.keys, hidden.changes
 	if head := s.head; head != nil {
 		found.sealed, err, s.head = head.sealed, head.err, nil
 	} else if s.keysOnly {
@@ -114,12 +120,11 @@ func (s *search) ask(ctx context.Context, limit int, excludeSealed, excludeGrown
 	if err != nil {
 		return found, err
 	}
-	request.Exclude = excludeGrown
 	reach := found.reach()
 	if request.MaxDistance.Set {
 		reach = min(reach, request.MaxDistance.Distance)
 	}
-	found.grown, err = s.askGrowing(ctx, &request, found.sealed.cells, reach, pace)
+	found.grown, err = s.askGrowing(ctx, &request, hidden, found.sealed.cells, reach, pace)
 	return found, err
 }
 
@@ -196,7 +201,7 @@ func (s *search) wantsManyVectors() bool {
 
 // askGrowing reads the gateway's own mirrors of the growing segments: all of them
 // if cells is nil. Slow reads take turns, so that they cannot starve the rest.
-func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []schema.Tag, reach float32, pace pace) ([]read.Result, error) {
+func (s *search) askGrowing(ctx context.Context, request *read.Request, hidden exclusion, cells []schema.Tag, reach float32, pace pace) ([]read.Result, error) {
 	if s.mask.snapshot == s.mask.frontier {
 		return nil, nil
 	}
@@ -214,6 +219,9 @@ func (s *search) askGrowing(ctx context.Context, request *read.Request, cells []
 		err := ctx.Err() // a long backlog is not worth reading for a caller that has left
 		if err != nil {
 			return nil, err
+		}
+		if hidden.through != nil {
+			request.DeletedThrough = hidden.through[i]
 		}
 		if cells != nil || s.approximate() && request.Filter != nil {
 			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, reach, request)

@@ -7,6 +7,7 @@
 package growing
 
 import (
+	"math/rand/v2"
 	"sort"
 	"sync"
 
@@ -36,6 +37,7 @@ func (c *Change) DecodeWith(r *codec.Reader, d *schema.WriteDecoder) {
 
 // Segment is a growing segment. One goroutine adds to it, and any may read or trim it.
 type Segment struct {
+	id       uint64
 	retagged retagged
 
 	mu            sync.RWMutex // guards the fields below, but not what a Change holds
@@ -47,7 +49,13 @@ type Segment struct {
 }
 
 // New returns an empty segment that will hold the writes above floor.
-func New(floor hlc.Timestamp) *Segment { return &Segment{floor: floor, newest: floor} }
+func New(floor hlc.Timestamp) *Segment {
+	return &Segment{id: rand.Uint64(), floor: floor, newest: floor}
+}
+
+// ID returns a random number that tells the segment from every other, on any node. A segment is only
+// appended to and trimmed, so what has been learnt about its changes under that number stays true.
+func (s *Segment) ID() uint64 { return s.id }
 
 // Append adds the next write, which must be later than the newest.
 func (s *Segment) Append(c *Change) {

@@ -81,12 +81,17 @@ func TestEveryIntervalMatchesAMap(t *testing.T) {
 		if got, _ = s.Read(after, through, &read.Request{Mode: read.Count}); got.Count != int64(len(live)) {
 			t.Fatalf("(%v, %v]: counted %d, want %d", after, through, got.Count, len(live))
 		}
-		all := map[schema.Key]Fate{}
-		s.Fates(all, after, through)
+		deletedThrough := between(through, now)
+		left := slices.DeleteFunc(slices.Clone(live), func(hit read.Hit) bool {
+			return fates[hit.Key].Takedown != 0 && fates[hit.Key].Takedown <= deletedThrough
+		})
+		if got, _ = s.Read(after, through, &read.Request{Mode: read.Count, DeletedThrough: deletedThrough}); got.Count != int64(len(left)) {
+			t.Fatalf("(%v, %v], less the deletes through %v: counted %d, want %d", after, through, deletedThrough, got.Count, len(left))
+		}
 		for i := range int64(testKeys) {
 			key := schema.Key{Int: i}
-			if one := s.Fate(key, after, through); one != fates[key] || all[key] != one {
-				t.Fatalf("(%v, %v]: key %v has fates %v and %v, want %v", after, through, key, one, all[key], fates[key])
+			if one := s.Fate(key, after, through); one != fates[key] {
+				t.Fatalf("(%v, %v]: key %v has the fate %v, want %v", after, through, key, one, fates[key])
 			}
 		}
 	}

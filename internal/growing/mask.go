@@ -24,23 +24,3 @@ func (s *Segment) Fate(key schema.Key, frontier, snapshot hlc.Timestamp) Fate {
 	v, takedown := h.at(key, snapshot)
 	return Fate{v.after(frontier), takedown}
 }
-
-// Fates adds to fates every key whose Fate is not zero, on the same terms.
-func (s *Segment) Fates(fates map[schema.Key]Fate, frontier, snapshot hlc.Timestamp) {
-	for _, c := range s.Since(frontier) {
-		for _, key := range c.Deletes {
-			fate := fates[key]
-			if c.Time <= snapshot {
-				fate.Changed = true
-			} else if fate.Takedown == 0 {
-				fate.Takedown = c.Time
-			}
-			fates[key] = fate
-		}
-		if c.Time <= snapshot {
-			for _, key := range c.Rows.Keys {
-				fates[key] = Fate{Changed: true}
-			}
-		}
-	}
-}

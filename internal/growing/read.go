@@ -29,26 +29,22 @@ type reading struct {
 	segment  *Segment
 	snapshot hlc.Timestamp
 	q        *read.Request
-	exclude  map[schema.Key]bool
 	top      read.Top
 	count    int64
 }
 
 func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
-	r := reading{segment: s, snapshot: snapshot, q: q, top: read.NewTop(max(q.Limit, 1))}
-	if len(q.Exclude) > 0 {
-		r.exclude = make(map[schema.Key]bool, len(q.Exclude))
-		for _, key := range q.Exclude {
-			r.exclude[key] = true
-		}
-	}
-	return r
+	return reading{segment: s, snapshot: snapshot, q: q, top: read.NewTop(max(q.Limit, 1))}
 }
 
+// version returns the key's version at the snapshot, or none if the request hides a later delete of it.
 func (r *reading) version(key schema.Key) version {
 	h := r.segment.history()
 	defer h.mu.RUnlock()
-	v, _ := h.at(key, r.snapshot)
+	v, takedown := h.at(key, r.snapshot)
+	if takedown != 0 && takedown <= r.q.DeletedThrough {
+		return version{}
+	}
 	return v
 }
 
@@ -95,7 +91,7 @@ func (r *reading) scan(changes []*Change) {
 // offer takes row i of c if it is wanted, and live at the snapshot.
 func (r *reading) offer(c *Change, i int, distance float32) {
 	row := c.Rows.Row(i)
-	if r.exclude[row.Key] || !r.q.Floor.Admits(distance) || !r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs) {
+	if !r.q.Floor.Admits(distance) || !r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs) {
 		return
 	}
 	if r.version(row.Key) != (version{c, i}) {

@@ -26,6 +26,8 @@ const (
 	KindReadSealed transport.Kind = 21
 	// KindPage is a call from an index or query node to a query node: AskPage, Page.
 	KindPage transport.Kind = 22
+	// KindChangedKeys is a call from a query node to a gateway: AskChangedKeys, ChangedKeys.
+	KindChangedKeys transport.Kind = 23
 	// KindParcel is a call from a query node to an index node: AskParcel, and the bytes
 	// that segment.Unpack reads.
 	KindParcel transport.Kind = 24

@@ -32,6 +32,7 @@ const (
 // searches and costly filters cannot starve the rest.
 type reads struct {
 	panics   *panics.Monitor
+	net      *transport.Network
 	follower func(catalog.ID) *follower
 	metrics  *metrics
 	quick    chan task

@@ -52,7 +52,7 @@ type Server struct {
 func New(node cluster.Node) *Server {
 	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal()}
 	s.reads = newReads(s.follower, s.metrics)
-	s.reads.panics = node.Panics
+	s.reads.panics, s.reads.net = node.Panics, node.Net
 	s.reads.queues.Register(node.Metrics)
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.Net.Handle(protocol.KindKeepViews, s.keepViews)

@@ -45,8 +45,16 @@ func (r *reads) serveSlowly(t task, c *admission.Queue) {
 	held := slots{queues: &r.queues, class: c, requestBytes: len(t.request.Body)}
 	defer held.releaseStore()
 	err := r.attempt(ctx, &t, &held)
-	// Each of these errors comes at most once, because the next attempt begins with the slot it lacked.
-	for errors.Is(err, errBecameLong) || errors.Is(err, errStoreIsBusy) {
+	// Each of these errors comes at most once, because the next attempt begins with what this one lacked.
+	for {
+		if lacking, ok := errors.AsType[*sealed.LacksChanges](err); ok {
+			err = r.fetchChanges(ctx, &t, lacking)
+			if err != nil {
+				break
+			}
+		} else if !errors.Is(err, errBecameLong) && !errors.Is(err, errStoreIsBusy) {
+			break
+		}
 		err = r.attempt(ctx, &t, &held)
 	}
 	if errors.Is(err, context.Canceled) {

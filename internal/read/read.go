@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/filter"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
@@ -39,7 +40,7 @@ const (
 // ErrTooLarge refuses a read whose results are over MaxBytes.
 var ErrTooLarge = failure.TooLarge.Errorf("the result is over %d MiB; ask for fewer rows or fields, or use a query iterator", MaxBytes>>20)
 
-// Request is a question about the live rows that pass Filter, less those in Exclude.
+// Request is a question about the live rows that pass Filter, less those that Exclude, Masked or DeletedThrough hide.
 type Request struct {
 	Mode   Mode
 	Metric vector.Metric
@@ -52,8 +53,12 @@ type Request struct {
 	Precise bool
 	// Floor leaves the nearest rows out of an Exact.
 	Floor Bound
-	// Exclude lists, without repeats, keys whose rows the asker knows to be stale.
+	// Exclude lists keys, some perhaps twice, whose sealed rows the asker knows to be stale.
 	Exclude []schema.Key
+	// Masked takes the place of Exclude when there are too many keys to send with each request.
+	Masked []Changes
+	// DeletedThrough hides the growing rows that were deleted after the snapshot, up to that time. It is not encoded.
+	DeletedThrough hlc.Timestamp
 	// WantAttrs and WantVector say what a Hit carries beside its key.
 	WantAttrs, WantVector bool
 	// Batch says that the request is one of many in a client's call. If it proves slow, it
@@ -61,6 +66,13 @@ type Request struct {
 	Batch bool
 	// Meter, if set, limits and can interrupt a read of growing rows. It is not encoded.
 	Meter *filter.Meter
+}
+
+// Changes names the changes above a view's frontier in a gateway's mirror of one shard. A sealed
+// row is stale if its key was written there by Snapshot, or deleted there by Through.
+type Changes struct {
+	Mirror            uint64 // see growing.Segment.ID
+	Snapshot, Through hlc.Timestamp
 }
 
 // Ranked reports whether q's hits are ordered by their distance from Vector.
@@ -126,6 +138,12 @@ func (q *Request) Encode(w *codec.Writer) {
 	w.Float32(q.MaxDistance.Distance)
 	w.Bool(q.Precise)
 	w.Bool(q.Batch)
+	w.Count(len(q.Masked))
+	for _, c := range q.Masked {
+		w.Uint64(c.Mirror)
+		w.Uint64(uint64(c.Snapshot))
+		w.Uint64(uint64(c.Through))
+	}
 }
 
 // Decode implements codec.Decoder.
@@ -134,6 +152,9 @@ func (q *Request) Decode(r *codec.Reader) {
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
 		Floor: Bound{r.Bool(), r.Float32()}, MaxDistance: Bound{r.Bool(), r.Float32()}, Precise: r.Bool(), Batch: r.Bool(),
+	}
+	for range r.Count(24) {
+		q.Masked = append(q.Masked, Changes{r.Uint64(), hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())})
 	}
 	most := MaxLimit // and a gateway asks for up to twice that, since it may hide some
 	if q.Mode == Scan {

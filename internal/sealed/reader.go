@@ -82,6 +82,7 @@ type source struct {
 	codes   *codes   // pinned, if the read has needed them
 	visible bitmap   // the live rows, less those excluded
 	private bool     // visible is a copy
+	hidden  int      // how many live rows are excluded
 	shows   func(row uint32) bool
 	matches func(row uint32) bool // shows, and passes the filter
 	indexes
@@ -113,7 +114,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
 	case q.Mode != read.Count && q.Limit == 0:
 		return read.Result{}, nil
-	case !r.Patient && (len(q.Exclude) > quickKeys || q.Filter.Costly()):
+	case !r.Patient && (len(q.Exclude) > quickKeys || len(q.Masked) > 0 || q.Filter.Costly()):
 		return read.Result{}, ErrSlow
 	}
 	if err := cmp.Or(r.gather(), r.meter.Err()); err != nil {
@@ -156,7 +157,7 @@ func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
 			r.sources = append(r.sources, s)
 		}
 		s := r.sources[r.asked]
-		s.part, s.cells, s.ifCheap, s.visible, s.private = p, asked.Cells, asked.IfCheap, p.live, false
+		s.part, s.cells, s.ifCheap, s.visible, s.private, s.hidden = p, asked.Cells, asked.IfCheap, p.live, false, 0
 		r.bySlot = setSlot(r.bySlot, p.region.slot, s)
 		r.asked++
 	}
@@ -205,11 +206,13 @@ func (r *Reader) step() {
 
 // gather takes the cheapest way to the answer.
 func (r *Reader) gather() error {
+	if err := r.exclude(); err != nil {
+		return err
+	}
 	if r.q.Mode == read.Count && r.q.Filter == nil {
 		r.countAll()
 		return nil
 	}
-	r.exclude()
 	if keys, limited, _ := r.q.Filter.Keys(); limited {
 		return r.lookUp(keys)
 	}
@@ -239,27 +242,30 @@ func (r *Reader) locate(key schema.Key) (*source, uint32) {
 
 func (r *Reader) countAll() {
 	for _, s := range r.sources[:r.asked] {
-		r.count += int64(s.count)
-	}
-	for keys := range slices.Chunk(r.q.Exclude, keysAhead) {
-		r.shelf.keys.expect(len(keys), func(i int) schema.Key { return keys[i] })
-		for _, key := range keys {
-			if s, _ := r.locate(key); s != nil {
-				r.count--
-			}
-		}
+		r.count += int64(s.count - s.hidden)
 	}
 }
 
-func (r *Reader) exclude() {
-	for _, key := range r.q.Exclude {
-		if s, row := r.locate(key); s != nil {
-			if !s.private {
-				s.visible, s.private = slices.Clone(s.visible), true
+// exclude hides the rows that the request knows to be stale.
+func (r *Reader) exclude() error {
+	for keys := range slices.Chunk(r.q.Exclude, keysAhead) {
+		r.shelf.keys.expect(len(keys), func(i int) schema.Key { return keys[i] })
+		for _, key := range keys {
+			if s, row := r.locate(key); s != nil {
+				s.hide(row)
 			}
-			s.visible.remove(row)
 		}
 	}
+	return r.excludeMasked()
+}
+
+// hide takes a visible row out of the read.
+func (s *source) hide(row uint32) {
+	if !s.private {
+		s.visible, s.private = slices.Clone(s.visible), true
+	}
+	s.visible.remove(row)
+	s.hidden++
 }
 
 func (r *Reader) passes(s *source, row uint32) bool {

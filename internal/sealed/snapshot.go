@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/vector/kernel"
 	"github.com/parcelbright/tidewater/internal/view"
@@ -14,13 +15,15 @@ import (
 // Snapshot is some regions, exactly as one view has them. It is immutable, and may
 // be read until one of its regions is closed.
 type Snapshot struct {
-	shelf  *Shelf
-	number view.Number
-	parts  []part // by rising ID
-	byID   map[view.RegionID]*part
+	shelf    *Shelf
+	number   view.Number
+	frontier hlc.Timestamp
+	parts    []part // by rising ID
+	byID     map[view.RegionID]*part
 	// deltas are the lists in which to look for a row's file; see NotePublished.
 	deltas    atomic.Pointer[[][]view.Delta]
 	published bool
+	masks     masks
 }
 
 // NotePublished gives the snapshot the deltas of a published view. A view that is only being prepared
@@ -55,7 +58,7 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	for _, r := range regions {
 		byFile[r.file] = r
 	}
-	snap := &Snapshot{shelf: s, number: v.Number, byID: make(map[view.RegionID]*part, len(regions))}
+	snap := &Snapshot{shelf: s, number: v.Number, frontier: v.Frontier, byID: make(map[view.RegionID]*part, len(regions))}
 	snap.deltas.Store(&[][]view.Delta{v.Deltas})
 	for _, spec := range v.Regions {
 		if r := byFile[spec.File]; r != nil {

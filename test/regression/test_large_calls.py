@@ -301,3 +301,38 @@ def test_chosen_keys_do_not_stop_handoff(up):
         flushed = attempt(client.flush, name, timeout=45)
         assert flushed or name == "chosen", "set-up: ordinary keys were not sealed in time"
     assert flushed, "300,000 rows with chosen keys were not sealed in 45 s"
+
+
+@bug(53)
+def test_answers_are_right_beside_a_large_backlog(up):
+    """Of 60,000 sealed rows on three shards, the 30,000 nearest the origin are deleted and 10,000 others are rewritten, and none
+    of that is sealed. Counts, filtered counts, queries and searches at the origin are exact through both gateways, and stay so
+    as more is deleted, after a query node is killed, and once the backlog is sealed."""
+    k = up()
+    client, other = k.client(0), k.client(1)
+    create(client, shards=3)
+    k.load("c", np.arange(60_000)[:, None] * np.float32([1, 0, 0, 0]))
+    k.signal("index-1", SIGSTOP)
+    client.delete("c", ids=list(range(30_000)))
+    client.upsert("c", [{"id": key, "vector": [float(key), 0, 0, 0], "edition": 2} for key in range(40_000, 50_000)], timeout=30)
+
+    def check(first):
+        for reader in client, other:
+            for level in "Bounded", "Strong":
+                count = lambda where: reader.query("c", where, ["count(*)"], consistency_level=level, timeout=20)[0]["count(*)"]
+                lowest = [r["id"] for r in reader.query("c", "id >= 0", ["id"], limit=5, consistency_level=level, timeout=20)]
+                hits = reader.search("c", [[0.0] * 4], limit=5, search_params={"params": {"exact": True}}, consistency_level=level, timeout=20)[0]
+                got = count(""), count("id < 45000"), lowest, [hit["id"] for hit in hits]
+                want = 60_000 - first, 45_000 - first, *[list(range(first, first + 5))] * 2
+                assert got == want, f"a {level} read gave {got}, and not {want}"
+
+    check(30_000)
+    for first in 30_001, 38_000, 42_000:
+        other.delete("c", ids=list(range(30_000, first)))
+        check(first)
+    k.kill("query-1")
+    check(42_000)
+    k.start("query-1")
+    k.signal("index-1", SIGCONT)
+    client.flush("c", timeout=60)
+    check(42_000)
