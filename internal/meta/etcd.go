@@ -30,7 +30,8 @@ const startPoll = 10 * time.Millisecond
 // etcd is one incarnation of the embedded member.
 type etcd struct {
 	*embed.Etcd
-	api *grpc.Server
+	api       *grpc.Server
+	stopPeers func()
 }
 
 // peerURL returns where the other members will reach this one's next incarnation.
@@ -48,13 +49,9 @@ func (s *Server) peerURL() (url.URL, error) {
 // startEtcd starts etcd on an empty folder, and waits until it is a voter with
 // a leader. With a token it founds the cluster; without, it joins.
 func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token string) (*etcd, error) {
-	bind, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(s.Bind, peerURL.Port())) // etcd takes no names
-	if err != nil {
-		return nil, err
-	}
 	cfg := etcdConfig()
 	cfg.Name, cfg.Dir = s.Addr, filepath.Join(s.Dir, "etcd")
-	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{{Scheme: peerURL.Scheme, Host: bind.String()}}, []url.URL{peerURL}
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{peerURL} // see servePeers
 	cfg.AdvertiseClientUrls = []url.URL{{Scheme: s.Guard.Scheme(), Host: s.Addr}}
 	cfg.InitialCluster, cfg.InitialClusterToken = cluster, token
 	cfg.MaxLearners = len(s.Members)
@@ -71,11 +68,15 @@ func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token 
 	if err := os.RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}
-	started, err := embed.StartEtcd(cfg)
+	listener, err := net.Listen("tcp", net.JoinHostPort(s.Bind, peerURL.Port()))
 	if err != nil {
 		return nil, err
 	}
-	e := &etcd{started, v3rpc.Server(started.Server, nil, nil)}
+	started, err := embed.StartEtcd(cfg)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	e := &etcd{started, v3rpc.Server(started.Server, nil, nil), s.servePeers(started, listener)}
 	for !e.voting() {
 		if token != "" && e.Server.Leader() == 0 {
 			e.campaign(ctx)
@@ -169,5 +170,6 @@ func (e *etcd) promote(ctx context.Context, learner types.ID) {
 func (e *etcd) close() {
 	e.Server.HardStop() // a graceful stop would wait for peers that may be gone
 	e.api.Stop()
+	e.stopPeers()
 	e.Close()
 }

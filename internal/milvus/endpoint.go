@@ -40,8 +40,9 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	start, ctx := time.Now(), stream.Context()
 	c := ctx.Value(grpcCallKey{}).(*grpcCall)
 	defer c.release()
+	c.reply.meter.charge() // until send has finished with the reply
 	var reply proto.Message
-	err := e.authorize(ctx)
+	err := e.server.authorize(ctx, e.need)
 	stranger := errors.Is(err, access.ErrStranger)
 	if !stranger {
 		c.reply.conn.Authenticated()
@@ -72,12 +73,12 @@ func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ pr
 }
 
 // authorize comes before the request is read, so that a stranger takes no room in a budget.
-func (e *endpoint) authorize(ctx context.Context) error {
-	if e.server.guard == nil {
+func (s *server) authorize(ctx context.Context, need access.Level) error {
+	if s.guard == nil {
 		return nil
 	}
 	token, _ := base64.StdEncoding.DecodeString(header(ctx, "authorization")) // what is not base64 is no token
-	return e.server.guard.Check(string(token), e.need)
+	return s.guard.Check(string(token), need)
 }
 
 // failed returns a reply that holds nothing but err.

@@ -166,7 +166,7 @@ func refuseUnknown(_ any, stream grpc.ServerStream) error {
 	if strings.Contains(name, serviceName) {
 		code = codes.InvalidArgument
 	}
-	return status.Error(code, "refused: "+unsupported("%s", name).Error())
+	return status.Error(code, "refused: "+unsupported("%.200s", name).Error())
 }
 
 func unsupported(format string, args ...any) error {

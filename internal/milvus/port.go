@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,7 @@ type port struct {
 	tls       *tls.Config // or nil
 	rpc, rest *protocolListener
 	readPause func() time.Duration // see Config
+	uncharged atomic.Int64         // streams, on all gRPC connections; see meteredConn
 
 	open context.Context
 	shut context.CancelFunc
@@ -79,19 +81,23 @@ func (p *port) dispatch(socket net.Conn) {
 }
 
 // connInfo is how a gRPC call finds its connection.
-type connInfo struct{ conn *connlimit.Conn }
+type connInfo struct {
+	conn  *connlimit.Conn
+	meter *meteredConn
+}
 
 // AuthType implements credentials.AuthInfo.
 func (connInfo) AuthType() string { return "token" }
 
 // ServerHandshake implements credentials.TransportCredentials. Any TLS handshake is already done.
 func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	info := connInfo{p.listener.Find(conn)}
+	info := connInfo{conn: p.listener.Find(conn)}
 	conn = socket.Direct(conn)
 	if p.tls == nil && p.readPause != nil { // TLS returns one record at a time, so a small read proves nothing.
 		conn = socket.Paced(conn, p.readPause)
 	}
-	return conn, info, nil
+	info.meter = newMeteredConn(conn, &p.uncharged)
+	return info.meter, info, nil
 }
 
 func (p *port) identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {

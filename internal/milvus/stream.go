@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 )
@@ -41,9 +42,12 @@ func (c *grpcCall) Value(key any) any {
 func (s *server) beginCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
 	c := &grpcCall{stream: ctx}
 	c.init(ctx, maxCallTime, s.budgets)
-	if from, ok := peer.FromContext(ctx); ok {
-		info, _ := from.AuthInfo.(connInfo)
-		c.reply.conn = info.conn
+	from, _ := peer.FromContext(ctx)
+	info := from.AuthInfo.(connInfo)
+	c.reply.conn, c.reply.meter = info.conn, info.meter
+	// The token is checked before gRPC reads on, since a stranger's connection is read one call at a time.
+	if !info.meter.authenticated.Load() && s.authorize(ctx, access.Read) == nil {
+		info.meter.authenticated.Store(true)
 	}
 	return c, nil
 }
@@ -99,11 +103,13 @@ func (c *grpcCall) receiveMessage(ctx context.Context, b *admission.Budget, limi
 // the message for as long as the client declines to read it. To learn when it has gone,
 // the reply poses as the pool of its own buffers, to which gRPC returns each as it is sent.
 type grpcReply struct {
-	hold   admission.Hold
-	conn   *connlimit.Conn
-	pieces mem.BufferSlice
-	unsent atomic.Int32 // pieces
-	pooled *[]byte      // the memory of a small reply, or nil
+	hold     admission.Hold
+	conn     *connlimit.Conn
+	meter    *meteredConn
+	released atomic.Bool
+	pieces   mem.BufferSlice
+	unsent   atomic.Int32 // pieces
+	pooled   *[]byte      // the memory of a small reply, or nil
 }
 
 const (
@@ -125,23 +131,33 @@ func (c *grpcCall) send(stream grpc.ServerStream, m proto.Message, stranger bool
 	}
 	body, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body, m)
 	if err != nil {
+		r.release()
 		return err
+	}
+	if len(body) == 0 {
+		// Only a Status can be empty. It spells out its first field, a zero, so that it has a piece to be charged for.
+		body = append(body, 1<<3, 0)
 	}
 	for ; len(body) > 0; body = body[min(len(body), admission.PieceBytes):] {
 		piece := body[:min(len(body), admission.PieceBytes)]
 		r.pieces = append(r.pieces, mem.NewBuffer(&piece, r))
 	}
 	r.unsent.Store(int32(len(r.pieces)))
-	if size == 0 {
-		return stream.SendMsg(r)
-	}
 	c.budgets.HoldReply(&r.hold, size, stranger, r)
 	err = stream.SendMsg(r)
 	if err != nil || c.stream.Err() != nil {
 		// The stream has been reset, and gRPC may drop the pieces without returning them.
-		r.hold.Release()
+		r.release()
 	}
 	return err
+}
+
+// release ends the call's charges. It may be called more than once.
+func (r *grpcReply) release() {
+	r.hold.Release()
+	if !r.released.Swap(true) {
+		r.meter.discharge()
+	}
 }
 
 // Get implements mem.BufferPool. gRPC does not call it.
@@ -153,7 +169,7 @@ func (r *grpcReply) Put(*[]byte) {
 		r.hold.Advance()
 		return
 	}
-	r.hold.Release()
+	r.release()
 	if r.pooled != nil {
 		mem.DefaultBufferPool().Put(r.pooled)
 	}

@@ -362,3 +362,36 @@ def test_read_token_cannot_compact(k):
     number = 1 << 62 | reader.DescribeCollection(milvus.DescribeCollectionRequest(collection_name="c")).collectionID
     reader.GetCompactionState(milvus.GetCompactionStateRequest(compactionID=number))
     assert not eventually(lambda: regions() != before, 4), f"a read token had the regions {before} rewritten as {regions()}"
+
+
+@bug(71)
+@pytest.mark.parametrize("level, connections", [(None, 600), ("read", 1), ("read", 300)])
+def test_many_callers_who_read_no_replies(k, level, connections):
+    """Connections with no token, or with a read token, send short calls that name an unknown encoding, and read nothing.
+    The gateway's memory peaks under 1 GB, and an honest client is served meanwhile."""
+    tls = ssl.create_default_context(cafile=k.ca)
+    tls.set_alpn_protocols(["h2"])
+    token = [("authorization", base64.b64encode(k.tokens[level].encode()).decode())] if level else []
+    headers = [(":method", "POST"), (":scheme", "https"), (":authority", "x"), (":path", SERVICE + "GetVersion"),
+               ("grpc-encoding", "z" * 3000), ("content-type", "application/grpc"), *token]
+    encoder = hpack.Encoder()
+    first, short = encoder.encode(headers, huffman=False), encoder.encode(headers, huffman=False)
+    calls = frame(1, 5, 1, first) + b"".join(frame(1, 5, stream, short) for stream in range(3, 2_000_000, 2))
+    unsent = {}
+    for _ in range(connections):
+        raw = socket.socket()
+        raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        raw.connect(("127.0.0.1", int(k.gateways[0].split(":")[1])))
+        wire = tls.wrap_socket(raw, server_hostname="localhost")
+        wire.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0))
+        wire.setblocking(False)
+        unsent[wire] = memoryview(calls)
+    end = time.monotonic() + 15
+    while time.monotonic() < end and peak_mb(k, "gateway-1") < 1500:
+        for wire, rest in unsent.items():
+            unsent[wire] = rest[int(attempt(wire.send, rest[:8192]) or 0):]
+        time.sleep(0.002)
+    served, peak = attempt(lambda: ids(k.client(), among=[1])), peak_mb(k, "gateway-1")
+    for wire in unsent:
+        wire.close()
+    assert peak < 1000 and served == [1], f"the gateway reached {peak} MB, and an honest query gave {served}"

@@ -1,0 +1,218 @@
+package milvus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+// gRPC reads new calls however many replies are still unsent, and keeps each call's headers and
+// buffered data until its last frame has been written. Fifteen bytes of request can so hold
+// kilobytes, and many such calls never reach a handler that could charge them to a budget.
+//
+// A limit on concurrent streams would make a client's deletes wait behind its searches. Instead, the
+// gateway follows the HTTP/2 frames in both directions, and stops reading from a connection that has
+// too many streams which are open but not charged. Such a stream is about to reach its handler, or has
+// only trailers left to send. Neither needs another frame from the client, so waiting cannot deadlock.
+
+const (
+	// maxUncharged is how many uncharged streams a connection that has shown a token may have.
+	// One that has not may have a single stream, charged or not.
+	maxUncharged = 256
+	// maxUnchargedInAll is how many all connections may have before each is held to one.
+	maxUnchargedInAll = 2048
+	// unreadTimeout is how long a connection may go unread before it is closed.
+	unreadTimeout = 20 * time.Second
+)
+
+var errRepliesUnread = errors.New("the client does not read its replies")
+
+// meteredConn is a gRPC connection whose reads wait while it has too many uncharged streams.
+type meteredConn struct {
+	net.Conn
+	unchargedInAll *atomic.Int64
+	authenticated  atomic.Bool
+	room           wait.Signal // raised when a read that is waiting may be able to go on
+
+	in      frameScanner // these belong to the goroutine that reads
+	held    []byte       // read from the socket, and not yet given to gRPC
+	heldErr error        // what the socket said after those bytes
+
+	mu        sync.Mutex // guards the fields below
+	out       frameScanner
+	open      map[uint32]struct{}
+	charged   int
+	uncharged int // its share of unchargedInAll
+	closed    bool
+}
+
+func newMeteredConn(conn net.Conn, unchargedInAll *atomic.Int64) *meteredConn {
+	const clientPreface = 24
+	return &meteredConn{
+		Conn: conn, unchargedInAll: unchargedInAll, room: wait.NewSignal(),
+		open: map[uint32]struct{}{}, in: frameScanner{payload: clientPreface},
+	}
+}
+
+// recount brings the counts of uncharged streams up to date. The caller holds mu.
+func (c *meteredConn) recount() {
+	uncharged := max(0, len(c.open)-c.charged)
+	if c.closed {
+		uncharged = 0
+	}
+	if uncharged != c.uncharged {
+		c.unchargedInAll.Add(int64(uncharged - c.uncharged))
+		c.uncharged = uncharged
+	}
+}
+
+// update runs a change that may make room for more calls.
+func (c *meteredConn) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	c.recount()
+	c.room.Raise()
+}
+
+// charge and discharge enclose the time from the start of a call's handler until its reply has been sent.
+func (c *meteredConn) charge()    { c.update(func() { c.charged++ }) }
+func (c *meteredConn) discharge() { c.update(func() { c.charged-- }) }
+
+// full reports whether the connection may not open another stream. The caller holds mu.
+func (c *meteredConn) full() bool {
+	if !c.authenticated.Load() {
+		return len(c.open) > 0
+	}
+	return c.uncharged >= maxUncharged || c.uncharged > 0 && c.unchargedInAll.Load() >= maxUnchargedInAll
+}
+
+// awaitRoom waits until the connection is not full.
+func (c *meteredConn) awaitRoom() error {
+	var timeout <-chan time.Time
+	for {
+		c.mu.Lock()
+		full, closed := c.full(), c.closed
+		c.mu.Unlock()
+		switch {
+		case closed:
+			return net.ErrClosed
+		case !full:
+			return nil
+		case timeout == nil:
+			timeout = time.After(unreadTimeout)
+		}
+		select {
+		case <-c.room:
+		case <-timeout:
+			return errRepliesUnread
+		}
+	}
+}
+
+// Read implements net.Conn. It returns no bytes beyond the frame that makes the connection full.
+func (c *meteredConn) Read(p []byte) (int, error) {
+	if err := c.awaitRoom(); err != nil {
+		return 0, err
+	}
+	if len(c.held) > 0 {
+		n := copy(p, c.held[:c.admit(c.held[:min(len(c.held), len(p))])])
+		c.held = c.held[n:]
+		return n, nil
+	}
+	if c.heldErr != nil {
+		return 0, c.heldErr
+	}
+	read, err := c.Conn.Read(p)
+	n := c.admit(p[:read])
+	if n < read {
+		c.held, c.heldErr = bytes.Clone(p[n:read]), err
+		return n, nil
+	}
+	c.held = nil
+	return n, err
+}
+
+// admit notes the streams that the client's next bytes open and reset, and returns how many of the bytes gRPC may have.
+func (c *meteredConn) admit(p []byte) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.in.scan(p, func(f frameHeader) (more bool) {
+		if f.kind == frameReset {
+			delete(c.open, f.stream)
+		} else if (f.kind == frameHeaders || f.kind == frameContinuation) && f.flags&flagEndHeaders != 0 {
+			c.open[f.stream] = struct{}{}
+		}
+		c.recount()
+		return !c.full()
+	})
+}
+
+// Write implements net.Conn.
+func (c *meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.update(func() {
+		c.closed = c.closed || err != nil // gRPC leaves it to the reader to notice.
+		c.out.scan(p[:n], func(f frameHeader) (more bool) {
+			if f.kind == frameReset || f.kind == frameHeaders && f.flags&flagEndStream != 0 {
+				delete(c.open, f.stream)
+			}
+			return true
+		})
+	})
+	return n, err
+}
+
+// Close implements net.Conn.
+func (c *meteredConn) Close() error {
+	c.update(func() { c.closed = true })
+	return c.Conn.Close()
+}
+
+// The kinds of frame that open and close streams, and their flags (RFC 9113, section 6).
+const (
+	frameHeaders, frameReset, frameContinuation = 1, 3, 9
+	flagEndStream, flagEndHeaders               = 1, 4
+)
+
+type frameHeader struct {
+	kind, flags byte
+	stream      uint32
+}
+
+// frameScanner finds the frames in one direction of an HTTP/2 connection.
+type frameScanner struct {
+	header  [9]byte
+	filled  int // bytes of header
+	payload int // bytes still to pass, of the current frame or of the preface
+}
+
+// scan takes the next bytes, and calls ended for each frame whose last byte is among them.
+// It stops after a frame for which that returns false, and returns how many bytes it took.
+func (s *frameScanner) scan(p []byte, ended func(frameHeader) (more bool)) (taken int) {
+	for taken < len(p) {
+		if s.payload > 0 {
+			n := min(len(p)-taken, s.payload)
+			s.payload, taken = s.payload-n, taken+n
+		} else {
+			n := copy(s.header[s.filled:], p[taken:])
+			s.filled, taken = s.filled+n, taken+n
+			if s.filled == len(s.header) {
+				s.payload = int(binary.BigEndian.Uint32(s.header[:]) >> 8)
+			}
+		}
+		if s.filled == len(s.header) && s.payload == 0 {
+			s.filled = 0
+			if !ended(frameHeader{s.header[3], s.header[4], binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31)}) {
+				break
+			}
+		}
+	}
+	return taken
+}
