@@ -38,6 +38,8 @@ type Catalog struct {
 	FailedDisks []transport.Addr
 	// Drops are the latest calls to drop a collection, oldest first, whether or not there was one.
 	Drops []Drop
+	// NextAutoID is the lowest auto ID that no gateway has reserved, or 0 before the first reservation.
+	NextAutoID int64
 }
 
 // Collection is one collection's definition.
@@ -55,7 +57,7 @@ type Collection struct {
 	Indexed []string `json:",omitempty"`
 	Shards  []Shard
 	// Notes holds what the public API must remember and repeat to clients, such
-	// as index names. Nothing else reads it.
+	// as index names, and how far its auto IDs have got.
 	Notes map[string]string `json:",omitempty"`
 	// Origin is set if the collection was restored from a backup.
 	Origin *Origin `json:",omitempty"`
@@ -73,13 +75,25 @@ type Origin struct {
 	Opened hlc.Timestamp `json:",omitempty"`
 	// Replayed says, for each related collection, up to when its deletes are reflected here.
 	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	// Namesakes is what the restore found out about the earlier collections of this name.
+	// It is nil if an older program made the restore.
+	Namesakes *Namesakes `json:",omitempty"`
+}
+
+// Namesakes describes the collections that had a restored collection's name and root before it.
+// It outlasts their records of deletes, which a name that is restored every night would otherwise need for ever.
+type Namesakes struct {
+	// WithDeletes lists those whose records a later restore needs. Each of the others has no delete on
+	// record, and the operator has accepted any gap in that record.
+	WithDeletes []ID `json:",omitempty"`
 }
 
 // RestorePhase is a step in restoring a collection. The steps are loading, opening and done.
 //
 // A client that is told that a collection is still being restored may conclude that the deletes
 // acknowledged until then, in the original, will hold in the copy. The restore's last replay of
-// deletes therefore begins only when no client can be told so any more.
+// deletes therefore begins only when no client can be told so any more. If a call has waited too long
+// for the opening, its gateway returns the restore to loading before it gives that refusal.
 type RestorePhase string
 
 const (

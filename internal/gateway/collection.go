@@ -39,6 +39,7 @@ type collection struct {
 	// supersededAt is when the logs were first seen to have a later epoch than def, or nil if they do not.
 	supersededAt atomic.Pointer[time.Time]
 	calibrator   recall.Calibrator
+	autoIDs      autoIDs
 }
 
 // heldView is a view with what a gateway derives from it.
@@ -162,6 +163,7 @@ func (c *collection) release(budget int) int {
 	clear(held[len(left):])
 
 	limit := c.replaceViews(left, oldest, mirrors)
+	c.autoIDs.beforeTrim(mirrors)
 	c.logs.Trim(min(limit, left[len(left)-1].Frontier))
 	return bytes
 }

@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -62,4 +65,50 @@ func deletesIn(at snapshot.Snapshot, after hlc.Timestamp) (RecentDeletes, bool) 
 		}
 	}
 	return deletes, true
+}
+
+// KeepChanges has the mirrors keep some collections' changes from now until release is called,
+// as far as the memory for long reads allows. It passes over any that this gateway has not opened.
+func (g *Gateway) KeepChanges(ids ...catalog.ID) (release func()) {
+	var held []*heldView
+	for id, c := range *g.open.Load() {
+		if views := c.views(); len(views) > 0 && slices.Contains(ids, id) {
+			views[0].readers.Add(1)
+			held = append(held, views[0])
+		}
+	}
+	return func() {
+		for _, v := range held {
+			v.readers.Add(-1)
+		}
+	}
+}
+
+// Unchanged returns those keys that have been neither written nor deleted after a time, and the Strong
+// snapshot up to which that is so. It fails with failure.NotServed if the mirrors no longer reach back that far.
+func (g *Gateway) Unchanged(ctx context.Context, id catalog.ID, keys []schema.Key, after hlc.Timestamp) ([]schema.Key, hlc.Timestamp, error) {
+	c, err := g.awaitCollection(ctx, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Strong})
+	if err != nil {
+		return nil, 0, g.explain(id, err)
+	}
+	unchanged := make(map[schema.Key]bool, len(keys))
+	for _, key := range keys {
+		unchanged[key] = true
+	}
+	for _, mirror := range at.Shards {
+		changes, err := mirror.Changes(min(after, at.Time), at.Time)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, change := range changes {
+			for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
+				delete(unchanged, key)
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(unchanged)), at.Time, nil
 }

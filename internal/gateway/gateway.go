@@ -182,9 +182,7 @@ func (g *Gateway) awaitRestore(ctx context.Context, id catalog.ID) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	for {
+	for deadline := time.Now().Add(readPatience); ; {
 		def := g.State.Catalog().Get(id)
 		switch {
 		case def == nil:
@@ -196,10 +194,33 @@ func (g *Gateway) awaitRestore(ctx context.Context, id catalog.ID) error {
 		}
 		g.State.Poll()
 		err = wait.Sleep(ctx, openingPollInterval)
+		if err == nil && time.Now().After(deadline) {
+			err = g.cancelOpening(ctx, id)
+		}
 		if err != nil {
 			return failure.Unavailable.Errorf("collection %q may no longer follow the deletes in its original, but has not opened yet; if its restore was interrupted, drop the collection and restore again", def.Name)
 		}
 	}
+}
+
+// cancelOpening returns a restore that is stuck in its last step to the phase before. Whoever was
+// about to open the collection then loses the race for the catalog, and must replay deletes again.
+func (g *Gateway) cancelOpening(ctx context.Context, id catalog.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
+	defer cancel()
+	movedOn := errors.New("the restore has left its last step")
+	err := g.State.Update(ctx, func(c *catalog.Catalog) error {
+		def := c.Get(id)
+		if def == nil || !def.Restoring() || def.Origin.Phase != catalog.RestoreOpening {
+			return movedOn
+		}
+		def.Origin.Phase = catalog.RestoreLoading
+		return nil
+	})
+	if errors.Is(err, movedOn) {
+		return g.refresh(ctx)
+	}
+	return err
 }
 
 // awaitCollection waits, if need be, for the first view of a collection that is new here.

@@ -2,77 +2,47 @@ package milvus
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
+	"slices"
 	"strconv"
-	"strings"
-	"sync"
+	"time"
 
-	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
-	// A process takes 2^32 IDs at a time from the catalog, so in practice once.
-	// The first two million blocks stay exact as JavaScript numbers.
-	blockBits = 32
-	// autoIDLength is the number of digits in such an ID.
+	// autoIDLength is the most digits that an auto ID has.
 	autoIDLength = 16
+	// An insert whose keys are skipped is sent again after a pause that doubles, for about 10 s in all.
+	firstSkipPause, lastSkipPause = 5 * time.Millisecond, 6 * time.Second
 )
 
-// autoIDs hands out keys that no other process will. A repeated key would
-// silently replace a row, so neither clocks nor chance are relied on.
-type autoIDs struct {
-	mu   sync.Mutex // guards free
-	free map[catalog.ID]idRange
-}
-
-type idRange struct{ next, end int64 }
-
-func (a *autoIDs) take(id catalog.ID, n int64) (first int64, ok bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	free := a.free[id]
-	if free.end-free.next < n {
-		return 0, false
-	}
-	a.free[id] = idRange{free.next + n, free.end}
-	return free.next, true
-}
-
-func (a *autoIDs) give(id catalog.ID, block int64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.free == nil || len(a.free) == memoSize {
-		a.free = make(map[catalog.ID]idRange)
-	}
-	a.free[id] = idRange{block << blockBits, (block + 1) << blockBits}
-}
-
-func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Key, retry snapshot.Retry) error {
+// chooseKeys fills in keys with auto IDs, and returns a time at which no row had any of them.
+func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Key, retry snapshot.Retry) (hlc.Timestamp, error) {
 	if retry.Expiry != 0 {
-		return unsupported("a retry ID with auto IDs, which would differ on each attempt,")
+		return 0, unsupported("a retry ID with auto IDs, which would differ on each attempt,")
 	}
 	// All the keys fall on one shard, which the request decides. So every attempt at a call
 	// goes to the shard that knows whether an earlier one was applied.
 	shards := max(len(c.Shards), 1)
 	shard := int(retry.Fingerprint % uint64(shards))
+	free := hlc.Max
 	for len(keys) > 0 {
 		n := int64(len(keys))
-		first, ok := s.autoIDs.take(c.ID, n)
-		if !ok {
-			err := s.reserveBlock(ctx, c)
-			if errors.Is(err, failure.NotFound) {
-				return err
-			}
-			if err != nil { // Whatever became of the reservation, no row has been written.
-				return failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
-			}
-			continue
+		first, at, err := s.gateway.TakeAutoIDs(ctx, c.ID, shard, n)
+		if errors.Is(err, failure.NotFound) {
+			return 0, err
 		}
+		if err != nil { // Whatever became of the reservation, no row has been written.
+			return 0, failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
+		}
+		free = min(free, at)
 		for id := first; id < first+n; id++ {
 			key := schema.Key{Int: id}
 			if c.key.Type == schema.String {
@@ -83,24 +53,48 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 			}
 		}
 	}
-	return nil
+	return free, nil
 }
 
-func (s *server) reserveBlock(ctx context.Context, c *collection) error {
-	var block int64
-	err := s.editDefinition(ctx, c.Name, func(newest *collection) error {
-		if newest.ID != c.ID {
-			return failure.NotFound.Errorf("collection %q was dropped", c.Name)
+// insertNew writes rows whose auto IDs were free at some time, and returns the keys that they ended up
+// with. The shard skips a key that has been written since, or that it cannot check. That row gets another ID.
+func (s *server) insertNew(ctx context.Context, c *collection, rows schema.Rows, free hlc.Timestamp, retry snapshot.Retry) (hlc.Timestamp, []schema.Key, error) {
+	keys, pending := slices.Clone(rows.Keys), rows
+	for pause := firstSkipPause; ; pause *= 2 {
+		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry}, protocol.Condition{UnchangedSince: free})
+		if err == nil && len(skipped) == 0 {
+			return t, keys, nil
 		}
-		last, _, _ := strings.Cut(newest.Notes[noteAutoIDs], " ")
-		block, _ = strconv.ParseInt(last, 10, 64) // 0 if there is none yet
-		block++
-		// Two processes that published identical catalogs would both succeed.
-		newest.Notes[noteAutoIDs] = fmt.Sprint(block, " ", rand.Text())
-		return nil
-	})
-	if err == nil {
-		s.autoIDs.give(c.ID, block)
+		if err == nil {
+			// The shard has let this call through, and would now take it for a repetition of itself.
+			retry = snapshot.Retry{Fingerprint: retry.Fingerprint}
+			var positions []int
+			pending, positions = selectRows(&rows, keys, skipped)
+			err = failure.Overloaded.Errorf("the shard is too busy to check that these auto IDs are unused; retry later, or send fewer rows at once")
+			if pause <= lastSkipPause && wait.Sleep(ctx, pause) == nil {
+				free, err = s.chooseKeys(ctx, c, pending.Keys, retry)
+			}
+			for i, position := range positions {
+				keys[position] = pending.Keys[i]
+			}
+		}
+		if err != nil && pending.Len() < rows.Len() {
+			return 0, nil, failure.Unknown.Errorf("%d rows were inserted, and then: %v", rows.Len()-pending.Len(), err)
+		}
+		if err != nil {
+			return 0, nil, err
+		}
 	}
-	return err
+}
+
+// selectRows returns a copy of the rows whose entries in keys are among those wanted, and their positions.
+func selectRows(rows *schema.Rows, keys, wanted []schema.Key) (selected schema.Rows, positions []int) {
+	wanted = slices.SortedFunc(slices.Values(wanted), schema.Key.Compare)
+	for i, key := range keys {
+		if _, found := slices.BinarySearchFunc(wanted, key, schema.Key.Compare); found {
+			selected.Append(rows.Row(i))
+			positions = append(positions, i)
+		}
+	}
+	return selected, positions
 }

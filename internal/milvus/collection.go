@@ -28,7 +28,6 @@ const (
 	noteLevel    = "consistency" // the default level's name
 	noteCreated  = "created"     // a timestamp
 	noteReleased = "released"    // present between a release and the next load
-	noteAutoIDs  = "auto_ids"    // the last block given out, and to whom
 	noteIndex    = "index/"      // and then the index's name
 
 	// Each of these is a catalog.Drop. See guardRemoval.

@@ -42,6 +42,7 @@ type stub struct {
 	hits     []read.Hit
 	onWrite  func(gateway.Mutation) error
 	nowErr   error
+	autoIDs  int64 // how many have been taken
 	query    gateway.Query
 	upkeep   protocol.Upkeep
 	mutation *gateway.Mutation
@@ -106,6 +107,11 @@ func (g *stub) Write(_ context.Context, _ catalog.ID, m gateway.Mutation) (hlc.T
 func (g *stub) WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, _ protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
 	t, err := g.Write(ctx, id, m)
 	return t, nil, err
+}
+
+func (g *stub) TakeAutoIDs(_ context.Context, _ catalog.ID, _ int, n int64) (int64, hlc.Timestamp, error) {
+	g.autoIDs += n
+	return 1<<32 + g.autoIDs - n, snapshotTime, nil
 }
 
 func (g *stub) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gateway.Answer, error) {

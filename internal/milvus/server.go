@@ -41,6 +41,7 @@ type Gateway interface {
 	Drop(ctx context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
+	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
@@ -67,7 +68,6 @@ type server struct {
 
 	collections memo[*catalog.Collection, *collection]
 	params      memo[string, []param]
-	autoIDs     autoIDs
 
 	// These tell how long ago a write may have been sent. See retry.go.
 	clients  clientTable

@@ -66,8 +66,9 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if err == nil {
 		err = call.identify(kind, func() uint64 { return hashRows(c, &rows) })
 	}
+	var free hlc.Timestamp
 	if err == nil && !keyed {
-		err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
+		free, err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
 	}
 	if err != nil {
 		return nil, err
@@ -85,6 +86,11 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		result.SuccIndex[i] = uint32(i)
 	}
 	apply := func(retry snapshot.Retry) error {
+		if !keyed {
+			t, keys, err := s.insertNew(ctx, c, rows, free, retry)
+			result.Timestamp, result.IDs = uint64(t), idsOf(c.key.Type, keys, itself)
+			return err
+		}
 		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
 		result.Timestamp = uint64(t)
 		return err

@@ -1,5 +1,11 @@
 """Auto IDs never touch a row that is not their own."""
-from conftest import attempt, bug, ids
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from conftest import attempt, bug, eventually, ids
+from scenarios import restart
 
 
 @bug(14)
@@ -71,3 +77,65 @@ def test_auto_id_inserts_go_on_without_the_store(up):
         k.failpoint(k.nodes, point, "fail")
     insert(first)
     assert attempt(insert, second) is not None, "a gateway's first insert with auto IDs failed while the store was down"
+
+
+def with_auto_ids(k, key_type):
+    """Makes c, and returns a function that inserts rows with a title through the first gateway and returns their IDs as numbers."""
+    client = k.client(0)
+    client.create_collection("c", dimension=4, auto_id=True, num_shards=2, id_type=key_type, max_length=20, timeout=30)
+    return lambda title, n: [int(key) for key in client.insert("c", [{"vector": [1.0, i, 0, 0], "title": title} for i in range(n)])["ids"]]
+
+
+def titled(k, title):
+    return k.client().query("c", f'title == "{title}"', ["count(*)"], consistency_level="Strong")[0]["count(*)"]
+
+
+@bug(14)
+@pytest.mark.parametrize("key_type", ["int", "string"])
+def test_auto_ids_spare_rows_upserted_into_a_block_in_use(up, key_type):
+    """A client upserts, through another gateway, the keys that follow the last auto ID. Inserts then spare those rows: at once, after
+    they are sealed, and when they lie in the blocks that the gateway reserves after a restart."""
+    k = up()
+    insert, other, upserted = with_auto_ids(k, key_type), k.client(1), 0
+
+    def upsert(first, n):
+        nonlocal upserted
+        other.upsert("c", [{"id": key if key_type == "int" else str(key), "vector": [0.0] * 4, "title": "upserted"} for key in range(first, first + n)])
+        upserted += n
+
+    upsert(max(insert("fresh", 10)) + 1, 200)
+    upsert(max(insert("fresh", 50)) + 1, 200)
+    other.flush("c")
+    time.sleep(3)
+    last = max(insert("fresh", 50))
+    for block, n in (1, 2000), (2, 200):
+        upsert(((last >> 28) + block) << 28, n)
+    other.flush("c")
+    restart(k, "gateway-1")
+    assert eventually(lambda: attempt(titled, k, "fresh")), "set-up: the gateway did not come back"
+    k.client(0).insert("c", [{"vector": [1.0, i, 0, 0], "title": "fresh"} for i in range(50)])
+    assert (titled(k, "upserted"), titled(k, "fresh")) == (upserted, 160), "an insert with auto IDs replaced acknowledged rows"
+
+
+@bug(14)
+def test_auto_ids_spare_upserts_that_race_them(up):
+    """One client inserts while another upserts the keys that are about to be given out. An upsert may replace an inserted row, but no
+    insert replaces an upserted one, and every insert succeeds."""
+    k = up()
+    insert, other, upserted = with_auto_ids(k, "int"), k.client(1), set()
+    given, deadline = insert("fresh", 20), time.monotonic() + 5
+
+    def race():
+        while time.monotonic() < deadline:
+            keys = range(given[-1] + 1, given[-1] + 100)
+            other.upsert("c", [{"id": key, "vector": [0.0] * 4, "title": "upserted"} for key in keys])
+            upserted.update(keys)
+
+    with ThreadPoolExecutor() as pool:
+        racing = pool.submit(race)
+        while time.monotonic() < deadline:
+            given += insert("fresh", 20)
+        racing.result()
+    assert len(set(given)) == len(given), "an auto ID was given out twice"
+    assert titled(k, "upserted") == len(upserted), "an insert with auto IDs replaced acknowledged rows"
+    assert titled(k, "fresh") == len(set(given) - upserted), "an acknowledged insert is missing"

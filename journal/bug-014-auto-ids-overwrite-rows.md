@@ -1,0 +1,29 @@
+# Bug 14: auto IDs overwrote rows that were upserted with their keys
+
+State: fixed
+
+## How it showed
+
+Rows were copied, with their keys, into a collection with auto IDs. The next inserts were given the same keys, and replaced them.
+
+## Cause
+
+The catalog kept gateways out of one another's blocks of IDs, but an upsert or an import may write any key.
+
+## Fix
+
+Raising a counter on each upsert cannot protect a block that another gateway is already using, and one large key would use up all the IDs. Instead the insert looks:
+
+- A [gateway](../internal/gateway/autoid.go) that reserves a block reads which rows lie in it, and starts after them.
+- It then watches its mirrors for keys in the rest of the block. If it misses part of a log, it reads the block again.
+- The [insert](../internal/milvus/autoid.go) is a conditional write: the leader skips a key that has changed since the gateway last looked. That row gets another ID.
+
+## Tests
+
+`TestAutoIDsPassTheRowsThatAreWrittenIntoTheirBlock`, `TestARowWhoseAutoIDIsTakenMeanwhileGetsAnother`, `test_auto_ids_spare_upserted_rows`,
+`test_auto_ids_spare_rows_upserted_into_a_block_in_use` and `test_auto_ids_spare_upserts_that_race_them`.
+
+## Cost
+
+A gateway's first insert with auto IDs into a collection scans for a range of keys, so it fails while that cannot be read. The leader checks each such insert against the last
+few writes; that was not measured. An insert that collides with a concurrent upsert is applied in two steps. One that the leader cannot check for 10 s is refused as overloaded.
