@@ -9,8 +9,8 @@ with "cannot reserve auto IDs". P58 says that writes go on without the store, an
 
 ## Cause
 
-A gateway reserves a block of IDs for a collection only when it first needs one, by writing to the catalog (`reserveBlock` in
-internal/milvus/autoid.go). A gateway that has taken no such insert since it started therefore cannot take one until the store returns.
+A gateway reserves a block of IDs for a collection only when it first needs one, by writing to the catalog (`reserveAutoIDs` in
+internal/gateway/autoid.go). A gateway that has taken no such insert since it started therefore cannot take one until the store returns.
 
 ## Fix
 

@@ -51,11 +51,11 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		backups, err := backup.List(cmd.Context(), store, job.Collection)
+		backups, unreadable, err := backup.List(cmd.Context(), store, job.Collection)
 		if err != nil {
 			return err
 		}
-		chosen, err := chooseBackup(backups, *which)
+		chosen, err := chooseBackup(backups, unreadable, *which)
 		if err != nil {
 			return err
 		}
@@ -78,23 +78,32 @@ func restoreCommand() *cobra.Command {
 			return errors.New("nothing was restored, because rows that were taken down could come back; " +
 				"close the gaps above, or give --accept-missing-takedowns and then repeat those deletes")
 		}
-		if err := job.Restore(cmd.Context(), plan); err != nil {
-			return err
+		err = job.Restore(cmd.Context(), plan)
+		reach := "may not"
+		if err == nil {
+			say(cmd, "Restored %s.", job.Collection)
+			reach = "do not"
 		}
-		say(cmd, "Restored %s.", job.Collection)
 		for _, name := range slices.Sorted(maps.Keys(plan.ReplayedThrough)) {
-			say(cmd, "Deletes in %s after %s do not reach it.", name, when(plan.ReplayedThrough[name]))
+			say(cmd, "Deletes in %s after %s %s reach %s.", name, when(plan.ReplayedThrough[name]), reach, job.Collection)
 		}
-		return nil
+		return err
 	})
 	return cmd
 }
 
 // chooseBackup returns the backup with that name, or the newest.
-func chooseBackup(backups []*backup.Manifest, name string) (*backup.Manifest, error) {
+func chooseBackup(backups []*backup.Manifest, unreadable map[string]error, name string) (*backup.Manifest, error) {
 	var names []string
 	for _, m := range backups {
 		names = append(names, m.Name())
+	}
+	if err := unreadable[name]; err != nil {
+		return nil, err
+	}
+	if name == "" && len(unreadable) > 0 {
+		why := unreadable[slices.Max(slices.Collect(maps.Keys(unreadable)))]
+		return nil, fmt.Errorf("%w; it may be the newest backup, so choose another with --backup: those that can be read are, oldest first, %v", why, names)
 	}
 	first := len(names) - 1
 	if name != "" {

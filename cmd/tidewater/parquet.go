@@ -1,9 +1,11 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +16,8 @@ import (
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "export COLLECTION FILE", Short: "Write a collection to a Parquet file, as it is at one timestamp"}
 	transfer(cmd, func(job backup.Job, path string) error {
-		draft, err := os.Create(path + ".partial")
+		// Each export has a draft of its own, since two may be writing to one path.
+		draft, err := os.OpenFile(path+"."+rand.Text()+".partial", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err != nil {
 			return err
 		}
@@ -26,10 +29,22 @@ func exportCommand() *cobra.Command {
 		if err := os.Rename(draft.Name(), path); err != nil {
 			return err
 		}
+		if err := syncFolder(filepath.Dir(path)); err != nil {
+			return err
+		}
 		say(cmd, "Exported %d rows, as of %s.", rows, when(at))
 		return nil
 	})
 	return cmd
+}
+
+// syncFolder makes a rename in a folder survive a power cut.
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 func importCommand() *cobra.Command {

@@ -11,12 +11,18 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 const (
-	// finishTimeout bounds the last step of a restore, which goes on even if its caller dies.
+	// finishTimeout bounds the last step of a restore, on each side of the opening.
 	finishTimeout = time.Minute
+	// maxReplayAge is how long before the opening the last replay may have begun. A replay usually takes
+	// tens of milliseconds. The limit doubles each time that it is missed, so a slow store only delays the opening.
+	maxReplayAge = 3 * time.Second
+	// repeatWithin is for how long a gateway stays ready for a failed last step to be repeated.
+	repeatWithin = 15 * time.Second
 	// maxFinalRounds bounds the rounds of replay after a collection opens. Under a steady
 	// stream of deletes there may never be a round that finds none.
 	maxFinalRounds = 4
@@ -24,6 +30,8 @@ const (
 
 // errBehind means that the caller of FinishRestore must replay more deletes from the store.
 var errBehind = errors.New("the gateway's mirrors lack some deletes that have not been replayed")
+
+var errStaleReplay = errors.New("the last replay of deletes is too old to open the collection on")
 
 var errDroppedDuringRestore = failure.NotFound.Errorf("the collection was dropped during its restore")
 
@@ -50,7 +58,8 @@ type Finished struct {
 }
 
 // FinishRestore replays the last deletes of the related collections, and opens the target. The
-// gateway does both, so that pausing or killing the caller cannot come between them.
+// gateway does both, so that pausing the caller cannot come between them. If the caller leaves
+// before the opening, the target stays closed.
 //
 // The call may be repeated after an error.
 func (c Client) FinishRestore(ctx context.Context, f Finish) (finished Finished, err error) {
@@ -59,36 +68,62 @@ func (c Client) FinishRestore(ctx context.Context, f Finish) (finished Finished,
 }
 
 func (s *Server) finishRestore(ctx context.Context, f Finish, out reply) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
-	defer cancel()
-	err := s.replayAndOpen(ctx, f)
+	relatives, err := s.findRelatives(ctx, f.Backup)
+	if err != nil {
+		return err
+	}
+	// The relatives' changes hold the deletes to replay, and the target's tell the restore's rows from its clients'.
+	needed := []catalog.ID{f.Target}
+	for _, r := range relatives {
+		needed = append(needed, r.ID)
+	}
+	release := s.Gateway.KeepChanges(needed...)
+	err = s.replayAndOpen(ctx, f)
+	if err == nil {
+		err = s.replayAfterOpening(ctx, f)
+	}
+	if err == nil {
+		release()
+	} else {
+		time.AfterFunc(repeatWithin, release)
+	}
 	if err != nil && !errors.Is(err, errBehind) {
 		return err
 	}
 	return out.answer(Finished{err == nil, f.Positions})
 }
 
-// replayAndOpen takes the target through the phases that remain, and replays deletes before and
-// after each change. A repeated call resumes from the phase that an earlier one reached.
+// replayAndOpen takes the target through the phases that remain, and replays deletes before
+// each change. A repeated call resumes from the phase that an earlier one reached.
 func (s *Server) replayAndOpen(ctx context.Context, f Finish) error {
-	for {
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	for maxAge := maxReplayAge; ; {
 		def := s.State.Catalog().Get(f.Target)
 		if def == nil {
 			return errDroppedDuringRestore
 		}
 		if !def.Restoring() {
-			break
+			return nil
 		}
+		deadline := time.Now().Add(maxAge)
 		_, err := s.replayRecent(ctx, f)
 		if err == nil {
-			err = s.leavePhase(ctx, f, def)
+			err = s.leavePhase(ctx, f, def, deadline)
 		}
-		if err != nil {
+		if errors.Is(err, errStaleReplay) {
+			maxAge *= 2
+		} else if err != nil {
 			return err
 		}
 	}
-	// An operator sees the restore end only when the command exits. Following the deletes a little
-	// longer keeps the cut-off close to that, even if this gateway was held up before the opening.
+}
+
+// replayAfterOpening applies the deletes that were made while the target was being opened, even
+// if the caller has left. That also keeps the cut-off close to the end of the command.
+func (s *Server) replayAfterOpening(ctx context.Context, f Finish) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
+	defer cancel()
 	for range maxFinalRounds {
 		found, err := s.replayRecent(ctx, f)
 		if err != nil || !found {
@@ -134,16 +169,55 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 		return false, err
 	}
 	for batch := range slices.Chunk(keys, keysPerDelete) {
-		_, err := s.Gateway.Write(ctx, f.Target, gateway.Mutation{Deletes: batch, Restore: true})
-		if err != nil {
+		if err := s.deleteRestored(ctx, f.Target, batch); err != nil {
 			return false, err
 		}
 	}
 	return len(keys) > 0, nil
 }
 
-// leavePhase moves the target on from the phase that def shows, unless it has moved on already.
-func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collection) error {
+// deleteRestored deletes the rows that a restore wrote under some keys, and none that a client has
+// written since the target opened. The deletes are conditional, so that holds however late they arrive.
+func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []schema.Key) error {
+	for {
+		restored, at, err := s.stillRestored(ctx, target, keys)
+		if err != nil || len(restored) == 0 {
+			return err
+		}
+		_, keys, err = s.Gateway.WriteIf(ctx, target, gateway.Mutation{Deletes: restored, Restore: true}, protocol.Condition{UnchangedSince: at})
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+	}
+}
+
+// stillRestored returns those keys that no client has written in the target, and a time up to which that is so.
+func (s *Server) stillRestored(ctx context.Context, target catalog.ID, keys []schema.Key) ([]schema.Key, hlc.Timestamp, error) {
+	// The time is read first. If the target is still closed after that, it was closed until then.
+	logs, err := s.recentDeletes(ctx, target, hlc.Max)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := s.State.Refresh(ctx); err != nil {
+		return nil, 0, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	}
+	def := s.State.Catalog().Get(target)
+	if def == nil || def.Origin == nil {
+		return nil, 0, errDroppedDuringRestore
+	}
+	if def.Restoring() {
+		return keys, logs.Through, nil
+	}
+	keys, at, err := s.Gateway.Unchanged(ctx, target, keys, def.Origin.Opened)
+	if errors.Is(err, failure.NotServed) {
+		err = failure.Invalid.Errorf("collection %q opened too long ago to tell the restore's rows from those written since", def.Name)
+	}
+	return keys, at, err
+}
+
+// leavePhase moves the target on from the phase that def shows, unless it has left that phase since.
+// It does not open the target after the deadline.
+func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collection, deadline time.Time) error {
 	next := catalog.RestoreDone
 	if def.Origin.Phase == catalog.RestoreLoading {
 		next = catalog.RestoreOpening
@@ -156,9 +230,13 @@ func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collecti
 		if newest.ID != f.Target {
 			return errDroppedDuringRestore
 		}
-		if newest.Origin.Phase == def.Origin.Phase {
-			newest.Origin = &catalog.Origin{Root: newest.Origin.Root, Phase: next, Opened: logs.Through, Replayed: f.Replayed}
+		if newest.Origin.Phase != def.Origin.Phase || newest.Origin.Opened != def.Origin.Opened {
+			return nil
 		}
-		return nil
+		if next == catalog.RestoreDone && time.Now().After(deadline) {
+			return errStaleReplay
+		}
+		newest.Origin.Phase, newest.Origin.Opened, newest.Origin.Replayed = next, logs.Through, f.Replayed
+		return ctx.Err()
 	})
 }

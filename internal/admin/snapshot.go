@@ -48,7 +48,7 @@ func (c Client) Snapshot(ctx context.Context, name string, s *Snapshot, visit fu
 }
 
 func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
-	def, err := s.sealAll(ctx, name)
+	def, sealed, err := s.sealAll(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -60,6 +60,11 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	v, err := view.Latest(ctx, s.Store, def.ID)
 	if err != nil {
 		return err
+	}
+	// A store that is unmounted, or wrongly says that a view is missing, yields an older view or the empty one.
+	if v.Frontier < sealed {
+		return failure.Unavailable.Errorf("the writes to %q are sealed through %v, but the newest view that the object store shows ends at %v; "+
+			"check the store, and try again", name, sealed, v.Frontier)
 	}
 	// Only a definition that is read now has reserved all the auto IDs in v.
 	if err := s.State.Refresh(ctx); err != nil {
@@ -106,25 +111,26 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, h *hold, out reply)
 	return send()
 }
 
-// sealAll waits until every write acknowledged so far is in a published view.
-func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection, error) {
+// sealAll waits until every write acknowledged so far is in a published view. It returns
+// a time that such a view's frontier must have reached.
+func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection, hlc.Timestamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, sealPatience)
 	defer cancel()
 	def, err := s.Gateway.Collection(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	now, err := s.Gateway.Now(ctx, def.ID)
 	for err == nil {
 		var state protocol.UpkeepState
 		if state, err = s.Gateway.Upkeep(ctx, protocol.Upkeep{Collection: def.ID, Seal: now}); state.Sealed {
-			return def, nil
+			return def, now, nil
 		}
 		if wait.Sleep(ctx, pause) != nil {
 			err = failure.Unavailable.Errorf("the writes to %q were not sealed within %v", name, sealPatience)
 		}
 	}
-	return nil, err
+	return nil, 0, err
 }
 
 // hold keeps a collection's files from being deleted. If it lapses, a file may be

@@ -27,19 +27,23 @@ type Relative struct {
 	Restored bool          `json:",omitempty"`
 	Since    hlc.Timestamp `json:",omitempty"`
 	Dropped  bool          `json:",omitempty"`
+	// Root is the collection that its rows were first written to. Older manifests lack it.
+	Root catalog.GlobalID `json:",omitempty"`
+	// Namesakes is that of its catalog.Origin.
+	Namesakes *catalog.Namesakes `json:",omitempty"`
 }
 
 // GlobalID identifies the collection among those of all clusters.
 func (r Relative) GlobalID() catalog.GlobalID { return r.ID.In(r.Cluster) }
 
-// RelatedTo reports whether a collection of some cluster may hold the same rows as s: because
-// backups and restores link the two, or because it was created under the same name afterwards.
-func (s Snapshot) RelatedTo(cluster string, other *catalog.Collection) bool {
-	if other.Root(cluster) == s.Collection.Root(s.Cluster) {
+// RelatedTo reports whether another collection may hold the same rows as s: because backups and
+// restores link the two, or because it had the same name afterwards, whether created or restored.
+func (s Snapshot) RelatedTo(other Relative) bool {
+	if other.Root == s.Collection.Root(s.Cluster) {
 		return true
 	}
-	later := cluster != s.Cluster || other.ID > s.Collection.ID
-	return later && other.Origin == nil && (other.Name == s.Collection.Name || other.Name == "")
+	later := other.Cluster != s.Cluster || other.ID > s.Collection.ID
+	return later && (other.Name == s.Collection.Name || other.Name == "")
 }
 
 type relativesReply struct {
@@ -71,14 +75,16 @@ func (s *Server) findRelatives(ctx context.Context, of Snapshot) (relatives []Re
 	current, all, err := s.allCollections(ctx)
 	for _, def := range all {
 		// A collection whose restore has not finished has never accepted a client's delete.
-		if def.Restoring() || !of.RelatedTo(s.ClusterID, def) {
+		if def.Restoring() {
 			continue
 		}
-		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Dropped: current.Dropped(def.ID)}
+		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
 		if def.Origin != nil {
-			r.Restored, r.Since = true, def.Origin.Opened
+			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}
-		relatives = append(relatives, r)
+		if of.RelatedTo(r) {
+			relatives = append(relatives, r)
+		}
 	}
 	return relatives, err
 }

@@ -74,12 +74,12 @@ func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema
 	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)})
 }
 
-// Delete is like Write, but deletes keys.
+// Delete removes the rows that a restore wrote under some keys. It spares any that a client has written since.
 func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []schema.Key) error {
 	for batch := range slices.Chunk(keys, keysPerDelete) {
 		var encoded codec.Writer
 		schema.EncodeKeys(&encoded, batch)
-		err := c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Deletes: encoded.Buf})
+		err := c.write(ctx, writeRequest{Collection: def.ID, Deletes: encoded.Buf})
 		if err != nil {
 			return err
 		}
@@ -109,11 +109,13 @@ func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
 	}
 	if r.Deletes != nil {
 		keys := codec.NewReader(r.Deletes)
-		m.Deletes = schema.DecodeKeys(keys)
+		deletes := schema.DecodeKeys(keys)
 		if keys.Finish() != nil {
 			return failure.Invalid.Errorf("these are not keys")
 		}
-	} else if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
+		return s.deleteRestored(ctx, def.ID, deletes)
+	}
+	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
 		return failure.Invalid.Errorf("these are not rows of collection %q", def.Name)
 	}
 	_, err := s.Gateway.Write(ctx, def.ID, m)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,11 @@ const (
 // Manifest describes one backup. It is written last, so a folder without one is not a backup.
 type Manifest struct {
 	Version int
+	// Checksum is the SHA-256 of the manifest's text, with this field empty. Older programs wrote none.
+	Checksum string
+	// Sequence is above that of every backup that was in the collection's folder when this one began.
+	// Times cannot order backups, since a log follows a wrong clock. Older programs wrote none.
+	Sequence uint64
 	admin.Snapshot
 	Rows  int64
 	Parts []Part
@@ -59,6 +65,11 @@ func (m *Manifest) position(id catalog.GlobalID) (hlc.Timestamp, bool) {
 	return 0, false
 }
 
+// subject identifies the collection that was backed up.
+func (m *Manifest) subject() admin.Relative {
+	return admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID, Name: m.Collection.Name, Root: m.Collection.Root(m.Cluster)}
+}
+
 // Part is a file in a backup's folder.
 type Part struct {
 	Name   string
@@ -85,34 +96,93 @@ func (m *Manifest) get(ctx context.Context, store blob.Store, part Part) ([]byte
 	return data, err
 }
 
-// List returns the backups of a collection, oldest first.
-func List(ctx context.Context, store blob.Store, collection string) (backups []*Manifest, err error) {
+// List returns the backups of a collection, oldest first. It also returns, by name, why any others cannot be read.
+func List(ctx context.Context, store blob.Store, collection string) (backups []*Manifest, unreadable map[string]error, err error) {
 	objects, err := store.List(ctx, collection+"/")
+	unreadable = map[string]error{}
 	for _, object := range objects {
 		if path.Base(object.Name) != manifestFile {
 			continue
 		}
-		m, err := readManifest(ctx, store, object.Name)
+		// A manifest that merely could not be fetched may be whole, and later backups must be numbered after it.
+		text, err := store.Get(ctx, object.Name)
+		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrDamaged) {
+			return nil, nil, err
+		}
+		var m *Manifest
+		if err == nil {
+			m, err = parseManifest(object.Name, text)
+		}
 		if err != nil {
-			return nil, err
+			unreadable[path.Base(path.Dir(object.Name))] = err
+			continue
 		}
 		backups = append(backups, m)
 	}
-	return backups, err
+	slices.SortFunc(backups, compareAge)
+	return backups, unreadable, err
 }
 
-func readManifest(ctx context.Context, store blob.Store, name string) (*Manifest, error) {
-	data, err := store.Get(ctx, name)
+// compareAge orders two backups of one name. Sequences are equal if the backups overlapped or
+// have none. Within a cluster, a collection with a higher ID had the name later.
+func compareAge(a, b *Manifest) int {
+	order := cmp.Compare(a.Sequence, b.Sequence)
+	if a.Cluster == b.Cluster {
+		order = cmp.Or(order, cmp.Compare(a.Collection.ID, b.Collection.ID))
+	}
+	return cmp.Or(order, cmp.Compare(a.Time, b.Time))
+}
+
+// marshal returns the manifest's text, and sets its checksum.
+func (m *Manifest) marshal() ([]byte, error) {
+	m.Checksum = ""
+	text, err := json.MarshalIndent(m, "", "  ")
 	if err != nil {
 		return nil, err
 	}
+	m.Checksum = checksum(text)
+	return json.MarshalIndent(m, "", "  ")
+}
+
+func checksum(text []byte) string {
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:])
+}
+
+func readManifest(ctx context.Context, store blob.Store, name string) (*Manifest, error) {
+	text, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return parseManifest(name, text)
+}
+
+func parseManifest(name string, text []byte) (*Manifest, error) {
 	m := &Manifest{}
-	err = json.Unmarshal(data, m)
+	err := json.Unmarshal(text, m)
 	if m.Version != version && m.Version != 0 {
 		return nil, fmt.Errorf("%s has version %d, and this program reads only %d", name, m.Version, version)
 	}
 	if err != nil || m.Collection == nil || m.path(manifestFile) != name {
 		return nil, errors.Join(fmt.Errorf("%s is damaged, or has been moved", name), err)
+	}
+	// Either field marks a manifest that has a checksum, so damage to one cannot turn the check off.
+	if (m.Checksum != "" || m.Sequence != 0) && m.Checksum != checksum(bytes.Replace(text, []byte(m.Checksum), nil, 1)) {
+		return nil, fmt.Errorf("%s is damaged: it fails its checksum", name)
+	}
+	// This is as much as can be checked in a manifest that has none.
+	if position, ok := m.position(m.subject().GlobalID()); !ok || position != m.Time {
+		return nil, fmt.Errorf("%s is damaged: it disagrees with itself about the backup's time", name)
+	}
+	for i := range m.Related {
+		// The programs that did not record roots listed a restored collection only if it had the backup's.
+		switch r := &m.Related[i]; {
+		case r.Root != "":
+		case r.Restored:
+			r.Root = m.subject().Root
+		default:
+			r.Root = r.GlobalID()
+		}
 	}
 	return m, nil
 }
@@ -126,7 +196,7 @@ func listRelated(ctx context.Context, store blob.Store, to admin.Snapshot) (back
 			continue
 		}
 		m, err := readManifest(ctx, store, object.Name)
-		if err == nil && to.RelatedTo(m.Cluster, m.Collection) {
+		if err == nil && to.RelatedTo(m.subject()) {
 			backups = append(backups, m)
 		}
 	}
@@ -140,7 +210,14 @@ func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Version: version}
+	earlier, _, err := List(ctx, store, def.Name)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{Version: version, Sequence: 1}
+	if len(earlier) > 0 {
+		m.Sequence = earlier[len(earlier)-1].Sequence + 1
+	}
 	m.Related, err = j.positions(ctx, def)
 	if err != nil {
 		return nil, err
@@ -161,7 +238,7 @@ func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 	if m.Collection.ID != def.ID {
 		return nil, fmt.Errorf("collection %q was dropped and created again meanwhile", def.Name)
 	}
-	previous, err := m.previous(ctx, store)
+	previous, err := m.previous(ctx, store, earlier)
 	if err != nil {
 		return nil, err
 	}
@@ -174,11 +251,33 @@ func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	text, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return nil, err
+	return m, m.commit(ctx, store)
+}
+
+// commit makes the backup one that can be restored. It reads every file back, since a place may
+// damage what it is given, or be unmounted part of the way through.
+func (m *Manifest) commit(ctx context.Context, store blob.Store) error {
+	parts := slices.Clone(m.Parts)
+	for _, r := range m.Related {
+		parts = append(parts, r.Takedowns...)
 	}
-	return m, store.Put(ctx, m.path(manifestFile), text)
+	for _, part := range parts {
+		if _, err := m.get(ctx, store, part); err != nil {
+			return fmt.Errorf("the backup cannot be read back: %w", err)
+		}
+	}
+	text, err := m.marshal()
+	if err != nil {
+		return err
+	}
+	name := m.path(manifestFile)
+	if err := store.Put(ctx, name, text); err != nil {
+		return err
+	}
+	if _, err := readManifest(ctx, store, name); err != nil {
+		return errors.Join(fmt.Errorf("the backup cannot be read back: %w", err), store.Delete(ctx, name))
+	}
+	return nil
 }
 
 // positions notes how far each related collection has got. It runs before the snapshot
@@ -200,11 +299,7 @@ func (j Job) positions(ctx context.Context, def *catalog.Collection) (related []
 
 // previous returns the backup whose copy of the record m continues, or nil. One of the same
 // name is preferred, so that deleting another collection's backups leaves no gap in this one's.
-func (m *Manifest) previous(ctx context.Context, store blob.Store) (*Manifest, error) {
-	sameName, err := List(ctx, store, m.Collection.Name)
-	if err != nil {
-		return nil, err
-	}
+func (m *Manifest) previous(ctx context.Context, store blob.Store, sameName []*Manifest) (*Manifest, error) {
 	related, err := listRelated(ctx, store, m.Snapshot)
 	if err != nil {
 		return nil, err

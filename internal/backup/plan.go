@@ -36,8 +36,8 @@ type Plan struct {
 	TakenDown map[string]int64
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []Gap
-	// ReplayedThrough is set by a restore that succeeds. It says, for each related collection that is
-	// still live, up to when its deletes were applied.
+	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
+	// related collection that is still live, up to when its deletes were certainly applied.
 	ReplayedThrough map[string]hlc.Timestamp
 
 	store   blob.Store
@@ -62,14 +62,18 @@ type Gap struct {
 // source is a collection whose deletes a restore replays.
 type source struct {
 	admin.Relative
-	// Deletes later than start are replayed. Those later than required must be provably complete.
-	start, required hlc.Timestamp
+	// Deletes later than start are replayed, and must be provably complete.
+	start hlc.Timestamp
 	// position is how far its deletes have been read.
 	position hlc.Timestamp
 	// covered has the intervals for which other backups held all its deletes.
 	covered []takedown.Interval
 	// abandoned means that the operator is doing without its further deletes.
 	abandoned bool
+	// hasDeletes says that some delete later than start has been read.
+	hasDeletes bool
+	// excused means that an earlier restore found no delete in it, so its record need not be complete.
+	excused bool
 }
 
 // Kept returns how many of the backup's rows are not known to have been deleted.
@@ -99,7 +103,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 		return nil, err
 	}
 	p.cluster = cluster
-	p.requireLastNamesake(relatives)
+	p.excuseNamesakes(relatives)
 	if err := p.replayBackups(ctx); err != nil {
 		return nil, err
 	}
@@ -160,11 +164,10 @@ func (p *Plan) source(r admin.Relative) *source {
 		return s
 	}
 	atBackup, known := p.position(r.GlobalID())
-	s := &source{Relative: r, required: max(atBackup, p.reflected(r))}
-	if !known && s.required == 0 && r.Cluster != p.Cluster {
-		s.required = p.Time // It merely has the same name, in another cluster, so only clocks can order the two.
+	s := &source{Relative: r, start: max(atBackup, p.reflected(r))}
+	if !known && r.Cluster != p.Cluster && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
+		s.start = max(r.Since, p.Time) // It merely has the same name, in another cluster, so only clocks can order the two.
 	}
-	s.start = s.required
 	if known && r.Name == p.target {
 		s.start = p.reflected(r)
 	}
@@ -174,21 +177,39 @@ func (p *Plan) source(r admin.Relative) *source {
 	return s
 }
 
-// requireLastNamesake demands a complete record of the last collection that had the target's name.
-// Of the ones before it, whatever has not expired is replayed, or else a name that is restored
-// every night would need the operator's consent for ever.
-func (p *Plan) requireLastNamesake(relatives []admin.Relative) {
+// excuseNamesakes marks the earlier collections of the target's name that the last restore to that
+// name found to have no deletes. Their records are still read, but may have expired.
+func (p *Plan) excuseNamesakes(relatives []admin.Relative) {
+	var last *admin.Relative
 	for _, r := range slices.Backward(relatives) {
-		if r.Name == p.target {
-			s := p.source(r)
-			s.required = s.start
-			return
+		if r.Name != p.target {
+			continue
+		}
+		if last != nil && r.Root == last.Root {
+			p.source(r).excused = !slices.Contains(last.Namesakes.WithDeletes, r.ID)
+		}
+		if last == nil && r.Namesakes != nil {
+			last = &r
 		}
 	}
 }
 
+// namesakesForTarget returns what the next restore to the target's name may take as known.
+func (p *Plan) namesakesForTarget() *catalog.Namesakes {
+	namesakes := &catalog.Namesakes{}
+	for _, s := range p.sources {
+		readWhole := s.start <= s.Since && s.position == hlc.Max && p.Until == hlc.Max
+		if s.Cluster == p.cluster && s.Name == p.target && (s.hasDeletes || !readWhole && !s.excused) {
+			namesakes.WithDeletes = append(namesakes.WithDeletes, s.ID)
+		}
+	}
+	slices.Sort(namesakes.WithDeletes)
+	return namesakes
+}
+
 func (p *Plan) replay(s *source, entries []takedown.Entry) {
 	for _, e := range entries {
+		s.hasDeletes = s.hasDeletes || e.Time > s.start
 		key, kept := p.kept[e.Key]
 		if !kept || e.Time <= s.start || e.Time > p.Until {
 			continue
@@ -212,6 +233,9 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 			continue // The rows had left that cluster before this backup was made.
 		}
 		for _, r := range m.Related {
+			if !p.RelatedTo(r.Relative) {
+				continue // It is related only to a namesake.
+			}
 			s := p.source(r.Relative)
 			if !s.abandoned && r.Position > s.start && p.replayCopy(ctx, m, r, s) {
 				s.covered = append(s.covered, r.Covered...)
@@ -278,7 +302,10 @@ func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gap
 
 // uncovered returns the parts of an interval whose deletes are needed, and are in no backup.
 func (p *Plan) uncovered(s *source, missing takedown.Interval) []takedown.Interval {
-	missing.After, missing.Through = max(missing.After, s.required), min(missing.Through, p.Until)
+	if s.excused {
+		return nil
+	}
+	missing.After, missing.Through = max(missing.After, s.start), min(missing.Through, p.Until)
 	return missing.Without(s.covered)
 }
 

@@ -26,8 +26,12 @@ const (
 // write the collection for anybody else, so no client sees it half full or with a deleted row.
 // To call it is to accept the plan's gaps.
 func (j Job) Restore(ctx context.Context, p *Plan) error {
-	origin := &catalog.Origin{Root: p.Collection.Root(p.Cluster), Phase: catalog.RestoreLoading}
-	def, err := j.Gateway.Create(ctx, j.Collection, *p.Collection, origin)
+	origin := &catalog.Origin{Root: p.Collection.Root(p.Cluster), Phase: catalog.RestoreLoading, Namesakes: p.namesakesForTarget()}
+	like := *p.Collection
+	if p.Cluster != p.cluster {
+		like.SkipForeignAutoIDs()
+	}
+	def, err := j.Gateway.Create(ctx, j.Collection, like, origin)
 	if err != nil {
 		return err
 	}
@@ -35,10 +39,18 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 	if err == nil {
 		err = j.finish(ctx, def, p)
 	}
-	if err != nil {
-		return fmt.Errorf("%w; collection %q is incomplete: drop it and restore again", err, j.Collection)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if p.ReplayedThrough != nil { // The gateway has been asked to open it, and clients may have written to it since.
+		now, unknown := j.Gateway.Describe(ctx, j.Collection)
+		if !errors.Is(unknown, failure.NotFound) && (unknown != nil || now.ID == def.ID && !now.Restoring()) {
+			return fmt.Errorf("%w; unless 'tidewater status' shows collection %q as RESTORING, it has opened with all its rows: "+
+				"repeat in it the deletes made after the times above", err, j.Collection)
+		}
+		p.ReplayedThrough = nil
+	}
+	return fmt.Errorf("%w; collection %q is incomplete: drop it and restore again", err, j.Collection)
 }
 
 func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) error {
@@ -104,15 +116,21 @@ func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) 
 			f.Positions[id] = hlc.Max
 		}
 	}
+	p.noteReplayed(f.Positions)
 	finished, err := j.Gateway.FinishRestore(ctx, f)
 	if err != nil || !finished.Done {
 		return false, err
 	}
+	p.noteReplayed(finished.Positions)
+	return true, nil
+}
+
+// noteReplayed sets ReplayedThrough from the positions up to which the target has had each source's deletes.
+func (p *Plan) noteReplayed(positions map[catalog.GlobalID]hlc.Timestamp) {
 	p.ReplayedThrough = map[string]hlc.Timestamp{}
 	for id, s := range p.sources {
-		if position := finished.Positions[id]; s.Cluster == p.cluster && position < p.Until {
+		if position := positions[id]; s.Cluster == p.cluster && position < p.Until {
 			p.ReplayedThrough[s.Name] = position
 		}
 	}
-	return true, nil
 }

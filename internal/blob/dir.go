@@ -21,6 +21,8 @@ import (
 const (
 	// drafts is the folder in which an object is written before it has a name.
 	drafts = ".drafts"
+	// lostAndFound is at the root of many file systems, and only the superuser may read it.
+	lostAndFound = "lost+found"
 	// draftLifetime is far longer than any Put. Sweeping a draft whose writer
 	// is only paused is still safe: that Put fails.
 	draftLifetime = 10 * time.Minute
@@ -160,7 +162,7 @@ func (d dirStore) List(ctx context.Context, folder string) ([]Object, error) {
 	d.sweepDrafts() // whoever lists is usually collecting garbage
 	var objects []Object
 	err := fs.WalkDir(os.DirFS(d.root), path.Clean(folder), func(name string, e fs.DirEntry, err error) error {
-		if name == drafts {
+		if name == drafts || name == lostAndFound {
 			return fs.SkipDir
 		}
 		if err == nil && !e.IsDir() {

@@ -105,3 +105,17 @@ func TestWhoeverFindsAnUnfinishedPutFinishesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestListPassesOverLostAndFound(t *testing.T) {
+	root := t.TempDir()
+	store, err := openDir(root)
+	if err == nil {
+		err = store.Put(t.Context(), lostAndFound+"/recovered", nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if objects, err := store.List(t.Context(), ""); err != nil || len(objects) > 0 {
+		t.Fatalf("the store lists %v: %v", objects, err)
+	}
+}

@@ -184,3 +184,33 @@ func TestExportAndImport(t *testing.T) {
 		t.Fatalf("%d rows are blue: %v", blue.Count, err)
 	}
 }
+
+func TestABackupDoesNotTakeAMissingViewForAnEmptyCollection(t *testing.T) {
+	t.Parallel()
+	s := start(t, small)
+	s.fill(s.create("listings"), 100)
+	first, err := filepath.Glob(filepath.Join(s.Dir, "store/collections/*/views/records/*00001"))
+	if err != nil || len(first) != 1 {
+		t.Fatalf("the first view is %v: %v", first, err)
+	}
+	s.check(os.Remove(first[0]))
+	for _, command := range []string{"backup", "export"} {
+		if out, err := s.try(command, "listings", filepath.Join(t.TempDir(), "place")); err == nil && !strings.Contains(out, " 100 rows") {
+			t.Errorf("the %s succeeded without every row", command)
+		}
+	}
+}
+
+func TestAnExportLeavesAnothersDraftAlone(t *testing.T) {
+	t.Parallel()
+	s, file := start(t, small), filepath.Join(t.TempDir(), "rows.parquet")
+	want := s.fill(s.create("listings"), 100)
+	stalled, err := os.Create(file + ".partial")
+	s.check(err)
+	defer stalled.Close()
+	s.run("export", "listings", file)
+	_, err = stalled.Write(make([]byte, 1<<20))
+	s.check(err)
+	s.run("import", "copy", file)
+	s.expect("copy", want)
+}

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/backup"
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
@@ -130,7 +132,7 @@ func TestDeletesDuringARestoreHold(t *testing.T) {
 	s.run("backup", "a", place)
 	store, err := blob.Open(place)
 	s.check(err)
-	backups, err := backup.List(t.Context(), store, "a")
+	backups, _, err := backup.List(t.Context(), store, "a")
 	s.check(err)
 	gateway := admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller)
 	job := backup.Job{Gateway: gateway, Collection: "b"}
@@ -203,7 +205,7 @@ func TestADeleteHoldsIfTheCopyIsStillClosedAfterIt(t *testing.T) {
 	}
 	store, err := blob.Open(place)
 	s.check(err)
-	backups, err := backup.List(t.Context(), store, "a")
+	backups, _, err := backup.List(t.Context(), store, "a")
 	s.check(err)
 	job := backup.Job{Gateway: admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller), Collection: "b"}
 	plan, err := job.Plan(t.Context(), store, backups[0], backup.Options{Until: hlc.Max})
@@ -278,4 +280,120 @@ func TestARestoreRefusesAnIncompleteRecord(t *testing.T) {
 		s.check(os.WriteFile(file, data, 0o644))
 	}
 	s.restoreAs("a", place, "a", all.less(7))
+}
+
+func TestARestoreHonoursANamesakeThatWasItselfRestored(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	all := s.fill(s.create("a"), 100)
+	s.fill(s.create("rebuilt"), 100)
+	s.run("backup", "a", place)
+	s.run("backup", "rebuilt", place)
+	s.drop("a")
+	s.restoreAs("rebuilt", place, "a", all)
+	s.delete("a", 7)
+	s.drop("a")
+	s.restoreAs("a", place, "a", all.less(7))
+}
+
+func TestARestoreNeedsTheRecordOfEveryNamesakeThatHadDeletes(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	all := s.fill(s.create("a"), 100)
+	gateway := admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller)
+	var records []string // of each collection named b
+	for night := range 3 {
+		s.run("backup", "a", filepath.Join(place, fmt.Sprint(night)))
+		s.restoreAs("a", filepath.Join(place, fmt.Sprint(night)), "b", all)
+		if night == 1 {
+			s.delete("b", 7)
+			all = all.less(7)
+		}
+		def, err := gateway.Describe(t.Context(), "b")
+		s.check(err)
+		records = append(records, filepath.Join(s.Dir, "store", "takedowns", fmt.Sprint(def.ID)))
+		s.drop("b")
+	}
+	place = filepath.Join(place, "2")
+
+	// The first is known to have had no deletes, so its record may expire.
+	s.check(os.RemoveAll(records[0]))
+	s.restoreAs("a", place, "b", all)
+	s.drop("b")
+
+	// The loss of the second's takes the operator's consent, once.
+	s.check(os.RemoveAll(records[1]))
+	s.refuses("rows deleted in b", "restore", "a", place, "--as", "b")
+	s.run("restore", "a", place, "--as", "b", "--accept-missing-takedowns")
+	s.delete("b", 7)
+	s.drop("b")
+	s.restoreAs("a", place, "b", all)
+}
+
+// holdOpening starts to restore a as b, with each replay held up once it has read a's deletes, and returns
+// when the last before the opening has begun. The restore's outcome is sent on done.
+func (s *site) holdOpening(ctx context.Context, place, hold string) (done chan error) {
+	s.t.Helper()
+	store, err := blob.Open(place)
+	s.check(err)
+	backups, _, err := backup.List(ctx, store, "a")
+	s.check(err)
+	gateway := s.WithRole("gateway")[0]
+	job := backup.Job{Gateway: admin.NewClient(gateway.StatusURL, s.caller), Collection: "b", Progress: func(int64, float64) {}}
+	plan, err := job.Plan(ctx, store, backups[0], backup.Options{Until: hlc.Max})
+	s.check(err)
+	s.setFailpoint(gateway, "restore/replay", hold)
+	done = make(chan error, 1)
+	go func() { done <- job.Restore(ctx, plan) }()
+	s.until(patience, func() []string {
+		def, err := job.Gateway.Describe(ctx, "b")
+		if err == nil && def.Origin.Phase != catalog.RestoreLoading {
+			return nil
+		}
+		return []string{"the load"}
+	})
+	return done
+}
+
+func TestARestoreSparesWritesToTheOpenedCopy(t *testing.T) {
+	t.Parallel()
+	options := small
+	options.Env = []string{"TIDEWATER_FAILPOINTS=1"}
+	s, place := start(t, options), t.TempDir()
+	want := s.fill(s.create("a"), 100)
+	s.run("backup", "a", place)
+	done := s.holdOpening(t.Context(), place, "sleep 1500ms")
+	s.delete("a", 1, 2)
+	_, err := s.open("b").Insert(t.Context(), row(1, 5))
+	s.check(err)
+	s.check(<-done)
+	s.delete("b", 2) // On a slow machine the restore may have ended before that delete.
+	want[1] = 5
+	s.expect("b", want.less(2))
+}
+
+func TestAKilledRestoreDoesNotOpen(t *testing.T) {
+	t.Parallel()
+	options := small
+	options.Env = []string{"TIDEWATER_FAILPOINTS=1"}
+	s, place := start(t, options), t.TempDir()
+	s.fill(s.create("a"), 100)
+	s.run("backup", "a", place)
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	done := s.holdOpening(ctx, place, "sleep 4s")
+	s.delete("a", 7)
+	kill()
+	<-done
+	// A read waits for the opening, and is refused once it has made sure that there will be none.
+	s.until(patience, func() []string {
+		found, err := s.open("b").Get(t.Context(), []int64{7}, client.Options{Level: client.Strong})
+		if len(found.Hits) > 0 {
+			t.Fatal("the copy opened with a row that was deleted before its restore was killed")
+		}
+		if err == nil || strings.Contains(err.Error(), "being restored") {
+			return nil
+		}
+		return []string{err.Error()}
+	})
 }

@@ -1,0 +1,24 @@
+# Bug 13: after a clock jump, restore took an older backup for the newest
+
+State: fixed
+
+## How it showed
+
+The logs followed clocks that were an hour ahead. A backup made then was chosen over one that was made later, after the clocks were corrected.
+
+## Cause
+
+Backups were ordered by their names, which are times in the collection's log.
+
+## Fix
+
+Each [manifest](../internal/backup/backup.go) has a sequence number, above those of the backups that were in its folder when it began. Backups without one are older, and within
+a cluster they are ordered by collection ID and then by time.
+
+## Tests
+
+`TestBackupsAreListedInTheOrderThatTheyWereMade` and `test_restore_takes_the_newest_backup_after_a_clock_jump`.
+
+## Cost
+
+A manifest has a new field. Names are still times, so the folders may sort differently from the backups.

@@ -1,0 +1,23 @@
+# Bug 93: backup and restore failed at the root of a disk
+
+State: fixed
+
+## How it showed
+
+Both commands failed with "permission denied" if the place had a `lost+found` that the operator could not read.
+
+## Cause
+
+They list the whole place to find the backups of related collections.
+
+## Fix
+
+A [directory store](../internal/blob/dir.go) does not list `lost+found` at its root, which no collection can be named.
+
+## Tests
+
+`TestListPassesOverLostAndFound` and `test_backup_to_the_root_of_a_disk`.
+
+## Cost
+
+None.
