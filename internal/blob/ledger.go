@@ -39,8 +39,8 @@ const pruneBlock = 64
 // through the deletion finds its number free again. So Prune first writes a
 // tombstone for each block of numbers, and every operation looks for the
 // tombstone *after* touching the record. If there is none, the block was whole
-// when the record was touched, and what was seen is the truth. Nothing here
-// trusts a listing, which no store makes atomic.
+// when the record was touched, and what was seen is the truth. A listing,
+// which no store makes atomic, is trusted only for what it shows.
 //
 // A Ledger is safe for concurrent use, by several processes too.
 type Ledger struct {
@@ -51,6 +51,10 @@ type Ledger struct {
 	newest uint64     // the highest number known to be published
 	data   []byte     // that record
 	spared uint64     // the last number known to have a spare
+
+	listed     bool   // the folder has been listed, which the first search for the end does
+	end        uint64 // the highest number known to be taken, whether or not it has been read
+	unverified int    // searches for the end since the last that was verified
 }
 
 // NewLedger returns the ledger under folder, such as "views/".
@@ -92,9 +96,44 @@ func (l *Ledger) Latest(ctx context.Context) (n uint64, data []byte, err error) 
 	}
 }
 
-// End returns the last taken number, given that all through low are. It
-// gallops, and stops only on finding the very next number free.
+// End returns the last taken number, given that all through low are.
 func (l *Ledger) End(ctx context.Context, low uint64) (uint64, error) {
+	l.mu.Lock()
+	l.unverified++
+	listed, verify := l.listed, l.unverified >= verifyEvery
+	low = max(low, l.end)
+	l.mu.Unlock()
+	if !listed {
+		highest, err := l.highestListed(checkedLater(ctx))
+		if err != nil {
+			return 0, err
+		}
+		low = max(low, highest)
+	}
+	end, err := l.gallop(ctx, low)
+	if err != nil {
+		return 0, err
+	}
+	if verify {
+		later, err := l.verifyEnd(ctx, end)
+		if err == nil && later > end {
+			end, err = l.gallop(ctx, later)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listed, l.end = true, max(l.end, end)
+	if verify {
+		l.unverified = 0
+	}
+	return end, nil
+}
+
+// gallop searches forward from low, and stops only on finding the very next number free.
+func (l *Ledger) gallop(ctx context.Context, low uint64) (uint64, error) {
 	for start, step := low, uint64(1); step > 0; {
 		switch taken, err := l.taken(ctx, low+step); {
 		case err != nil:
@@ -109,14 +148,11 @@ func (l *Ledger) End(ctx context.Context, low uint64) (uint64, error) {
 	return low, nil
 }
 
-// taken reports whether n was ever published.
+// taken reports whether record n is there, or has been pruned.
 func (l *Ledger) taken(ctx context.Context, n uint64) (bool, error) {
-	err := l.store.ReadAt(ctx, l.record(n), make([]byte, 1), 0)
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		_, err = l.store.Get(ctx, l.record(n)) // it may have been cut down to nothing
-	}
-	if !errors.Is(err, ErrNotFound) {
-		return err == nil, err
+	found, err := l.exists(ctx, l.record(n))
+	if err != nil || found {
+		return found, err
 	}
 	if err = l.checkUnpruned(ctx, n); errors.Is(err, ErrPruned) {
 		return true, nil
@@ -124,6 +160,8 @@ func (l *Ledger) taken(ctx context.Context, n uint64) (bool, error) {
 	return false, err
 }
 
+// checkUnpruned is the last request of every operation. Since it finds nothing as a rule,
+// it is also where a Bound store checks that all the answers came from the right store.
 func (l *Ledger) checkUnpruned(ctx context.Context, n uint64) error {
 	_, err := l.store.Get(ctx, l.tombstone(n))
 	if err == nil {
@@ -136,14 +174,15 @@ func (l *Ledger) checkUnpruned(ctx context.Context, n uint64) error {
 
 // Get returns record n, or ErrNotFound. The caller must not modify it.
 func (l *Ledger) Get(ctx context.Context, n uint64) ([]byte, error) {
-	framed, err := l.store.Get(ctx, l.record(n))
+	framed, err := l.store.Get(checkedLater(ctx), l.record(n))
 	if pruned := l.checkUnpruned(ctx, n); pruned != nil {
 		return nil, pruned
-	} else if err != nil {
-		return nil, err
 	}
-	data, err := unframe(n, framed)
-	if errors.Is(err, ErrDamaged) {
+	var data []byte
+	if err == nil {
+		data, err = unframe(n, framed)
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
 		data, err = l.readSpare(ctx, n, err)
 	}
 	if err != nil {
@@ -173,18 +212,18 @@ func (l *Ledger) Publish(ctx context.Context, n uint64, data []byte) error {
 	if n == 0 {
 		return errors.New("records are numbered from 1")
 	}
-	if known, _ := l.known(); n-1 > known {
-		if taken, err := l.taken(ctx, n-1); err != nil {
-			return err
-		} else if !taken {
-			return fmt.Errorf("cannot publish %s before its predecessor", l.record(n))
-		}
+	end, err := l.verifyEnd(ctx, n-1)
+	if err != nil {
+		return fmt.Errorf("cannot publish %s: %w", l.record(n), err)
 	}
-	err := l.store.Put(ctx, l.record(n), frame(n, data))
-	if errors.Is(err, ErrExists) {
-		if winner, unread := l.Get(ctx, n); unread != nil || bytes.Equal(winner, data) {
-			return unread
-		}
+	l.mu.Lock()
+	end = max(end, l.end)
+	l.mu.Unlock()
+	if end < n {
+		err = l.store.Put(checkedLater(ctx), l.record(n), frame(n, data))
+	}
+	if end >= n || errors.Is(err, ErrExists) {
+		return l.compareWithWinner(ctx, n, data)
 	}
 	if err == nil {
 		err = l.checkUnpruned(ctx, n) // the next Prune removes what we left
@@ -193,6 +232,21 @@ func (l *Ledger) Publish(ctx context.Context, n uint64, data []byte) error {
 		l.learn(n, bytes.Clone(data))
 	}
 	return err
+}
+
+// compareWithWinner is the end of a Publish that found its number taken.
+func (l *Ledger) compareWithWinner(ctx context.Context, n uint64, data []byte) error {
+	winner, err := l.Get(ctx, n)
+	switch {
+	case errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned):
+		// The record is missing, so the next search for the end must look beyond it.
+		l.mu.Lock()
+		l.listed = false
+		l.mu.Unlock()
+	case err != nil || bytes.Equal(winner, data):
+		return err
+	}
+	return exists(l.record(n))
 }
 
 // Prune lets go of the records numbered below keep. It always keeps the

@@ -3,10 +3,11 @@ package blob
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -28,7 +29,8 @@ const s3Attempts = 3
 // s3Store keeps objects in a bucket. It needs a server with read-after-write
 // consistency that honours If-None-Match, as Amazon's and SeaweedFS do.
 type s3Store struct {
-	endpoints []minio.Core
+	endpoints []*endpoint
+	timeouts  timeouts
 	bucket    string
 	prefix    string // empty, or ends in a slash
 }
@@ -38,28 +40,32 @@ func openS3(location string) (Store, error) {
 	if err != nil || u.Host == "" || u.User != nil {
 		return nil, errors.New("the object store's URL must look like s3://bucket/prefix?endpoint=http://host:port")
 	}
-	s := &s3Store{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
+	s := &s3Store{timeouts: defaultTimeouts, bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	region := cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION"), "us-east-1")
 	endpoints := u.Query()["endpoint"]
 	if len(endpoints) == 0 {
 		endpoints = []string{"https://s3.amazonaws.com"}
 	}
-	for _, endpoint := range endpoints {
-		client, err := dialS3(endpoint, region)
-		if err != nil {
+	for _, address := range endpoints {
+		e := &endpoint{timeouts: &s.timeouts}
+		if e.Client, err = e.dial(address, region); err != nil {
 			return nil, err
 		}
-		s.endpoints = append(s.endpoints, minio.Core{Client: client})
+		s.endpoints = append(s.endpoints, e)
 	}
 	return s, nil
 }
 
-func dialS3(endpoint, region string) (*minio.Client, error) {
-	u, err := url.Parse(endpoint)
+func (e *endpoint) dial(address, region string) (*minio.Client, error) {
+	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", endpoint)
+		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", address)
+	}
+	if e.transport, err = minio.DefaultTransport(u.Scheme == "https"); err != nil {
+		return nil, err
 	}
 	return minio.New(u.Host, &minio.Options{
+		Transport:  e,
 		Secure:     u.Scheme == "https",
 		Region:     region,
 		MaxRetries: 1,
@@ -69,16 +75,23 @@ func dialS3(endpoint, region string) (*minio.Client, error) {
 	})
 }
 
+// s3Request is one attempt, at one endpoint.
+type s3Request func(context.Context, minio.Core) error
+
 // do makes a request, and repeats it while the failure may be the endpoint's.
-func (s *s3Store) do(ctx context.Context, name string, request func(minio.Core) error) (err error) {
-	first, delivered := rand.IntN(len(s.endpoints)), false
+func (s *s3Store) do(ctx context.Context, name string, request s3Request) (err error) {
+	endpoints, delivered := s.inOrder(), false
 	for attempt := range s3Attempts {
-		if err = request(s.endpoints[(first+attempt)%len(s.endpoints)]); err == nil {
+		if err = request(context.WithValue(ctx, attemptKey{}, attempt), endpoints[attempt%len(endpoints)].Core); err == nil {
 			return nil
 		}
 		switch reply := minio.ToErrorResponse(err); {
-		case reply.Code == minio.NoSuchKey || reply.Code == minio.NoSuchBucket:
+		case saysMissing(err, minio.NoSuchKey) || saysMissing(err, minio.NoSuchBucket):
 			return notFound(name)
+		case reply.StatusCode == http.StatusNotFound && !fromS3(reply):
+			err = errors.New("the reply was 404 without an S3 error code, so it may be a proxy's")
+		case reply.Code == badDigest:
+			continue // The bytes changed on the way, and nothing was stored.
 		case reply.Code == minio.PreconditionFailed && !delivered:
 			return exists(name)
 		case reply.Code == minio.PreconditionFailed:
@@ -96,30 +109,49 @@ func (s *s3Store) do(ctx context.Context, name string, request func(minio.Core) 
 	return fmt.Errorf("%s: %w", name, err)
 }
 
+// fromS3 reports whether an error's code was in the reply's body. The client library
+// makes up a code for any other reply, such as NoSuchKey for a proxy's 404 page.
+func fromS3(reply minio.ErrorResponse) bool { return reply.XMLName.Local == "Error" }
+
+// saysMissing reports whether the store itself answered with code.
+func saysMissing(err error, code string) bool {
+	reply := minio.ToErrorResponse(err)
+	return fromS3(reply) && reply.Code == code
+}
+
+// badDigest is S3's code for an upload that does not match its Content-MD5.
+const badDigest = "BadDigest"
+
+// contentMD5 returns the digest with which the store checks an upload. It costs about 2 ms a megabyte.
+func contentMD5(data []byte) string {
+	sum := md5.Sum(data)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	// The payload goes unsigned: files carry their own checksums, and SHA-256
+	// The payload goes unsigned: its MD5 shows any damage, and SHA-256
 	// would cost more than the transfer.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
 	if len(data) > 2*partBytes {
 		return s.putInParts(ctx, name, data, options)
 	}
-	return s.do(ctx, name, s.withBucket(ctx, func(c minio.Core) error {
-		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, requestBody(ctx, data), int64(len(data)), checksum(ctx, data), "", options)
+	return s.do(ctx, name, s.withBucket(func(ctx context.Context, c minio.Core) error {
+		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, requestBody(ctx, data), int64(len(data)), contentMD5(data), "", options)
 		return err
 	}))
 }
 
 // withBucket has a request make the bucket, if it finds none.
-func (s *s3Store) withBucket(ctx context.Context, request func(minio.Core) error) func(minio.Core) error {
-	return func(c minio.Core) error {
-		err := request(c)
-		if minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
+func (s *s3Store) withBucket(request s3Request) s3Request {
+	return func(ctx context.Context, c minio.Core) error {
+		err := request(ctx, c)
+		if saysMissing(err, minio.NoSuchBucket) {
 			made := c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{})
-			if err = request(c); minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
+			if err = request(ctx, c); saysMissing(err, minio.NoSuchBucket) {
 				return fmt.Errorf("bucket %s is missing and could not be made: %v", s.bucket, made)
 			}
 		}
@@ -132,7 +164,7 @@ func (s *s3Store) read(ctx context.Context, name string, options minio.GetObject
 	if err := checkName(name); err != nil {
 		return err
 	}
-	return s.do(ctx, name, func(c minio.Core) error {
+	return s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
 		body, info, _, err := c.GetObject(ctx, s.bucket, s.prefix+name, options)
 		if err != nil {
 			return err
@@ -179,7 +211,7 @@ func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, er
 	if err := checkFolder(folder); err != nil {
 		return nil, err
 	}
-	err = s.do(ctx, folder, func(c minio.Core) error {
+	err = s.do(ctx, folder, func(ctx context.Context, c minio.Core) error {
 		objects = nil
 		for o := range c.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder, Recursive: true}) {
 			if o.Err != nil {
@@ -202,7 +234,7 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	err := s.do(ctx, name, func(c minio.Core) error {
+	err := s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
 		return c.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	})
 	if errors.Is(err, ErrNotFound) {

@@ -33,7 +33,7 @@ func inParts(ctx context.Context, data []byte, transfer func(ctx context.Context
 // all, at the last step, which is the one that is conditional.
 func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAbsent minio.PutObjectOptions) (err error) {
 	key, upload := s.prefix+name, ""
-	if err := s.do(ctx, name, s.withBucket(ctx, func(c minio.Core) (err error) {
+	if err := s.do(ctx, name, s.withBucket(func(ctx context.Context, c minio.Core) (err error) {
 		upload, err = c.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 		return err
 	})); err != nil {
@@ -44,13 +44,15 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAb
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortPatience)
 			defer cancel()
 			// Parts that stay behind cost only space.
-			_ = s.do(ctx, name, func(c minio.Core) error { return c.AbortMultipartUpload(ctx, s.bucket, key, upload) })
+			_ = s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
+				return c.AbortMultipartUpload(ctx, s.bucket, key, upload)
+			})
 		}
 	}()
 	parts := make([]minio.CompletePart, (len(data)+partBytes-1)/partBytes)
 	if err := inParts(ctx, data, func(ctx context.Context, i int, part []byte) error {
-		return s.do(ctx, name, func(c minio.Core) error {
-			options := minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: checksum(ctx, part)}
+		return s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
+			options := minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: contentMD5(part)}
 			stored, err := c.PutObjectPart(ctx, s.bucket, key, upload, i+1, bytes.NewReader(part), int64(len(part)), options)
 			parts[i] = minio.CompletePart{PartNumber: i + 1, ETag: stored.ETag}
 			return err
@@ -58,7 +60,7 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAb
 	}); err != nil {
 		return err
 	}
-	return s.do(ctx, name, func(c minio.Core) error {
+	return s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
 		_, err := c.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, ifAbsent)
 		return err
 	})

@@ -14,7 +14,7 @@ import (
 func (l *Ledger) spare(n uint64) string { return fmt.Sprintf("%s/spares/%020d", l.folder, n) }
 
 // Duplicate stores a spare of the newest record that l has read or published, for
-// readers to use if the record itself is damaged.
+// readers to use if the record itself is damaged or missing.
 func (l *Ledger) Duplicate(ctx context.Context) error {
 	l.mu.Lock()
 	n, data, spared := l.newest, l.data, l.spared
@@ -31,14 +31,22 @@ func (l *Ledger) Duplicate(ctx context.Context) error {
 	return nil
 }
 
-// readSpare returns the data of record n, whose own object has some damage.
-func (l *Ledger) readSpare(ctx context.Context, n uint64, damage error) (data []byte, err error) {
+// readSpare returns the data of record n, whose own object is damaged or missing, as cause says.
+func (l *Ledger) readSpare(ctx context.Context, n uint64, cause error) (data []byte, err error) {
 	framed, err := l.store.Get(ctx, l.spare(n))
+	switch {
+	case err != nil && !errors.Is(err, ErrNotFound):
+		return nil, err
+	case err != nil && errors.Is(cause, ErrNotFound):
+		return nil, cause
+	case errors.Is(cause, ErrNotFound):
+		cause = fmt.Errorf("%w: it is missing", ErrDamaged)
+	}
 	if err == nil {
 		data, err = unframe(n, framed)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w, and its spare cannot be used (%v); put back a good copy, and do not delete it", damage, err)
+		return nil, fmt.Errorf("%w, and its spare cannot be used (%v); put back a good copy, and do not delete it", cause, err)
 	}
 	return data, nil
 }

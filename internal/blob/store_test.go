@@ -62,8 +62,7 @@ func TestS3(t *testing.T) {
 		store := open(t, "s3://other/garbled?endpoint="+startGarbler(t, endpoint))
 		for _, size := range []int{garbledFrom, 3 * partBytes} {
 			data := make([]byte, size)
-			must(t, store.Put(t.Context(), fmt.Sprint("unchecked/", size), data))
-			if err := store.Put(WithChecksum(t.Context()), fmt.Sprint("checked/", size), data); err == nil {
+			if err := store.Put(t.Context(), fmt.Sprint("checked/", size), data); err == nil {
 				t.Errorf("%d bytes were stored, though one had changed", size)
 			}
 		}

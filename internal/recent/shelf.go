@@ -50,8 +50,7 @@ func (s *Shelf) Put(ctx context.Context, name string, data []byte) error {
 	if !strings.Contains(name, s.mark) {
 		return s.Store.Put(ctx, name, data)
 	}
-	// Nobody will read the store's copy before the logs are trimmed, so the store must check it.
-	if err := s.Store.Put(blob.WithChecksum(ctx), name, data); err != nil {
+	if err := s.Store.Put(ctx, name, data); err != nil {
 		return err
 	}
 	s.mu.Lock()

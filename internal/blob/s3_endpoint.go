@@ -1,0 +1,146 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// timeouts bound how long an attempt may go without sending or receiving a byte.
+// Counting silence instead of duration lets a large object take as long as it needs.
+type timeouts struct {
+	// slow is when other requests begin to prefer the other endpoints.
+	slow time.Duration
+	// read and write are when a first attempt is given up. Each further attempt waits twice as long.
+	// Writes wait longer, since the store must sync them, and since one that is given up has an unknown outcome.
+	read, write time.Duration
+	// probeEvery is the least time between probes of a slow endpoint.
+	probeEvery time.Duration
+}
+
+var defaultTimeouts = timeouts{slow: 500 * time.Millisecond, read: 3 * time.Second, write: 12 * time.Second, probeEvery: 2 * time.Second}
+
+var errSilent = errors.New("the endpoint has stopped answering")
+
+// endpoint is one server of an S3 store. It is also its client's http.RoundTripper, so that it sees every byte move.
+type endpoint struct {
+	minio.Core
+	transport http.RoundTripper
+	timeouts  *timeouts
+	slow      atomic.Bool // its last request failed, or fell silent
+	probing   atomic.Bool
+}
+
+// inOrder returns the endpoints in the order to try them: at random, but with the slow ones last.
+func (s *s3Store) inOrder() []*endpoint {
+	var prompt, slow []*endpoint
+	for _, i := range rand.Perm(len(s.endpoints)) {
+		if e := s.endpoints[i]; e.slow.Load() {
+			slow = append(slow, e)
+		} else {
+			prompt = append(prompt, e)
+		}
+	}
+	for _, e := range slow {
+		if len(prompt) > 0 && e.probing.CompareAndSwap(false, true) {
+			go s.probe(e)
+		}
+	}
+	return slices.Concat(prompt, slow)
+}
+
+// probe finds out whether a slow endpoint has recovered, so that no caller's request has to. Any prompt reply will do.
+func (s *s3Store) probe(e *endpoint) {
+	ctx, cancel := context.WithTimeout(context.Background(), s.timeouts.read)
+	defer cancel()
+	if body, _, _, err := e.GetObject(ctx, s.bucket, s.prefix+ClusterIDObject, minio.GetObjectOptions{}); err == nil {
+		body.Close()
+	}
+	time.AfterFunc(s.timeouts.probeEvery, func() { e.probing.Store(false) })
+}
+
+// attemptKey is the context key of an attempt's number, from 0.
+type attemptKey struct{}
+
+// RoundTrip implements http.RoundTripper.
+func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
+	limit := e.timeouts.write
+	if request.Method == http.MethodGet {
+		limit = e.timeouts.read
+	}
+	attempt, _ := request.Context().Value(attemptKey{}).(int)
+	ctx, cancel := context.WithCancelCause(request.Context())
+	w := &watchdog{endpoint: e, limit: limit << attempt, cancel: cancel}
+	w.slowTimer = time.AfterFunc(e.timeouts.slow, func() {
+		w.wasSlow.Store(true)
+		e.slow.Store(true)
+	})
+	w.limitTimer = time.AfterFunc(w.limit, func() { cancel(errSilent) })
+
+	request = request.WithContext(ctx)
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = watchedBody{request.Body, w}
+	}
+	reply, err := e.transport.RoundTrip(request)
+	if err != nil {
+		if ctx.Err() == nil {
+			e.slow.Store(true)
+		}
+		w.stop()
+		return nil, err
+	}
+	if !w.wasSlow.Load() {
+		e.slow.Store(false)
+	}
+	w.progress()
+	reply.Body = watchedReply{watchedBody{reply.Body, w}}
+	return reply, nil
+}
+
+// watchdog times the silences of one request.
+type watchdog struct {
+	endpoint              *endpoint
+	limit                 time.Duration
+	cancel                context.CancelCauseFunc
+	slowTimer, limitTimer *time.Timer
+	wasSlow, stopped      atomic.Bool
+}
+
+func (w *watchdog) progress() {
+	if !w.stopped.Load() {
+		w.slowTimer.Reset(w.endpoint.timeouts.slow)
+		w.limitTimer.Reset(w.limit)
+	}
+}
+
+func (w *watchdog) stop() {
+	w.stopped.Store(true)
+	w.slowTimer.Stop()
+	w.limitTimer.Stop()
+	w.cancel(nil)
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	watchdog *watchdog
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	defer b.watchdog.progress()
+	return b.ReadCloser.Read(p)
+}
+
+// watchedReply is a body whose closing ends the request.
+type watchedReply struct{ watchedBody }
+
+func (r watchedReply) Close() error {
+	defer r.watchdog.stop()
+	return r.ReadCloser.Close()
+}
