@@ -77,7 +77,7 @@ func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
 	}
 	s := &Server{
 		ServerConfig: cfg,
-		generations:  blob.NewLedger(cfg.Store, "meta/generations/"),
+		generations:  blob.NewLedger(cfg.Store, generationsFolder),
 		peers:        &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: cfg.Guard.Peer()}},
 		admitting:    make(chan struct{}, 1),
 	}
@@ -168,9 +168,9 @@ func (s *Server) seek(ctx context.Context) (uint64, *etcd, error) {
 	// The order matters. A founder shows its generation before it publishes it,
 	// so whoever read that generation here will find the founder in the survey.
 	short, cancel := context.WithTimeout(ctx, leaderlessLimit)
-	latest, _, storeErr := s.generations.Latest(short)
+	last, own, storeErr := newestOwn(short, s.generations, s.Members)
 	cancel()
-	leader, found := decide(s.survey(ctx), latest, len(s.Members))
+	leader, found := decide(s.survey(ctx), own, len(s.Members))
 	switch {
 	case leader != nil:
 		s.setState(leader.Generation, nil)
@@ -179,8 +179,8 @@ func (s *Server) seek(ctx context.Context) (uint64, *etcd, error) {
 	case storeErr != nil:
 		return 0, nil, storeErr
 	case found:
-		member, err := s.found(ctx, latest+1)
-		return latest + 1, member, err
+		member, err := s.found(ctx, last+1)
+		return last + 1, member, err
 	}
 	return 0, nil, errKeepSeeking
 }
@@ -208,7 +208,7 @@ func (s *Server) found(ctx context.Context, generation uint64) (*etcd, error) {
 	s.setState(generation, nil)
 	ctx, cancel := context.WithTimeout(ctx, joinLimit)
 	defer cancel()
-	token := fmt.Sprintf("generation %d, founded by %s at %s", generation, s.Addr, time.Now().UTC().Format(time.RFC3339Nano))
+	token := newToken(generation, s.Addr)
 	if err := s.generations.Publish(ctx, generation, []byte(token)); errors.Is(err, blob.ErrExists) {
 		return nil, errKeepSeeking
 	} else if err != nil {
@@ -250,6 +250,6 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 func (s *Server) superseded(ctx context.Context, generation uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, heartbeat)
 	defer cancel()
-	latest, _, _ := s.generations.Latest(ctx)
-	return latest > generation
+	_, own, _ := newestOwn(ctx, s.generations, s.Members)
+	return own > generation
 }

@@ -1,0 +1,50 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+)
+
+const generationsFolder = "meta/generations/"
+
+// tokenFormat is a generation's record in the ledger: its number, its founder and the time.
+const tokenFormat = "generation %d, founded by %s at %s"
+
+func newToken(generation uint64, founder string) string {
+	return fmt.Sprintf(tokenFormat, generation, founder, time.Now().UTC().Format(time.RFC3339Nano))
+}
+
+// newestOwn returns the ledger's last generation, and the newest that one of members founded, or 0.
+// They differ after a node with other members has used the store, as one does that lacks --meta.
+// Its generation is no reason to leave a working one.
+func newestOwn(ctx context.Context, generations *blob.Ledger, members []string) (last, own uint64, err error) {
+	last, record, err := generations.Latest(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	for own = last; own > 0; own-- {
+		if own < last {
+			record, err = generations.Get(ctx, own)
+		}
+		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrDamaged) {
+			return 0, 0, err
+		}
+		var founder, when string
+		_, unreadable := fmt.Sscanf(string(record), tokenFormat, new(uint64), &founder, &when)
+		if unreadable != nil || slices.Contains(members, founder) {
+			break // A record that does not name its founder may be ours.
+		}
+	}
+	return last, own, nil
+}
+
+// HasFounded reports whether any of the embedded etcd members has ever founded a generation in store.
+func HasFounded(ctx context.Context, store blob.Store, members []string) (bool, error) {
+	_, own, err := newestOwn(ctx, blob.NewLedger(store, generationsFolder), members)
+	return own > 0, err
+}
