@@ -3,7 +3,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +51,7 @@ type parts struct {
 	gateway *gateway.Gateway // or nil
 	console *console.Console
 	network *transport.Network
+	store   *blob.Bound
 	state   *cluster.State
 	meta    *meta.Client
 	members func(context.Context) []meta.Member
@@ -87,7 +86,14 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}, func() float64 { return 1 }))
 	n.panics = panics.NewMonitor(n.log, n.metrics)
 	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
-	// Holding this port also keeps a second copy of the node away from its disk.
+	switch lock, err := lockFolder(ctx, c.Dir); {
+	case errors.Is(err, errLocked):
+		return fmt.Errorf("--dir %s: %w", c.Dir, err)
+	case err != nil: // A gateway needs no disk, and the other roles report one that has failed.
+		n.log.Warn("cannot lock this node's folder", "error", err)
+	default:
+		defer lock.Close()
+	}
 	status, err := c.listen(statusPort)
 	if err != nil {
 		return err
@@ -103,17 +109,22 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 }
 
 func (n *node) run(ctx context.Context) error {
-	store, network, err := n.connect(ctx)
+	saved, err := readIdentity(n.Dir)
+	if err != nil {
+		n.log.Warn("cannot read which cluster this folder belongs to, so it is judged by what it holds", "error", err)
+	}
+	bound, network, err := n.connect(ctx, saved)
 	if err != nil {
 		return err
 	}
 	defer network.Close()
+	store := blob.Instrument(bound, n.metrics)
 
-	p := &parts{}
+	p := &parts{store: bound}
 	if n.embedsEtcd() {
 		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
 			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), Bind: n.Bind, PeerPort: n.port(etcdPeerPort),
-			Dir: filepath.Join(n.Dir, meta.MetaRole), Store: store, Guard: n.guard, Log: n.log,
+			Dir: n.roleDir(meta.MetaRole), Store: store, Guard: n.guard, Log: n.log,
 			LoopbackOnly: n.loopbackOnly(),
 			Limit:        func(l net.Listener) *connlimit.Listener { return n.listeners.limit("etcd", l, etcdLimits) },
 		})
@@ -133,6 +144,8 @@ func (n *node) run(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.state.Run(ctx) })
+	group.Go(func() error { n.keepIdentity(ctx, p, saved); return nil })
+	group.Go(func() error { watchStore(ctx, bound); return nil })
 	for _, m := range p.disks.all() {
 		group.Go(func() error { m.Run(ctx); return nil })
 	}
@@ -171,25 +184,29 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	return nil
 }
 
-// connect opens the object store, and the network of the cluster that uses it.
-func (n *node) connect(ctx context.Context) (blob.Store, *transport.Network, error) {
+// connect opens the object store, and the network of the cluster that uses it. It refuses
+// a store that does not match the node's folder, whose identity is saved, or nil.
+func (n *node) connect(ctx context.Context, saved *identity) (*blob.Bound, *transport.Network, error) {
 	store, err := blob.Open(n.Store)
 	if err != nil {
 		return nil, nil, fmt.Errorf("--store: %w", err)
 	}
-	store = blob.Instrument(store, n.metrics)
 	config := transport.Config{Addr: transport.Addr(n.Addr), TLS: n.guard.Peer(), Log: n.log, Metrics: n.metrics}
 	if err = n.persist(ctx, func(ctx context.Context) (err error) {
-		config.Cluster, err = clusterID(ctx, store)
+		config.Cluster, err = n.identify(ctx, store, saved)
 		return err
 	}); err != nil {
+		return nil, nil, err
+	}
+	bound := blob.Bind(store, config.Cluster)
+	if err = n.persist(ctx, func(ctx context.Context) error { return n.checkFolder(ctx, bound, saved) }); err != nil {
 		return nil, nil, err
 	}
 	if config.Listener, err = n.listen(peerPort); err != nil {
 		return nil, nil, err
 	}
 	network, err := transport.Listen(config)
-	return store, network, err
+	return bound, network, err
 }
 
 // etcdTLS returns how to reach etcd. An external one shows its own host's name.
@@ -201,27 +218,17 @@ func (n *node) etcdTLS() *tls.Config {
 	return config
 }
 
-// clusterID returns the name that the first node to use the store gave it. Nodes
-// that were pointed at different stores thereby refuse each other.
-func clusterID(ctx context.Context, store blob.Store) (string, error) {
-	const name = "cluster-id"
-	id, err := store.Get(ctx, name)
-	if errors.Is(err, blob.ErrNotFound) {
-		if err = store.Put(ctx, name, []byte(rand.Text())); err == nil || errors.Is(err, blob.ErrExists) {
-			id, err = store.Get(ctx, name)
-		}
-	}
-	return string(id), err
-}
-
-// persist repeats a step that needs the object store until it works.
+// persist repeats a step that needs the object store until it works, or refuses for good.
+// The first pauses are short, since the nodes of a new cluster wait here for a meta node.
 func (n *node) persist(ctx context.Context, step func(context.Context) error) error {
-	for {
+	for pause := 10 * time.Millisecond; ; pause = min(pause*3/2, time.Second) {
 		err := step(ctx)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, errRefused) {
 			return err
 		}
-		n.log.Warn("waiting for the object store", "error", err)
-		_ = wait.Sleep(ctx, time.Second)
+		if pause == time.Second {
+			n.log.Warn("waiting for the object store", "error", err)
+		}
+		_ = wait.Sleep(ctx, pause)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"path/filepath"
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/admin"
@@ -36,7 +35,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 		if !n.has(name) {
 			continue
 		}
-		env.Dir, env.Log = filepath.Join(n.Dir, name), n.log.With("role", name)
+		env.Dir, env.Log = n.roleDir(name), n.log.With("role", name)
 		switch name {
 		case meta.MetaRole:
 			p.roles = append(p.roles, coordinator.New(env, n.embedsEtcd()))

@@ -119,6 +119,7 @@ func (n *node) problems() []protocol.Problem {
 		return problems
 	}
 	problems = append(problems, n.diskProblems(p.disks)...)
+	problems = append(problems, storeProblems(p.store)...)
 	unreachable := n.unreachablePeers()
 	if len(unreachable) > 0 {
 		problems = append(problems, protocol.Problem{Kind: "peers_unreachable", Detail: fmt.Sprintf(

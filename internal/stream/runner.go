@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -41,6 +42,9 @@ func collectionBacklog(machines, cores int) int {
 
 // maxBacklog returns this shard's part of the collection's backlog.
 func (r *runner) maxBacklog() int {
+	if r.rollback.Load() != nil {
+		return -1 // Nothing can be sealed or read, so even an empty log is too full for an insert.
+	}
 	return min(max(leastBacklog, int(r.server.backlogLimit.Load())/r.shards), mostBacklog)
 }
 
@@ -58,6 +62,7 @@ type runner struct {
 	wake       wait.Signal
 	cancel     context.CancelFunc
 	done       chan struct{}
+	rollback   atomic.Pointer[string] // describes the writes that the store has lost, or is nil
 
 	mu          sync.Mutex // guards the fields below
 	inbox       []event

@@ -131,6 +131,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchDisk(ctx) })
 	workers.Go(func() { s.Net.WatchLinks(ctx, s.peersToWatch) })
 	workers.Go(func() { s.watchMachines(ctx) })
+	workers.Go(func() { s.watchForRollback(ctx) })
 	for followed := uint64(0); ; {
 		failpoint.Panic("stream/run", "")
 		c := s.State.Catalog()
@@ -215,12 +216,16 @@ func (s *Server) update(c *catalog.Catalog) {
 
 const folderFormat = "shard-%d-%d"
 
-func (s *Server) folder(id catalog.ShardID) string {
-	return filepath.Join(s.Dir, fmt.Sprintf(folderFormat, id.Collection, id.Index))
+func (s *Server) folder(id catalog.ShardID) string { return folderIn(s.Dir, id) }
+
+func (s *Server) folders() []catalog.ShardID { return foldersIn(s.Dir) }
+
+func folderIn(dir string, id catalog.ShardID) string {
+	return filepath.Join(dir, fmt.Sprintf(folderFormat, id.Collection, id.Index))
 }
 
-func (s *Server) folders() (ids []catalog.ShardID) {
-	entries, _ := os.ReadDir(s.Dir) // A new node has no folder yet.
+func foldersIn(dir string) (ids []catalog.ShardID) {
+	entries, _ := os.ReadDir(dir) // A new node has no folder yet.
 	for _, entry := range entries {
 		var id catalog.ShardID
 		if _, err := fmt.Sscanf(entry.Name(), folderFormat, &id.Collection, &id.Index); err == nil {
@@ -264,7 +269,7 @@ func awaitsRemoval(members []shardlog.Member, self transport.Addr, wanted int) b
 
 // Problems lists what is wrong with this node's replicas.
 func (s *Server) Problems() []protocol.Problem {
-	return slices.Concat(s.diskProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems())
+	return slices.Concat(s.diskProblems(), s.rollbackProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems())
 }
 
 // maxClockOffset is several times the skew that a shard's replicas tolerate among themselves.

@@ -101,6 +101,9 @@ func (s *Server) refusalProblems() (problems []protocol.Problem) {
 		case shard.BacklogFull:
 			why = "it holds too many unsealed writes"
 		}
+		if r.rollback.Load() != nil {
+			why = "the object store was rolled back"
+		}
 		problems = append(problems, protocol.Problem{Kind: "inserts_refused", Detail: fmt.Sprintf("shard %s refuses inserts because %s", r.name, why)})
 	}
 	return problems

@@ -1,0 +1,26 @@
+# Bug 116: on a store that was rolled back, inserts were acknowledged though no read worked
+
+State: fixed
+
+## How it showed
+
+The store was put back from a snapshot, and the logs had been trimmed since. Every read failed, inserts were acknowledged, and `tidewater status` exited with 0.
+
+## Cause
+
+Nothing compared the start of a log with the store's newest view.
+
+## Fix
+
+A stream node [compares them](../internal/stream/rollback.go) twice a second, and confirms a gap with a fresh read of the view. It then refuses that shard's inserts, and reports
+`store_rolled_back` with what to do. Deletes are still taken, and hold when the current store is put back. If the catalog is old too, the nodes refuse to start:
+see [bug 1](bug-001-folder-and-store-of-different-clusters.md). The writes that only the lost store had cannot be recovered.
+
+## Tests
+
+`TestALogThatIsTrimmedBeyondTheStoreRefusesInserts`, `TestLedgerNoticesThatItsStoreWasRolledBack` and `test_start_on_a_store_that_was_rolled_back`.
+
+## Cost
+
+None in a healthy cluster but the comparison. Inserts can be acknowledged in the moment between a start and the first comparison; they are safe in the log.
+A refused insert says that the shard's backlog is full, and only the status names the cause.
