@@ -18,8 +18,8 @@ everybody who may hold one, and that each ends within 1.75 s of its election.
 
 The gateway publishes its mirrors before it acknowledges, and a query reads the clock after it arrives.
 All this assumes that elapsed time runs at the same rate on every node to within 3%, and keeps running while
-a process is paused. It does under SIGSTOP. A virtual machine that is frozen along with its monotonic clock
-breaks the assumption, for up to 1.7 s after it thaws.
+a process is paused. It does under SIGSTOP. A suspended machine stops its monotonic clock,
+so the gateway [watches the wall clock too](bug-101-suspended-gateway.md).
 
 ## Holes in the design, and their mending
 

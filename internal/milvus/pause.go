@@ -20,8 +20,8 @@ const (
 	drainBeats = int(time.Second / beatEvery)
 )
 
-// pauseDetector notices when the process has not been running, as after SIGSTOP or heavy
-// swapping. A request that is read just after a pause may be as old as the pause, and its
+// pauseDetector notices when the process has not been running, as after SIGSTOP, heavy
+// swapping or a suspension of its machine. A request that is read just after a pause may be as old as the pause, and its
 // client may long since have given up and sent it elsewhere.
 type pauseDetector struct {
 	mu       sync.Mutex // guards the fields below
@@ -62,7 +62,12 @@ func (d *pauseDetector) beat(now time.Time) {
 }
 
 func (d *pauseDetector) pausedUntil(now time.Time) bool {
-	return !d.lastBeat.IsZero() && now.Sub(d.lastBeat) >= minPause
+	return !d.lastBeat.IsZero() && (now.Sub(d.lastBeat) >= minPause || suspendedBetween(d.lastBeat, now))
+}
+
+// suspendedBetween reports whether the machine may have been suspended. Only the wall clock shows that.
+func suspendedBetween(from, to time.Time) bool {
+	return to.Round(0).Sub(from.Round(0))-to.Sub(from) >= minPause-beatEvery
 }
 
 // recent returns the span of the pauses whose requests may still be arriving, or zero times.

@@ -129,7 +129,7 @@ func (s *server) allowForPause(ctx context.Context, call *writeCall, clockMeasur
 	if began.IsZero() {
 		return
 	}
-	if !clockMeasured {
+	if !clockMeasured || suspendedBetween(began, ended) { // A client's clock is measured against the monotonic one.
 		// Only a REST connection shows that a request is more recent than the pause.
 		call.Earliest = earlier(call.Earliest, later(began, request.notBefore))
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 )
 
@@ -112,6 +113,25 @@ func (w *world) stutter() {
 	w.runFor(longest)
 }
 
+const gatewaysSuspended = "suspended gateways"
+
+// suspensions suspends one machine after another, for anything from part of a lease's notice to several leases.
+func (w *world) suspensions() {
+	for end := w.now + stutterTime; w.now < end; w.runFor(w.upTo(time.Second)) {
+		victim := w.victim()
+		if victim.role == meta.GatewayRole {
+			w.counts[gatewaysSuspended]++
+		}
+		if w.chance(0.3) {
+			w.after(w.upTo(time.Second), w.inflict(pick(w, stutters...), w.victim()))
+		}
+		undo := w.inflict(fault{"suspend", suspend}, victim)
+		w.runFor(w.upTo(pick(w, 300*time.Millisecond, 3*time.Second)))
+		undo()
+	}
+	w.runFor(time.Second)
+}
+
 // backUp may copy a stream node's disk, to bring back later as an old one.
 func (w *world) backUp() {
 	n := pick(w, w.streams...)
@@ -188,6 +208,14 @@ func spoilDisk(p *process) func() {
 func pause(p *process) func() {
 	p.paused = p.up
 	return p.resume
+}
+
+// suspend is a pause during which the monotonic clock stands still.
+func suspend(p *process) func() {
+	if p.up && !p.paused {
+		p.suspendedAt = p.now
+	}
+	return pause(p)
 }
 
 func isolate(p *process) func() {

@@ -187,5 +187,5 @@ func (g *gatewayNode) read(v *view.View, at snapshot.Snapshot) (answer, error) {
 			delete(a.rows, key)
 		}
 	}
-	return a, at.Check(g.elapsed())
+	return a, g.machine.Check(g.elapsed(), at)
 }

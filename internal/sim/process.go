@@ -39,6 +39,9 @@ type process struct {
 	held       []func()
 	troubled   time.Duration // the last moment at which it was the victim of a fault
 
+	// suspendedAt, unless zero, is when the machine was suspended. Its elapsed time will not show the pause.
+	suspendedAt time.Duration
+
 	born  time.Duration
 	rate  float64
 	skew  time.Duration
@@ -76,7 +79,7 @@ func (p *process) poll() {
 
 func (p *process) kill() {
 	if p.up {
-		p.up, p.paused, p.held = false, false, nil
+		p.up, p.paused, p.held, p.suspendedAt = false, false, nil, 0
 		p.program.halt()
 	}
 }
@@ -86,6 +89,14 @@ func (p *process) kill() {
 func (p *process) resume() {
 	held, spread := p.held, pick(p.world, 1, time.Millisecond)
 	p.paused, p.held = false, nil
+	if p.suspendedAt != 0 {
+		length := p.now - p.suspendedAt
+		p.born, p.suspendedAt = p.born+length, 0
+		if g, ok := p.program.(*gatewayNode); ok {
+			g.machine.Suspended(g.elapsed(), length)
+			g.checkLeases()
+		}
+	}
 	for _, do := range held {
 		p.later(p.upTo(spread), do)
 	}

@@ -50,12 +50,13 @@ type variant struct {
 	conditional bool // a client makes conditional writes
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
+	suspends    bool // the only faults are suspended machines, and the stutters that they meet
 }
 
 func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	w := newWorld(seed, trace)
 	defer w.recoverViolation(seed, &err)
-	s := w.drawShape(seed%4 == 0 || v.zoned && seed%2 == 0)
+	s := w.drawShape(!v.suspends && (seed%4 == 0 || v.zoned && seed%2 == 0))
 	if v.zoned {
 		s.zoned, s.streams, s.gateways = true, replicas+w.rand.IntN(4), zoneCount
 	}
@@ -67,6 +68,8 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 		load.callConditionally()
 	}
 	switch {
+	case v.suspends:
+		w.suspensions()
 	case s.gentle && s.zoned:
 		w.oneZoneAtATime()
 	case s.gentle:

@@ -78,6 +78,11 @@ func TestZones(t *testing.T) {
 	testVariant(t, variant{zoned: true}, zonesLost, replicasDoubledUp)
 }
 
+// TestSuspendedMachines stops the monotonic clocks of gateways, leaders and coordinators along with their processes.
+func TestSuspendedMachines(t *testing.T) {
+	testVariant(t, variant{suspends: true}, gatewaysSuspended)
+}
+
 // testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
 func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4

@@ -35,13 +35,17 @@ type query struct {
 
 // Peek returns a snapshot for a query that arrived by now, if it need not wait.
 func (m *Machine) Peek(now time.Duration, want Freshness) (Snapshot, bool) {
-	return m.horizon.Load().serve(want, now, now)
+	h, ok := m.backdated()
+	if !ok {
+		return Snapshot{}, false
+	}
+	return h.serve(want, now, now)
 }
 
 // Ready reports whether the gateway has a snapshot within the default bound, and its leases.
 func (m *Machine) Ready(now time.Duration) bool {
-	h := m.horizon.Load()
-	return h != nil && now-h.began <= DefaultBound && now < h.leased
+	h, ok := m.backdated()
+	return ok && now-h.began <= DefaultBound && now < h.leased
 }
 
 // Acquire calls done once, with a snapshot for a query that arrived by now.
@@ -106,7 +110,8 @@ func (m *Machine) advance(now time.Duration) {
 	}
 	published := h
 	m.horizon.Store(&published)
-	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&published, now) })
+	h, _ = m.backdated()
+	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&h, now) })
 }
 
 // answer ends the query if the horizon decides it.

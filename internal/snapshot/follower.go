@@ -74,6 +74,7 @@ func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp, onPanic func(reco
 		hub: h, id: c.ID, name: c.Name, onPanic: onPanic, broken: make(chan struct{}), origin: time.Now().Add(-time.Nanosecond),
 		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Steer), wake: never,
 	}
+	f.clock.read, f.clock.onStep = systemClocks(f.origin), f.machine.Suspended
 	f.machine.sendLarge = h.net.SendLarge
 	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
 	h.followers.Store(c.ID, f)
@@ -89,18 +90,19 @@ type Follower struct {
 	id     catalog.ID
 	name   string
 	origin time.Time
+	clock  clock
 
 	onPanic func(recovered any)
 	broken  chan struct{} // closed when the machine has panicked
 
-	mu      sync.Mutex // guards the fields below, except for machine.Peek, Ready and Epoch
+	mu      sync.Mutex // guards the fields below, except for the machine's methods that are safe for concurrent use
 	machine *Machine
 	stopped bool // the machine has panicked, and must not run again
 	timer   *time.Timer
 	wake    time.Duration // when timer fires
 }
 
-func (f *Follower) now() time.Duration { return time.Since(f.origin) }
+func (f *Follower) now() time.Duration { return f.clock.now() }
 
 // do gives the machine one event, and then a step.
 func (f *Follower) do(event func(*Machine, time.Duration)) {
@@ -213,7 +215,7 @@ func (p Pending) Wait(ctx context.Context) (Snapshot, error) {
 }
 
 // Check fails if s has outlived its query's bound. Call it just before replying.
-func (f *Follower) Check(s Snapshot) error { return s.Check(f.now()) }
+func (f *Follower) Check(s Snapshot) error { return f.machine.Check(f.now(), s) }
 
 // Write applies w. It returns its timestamp, the highest if it spans shards, and the keys
 // that its condition skipped.

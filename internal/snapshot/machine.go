@@ -32,7 +32,7 @@ var ErrDropped = failure.Unavailable.Errorf("the collection has been dropped, an
 // goroutines or sockets: its owner passes in the elapsed time, which must be
 // positive, and calls Step after any other method and when Step last asked.
 //
-// Only Peek, Ready and Epoch are safe for concurrent use. Callbacks run inside the methods, and
+// Only Peek, Ready, Check, Epoch and Suspended are safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
 	holder    protocol.Holder
@@ -46,6 +46,8 @@ type Machine struct {
 	// epoch is the highest that any shard has reported. Like horizon, it is stored before
 	// any acknowledgement of the feed leaves.
 	epoch atomic.Uint64
+
+	suspensions atomic.Pointer[[]suspension] // oldest first
 
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.

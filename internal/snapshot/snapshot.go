@@ -25,11 +25,13 @@ type Snapshot struct {
 	// Age is how long before the snapshot was taken its barrier began.
 	Age time.Duration
 
+	taken   time.Duration
 	staleAt time.Duration // when a bounded query may no longer reply; 0 for never
 }
 
 // Check fails if the snapshot has outlived its query's bound.
-func (s Snapshot) Check(now time.Duration) error {
+func (m *Machine) Check(now time.Duration, s Snapshot) error {
+	now += m.suspendedSince(s.taken)
 	if s.staleAt != 0 && now > s.staleAt {
 		return failure.Unavailable.Errorf("the snapshot passed the query's staleness bound %v before the answer "+
 			"was ready; retry, or raise max_staleness_ms", (now - s.staleAt).Round(time.Millisecond))
@@ -51,10 +53,10 @@ type horizon struct {
 // serve returns a snapshot for a query that arrived at or before now, if the
 // horizon is fresh enough for it.
 func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, bool) {
-	if h == nil || h.time < want.Token {
+	if h.time < want.Token {
 		return Snapshot{}, false
 	}
-	s := Snapshot{Time: h.time, Shards: h.shards, Age: now - h.began}
+	s := Snapshot{Time: h.time, Shards: h.shards, Age: now - h.began, taken: now}
 	if h.began > arrived {
 		return s, true // Strong, which satisfies every level and needs no lease.
 	}
@@ -63,7 +65,7 @@ func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, b
 	case Session:
 		return s, s.Age <= DefaultBound && leased
 	case Bounded:
-		s.staleAt = h.began + min(want.Bound, never-h.began)
+		s.staleAt = h.began + min(want.Bound, never-max(h.began, 0))
 		return s, s.Age <= want.Bound && (leased || want.Bound > DefaultBound)
 	}
 	return s, want.Level == Eventually

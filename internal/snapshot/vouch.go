@@ -66,7 +66,7 @@ func (l *link) witnesses() []transport.Addr {
 func (m *Machine) seekVouchers(now time.Duration) time.Duration {
 	wake := never
 	for _, l := range m.links {
-		if len(m.queries) == 0 || now >= l.leased || m.doubted < l.unrevoked+protocol.Notice {
+		if len(m.queries) == 0 || now >= m.leaseEnd(l.leased) || m.doubted < m.backdate(l.unrevoked)+protocol.Notice {
 			continue
 		}
 		if now >= l.canvassed+searchEvery {

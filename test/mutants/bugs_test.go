@@ -27,7 +27,7 @@ var (
 	loseEvicted = in("indexer/compact.go", "Block: evicted}", "}; _ = evicted")
 	noQuorum    = in("shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
 	oldBarrier  = in("snapshot/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
-	noToken     = in("snapshot/snapshot.go", "h == nil || h.time < want.Token", "h == nil")
+	noToken     = in("snapshot/snapshot.go", "h.time < want.Token", "false")
 	noLeaseWait = in("shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
 	noProof     = in("snapshot/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
 	oneVoucher  = in("snapshot/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
@@ -57,7 +57,7 @@ var bugs = []bug{
 	{3, "ignore the session token", "handoff-races", noToken},
 	{3, "trust a token that tracks no reads", "stranded-gateway", in("milvus/options.go", "o.tracksReads && guarantee != 0", "guarantee != 0")},
 	{3, "ignore the bound", simulator,
-		in("snapshot/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-h.began)", "want.Bound = max(want.Bound, time.Second)")},
+		in("snapshot/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-max(h.began, 0))", "want.Bound = max(want.Bound, time.Second)")},
 	{3, "ignore the session token", simulator, noToken},
 
 	{4, "overlap the two sides without the guard", "handoff-races", []edit{overlap, {"gateway/merge.go", "; twice {", "; twice && false {"}}},

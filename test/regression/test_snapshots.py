@@ -147,6 +147,31 @@ def test_suspended_gateway_serves_no_deleted_row(up):
     assert not shown, f"{shown} of 5 queries returned a row whose delete had been acknowledged 3 s before they were sent"
 
 
+@bug(101)
+@pytest.mark.parametrize("api", ["rest", "pymilvus"])
+def test_late_insert_from_suspended_gateway(up, api):
+    """Inserts time out at a gateway whose machine is suspended, are sent through the other, and are taken down.
+    The first wakes and reads them. The rows stay deleted, as after a mere pause."""
+    k = up()
+    a, b, keys = k.client(0), k.client(1), list(range(10, 25))
+    create(a)
+    send = {"rest": lambda key, wait: k.rest("entities/insert", {"collectionName": "c", "data": [row(key)]}, timeout=wait),
+            "pymilvus": lambda key, wait: a.insert("c", [row(key)], timeout=wait)}[api]
+    send(1, 8)
+    stop(k, "gateway-1")
+    stopped = time.monotonic()
+    assert not any(attempt(send, key, 0.3) for key in keys), "set-up: a suspended gateway answered"
+    b.insert("c", [row(key) for key in keys])
+    b.delete("c", ids=keys)
+    time.sleep(1)
+    shift_clock(k, "gateway-1", MONOTONIC, stopped - time.monotonic())
+    k.signal("gateway-1", SIGCONT)
+    assert eventually(lambda: send(2, 8))
+    time.sleep(2)
+    back = ids(b, among=keys)
+    assert not back, f"{len(back)} of {len(keys)} rows that were taken down came back"
+
+
 @pytest.fixture
 def no_vector_cache(monkeypatch):
     """Makes a small collection behave as one does beyond its first 512 MiB."""
