@@ -73,5 +73,6 @@ These were rejected by reasoning, and not measured.
 replicas, and loses one to three machines. Whenever the plan says that nothing can be lost, the test's ledger of committed
 entries must survive it. With the test for a missing majority removed from the plan, 2 of its 150 seeds fail. Three tests in `test/operations` run the command against real processes. The whole-cluster simulator never runs it.
 
-A majority of the old replicas that keeps running behind a partition, along with a gateway, is fenced by nothing. The command
-refuses if etcd or any gateway that it can reach shows a sign of them.
+A majority of the old replicas that keeps running behind a partition, along with a gateway, is fenced only through the object
+store ([bug 6](bug-006-second-force-recover.md)). The command refuses if etcd, a [roll call](bug-007-force-recover-without-etcd.md)
+or any gateway that it can reach shows a sign of them.

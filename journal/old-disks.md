@@ -58,8 +58,8 @@ These two came from the storm, in five of the first 6,000 seeds:
 - Of three, a restart completes only while the other two are reachable. One node dead for good plus one
   restart stops the shard until the operator [recovers it](force-recover.md). So does a second lost disk before the first is repaired.
 - Shards of one and two tolerate no lost disk. If a majority's disks are old at once, nothing can tell.
-- A replica can still be misled by a disk from before *both* its peers were replaced, if one of them has
-  been wiped and the other has heard from no member since before its removal.
+- A disk from before *both* of a replica's peers were replaced used to mislead it. The object store now
+  records the members: see [bug 5](bug-005-old-disk-and-replaced-replica.md).
 - The argument above is reasoned and simulated, not proved.
 
 ## Force

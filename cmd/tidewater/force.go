@@ -12,7 +12,8 @@ import (
 
 const forceHelp = `Bring back every shard, or just those named, that is waiting for stream nodes
 that will not return. Shards that work are left alone. Any node can be asked:
-it consults every replica that it can reach, and keeps the best log.
+it consults every replica that it can reach, and keeps the best log. It needs
+the object store, and does not need etcd.
 
 If a majority of a shard's replicas still have their logs, they go on without
 the others and nothing is lost. That rests on one assumption, which cannot
@@ -73,12 +74,19 @@ func describeRecovery(r admin.Recovery) string {
 	if loss == nil {
 		return lines[0] + "\n  Nothing is lost, provided that no remaining replica's disk is an old copy."
 	}
+	if loss.EarlierForce {
+		lines = append(lines, "An earlier force-recover went on without this log, and the log that took its place cannot be reached.")
+	}
 	if loss.Certain != 0 {
 		lines = append(lines, fmt.Sprintf("Every write up to %s is kept.", when(loss.Certain)))
 	}
 	if loss.Seen > loss.Certain {
 		lines = append(lines, fmt.Sprintf("A gateway saw the later writes up to %s. Of those, %d inserted or updated rows are lost, "+
 			"and %d deletes that the log lacks are applied again.", when(loss.Seen), loss.LostRows, loss.KeptDeletes))
+	}
+	if len(r.SilentGateways) > 0 {
+		lines = append(lines, fmt.Sprintf("These gateways did not answer, so the deletes that only they saw are not applied again: %s.",
+			strings.Join(r.SilentGateways, ", ")))
 	}
 	unknown := "any write at all"
 	if loss.Seen != 0 {

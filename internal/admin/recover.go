@@ -16,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -25,10 +26,12 @@ import (
 
 const (
 	// recoverTimeout bounds the work on one shard. It outlasts etcd's noticing that a node
-	// has died, an election, and the replay of a full log.
-	recoverTimeout = 30 * time.Second
-	// inspectTimeout is how long a node gets to answer.
+	// has died, two roll calls, an election, and the replay of a full log.
+	recoverTimeout = 45 * time.Second
+	// inspectTimeout is how long a replica gets to answer.
 	inspectTimeout = 2 * time.Second
+	// mirrorTimeout is how long a gateway gets. Its answer may list millions of deleted keys.
+	mirrorTimeout = 15 * time.Second
 	// inspectEvery is the pause between looks at a shard.
 	inspectEvery = 200 * time.Millisecond
 	// forceAfter is how long a shard must have been leaderless and unchanged before it is forced. By then
@@ -63,6 +66,8 @@ type Recovery struct {
 	// Best names the node with the best log, and Missing those whose replicas did not answer.
 	Best    string
 	Missing []string
+	// SilentGateways names the gateways that seem to have stopped. Loss does not count what only they saw.
+	SilentGateways []string
 	// Loss is nil if nothing can be lost, provided that no disk that answered is an old copy.
 	Loss *Loss
 }
@@ -75,6 +80,9 @@ type Loss struct {
 	// LostRows inserted rows are lost, and KeptDeletes deletes are applied again. Nothing is known of later writes.
 	Seen                  hlc.Timestamp
 	LostRows, KeptDeletes int
+	// EarlierForce means that the shard was once forced to go on without this log, and that the log which
+	// took its place cannot be reached.
+	EarlierForce bool
 }
 
 // Recover brings back the named shards, or all, if they are waiting for replicas that are gone.
@@ -89,11 +97,12 @@ func (s *Server) recoverShards(ctx context.Context, request recoverRequest, out 
 		return err
 	}
 	var jobs []*shardRecovery
+	nodes := &liveness{Node: s.Node}
 	for _, collection := range s.State.Catalog().Collections {
 		for i, placed := range collection.Shards {
 			if name := collection.ShardName(i); len(request.Shards) == 0 || slices.Contains(request.Shards, name) {
 				id := catalog.ShardID{Collection: collection.ID, Index: i}
-				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, acceptLoss: request.AcceptLoss})
+				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, nodes: nodes, acceptLoss: request.AcceptLoss})
 			}
 		}
 	}
@@ -125,6 +134,7 @@ type shardRecovery struct {
 	id         catalog.ShardID
 	name       string
 	placed     []transport.Addr // the catalog's members
+	nodes      *liveness
 	acceptLoss bool
 }
 
@@ -148,7 +158,7 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		obstacle  = errors.New("the cluster did not answer in time")
 	)
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, inspectEvery) {
-		a, err := j.assess(ctx)
+		a, err := j.assess(ctx, done.Outcome == Untouched)
 		if ordered != nil && a.Best.Epoch == ordered.force.LogEpoch {
 			done = ordered.summary.as(Forced)
 		}
@@ -165,7 +175,7 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		case a.Action == shardlog.ActionResume:
 			obstacle = errors.New("a majority has its logs, but has not elected a leader; check the links between its nodes")
 			if len(a.Missing) > 0 {
-				askAll[struct{}](ctx, j.Net, a.replicas, protocol.KindResume, protocol.Resume{Shard: j.id, Missing: a.Missing})
+				askAll[struct{}](ctx, j.Net, inspectTimeout, a.replicas, protocol.KindResume, protocol.Resume{Shard: j.id, Missing: a.Missing})
 				done = a.summary.as(Resumed)
 			}
 		case previous == nil || !previous.Best.SameLog(a.Best):
@@ -174,9 +184,11 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 			candidate = previous
 		case a.summary.Loss != nil && !j.acceptLoss:
 			return a.summary.as(NeedsConsent)
+		case !slices.ContainsFunc(j.placed, func(node transport.Addr) bool { return slices.Contains(a.replicas, node) }):
+			obstacle = cmp.Or(j.place(ctx, a.Best.Addr), obstacle)
 		default:
 			ordered = &a
-			_, err = protocol.Ask[struct{}](ctx, j.Net, a.Best.Addr, protocol.KindForce, a.force)
+			err = j.force(ctx, a)
 			if err == nil {
 				done = a.summary.as(Forced)
 			}
@@ -187,25 +199,62 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 	return done
 }
 
+// place gives the shard to a node in the catalog, in place of one that is gone. It is for a shard none
+// of whose listed nodes answers, since gateways look for a leader only through those.
+func (j *shardRecovery) place(ctx context.Context, node transport.Addr) error {
+	replacement := planner.Replacement{Shard: j.id, Old: j.placed[0], New: node}
+	return j.State.Update(ctx, func(c *catalog.Catalog) error {
+		replacement.Apply(c)
+		return nil
+	})
+}
+
+// force records a new epoch, which fences every older log even if the best replica is lost a moment later, and then orders it.
+func (j *shardRecovery) force(ctx context.Context, a assessment) error {
+	if err := shardlog.RecordForce(ctx, j.Store, j.id.LogName(), a.force.LogEpoch, a.Best.Member); err != nil {
+		return fmt.Errorf("cannot record the recovery in the object store: %w", err)
+	}
+	_, err := protocol.Ask[struct{}](ctx, j.Net, a.Best.Addr, protocol.KindForce, a.force)
+	return err
+}
+
 func (r Recovery) as(outcome Outcome) Recovery {
 	r.Outcome = outcome
 	return r
 }
 
-// assess consults the shard's replicas and, if it has no leader, the gateways and the newest view.
-// An error says why it would not be safe to act now.
-func (j *shardRecovery) assess(ctx context.Context) (a assessment, err error) {
-	members := j.Members(ctx)
-	// A log changes its members after the catalog does, so any stream node may hold a replica.
-	nodes := slices.Concat(j.placed, withRole(members, meta.StreamRole))
-	slices.Sort(nodes)
-	inspections, failures := askAll[protocol.Inspection](ctx, j.Net, slices.Compact(nodes), protocol.KindInspect, j.id)
+// assess consults the shard's replicas and, if it has no leader, the gateways and the newest view. In that
+// case it first finds out which nodes are running, if callRoll is set. An error says why it would not be safe to act now.
+func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment, err error) {
+	members := j.nodes.members(ctx)
+	inspections, failures, err := j.inspect(ctx, members)
+	if err != nil {
+		return a, err
+	}
+	// Of equal logs the first is chosen, so the catalog's members go first.
+	for _, node := range slices.Concat(j.placed, slices.Sorted(maps.Keys(inspections))) {
+		if _, answered := inspections[node]; answered && !slices.Contains(a.replicas, node) {
+			a.replicas = append(a.replicas, node)
+		}
+	}
 	var reports []shardlog.Report
-	for _, node := range slices.Sorted(maps.Keys(inspections)) {
-		a.replicas, reports = append(a.replicas, node), append(reports, inspections[node].Log)
+	for _, node := range a.replicas {
+		reports = append(reports, inspections[node].Log)
 	}
 	a.Plan, err = shardlog.PlanRecovery(reports)
-	if err != nil || a.Action == shardlog.NoAction {
+	if err == nil && a.Action == shardlog.NoAction {
+		return a, nil
+	}
+	if callRoll {
+		if err := j.nodes.callRoll(ctx); err != nil {
+			return a, fmt.Errorf("cannot find out which nodes are running: %w", err)
+		}
+		return j.assess(ctx, false)
+	}
+	if len(reports) == 0 {
+		a.Plan, err = j.planAfresh(members, failures)
+	}
+	if err != nil {
 		return a, err
 	}
 
@@ -213,16 +262,13 @@ func (j *shardRecovery) assess(ctx context.Context) (a assessment, err error) {
 	for _, node := range a.Missing {
 		a.summary.Missing = append(a.summary.Missing, nameOf(members, node))
 	}
-	for _, node := range slices.Concat(a.Missing, j.placed) {
-		cause := failures[node]
-		if cause == nil || errors.Is(cause, failure.NotServed) {
-			continue
-		}
-		if slices.ContainsFunc(members, func(m meta.Member) bool { return m.Addr == node && m.Alive }) {
+	suspects := slices.Concat(a.Missing, j.placed)
+	if a.Action == shardlog.ActionForce { // The best log may be too old to name every node that holds a better one.
+		suspects = slices.Sorted(maps.Keys(failures))
+	}
+	for _, node := range suspects {
+		if cause := failures[node]; cause != nil && !errors.Is(cause, failure.NotServed) && isAlive(members, node) {
 			return a, fmt.Errorf("%s is running and may hold the best log, but cannot be consulted (%w); repair it or stop it", nameOf(members, node), cause)
-		}
-		if a.Best.Empty() && slices.Contains(j.placed, node) {
-			return a, fmt.Errorf("no node that answers holds any of its log, and %s is down; start it, with an empty folder only if its disk is lost", nameOf(members, node))
 		}
 	}
 
@@ -231,20 +277,78 @@ func (j *shardRecovery) assess(ctx context.Context) (a assessment, err error) {
 		return a, fmt.Errorf("cannot tell how much is sealed: %w", err)
 	}
 	best := inspections[a.Best.Addr]
-	ask := protocol.AskMirror{Shard: j.id, After: max(best.Certain, newest.Frontier)}
-	mirrors, _ := askAll[protocol.Mirror](ctx, j.Net, withRole(members, meta.GatewayRole), protocol.KindMirror, ask)
-	var longest protocol.Mirror
-	for gateway, mirror := range mirrors {
-		if mirror.HasLeader {
-			return a, fmt.Errorf("%s still hears a leader that this node cannot reach", nameOf(members, gateway))
+	longest, silent, err := j.longestMirror(ctx, members, max(best.Certain, newest.Frontier))
+	if err != nil {
+		return a, err
+	}
+	a.weighLoss(best, newest.Frontier, longest, time.Now())
+	a.force.Shard, a.summary.SilentGateways = j.id, silent
+	return a, nil
+}
+
+// inspect asks every stream node about the shard, because a log changes its members after the catalog does.
+func (j *shardRecovery) inspect(ctx context.Context, members []meta.Member) (map[transport.Addr]protocol.Inspection, map[transport.Addr]error, error) {
+	collection := j.State.Catalog().Get(j.id.Collection)
+	if collection == nil {
+		return nil, nil, errors.New("its collection has been dropped")
+	}
+	j.placed = collection.Shards[j.id.Index].Members
+	record, err := shardlog.ReadRecord(ctx, j.Store, j.id.LogName())
+	if err != nil {
+		return nil, nil, fmt.Errorf("cannot read the record of its members: %w", err)
+	}
+	nodes := slices.Concat(j.placed, withRole(members, meta.StreamRole))
+	for _, m := range record.Members {
+		nodes = append(nodes, m.Addr)
+	}
+	slices.Sort(nodes)
+	ask := protocol.AskInspection{ShardID: j.id, Record: record}
+	inspections, failures := askAll[protocol.Inspection](ctx, j.Net, inspectTimeout, slices.Compact(nodes), protocol.KindInspect, ask)
+	return inspections, failures, nil
+}
+
+// planAfresh plans for a shard that has no replica left. It is to start again from an empty log, on a node that has none.
+func (j *shardRecovery) planAfresh(members []meta.Member, failures map[transport.Addr]error) (shardlog.Plan, error) {
+	c := j.State.Catalog()
+	var spares []transport.Addr
+	for _, node := range withRole(members, meta.StreamRole) {
+		if !errors.Is(failures[node], failure.NotServed) {
+			continue
 		}
-		if cmp.Or(cmp.Compare(mirror.LogEpoch, longest.LogEpoch), cmp.Compare(mirror.Newest, longest.Newest)) > 0 {
+		if slices.Contains(j.placed, node) {
+			return shardlog.Plan{}, fmt.Errorf("%s has yet to start its replica", nameOf(members, node))
+		}
+		if !c.Drains(node) && !c.DiskFailed(node) {
+			spares = append(spares, node)
+		}
+	}
+	if len(spares) == 0 {
+		return shardlog.Plan{}, errors.New("no replica answers, and no other stream node can take the shard; start one")
+	}
+	slices.Sort(spares)
+	host := spares[(int(j.id.Collection)+j.id.Index)%len(spares)]
+	return shardlog.Plan{Action: shardlog.ActionForce, Best: shardlog.Report{Member: shardlog.Member{Addr: host}}, Missing: j.placed}, nil
+}
+
+// longestMirror returns what the gateway that has followed the shard furthest saw after some time, and the names of the
+// gateways that have stopped. One that is running must answer, since it may be the only one to know of a takedown.
+func (j *shardRecovery) longestMirror(ctx context.Context, members []meta.Member, after hlc.Timestamp) (longest protocol.Mirror, silent []string, err error) {
+	gateways := withRole(members, meta.GatewayRole)
+	mirrors, failures := askAll[protocol.Mirror](ctx, j.Net, mirrorTimeout, gateways, protocol.KindMirror, protocol.AskMirror{Shard: j.id, After: after})
+	for _, gateway := range gateways {
+		switch mirror, name := mirrors[gateway], nameOf(members, gateway); {
+		case failures[gateway] != nil && isAlive(members, gateway):
+			return longest, nil, fmt.Errorf("%s is running and may have seen deletes that the log lacks, but cannot be consulted (%w); "+
+				"repair it, or stop it to give those up", name, failures[gateway])
+		case failures[gateway] != nil:
+			silent = append(silent, name)
+		case mirror.HasLeader:
+			return longest, nil, fmt.Errorf("%s still hears a leader that this node cannot reach", name)
+		case cmp.Or(cmp.Compare(mirror.LogEpoch, longest.LogEpoch), cmp.Compare(mirror.Newest, longest.Newest)) > 0:
 			longest = mirror
 		}
 	}
-	a.weighLoss(best, newest.Frontier, longest, time.Now())
-	a.force.Shard = j.id
-	return a, nil
+	return longest, silent, nil
 }
 
 // weighLoss compares the best log with what is sealed and with the longest of the gateways' mirrors,
@@ -254,7 +358,7 @@ func (a *assessment) weighLoss(best protocol.Inspection, sealed hlc.Timestamp, m
 		mirror = protocol.Mirror{} // An earlier recovery has already dealt with these writes.
 	}
 	// The clock orders two recoveries that know nothing of each other, so that the later one prevails.
-	epoch := max(uint64(hlc.At(now)), best.Log.Epoch+1, mirror.LogEpoch+1)
+	epoch := max(uint64(hlc.At(now)), best.Log.Epoch+1, best.Log.Record.Epoch+1, mirror.LogEpoch+1)
 	a.force = protocol.Force{Inspected: best.Log, LogEpoch: epoch, After: max(sealed, mirror.Newest)}
 	// A committed timestamp that no replica has reached proves that some disk is an old copy.
 	if a.Complete && a.force.After <= best.Newest && mirror.LogEpoch <= best.Log.Epoch {
@@ -264,7 +368,7 @@ func (a *assessment) weighLoss(best protocol.Inspection, sealed hlc.Timestamp, m
 	if sealed > best.Certain {
 		a.force.Sealed = sealed
 	}
-	loss := &Loss{Certain: max(best.Certain, sealed)}
+	loss := &Loss{Certain: max(best.Certain, sealed), EarlierForce: a.Fenced}
 	loss.Seen = max(loss.Certain, mirror.Newest)
 	for _, w := range mirror.Writes {
 		if _, held := slices.BinarySearch(best.Unconfirmed, w.Time); !held {
@@ -285,6 +389,10 @@ func withRole(members []meta.Member, role string) (nodes []transport.Addr) {
 	return nodes
 }
 
+func isAlive(members []meta.Member, node transport.Addr) bool {
+	return slices.ContainsFunc(members, func(m meta.Member) bool { return m.Addr == node && m.Alive })
+}
+
 func nameOf(members []meta.Member, node transport.Addr) string {
 	if i := slices.IndexFunc(members, func(m meta.Member) bool { return m.Addr == node }); i >= 0 {
 		return members[i].Name
@@ -293,8 +401,8 @@ func nameOf(members []meta.Member, node transport.Addr) string {
 }
 
 // askAll makes the same call to several nodes at once, and returns the replies and the errors by node.
-func askAll[Reply any](ctx context.Context, net *transport.Network, nodes []transport.Addr, kind transport.Kind, request any) (map[transport.Addr]Reply, map[transport.Addr]error) {
-	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+func askAll[Reply any](ctx context.Context, net *transport.Network, timeout time.Duration, nodes []transport.Addr, kind transport.Kind, request any) (map[transport.Addr]Reply, map[transport.Addr]error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var mu sync.Mutex // guards the maps
 	replies, failures := map[transport.Addr]Reply{}, map[transport.Addr]error{}

@@ -136,6 +136,9 @@ type ShardID struct {
 	Index      int
 }
 
+// LogName returns the name under which the shard's log keeps its records in the store.
+func (id ShardID) LogName() string { return fmt.Sprintf("%d/%d", id.Collection, id.Index) }
+
 // Folder returns where the collection's objects are kept in the store.
 func (id ID) Folder() string { return fmt.Sprintf("collections/%d/", id) }
 

@@ -105,6 +105,16 @@ func (c *Client) Ready() bool {
 	return c.ready
 }
 
+// Self returns this node.
+func (c *Client) Self() Member { return c.self }
+
+// Connected reports whether this node's lease in etcd is in force. If it is not, Members may be out of date by any amount.
+func (c *Client) Connected() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ready && time.Now().Before(c.leaseEnd)
+}
+
 // Members returns the nodes, dead ones too, sorted by name. A node that died
 // before etcd was last rebuilt may be missing, and a node InCrowd knows of no
 // other that is. The slice must not be modified.

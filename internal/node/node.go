@@ -146,6 +146,9 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return p.state.Run(ctx) })
 	group.Go(func() error { n.keepIdentity(ctx, p, saved); return nil })
 	group.Go(func() error { watchStore(ctx, bound); return nil })
+	if n.has(meta.StreamRole) || n.has(meta.GatewayRole) {
+		group.Go(func() error { cluster.AnswerRollCalls(ctx, store, p.meta.Self()); return nil })
+	}
 	for _, m := range p.disks.all() {
 		group.Go(func() error { m.Run(ctx); return nil })
 	}

@@ -10,6 +10,12 @@ import (
 
 // These are the messages of "tidewater force-recover". They travel as JSON.
 
+// AskInspection asks a replica what it holds, once it has taken note of its shard's latest record.
+type AskInspection struct {
+	catalog.ShardID
+	Record shardlog.Record
+}
+
 // Inspection is what one replica of a shard holds.
 type Inspection struct {
 	Log shardlog.Report

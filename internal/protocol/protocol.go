@@ -89,7 +89,7 @@ const (
 	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
 	KindGreeting transport.Kind = 63
 
-	// KindInspect is a call from any node to a stream node, for an operator: catalog.ShardID, Inspection.
+	// KindInspect is a call from any node to a stream node, for an operator: AskInspection, Inspection.
 	// It fails with failure.NotServed if the node has no replica of the shard.
 	KindInspect transport.Kind = 80
 	// KindResume is a call from any node to a stream node, for an operator: Resume, struct{}.

@@ -52,6 +52,9 @@ type node struct {
 	starts   int
 	late     int // messages for it that were marked Late
 
+	storeless  bool          // it has lost the object store since it started
+	readRecord time.Duration // when it last read the record
+
 	index, state uint64            // the last entry applied, and a digest of all so far
 	owed         uint64            // what had committed when it started
 	reads        map[uint64]uint64 // by token, what had committed when it asked
@@ -100,6 +103,9 @@ func (c *cluster) config(n *node) Config {
 		Shard: "test", Self: n.addr, Founders: c.founders, FS: n.fs, Store: c.store,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)),
 	}
+	if c.store != nil {
+		cfg.Record, _ = ReadRecord(context.Background(), c.store, cfg.Shard) // No test fails a read.
+	}
 	if *narrate {
 		stamp := func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -136,9 +142,23 @@ func (c *cluster) tick(n *node, r *Replica, last, wait time.Duration) {
 	c.after(wait, func() {
 		c.tell(n, r, func() {
 			r.Tick(c.now - last)
+			c.keepRecord(n)
 			c.tick(n, r, c.now, TickEvery)
 		})
 	})
+}
+
+// keepRecord does what a replica asks of the object store, if the node can reach it.
+func (c *cluster) keepRecord(n *node) {
+	r, unrecorded := n.Replica, n.Unrecorded()
+	due := len(unrecorded.Members) > 0 || n.OutOfTouch() && c.now >= n.readRecord+time.Second
+	if !due || c.store == nil || n.storeless {
+		return
+	}
+	n.readRecord = c.now
+	if latest, err := SyncRecord(context.Background(), c.store, r.cfg.Shard, unrecorded); err == nil {
+		c.after(5*c.delay, func() { c.tell(n, r, func() { r.NoteRecord(latest) }) })
+	}
 }
 
 // tell gives an event to one run of a node. Events often share a Ready.

@@ -27,6 +27,8 @@ type Report struct {
 	RolledBack bool
 	// Committed is the newest membership that it knows to have committed, and Latest is the last in its log.
 	Committed, Latest Membership
+	// Record is the latest that it knows the object store to hold.
+	Record Record
 }
 
 // Membership is the list of members from the entry at Index on.
@@ -55,6 +57,7 @@ func (r *Replica) Report() Report {
 		LastTerm: last.term, LastIndex: last.index, Commit: r.log.hard.commit,
 		Leading: r.leading(), DiskFailed: r.disk.broken(), RolledBack: r.recovery.disowned != 0 && !r.recovery.caughtUp,
 		Committed: Membership{r.known.since.index, r.known.members}, Latest: Membership{latest.since.index, latest.members},
+		Record: recordOf(r.record),
 	}
 }
 
@@ -88,6 +91,9 @@ type Plan struct {
 	// Complete means that Best holds every committed entry, provided that no disk
 	// that reported is an old copy.
 	Complete bool
+	// Fenced means that the shard was once forced to go on without Best's log, and that no replica
+	// of that later epoch has reported.
+	Fenced bool
 }
 
 // PlanRecovery decides what to do, given the reports of all the replicas that can be reached.
@@ -98,8 +104,12 @@ func PlanRecovery(all []Report) (Plan, error) {
 	}
 	// The logs from before the last Force are void, however long they are.
 	var epoch uint64
+	var record Record
 	for _, p := range all {
 		epoch = max(epoch, p.Epoch)
+		if p.Record.Supersedes(record) {
+			record = p.Record
+		}
 	}
 	reports := slices.DeleteFunc(slices.Clone(all), func(p Report) bool { return p.Epoch < epoch })
 
@@ -112,7 +122,12 @@ func PlanRecovery(all []Report) (Plan, error) {
 			committed = p.Committed
 		}
 	}
-	plan := Plan{Best: best, Missing: missingMembers(all, reports, committed)}
+	plan := Plan{Best: best, Fenced: record.Epoch > epoch}
+	if plan.Fenced {
+		plan.Missing = missingMembers(all, reports, committed, record.Members)
+	} else {
+		plan.Missing = missingMembers(all, reports, committed, nil)
+	}
 
 	// reported matches the members that reported under their own identity, and pass a test.
 	reported := func(test func(Report) bool) func(Member) bool {
@@ -124,7 +139,7 @@ func PlanRecovery(all []Report) (Plan, error) {
 	writable := reported(func(p Report) bool { return !p.RolledBack && !p.DiskFailed })
 	voting := reported(func(p Report) bool { return p.Phase != Recovering && !p.DiskFailed })
 
-	if i := slices.IndexFunc(reports, func(p Report) bool { return p.Leading }); i >= 0 {
+	if i := slices.IndexFunc(reports, func(p Report) bool { return p.Leading }); i >= 0 && !plan.Fenced {
 		if !committed.roster().majority(voting) {
 			return plan, fmt.Errorf("%s leads, but no majority both answers and can write; repair or stop the nodes whose disks have failed", reports[i].Addr)
 		}
@@ -138,7 +153,7 @@ func PlanRecovery(all []Report) (Plan, error) {
 	if best.Latest.Index > committed.Index {
 		memberships = append(memberships, best.Latest.roster())
 	}
-	plan.Action, plan.Complete = ActionResume, best.LastIndex >= committed.Index
+	plan.Action, plan.Complete = ActionResume, best.LastIndex >= committed.Index && !plan.Fenced
 	for _, ro := range memberships {
 		if ro.majority(func(m Member) bool { return !intact(m) }) {
 			plan.Complete = false
@@ -153,9 +168,9 @@ func PlanRecovery(all []Report) (Plan, error) {
 	return plan, nil
 }
 
-// missingMembers lists the members, present or proposed, that are not among all the replicas that reported.
-func missingMembers(all, current []Report, committed Membership) (missing []transport.Addr) {
-	members := slices.Clone(committed.Members)
+// missingMembers lists the members, present, proposed or of a later epoch, that are not among all the replicas that reported.
+func missingMembers(all, current []Report, committed Membership, later []Member) (missing []transport.Addr) {
+	members := slices.Concat(committed.Members, later)
 	for _, p := range current {
 		if p.Latest.Index > committed.Index {
 			members = append(members, p.Latest.Members...)
@@ -183,8 +198,8 @@ func (r *Replica) ResumeWithout(missing []transport.Addr) {
 // Force makes this replica the shard's only member, whatever the others hold, and commits all that
 // it holds, followed by first if that is not empty. It has taken effect once Status shows Leading.
 //
-// The epoch must be higher than that of any earlier Force, on any replica. The others drop their logs
-// as they hear of it, so a majority that is alive but cut off must be stopped first.
+// The epoch must be higher than that of any earlier Force, on any replica, and RecordForce must have recorded it.
+// The others drop their logs as they hear of it, so a majority that is alive but cut off must be stopped first.
 func (r *Replica) Force(epoch uint64, first []byte) (Loss, error) {
 	last := r.log.last()
 	if last == origin && !r.known.has(r.id) && !slices.Contains(r.wanted, r.cfg.Self) {
@@ -192,6 +207,9 @@ func (r *Replica) Force(epoch uint64, first []byte) (Loss, error) {
 	}
 	if epoch <= r.known.epoch {
 		return Loss{}, fmt.Errorf("the log is already in epoch %d", r.known.epoch)
+	}
+	if epoch < r.record.epoch {
+		return Loss{}, fmt.Errorf("the later epoch %d has been recorded", r.record.epoch)
 	}
 	loss := Loss{Kept: last.index, Committed: r.log.hard.commit}
 	for _, m := range r.known.members {

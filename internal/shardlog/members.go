@@ -20,6 +20,7 @@ func (r *Replica) wants(addr transport.Addr) bool {
 //
 // A voter leaves only when its successor can vote, even if it seems dead: were
 // three to pass through two, one lost disk could strand the shard for good.
+// No member leaves until the present ones are in the object store's record.
 func (r *Replica) nextMembers() []Member {
 	now := r.known
 	for _, f := range r.office.followers {
@@ -27,7 +28,7 @@ func (r *Replica) nextMembers() []Member {
 		reborn := f.offer != 0 && f.offer != m.ID
 		switch {
 		case !r.wants(f.addr):
-			if isMember && !m.Voter {
+			if isMember && !m.Voter && r.recorded() {
 				return now.without(m)
 			}
 		case reborn && (!isMember || f.silent() && r.canSpare(m)):
@@ -40,6 +41,9 @@ func (r *Replica) nextMembers() []Member {
 		return nil
 	}
 	if m, ok := now.find(func(m Member) bool { return !r.wants(m.Addr) && m.ID != r.id && r.canSpare(m) }); ok {
+		if !r.recorded() {
+			return nil
+		}
 		return now.without(m)
 	}
 	if !r.wants(r.cfg.Self) {

@@ -23,6 +23,10 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 		cfg:    cfg,
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("shard", cfg.Shard),
 		seen:   map[transport.Addr]uint64{},
+		record: foundingRoster(cfg.Founders),
+	}
+	if cfg.Record.roster().supersedes(r.record) {
+		r.record = cfg.Record.roster()
 	}
 	if err := r.open(ctx); err != nil {
 		if r.disk.wal != nil {
@@ -30,6 +34,7 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 		}
 		return nil, fmt.Errorf("opening the log of shard %s: %w", cfg.Shard, err)
 	}
+	r.obeyRecord()
 	r.status = r.describe()
 	return r, nil
 }

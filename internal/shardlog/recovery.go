@@ -82,6 +82,9 @@ func (r *Replica) restart() {
 	if own := r.log.rosterAt(r.log.hard.commit); own.supersedes(r.known) {
 		r.known = own
 	}
+	if !r.fenced() {
+		r.learn(r.record) // The disk may be too old to name the voters that must be asked.
+	}
 	if r.known.has(r.id) {
 		r.inquire()
 	} else {
@@ -185,6 +188,7 @@ func (r *Replica) witnesses() (addrs []transport.Addr) {
 		}
 	}
 	add(r.known)
+	add(r.record)
 	add(r.log.lastRoster())
 	for _, a := range r.recovery.inquiry.answers {
 		add(a.pending)
@@ -199,7 +203,7 @@ func (r *Replica) conclude() { r.concludeWithout(nil) }
 func (r *Replica) concludeWithout(missing []transport.Addr) {
 	q := r.recovery.inquiry
 	awaited := func(addr transport.Addr) bool { return !q.answered(addr) && !slices.Contains(missing, addr) }
-	if q == nil || slices.ContainsFunc(r.witnesses(), awaited) {
+	if q == nil || r.fenced() || slices.ContainsFunc(r.witnesses(), awaited) {
 		return
 	}
 	best := r.log.last() // It may be the only holder left of entries that have committed.

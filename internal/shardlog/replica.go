@@ -31,6 +31,7 @@ type Replica struct {
 
 	identity
 	spare    uint64 // the ID to take if this one is given up
+	record   roster // the latest that the object store is known to hold
 	log      *memLog
 	disk     disk
 	applied  position
@@ -123,7 +124,7 @@ func (r *Replica) Receive(from transport.Addr, data []byte) error {
 		r.greet(from, 0, 0) // Tell it that it has been fenced.
 	case e.hello != nil:
 		r.receiveHello(from, e.hello)
-	case e.epoch > r.known.epoch || r.node == nil:
+	case e.epoch > r.known.epoch || r.node == nil || r.fenced():
 	case e.raft == nil:
 		if r.committed.index < e.committed.index {
 			r.committed = e.committed

@@ -57,6 +57,8 @@ type Config struct {
 	// Store remembers, under "logs/<Shard>/", which founders have ever started.
 	// It is used only by Open, and only when the folder holds no log.
 	Store blob.Store
+	// Record is the shard's latest record, as ReadRecord returned it since this process started.
+	Record Record
 	// Rand gives timeouts, nonces and identities. Seed it afresh at each start.
 	Rand *rand.Rand
 	// Logger may be nil.

@@ -77,7 +77,19 @@ func (n *streamNode) learn() {
 		default:
 			r.Log.SetMembers(placed.Members)
 			r.SetFloor(n.view.Floor)
+			n.keepRecord(r)
 		}
+	}
+}
+
+// keepRecord does what a replica asks of the object store.
+func (n *streamNode) keepRecord(r *replica) {
+	unrecorded := r.Log.Unrecorded()
+	if len(unrecorded.Members) == 0 && !r.Log.OutOfTouch() {
+		return
+	}
+	if latest, err := shardlog.SyncRecord(context.Background(), n.store, r.ID.LogName(), unrecorded); err == nil {
+		r.Log.NoteRecord(latest)
 	}
 }
 
@@ -85,15 +97,20 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 	if n.disks[i] == nil {
 		n.disks[i] = shardlog.NewMemFS()
 	}
+	id := catalog.ShardID{Collection: collectionID, Index: i}
+	record, err := shardlog.ReadRecord(context.Background(), n.store, id.LogName())
+	if err != nil {
+		return
+	}
 	log, err := shardlog.Open(context.Background(), shardlog.Config{
-		Shard: fmt.Sprintf("%d/%d", collectionID, i), Self: n.addr, Founders: founders,
+		Shard: id.LogName(), Self: n.addr, Founders: founders, Record: record,
 		FS: n.disks[i], Store: n.store, Rand: n.newRand(), Logger: n.logger(n.addr),
 	})
 	if err != nil {
 		return
 	}
 	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
-		ID: catalog.ShardID{Collection: collectionID, Index: i}, Self: n.addr, Log: log, Send: n.send,
+		ID: id, Self: n.addr, Log: log, Send: n.send,
 		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n,
 	}, n.clocks())}
 	n.wakeSoon()

@@ -10,8 +10,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/shard"
 )
 
-func (s *Server) inspect(ctx context.Context, id catalog.ShardID) (protocol.Inspection, error) {
-	return onReplica(ctx, s, id, func(replica *shard.Replica) (protocol.Inspection, error) { return replica.Inspect(), nil })
+func (s *Server) inspect(ctx context.Context, ask protocol.AskInspection) (protocol.Inspection, error) {
+	return onReplica(ctx, s, ask.ShardID, func(replica *shard.Replica) (protocol.Inspection, error) {
+		replica.Log.NoteRecord(ask.Record)
+		return replica.Inspect(), nil
+	})
 }
 
 func (s *Server) resume(ctx context.Context, order protocol.Resume) (struct{}, error) {

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -62,7 +61,9 @@ type runner struct {
 	wake       wait.Signal
 	cancel     context.CancelFunc
 	done       chan struct{}
-	rollback   atomic.Pointer[string] // describes the writes that the store has lost, or is nil
+	rollback   atomic.Pointer[string]          // describes the writes that the store has lost, or is nil
+	record     atomic.Pointer[shardlog.Record] // as last read from the object store, or nil
+	recordDue  wait.Signal                     // raised when the log has new members to record
 
 	mu          sync.Mutex // guards the fields below
 	inbox       []event
@@ -88,6 +89,8 @@ type report struct {
 	serving, leading, voter bool
 	dismissed, diskFailed   bool
 	members                 []shardlog.Member
+	unrecorded              shardlog.Record
+	outOfTouch              bool
 	openError               error // why the log is not open, if an attempt has failed
 	refusal                 shard.Refusal
 	clockOffset             time.Duration
@@ -100,7 +103,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
-		shards: len(c.Shards),
+		shards: len(c.Shards), recordDue: wait.NewSignal(),
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
@@ -131,6 +134,11 @@ func (r *runner) openAndRun(ctx context.Context, founders []transport.Addr) (err
 			r.log.Warn("cannot close the log", "error", err)
 		}
 	}()
+	ctx, cancel := context.WithCancel(ctx)
+	var recorder sync.WaitGroup
+	defer recorder.Wait()
+	defer cancel()
+	recorder.Go(func() { r.keepRecord(ctx) })
 	r.run(ctx, log)
 	return nil
 }
@@ -151,11 +159,7 @@ func (r *runner) stop() {
 // open returns the log, or nil if ctx ends first.
 func (r *runner) open(ctx context.Context, founders []transport.Addr) *shardlog.Replica {
 	for warned := false; ; warned = true {
-		log, err := shardlog.Open(ctx, shardlog.Config{
-			Shard: fmt.Sprintf("%d/%d", r.id.Collection, r.id.Index), Self: r.server.Net.Self(), Founders: founders,
-			FS: shardlog.Dir(r.server.folder(r.id)), Store: r.server.Store,
-			Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log,
-		})
+		log, err := r.tryOpen(ctx, founders)
 		if err == nil {
 			return log
 		}
@@ -169,6 +173,17 @@ func (r *runner) open(ctx context.Context, founders []transport.Addr) *shardlog.
 			return nil
 		}
 	}
+}
+
+func (r *runner) tryOpen(ctx context.Context, founders []transport.Addr) (*shardlog.Replica, error) {
+	if err := r.readRecord(ctx); err != nil {
+		return nil, err
+	}
+	return shardlog.Open(ctx, shardlog.Config{
+		Shard: r.id.LogName(), Self: r.server.Net.Self(), Founders: founders,
+		FS: shardlog.Dir(r.server.folder(r.id)), Store: r.server.Store, Record: *r.record.Load(),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log,
+	})
 }
 
 func (r *runner) now() shard.Now {
@@ -274,11 +289,15 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
+		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if next.dismissed && !r.last.dismissed {
 		r.server.wake.Raise()
+	}
+	if next.unrecorded.Supersedes(r.last.unrecorded) {
+		r.recordDue.Raise()
 	}
 	if r.last = next; r.stepped != nil {
 		close(r.stepped)

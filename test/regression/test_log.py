@@ -310,3 +310,67 @@ def test_force_recover_when_every_replica_is_gone_for_good(up):
     time.sleep(12)
     done = k.cli("force-recover", "--accept-data-loss", check=False)
     assert done.returncode == 0 and comes_back(k, list(range(100))), done.stdout
+
+
+@bug(7)
+def test_force_recover_after_a_restart_without_etcd_asks_slow_gateways(up):
+    """As test_force_recover_without_etcd_keeps_takedowns, but the command must succeed. The survivor has restarted without etcd,
+    so it knows of no gateway, and every gateway takes 3 s to hear from it."""
+    k = up(meta=3)
+    client, (*lost, survivor) = one_sealed_row(k)
+    k.kill("index-1")  # the delete is only in the log
+    k.kill(survivor)
+    assert eventually(lambda: client.delete("c", ids=[1], timeout=8))
+    for node in *lost, "meta-1", "meta-2":
+        k.kill(node)
+    k.start(survivor)
+    time.sleep(3)
+    k.failpoint(["gateway-1", "gateway-2"], "link/from/*", "sleep 3s")
+    forced = k.cli("force-recover", "--accept-data-loss", node=survivor, check=False)
+    k.failpoint(["gateway-1", "gateway-2"], "link/from/*", "")
+    if forced.returncode:  # It may refuse while a gateway cannot be consulted, but not afterwards.
+        forced = k.cli("force-recover", "--accept-data-loss", node=survivor, check=False)
+    assert forced.returncode == 0 and rows_within(client, 20) == [], f"the takedown was not kept. The command said:\n{forced.stdout}"
+
+
+@bug(7)
+def test_force_recover_on_a_node_that_is_cut_off(up):
+    """One replica is cut off from every node and from etcd, which to it looks like the loss of the other machines.
+    force-recover --accept-data-loss is sent to it by mistake. It refuses, and the working shard loses nothing."""
+    k = up()
+    client, (*_, alone) = one_sealed_row(k)
+    k.kill("index-1")  # the insert is only in the log
+    for direction in "to", "from":
+        k.failpoint([alone], f"link/{direction}/*", "fail")
+    client.insert("c", [row(2)])
+    time.sleep(5)
+    forced = k.cli("force-recover", "--accept-data-loss", node=alone, check=False)
+    for direction in "to", "from":
+        k.failpoint([alone], f"link/{direction}/*", "")
+    time.sleep(3)
+    assert forced.returncode and "is running" in forced.stdout and rows_within(client, 20) == [1, 2], f"the command said:\n{forced.stdout}"
+
+
+@bug(6)
+def test_force_recover_on_logs_that_an_earlier_one_left_behind(up):
+    """force-recover goes on from one replica, which is then lost. The other two return, with an insert that it lacked. They kept
+    their logs, so a second force-recover goes on from them, and says that it may lose writes. The first replica's return changes nothing."""
+    k = up()
+    client, (*others, forced) = one_sealed_row(k)
+    k.kill("index-1")  # nothing more is sealed
+    k.kill(forced)
+    client.insert("c", [row(2)])
+    for node in others:
+        k.kill(node)
+    k.start(forced)
+    k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    assert eventually(lambda: client.delete("c", ids=[1], timeout=8)) and ids(client) == [], "set-up: the forced shard does not work"
+    k.kill(forced)
+    for node in others:
+        k.start(node)
+    second = k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    assert "An earlier force-recover" in second.stdout and rows_within(client, 20) == [2], f"the command said:\n{second.stdout}"
+    client.insert("c", [row(3)])
+    k.start(forced)
+    assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "the shard did not recover"
+    assert rows_within(client, 20) == [2, 3], "the first forced log took over again"

@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+// A roll call finds out which nodes are running, through the object store alone. It works when etcd has
+// lost its majority, and it tells a node that is cut off from the caller from one that has stopped.
+
+const (
+	openRollCalls = "roll-calls/open/"
+	// rollCallWait lets every node look for open roll calls twice.
+	rollCallWait = 2*pollEvery + 500*time.Millisecond
+)
+
+func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/" }
+
+// CallRoll returns the nodes that run AnswerRollCalls and can reach the store. It takes a few seconds.
+func CallRoll(ctx context.Context, store blob.Store) ([]meta.Member, error) {
+	return callRoll(ctx, store, func() error { return wait.Sleep(ctx, rollCallWait) })
+}
+
+func callRoll(ctx context.Context, store blob.Store, awaitAnswers func() error) (present []meta.Member, err error) {
+	id := rand.Text()
+	defer closeRollCall(ctx, store, id)
+	if err := store.Put(ctx, openRollCalls+id, []byte(id)); err != nil {
+		return nil, err
+	}
+	if err := awaitAnswers(); err != nil {
+		return nil, err
+	}
+	answers, err := store.List(ctx, rollCallAnswers(id))
+	if err != nil {
+		return nil, err
+	}
+	present = make([]meta.Member, len(answers))
+	for i, answer := range answers {
+		card, err := store.Get(ctx, answer.Name)
+		if err == nil {
+			err = json.Unmarshal(card, &present[i])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", answer.Name, err)
+		}
+	}
+	return present, nil
+}
+
+// closeRollCall deletes a roll call and its answers. What it leaves behind does no harm.
+func closeRollCall(ctx context.Context, store blob.Store, id string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storePatience)
+	defer cancel()
+	_ = store.Delete(ctx, openRollCalls+id)
+	answers, _ := store.List(ctx, rollCallAnswers(id))
+	for _, answer := range answers {
+		_ = store.Delete(ctx, answer.Name)
+	}
+}
+
+// AnswerRollCalls answers for this node until ctx ends.
+func AnswerRollCalls(ctx context.Context, store blob.Store, self meta.Member) {
+	var answered map[string]bool
+	for wait.Sleep(ctx, pollEvery) == nil {
+		answered = answerRollCalls(ctx, store, self, answered)
+	}
+}
+
+// answerRollCalls answers the open roll calls that are not yet answered, and returns those that now are.
+func answerRollCalls(ctx context.Context, store blob.Store, self meta.Member, before map[string]bool) map[string]bool {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	open, err := store.List(ctx, openRollCalls)
+	if err != nil {
+		return before
+	}
+	answered := map[string]bool{}
+	for _, call := range open {
+		id := path.Base(call.Name)
+		if before[id] {
+			answered[id] = true
+			continue
+		}
+		card, _ := json.Marshal(self) // It cannot fail.
+		err := store.Put(ctx, rollCallAnswers(id)+url.QueryEscape(string(self.Addr)), card)
+		answered[id] = err == nil || errors.Is(err, blob.ErrExists)
+	}
+	return answered
+}
