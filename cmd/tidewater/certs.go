@@ -11,7 +11,7 @@ func certsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "certs DIR",
 		Short:   "Make the certificates and tokens that secure a cluster",
-		Long:    "Make a folder for --security. Run it again to renew the nodes' certificate or to\nchange its hosts: the authority and the tokens are kept.",
+		Long:    "Make a folder for --security. Run it again to renew the nodes' certificate or to\nchange its hosts. The authority and the tokens are kept, and so are the hosts unless --hosts is given.",
 		Example: "  tidewater certs secrets --hosts search.example.com,10.0.0.5",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

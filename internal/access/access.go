@@ -41,7 +41,7 @@ const (
 	caKeyFile   = "ca-key.pem" // needed only to make more certificates
 	NodeFile    = "node.pem"
 	NodeKeyFile = "node-key.pem"
-	apiFile     = "api.pem" // if present, what clients are shown instead of NodeFile
+	apiFile     = "api.pem" // if present, what clients are shown if they ask for one of its names
 	apiKeyFile  = "api-key.pem"
 	tokensFile  = "tokens"
 )
@@ -70,21 +70,43 @@ func Open(dir string) (*Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	shown := node
+	public := &tls.Config{Certificates: []tls.Certificate{node}, MinVersion: tls.VersionTLS12}
 	if _, err := os.Stat(filepath.Join(dir, apiFile)); !errors.Is(err, fs.ErrNotExist) {
-		if shown, err = tls.LoadX509KeyPair(filepath.Join(dir, apiFile), filepath.Join(dir, apiKeyFile)); err != nil {
+		api, err := tls.LoadX509KeyPair(filepath.Join(dir, apiFile), filepath.Join(dir, apiKeyFile))
+		if err != nil {
 			return nil, err
+		}
+		public.Certificates = nil
+		public.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return certificateFor(hello, &api, &node), nil
 		}
 	}
 	g := &Guard{
 		Dir: dir, tokens: map[[sha256.Size]byte]Level{},
-		public: &tls.Config{Certificates: []tls.Certificate{shown}, MinVersion: tls.VersionTLS12},
+		public: public,
 		peer: &tls.Config{
 			Certificates: []tls.Certificate{node}, MinVersion: tls.VersionTLS13, ServerName: PeerName,
 			RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
 		},
 	}
 	return g, readTokens(dir, func(level Level, token string) { g.tokens[sha256.Sum256([]byte(token))] = level })
+}
+
+// certificateFor returns the public certificate for the names that it has, and otherwise the nodes' own,
+// which operators' commands verify against the cluster's authority. A client that asks for no name
+// has connected to an address, which behind a load balancer is not this node's.
+func certificateFor(hello *tls.ClientHelloInfo, api, node *tls.Certificate) *tls.Certificate {
+	if hello.ServerName != "" {
+		if api.Leaf.VerifyHostname(hello.ServerName) == nil {
+			return api
+		}
+		return node
+	}
+	local, _, _ := net.SplitHostPort(hello.Conn.LocalAddr().String())
+	if len(api.Leaf.IPAddresses) > 0 && node.Leaf.VerifyHostname(local) != nil {
+		return api
+	}
+	return node
 }
 
 func readRoots(path string) (*x509.CertPool, error) {

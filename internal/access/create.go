@@ -14,12 +14,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
 // Create fills a security folder with an authority, a certificate for the nodes
 // and a token of each level. Clients can reach the nodes by the names in hosts,
-// and on loopback. Run again, it renews the certificate and keeps the rest.
+// and on loopback. Run again, it renews the certificate and keeps the rest,
+// including the certificate's hosts if none are given.
 func Create(dir string, hosts []string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -37,11 +39,18 @@ func Create(dir string, hosts []string) error {
 	if err != nil {
 		return err
 	}
+	if len(hosts) == 0 && !missing(dir, NodeFile) {
+		hosts, err = hostsOf(filepath.Join(dir, NodeFile))
+		if err != nil {
+			return fmt.Errorf("reading the hosts of the certificate that is being renewed: %w; name them again with --hosts", err)
+		}
+	}
+	hosts = slices.Compact(slices.Sorted(slices.Values(append([]string{PeerName, "localhost", "127.0.0.1", "::1"}, hosts...))))
 	node := &x509.Certificate{
 		Subject: pkix.Name{CommonName: PeerName}, NotAfter: time.Now().AddDate(2, 0, 0), KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range append([]string{PeerName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			node.IPAddresses = append(node.IPAddresses, ip)
 		} else {
@@ -56,6 +65,27 @@ func Create(dir string, hosts []string) error {
 		tokens = fmt.Appendf(tokens, "%v %s\n", level, rand.Text())
 	}
 	return os.WriteFile(filepath.Join(dir, tokensFile), tokens, 0o600)
+}
+
+// hostsOf returns the names and addresses in a certificate's file.
+func hostsOf(path string) ([]string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	hosts := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts, nil
 }
 
 func missing(dir, name string) bool {

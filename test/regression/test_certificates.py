@@ -37,4 +37,4 @@ def test_renewed_certificate_keeps_its_hosts(tmp_path):
 
     assert attempt(handshake), "set-up: the first certificate does not name the host"
     subprocess.run([BINARY, "certs", secrets], capture_output=True)
-    handshake()
+    assert attempt(handshake), "after the renewal the certificate no longer names the host"
