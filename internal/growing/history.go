@@ -1,7 +1,6 @@
 package growing
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sort"
@@ -47,16 +46,6 @@ type version struct {
 // hold, and an empty bucket answers those with one cache miss.
 const bucketsPerEntry = 2
 
-// hashSeed is random, so that no client can choose keys that share a bucket.
-var hashSeed = maphash.MakeSeed()
-
-func hashKey(key schema.Key) uint64 {
-	if key.Str == "" {
-		return maphash.Comparable(hashSeed, key.Int)
-	}
-	return maphash.String(hashSeed, key.Str)
-}
-
 // history returns the segment's history, complete up to the present, locked for
 // reading. The caller unlocks it.
 func (s *Segment) history() *history {
@@ -78,10 +67,10 @@ func (h *history) catchUp(s *Segment) {
 	for _, c := range s.Since(h.through) {
 		change := h.droppedChanges + uint32(len(h.changes))
 		for i, key := range c.Deletes {
-			h.entries = append(h.entries, entry{hash: hashKey(key), change: change, place: ^int32(i)})
+			h.entries = append(h.entries, entry{hash: key.SeededHash(), change: change, place: ^int32(i)})
 		}
 		for i, key := range c.Rows.Keys {
-			h.entries = append(h.entries, entry{hash: hashKey(key), change: change, place: int32(i)})
+			h.entries = append(h.entries, entry{hash: key.SeededHash(), change: change, place: int32(i)})
 		}
 		h.changes, h.through = append(h.changes, c), c.Time
 	}
@@ -136,7 +125,7 @@ func (h *history) at(key schema.Key, t hlc.Timestamp) (v version, takedown hlc.T
 	if len(h.entries) == 0 {
 		return version{}, 0
 	}
-	hash := hashKey(key)
+	hash := key.SeededHash()
 	for number := *h.bucket(hash); number > h.droppedEntries; {
 		e := &h.entries[number-h.droppedEntries-1]
 		number = e.prev

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"hash/maphash"
 	"math"
 	"strconv"
 
@@ -25,8 +26,19 @@ func (k Key) Hash() uint64 {
 	return codec.Mix(uint64(k.Int))
 }
 
+var tableSeed = maphash.MakeSeed()
+
+// SeededHash is for hash tables in memory. It differs from one process to the next, so
+// that no client can choose keys that collide. Anybody can find such keys for Hash.
+func (k Key) SeededHash() uint64 {
+	if k.Str != "" {
+		return maphash.String(tableSeed, k.Str)
+	}
+	return maphash.Comparable(tableSeed, k.Int)
+}
+
 // Shard returns which of n shards orders the writes to k. It uses the hash's
-// high bits, leaving the low ones to hash tables.
+// high bits, leaving the low ones to the directory of keys.
 func (k Key) Shard(n int) int { return int((k.Hash() >> 32) * uint64(n) >> 32) }
 
 // Compare orders keys by value.

@@ -46,10 +46,9 @@ type keyTable struct {
 // middle one: about 11 bytes a row, and a miss reads two or three cache lines.
 const minLoad, freshLoad, maxLoad = 62, 74, 85
 
-// lock returns the key's table, locked, and its hash as an entry holds it. It uses
-// the low half of the hash, because the high half chooses shards.
+// lock returns the key's table, locked, and its hash as an entry holds it.
 func (x *keyIndex) lock(key schema.Key) (t *keyTable, tag uint64) {
-	hash := key.Hash()
+	hash := key.SeededHash()
 	t = &x.tables[uint8(hash)]
 	t.mu.Lock()
 	return t, tagOf(hash)

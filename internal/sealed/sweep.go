@@ -45,7 +45,7 @@ func (s *sweep) run(x *keyIndex, keys []segment.Changed, visit func(segment.Chan
 func (s *sweep) sort(keys []segment.Changed) (ends [len(keyIndex{}.tables)]int) {
 	s.hashes, s.order = slices.Grow(s.hashes[:0], len(keys))[:len(keys)], slices.Grow(s.order[:0], len(keys))[:len(keys)]
 	for i := range keys {
-		s.hashes[i] = keys[i].Key.Hash()
+		s.hashes[i] = keys[i].Key.SeededHash()
 		ends[uint8(s.hashes[i])]++
 	}
 	start := 0

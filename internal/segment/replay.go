@@ -93,7 +93,7 @@ func latest(changed []Changed) []Changed {
 	slots, kept := make([]int32, 2<<bits.Len(uint(len(changed)))), changed[:0]
 	mask := uint64(len(slots) - 1)
 	for _, c := range changed {
-		at := c.Key.Hash() & mask
+		at := c.Key.SeededHash() & mask
 		for slots[at] != 0 && kept[slots[at]-1].Key != c.Key {
 			at = (at + 1) & mask
 		}

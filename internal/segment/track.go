@@ -73,7 +73,7 @@ func (p *replay) add(i int, keys []schema.Key) {
 		p.chains, p.filter, unlinked = make([]int32, size), make([]uint64, max(1, size*filterBitsPerRow/64)), 1
 	}
 	for n := unlinked; n < len(p.rows); n++ {
-		hash := p.rows[n].key.Hash()
+		hash := p.rows[n].key.SeededHash()
 		chain := p.chain(hash)
 		p.rows[n].next, *chain = *chain, int32(n)
 		word, mask := p.filterBits(hash)
@@ -82,7 +82,7 @@ func (p *replay) add(i int, keys []schema.Key) {
 }
 
 func (p *replay) kill(c *Changed) {
-	hash := c.Key.Hash()
+	hash := c.Key.SeededHash()
 	word, mask := p.filterBits(hash)
 	if *word&mask != mask {
 		return
