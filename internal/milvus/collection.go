@@ -137,16 +137,19 @@ func mayRunLong(r *read.Request) bool {
 	return r.Filter.Costly() || r.Mode != read.Nearest && !byKey
 }
 
-// maxRedefinitions is how often one call starts again, so that a stream of changes cannot hold it for ever.
-const maxRedefinitions = 4
+// maxDrops is how often one call starts again because its collection was dropped.
+const maxDrops = 4
 
 // withCurrentDefinition runs a read, and runs it again if its collection was changed, or was dropped
 // and perhaps created anew. The gateway has been told of the change by then, so the next lookup finds it.
-func withCurrentDefinition[Reply any](read func() (Reply, error)) (Reply, error) {
-	for attempt := 0; ; attempt++ {
+// A read that is overtaken by one change after another goes on until its caller's deadline.
+func withCurrentDefinition[Reply any](ctx context.Context, read func() (Reply, error)) (Reply, error) {
+	for drops := 0; ; {
 		reply, err := read()
-		stale := errors.Is(err, errRedefined) || errors.Is(err, snapshot.ErrDropped) || errors.Is(err, gateway.ErrDropped)
-		if !stale || attempt == maxRedefinitions {
+		dropped := errors.Is(err, snapshot.ErrDropped) || errors.Is(err, gateway.ErrDropped)
+		if dropped && drops < maxDrops {
+			drops++
+		} else if !errors.Is(err, errRedefined) || ctx.Err() != nil {
 			return reply, err
 		}
 	}

@@ -132,7 +132,7 @@ func (c *collection) dropIndex(r *milvuspb.DropIndexRequest, attempt removal) er
 // describeIndex reports every index as finished, because every row can be
 // searched from the moment that it is written. Pending rows await a seal or a compaction.
 func (s *server) describeIndex(ctx context.Context, r *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {
-	return withCurrentDefinition(func() (*milvuspb.DescribeIndexResponse, error) { return s.describeIndexOnce(ctx, r) })
+	return withCurrentDefinition(ctx, func() (*milvuspb.DescribeIndexResponse, error) { return s.describeIndexOnce(ctx, r) })
 }
 
 func (s *server) describeIndexOnce(ctx context.Context, r *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {

@@ -235,7 +235,7 @@ func (s *server) statistics(ctx context.Context, r *milvuspb.GetCollectionStatis
 
 // liveRows counts at the Strong level.
 func (s *server) liveRows(ctx context.Context, name string) (int64, error) {
-	return withCurrentDefinition(func() (int64, error) {
+	return withCurrentDefinition(ctx, func() (int64, error) {
 		c, err := s.described(ctx, name)
 		if err != nil {
 			return 0, err

@@ -21,7 +21,7 @@ func isCount(field string) bool { return strings.EqualFold(strings.TrimSpace(fie
 // query returns rows in the order of their keys, or counts them. A get is a
 // query whose filter lists keys.
 func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
-	return withCurrentDefinition(func() (*milvuspb.QueryResults, error) { return s.queryOnce(ctx, r) })
+	return withCurrentDefinition(ctx, func() (*milvuspb.QueryResults, error) { return s.queryOnce(ctx, r) })
 }
 
 func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {

@@ -23,7 +23,7 @@ const maxVectors = 16384
 const vectorBytes = 512
 
 func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
-	return withCurrentDefinition(func() (*milvuspb.SearchResults, error) { return s.searchOnce(ctx, r) })
+	return withCurrentDefinition(ctx, func() (*milvuspb.SearchResults, error) { return s.searchOnce(ctx, r) })
 }
 
 func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {

@@ -3,6 +3,7 @@ package milvus
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -70,6 +71,9 @@ func (s *server) flush(ctx context.Context, r *milvuspb.FlushRequest) (*milvuspb
 		CollSegIDs: map[string]*schemapb.LongArray{}, FlushCollSegIDs: map[string]*schemapb.LongArray{},
 	}
 	for _, name := range r.CollectionNames {
+		if reply.CollSegIDs[name] != nil {
+			continue
+		}
 		c, err := s.collection(ctx, name)
 		if err != nil {
 			return nil, err
@@ -97,11 +101,16 @@ func (s *server) flushState(ctx context.Context, r *milvuspb.GetFlushStateReques
 	if len(r.SegmentIDs) == 0 {
 		return nil, invalid("give a collection name, or the segment IDs that Flush returned")
 	}
+	// Each question takes a barrier, and a collection's latest flush includes its earlier ones.
+	latest := map[ticket]ticket{}
 	for _, id := range r.SegmentIDs {
-		if !ticket(id).valid() {
-			continue // a region, which is sealed by definition
+		if t := ticket(id); t.valid() { // Any other number is a region, which is sealed by definition.
+			collection := t % (1 << ticketIDBits)
+			latest[collection] = max(latest[collection], t)
 		}
-		if state, err := s.progress(ctx, ticket(id), false); err != nil || !state.Sealed {
+	}
+	for _, t := range slices.Sorted(maps.Values(latest)) {
+		if state, err := s.progress(ctx, t, false); err != nil || !state.Sealed {
 			return &milvuspb.GetFlushStateResponse{Status: success}, err
 		}
 	}
