@@ -3,7 +3,8 @@
 //
 // A null field makes a comparison unknown, as in SQL, and a row passes only if
 // the whole filter is true. A JSON path that is missing, or holds another type,
-// is merely unequal to everything, as in Milvus 2.6.
+// is merely unequal to everything, as in Milvus 2.6. A large number is never rounded,
+// and a filter that could be read in two ways is refused.
 //
 // Invariant: an Expr, parsed or decoded, is at most maxDepth deep, and every
 // node has the arguments that its operator needs, so Match cannot panic.
@@ -36,6 +37,9 @@ type node struct {
 	args   []node
 	values []schema.Value // a literal, a pattern, a set in the order of compare, or a JSON path
 	attr   int            // which attribute opAttr and opPath read
+	// dynamic says that opPath reads the dynamic fields. A row that has none holds a null
+	// there, but that only makes each of them missing.
+	dynamic bool
 }
 
 type op uint8
@@ -62,6 +66,7 @@ const (
 	opSubtract
 	opMultiply
 	opDivide
+	opQuotient // of two integers, without its fraction
 	opModulo
 	opPower
 )
@@ -86,7 +91,8 @@ func newExpr(root node) *Expr {
 	return &Expr{root: root, keys: root.keys(), weight: weight, costly: weight > costlyWeight || root.size() > costlyBytes}
 }
 
-// Match reports whether a row passes. It does not allocate. Nothing limits its work,
+// Match reports whether a row passes. It allocates only for numbers that
+// need more than 64 bits or are written as large floats. Nothing limits its work,
 // so a read on behalf of a client uses Meter.Match instead.
 func (e *Expr) Match(key schema.Key, attrs []byte) bool { return (*Meter)(nil).Match(e, key, attrs) }
 
@@ -110,6 +116,9 @@ func (e *Expr) Encode(w *codec.Writer) {
 func (n *node) encode(w *codec.Writer) {
 	w.Byte(byte(n.op))
 	w.Byte(byte(n.attr))
+	if n.op == opPath {
+		w.Bool(n.dynamic)
+	}
 	w.Count(len(n.values))
 	for _, v := range n.values {
 		v.Encode(w)
@@ -133,7 +142,11 @@ func Decode(r *codec.Reader) *Expr {
 }
 
 func decode(r *codec.Reader, depth int) node {
-	n := node{op: op(r.Byte()), attr: int(r.Byte()), values: make([]schema.Value, r.Count(1))}
+	n := node{op: op(r.Byte()), attr: int(r.Byte())}
+	if n.op == opPath {
+		n.dynamic = r.Bool()
+	}
+	n.values = make([]schema.Value, r.Count(1))
 	for i := range n.values {
 		n.values[i].Decode(r)
 		n.values[i].Bytes = append([]byte(nil), n.values[i].Bytes...)

@@ -66,15 +66,41 @@ func (r *row) follow(document []byte, path []schema.Value) schema.Value {
 	return r.fromJSON(item)
 }
 
-func (r *row) member(object, name []byte) []byte {
+// member returns an object's member. If the name is given twice it returns the last, as the
+// JSON parsers of clients do.
+func (r *row) member(object, name []byte) (last []byte) {
 	for key, rest := nextJSON(object[1:]); key != nil; key, rest = nextJSON(rest) {
 		var item []byte
-		if item, rest = nextJSON(rest); bytes.Equal(r.fromJSON(key).Bytes, name) {
-			return item
+		item, rest = nextJSON(rest)
+		if bytes.Equal(r.fromJSON(key).Bytes, name) {
+			last = item
 		}
 	}
-	return nil
+	return last
 }
+
+// SelectMembers returns a copy of a JSON object with only the members whose names are wanted.
+// It keeps their text as it is, so the copy is never longer than the object.
+func SelectMembers(object []byte, wanted map[string]bool) []byte {
+	var r row
+	defer r.release()
+	object, _ = nextJSON(object)
+	selected := []byte{'{'}
+	for key, rest := nextJSON(object[min(1, len(object)):]); key != nil; key, rest = nextJSON(rest) {
+		var item []byte
+		item, rest = nextJSON(rest)
+		if !wanted[string(r.fromJSON(key).Bytes)] {
+			continue
+		}
+		if len(selected) > 1 {
+			selected = append(selected, ',')
+		}
+		selected = append(append(append(selected, key...), ':'), item...)
+	}
+	return append(selected, '}')
+}
+
+func isJSONNull(document []byte) bool { return string(bytes.TrimSpace(document)) == "null" }
 
 func element(array []byte, position int64) []byte {
 	item, rest := nextJSON(array[1:])
@@ -111,14 +137,7 @@ func (r *row) fromJSON(item []byte) schema.Value {
 	case item[0] == '"' && len(item) >= 2:
 		return schema.Value{Type: schema.String, Bytes: r.unquote(item[1 : len(item)-1])}
 	}
-	digits := transient(item)
-	if !strings.ContainsAny(digits, ".eE") {
-		if n, err := strconv.ParseInt(digits, 10, 64); err == nil {
-			return integer(n)
-		}
-	}
-	x, _ := strconv.ParseFloat(digits, 64) // an infinity if out of range, which still orders rightly
-	return double(x)
+	return jsonNumber(item)
 }
 
 // maxScratch bounds the unescaped strings that pile up while a long filter tests one row.
@@ -161,9 +180,18 @@ func unescape(dst []byte, s string) (_ []byte, ok bool) {
 			if c, s, ok = escapedRune(s[len(plain):]); !ok {
 				return dst, false
 			}
-			dst = utf8.AppendRune(dst, c)
+			dst = appendCodePoint(dst, c)
 		}
 	}
+}
+
+// appendCodePoint is utf8.AppendRune, except that half of a surrogate pair, which an old row may
+// have, is encoded like any other number. That is not valid UTF-8, but it equals no other text.
+func appendCodePoint(dst []byte, c rune) []byte {
+	if utf16.IsSurrogate(c) {
+		return append(dst, 0xe0|byte(c>>12), 0x80|byte(c>>6)&0x3f, 0x80|byte(c)&0x3f)
+	}
+	return utf8.AppendRune(dst, c)
 }
 
 // escapedRune reads the escape that s starts with, or both of a surrogate pair.
@@ -172,7 +200,7 @@ func escapedRune(s string) (c rune, rest string, ok bool) {
 		if c := utf16.DecodeRune(high, hexEscape(s[6:])); c != utf8.RuneError {
 			return c, s[12:], true
 		}
-		return utf8.RuneError, s[6:], true
+		return high, s[6:], true
 	}
 	c, _, rest, err := strconv.UnquoteChar(s, 0)
 	return c, rest, err == nil

@@ -16,68 +16,87 @@ type keySet struct {
 // keys works out which keys can pass n. The parser has already turned
 // "key == x" into "key in [x]".
 func (n *node) keys() keySet {
-	switch n.op {
-	case opIn:
-		return n.listedKeys()
-	case opAnd:
-		return n.commonKeys()
-	case opOr:
-		return n.allKeys()
-	}
-	return keySet{}
-}
-
-func (n *node) listedKeys() keySet {
-	kind := n.args[0].op
-	if kind != opIntKey && kind != opStringKey {
+	set := n.appendKeys(nil)
+	if !set.limited {
 		return keySet{}
 	}
-	list := make([]schema.Key, 0, len(n.values))
+	if n.op != opIn { // whose values are in order already
+		set.list = sortedKeys(set.list)
+	}
+	return set
+}
+
+func sortedKeys(keys []schema.Key) []schema.Key {
+	slices.SortFunc(keys, schema.Key.Compare)
+	return slices.Compact(keys)
+}
+
+// appendKeys appends the keys that can pass n to a list, in any order and perhaps repeated. If they
+// are not limited it appends none. Every level of a filter shares the list, and none sorts or copies all
+// that is below it, so the work does not grow with the depth.
+func (n *node) appendKeys(list []schema.Key) keySet {
+	switch n.op {
+	case opIn:
+		return n.appendListedKeys(list)
+	case opAnd:
+		return n.appendCommonKeys(list)
+	case opOr:
+		return n.appendAllKeys(list)
+	}
+	return keySet{list: list}
+}
+
+func (n *node) appendListedKeys(list []schema.Key) keySet {
+	kind := n.args[0].op
+	if kind != opIntKey && kind != opStringKey {
+		return keySet{list: list}
+	}
+	list = slices.Grow(list, len(n.values))
 	for _, v := range n.values {
-		switch {
-		case kind == opStringKey:
+		if kind == opStringKey {
 			list = append(list, schema.Key{Str: string(v.Bytes)})
-		case v.Type == schema.Int64:
-			list = append(list, schema.Key{Int: v.Int})
-		case v.Float == math.Trunc(v.Float) && v.Float >= -1<<63 && v.Float < 1<<63:
-			list = append(list, schema.Key{Int: int64(v.Float)})
+		} else if key, ok := asInteger(v); ok {
+			list = append(list, schema.Key{Int: key})
 		}
 	}
 	return keySet{list, true, true}
 }
 
-func (n *node) commonKeys() keySet {
-	var common keySet
-	sufficient := true
+func (n *node) appendCommonKeys(list []schema.Key) keySet {
+	start, common := len(list), keySet{list: list, sufficient: true}
 	for i := range n.args {
-		set := n.args[i].keys()
-		sufficient = sufficient && set.sufficient
+		end := len(common.list)
+		set := n.args[i].appendKeys(common.list)
 		if set.limited && common.limited {
-			set.list = slices.DeleteFunc(set.list, func(key schema.Key) bool {
-				_, found := slices.BinarySearchFunc(common.list, key, schema.Key.Compare)
-				return !found
-			})
+			set.list = append(set.list[:start], commonKeys(set.list[start:end], set.list[end:])...)
 		}
-		if set.limited {
-			common = set
-		}
+		common = keySet{set.list, common.limited || set.limited, common.sufficient && set.sufficient}
 	}
-	common.sufficient = sufficient
 	return common
 }
 
-func (n *node) allKeys() keySet {
-	all := keySet{limited: true, sufficient: true}
-	for i := range n.args {
-		set := n.args[i].keys()
-		if !set.limited {
-			return keySet{}
-		}
-		all.list = append(all.list, set.list...)
-		all.sufficient = all.sufficient && set.sufficient
+// commonKeys returns the keys in both lists, which it reorders. The result is no longer than the
+// shorter list, so the work on a key is paid for by dropping it or another.
+func commonKeys(a, b []schema.Key) []schema.Key {
+	if len(a) > len(b) {
+		a, b = b, a
 	}
-	slices.SortFunc(all.list, schema.Key.Compare)
-	all.list = slices.Compact(all.list)
+	a = sortedKeys(a)
+	return sortedKeys(slices.DeleteFunc(b, func(key schema.Key) bool {
+		_, found := slices.BinarySearchFunc(a, key, schema.Key.Compare)
+		return !found
+	}))
+}
+
+func (n *node) appendAllKeys(list []schema.Key) keySet {
+	all := keySet{list, true, true}
+	for i := range n.args {
+		set := n.args[i].appendKeys(all.list)
+		if !set.limited {
+			return keySet{list: set.list[:len(list)]}
+		}
+		all.list, all.sufficient = set.list, all.sufficient && set.sufficient
+	}
 	return all
 }
 

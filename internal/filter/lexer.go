@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -12,10 +13,20 @@ import (
 // lexer holds one token of a filter at a time. After the first error it is at
 // the end, so the parser winds down by itself and checks once.
 type lexer struct {
+	schema *schema.Schema
 	source string
 	token  string // empty at the end
 	start  int    // where token is in source
 	err    error
+}
+
+// IsReserved reports whether a filter would take a field's name for a keyword.
+func IsReserved(name string) bool {
+	switch strings.ToLower(name) {
+	case "true", "false", "null", "not", "exists":
+		return true
+	}
+	return false
 }
 
 func isDigit(c byte) bool  { return c >= '0' && c <= '9' }
@@ -78,6 +89,19 @@ func (l *lexer) accept(want string) bool {
 	return true
 }
 
+// keyword is accept for a word that stands where the name of a field could. An old collection
+// may have a field of that name, and then there is no telling which is meant.
+func (l *lexer) keyword(want string) bool {
+	word := l.token
+	if !l.accept(want) {
+		return false
+	}
+	if word == l.schema.Key.Name || l.schema.Attr(word) >= 0 {
+		l.fail("%s is both a keyword and the name of a field; the field cannot be filtered, and the keyword needs other capitals", word)
+	}
+	return true
+}
+
 func (l *lexer) expect(want string) {
 	if !l.accept(want) {
 		l.unexpected(strconv.Quote(want))
@@ -106,32 +130,35 @@ func (l *lexer) literal() (v schema.Value, ok bool) {
 	switch {
 	case isNumber(l.token):
 		return l.number(l.token), true
-	case l.token == "-" && isNumber(l.source[l.start+1:]):
+	case l.token == "-" && isNumber(l.source[l.start+1:]) && !l.beforePower():
 		minus := l.start
 		l.next()
 		return l.number(l.source[minus : l.start+len(l.token)]), true
 	case isString(l.token):
 		return l.quoted(), true
-	case l.accept("true"):
+	case l.keyword("true"):
 		return schema.BoolValue(true), true
-	case l.accept("false"):
+	case l.keyword("false"):
 		return schema.BoolValue(false), true
 	}
 	return v, false
 }
 
+// beforePower reports whether the next token is followed by "**", which binds more tightly than a sign.
+func (l *lexer) beforePower() bool {
+	ahead := *l
+	ahead.next()
+	ahead.next()
+	return ahead.token == "**"
+}
+
 func (l *lexer) number(digits string) schema.Value {
 	defer l.next()
-	n, err := strconv.ParseInt(digits, 0, 64)
-	if err == nil {
-		return integer(n)
+	v, err := parseNumber(digits)
+	if err != nil {
+		l.fail("%.40s %v", digits, err)
 	}
-	// An integer that is too big must not be rounded to some other row's key.
-	x, err := strconv.ParseFloat(digits, 64)
-	if err != nil || !strings.ContainsAny(digits, ".eE") {
-		l.fail("%.40s is neither a 64-bit integer nor a finite number", digits)
-	}
-	return double(x)
+	return v
 }
 
 func (l *lexer) quoted() schema.Value {
@@ -147,6 +174,8 @@ func (l *lexer) quoted() schema.Value {
 	plain, ok := unescape(nil, inside)
 	if !ok {
 		l.fail("the string has an unknown escape; write a backslash twice")
+	} else if !utf8.Valid(plain) {
+		l.fail("the string has half of a surrogate pair")
 	}
 	return schema.Value{Type: schema.String, Bytes: plain}
 }

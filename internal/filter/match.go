@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"unsafe"
@@ -35,6 +36,10 @@ type row struct {
 
 	meter    *Meter // or nil
 	operands int    // evaluated so far; the meter is told at the end of the row
+
+	// An index is built with no meter, so it sets avoidBig. Arithmetic that needs math/big
+	// then sets neededBig instead, and its result means nothing.
+	avoidBig, neededBig bool
 }
 
 var scratches = sync.Pool{New: func() any { return new([]byte) }}
@@ -130,19 +135,49 @@ func (r *row) value(n *node) schema.Value {
 	case opAttr:
 		return schema.Attr(r.attrs, n.attr)
 	case opPath:
-		return r.follow(schema.Attr(r.attrs, n.attr).Bytes, n.values)
+		document := schema.Attr(r.attrs, n.attr)
+		if !n.dynamic && (document.Null() || isJSONNull(document.Bytes)) {
+			return schema.Value{}
+		}
+		return r.follow(document.Bytes, n.values)
 	case opLength:
-		if v := r.value(&n.args[0]); r.meter.spend(jsonByteWork * len(v.Bytes)) {
+		if v := r.value(&n.args[0]); !v.Null() && r.meter.spend(jsonByteWork*len(v.Bytes)) {
 			return arrayLength(v)
 		}
-		return missing
-	case opAdd, opSubtract, opMultiply, opDivide, opModulo, opPower:
-		return calculate(n.op, r.value(&n.args[0]), r.value(&n.args[1]))
+		return schema.Value{}
+	case opAdd, opSubtract, opMultiply, opDivide, opQuotient, opModulo, opPower:
+		return r.calculate(n.op, r.value(&n.args[0]), r.value(&n.args[1]))
 	}
 	if result := r.test(n); result != unknown {
 		return schema.BoolValue(result == yes)
 	}
 	return schema.Value{}
+}
+
+// calculate does one step of arithmetic, and counts its work.
+func (r *row) calculate(op op, a, b schema.Value) schema.Value {
+	if op == opModulo && (a.Type != schema.Int64 || b.Type != schema.Int64) {
+		r.meter.spend(remainderWork)
+	} else if op == opPower {
+		r.meter.spend(powerWork)
+	}
+	result, ok := calculate(op, a, b)
+	if ok {
+		return result
+	}
+	r.neededBig = true
+	if r.avoidBig || !r.meter.spend(bigWork+bigDigitWork*(digitsOf(a)+digitsOf(b))) {
+		return schema.Value{}
+	}
+	result = calculateExactly(op, a, b)
+	r.meter.spend(bigDigitWork * len(result.Bytes))
+	return result
+}
+
+// digitsOf returns about how many digits a number has beyond those of an int64, when written in full.
+func digitsOf(v schema.Value) int {
+	_, exponent := math.Frexp(v.Float)
+	return max(len(v.Bytes), exponent/3, -exponent/3)
 }
 
 func integer(n int64) schema.Value  { return schema.Value{Type: schema.Int64, Int: n} }

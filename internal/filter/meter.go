@@ -16,6 +16,12 @@ const (
 	comparedPerUnit = 16
 	// likeStepWork is the cost of comparing one byte with a pattern.
 	likeStepWork = 4
+	// remainderWork is the most that a remainder of floats costs, and powerWork a power.
+	remainderWork = 256
+	powerWork     = 128
+	// bigWork is the cost of an operation in math/big, and bigDigitWork that of each digit in it.
+	bigWork      = 1024
+	bigDigitWork = 64
 	// pauseWork is the work between two calls of Meter.Pause.
 	pauseWork = 1 << 19
 
@@ -86,7 +92,7 @@ func (m *Meter) spend(work int) bool {
 	return m.err == nil
 }
 
-// Match is Expr.Match, with its work counted. It does not allocate.
+// Match is Expr.Match, with its work counted.
 func (m *Meter) Match(e *Expr, key schema.Key, attrs []byte) bool {
 	if e == nil {
 		return true
@@ -104,8 +110,10 @@ func (m *Meter) Match(e *Expr, key schema.Key, attrs []byte) bool {
 }
 
 const (
-	// scanWeight is the weight of a node that scans text or JSON. Other nodes weigh one.
-	scanWeight = 8
+	// scanWeight is the weight of a node that scans text or JSON, and arithmeticWeight that of
+	// arithmetic which is slow on large numbers. Other nodes weigh one.
+	scanWeight       = 8
+	arithmeticWeight = 3
 	// A filter is complex above complexWeight, which is about five like or JSON terms.
 	complexWeight = 48
 	// A filter is costly above costlyWeight, which is several microseconds a row.
@@ -131,6 +139,9 @@ func (n *node) weight() (weight int) {
 		weight = scanWeight * (1 + len(n.values))
 	default:
 		weight = 1
+		if n.mayNeedBig() {
+			weight = arithmeticWeight
+		}
 	}
 	for i := range n.args {
 		weight += n.args[i].weight()

@@ -19,8 +19,8 @@ func (p *parser) operand() term {
 		return literal(v)
 	}
 	switch {
-	case p.token == "-" || p.token == "+":
-		return p.arithmetic(operators[p.next()], literal(integer(0)), p.nested((*parser).operand))
+	case p.token == "-" || p.token == "+": // As in Milvus and in mathematics, -2**2 is -(2**2).
+		return p.arithmetic(operators[p.next()], literal(integer(0)), p.nested((*parser).power))
 	case p.accept("("):
 		t := p.nested((*parser).disjunction)
 		p.expect(")")
@@ -52,13 +52,13 @@ func (p *parser) call(function string) term {
 		t.op, t.typ = opLength, schema.Int64
 	case "json_contains", "array_contains":
 		p.expect(",")
-		t.values = []schema.Value{p.constant()}
+		t.values = []schema.Value{besideJSON(p.constant())}
 	case "json_contains_all", "array_contains_all":
 		t.op = opContainsAll
 		fallthrough
 	case "json_contains_any", "array_contains_any":
 		p.expect(",")
-		t.values = sortedSet(p.list())
+		t.values = p.set(term{typ: schema.JSON}, p.list())
 	default:
 		p.failWith(failure.Unsupported, "function %.40s is not supported", function)
 	}
@@ -88,7 +88,7 @@ func (p *parser) field(name string) term {
 		p.fail("field %.40q does not exist", name)
 	}
 	if t.typ == schema.JSON {
-		t.op = opPath
+		t.op, t.dynamic = opPath, s.Dynamic && t.attr == len(s.Attrs)-1
 	}
 	for p.accept("[") {
 		step := p.constant()
@@ -108,6 +108,9 @@ func (p *parser) constant() schema.Value {
 	if p.err != nil || t.op != opLiteral {
 		p.fail("expected a constant")
 		return schema.Value{}
+	}
+	if t.truncated {
+		p.fail(truncatedMessage)
 	}
 	return t.values[0]
 }
@@ -176,7 +179,25 @@ func (p *parser) template() Template {
 	if p.templateBytes > maxTemplateBytes {
 		p.fail("its templates add over %d MiB of strings", maxTemplateBytes>>20)
 	}
+	p.limitRepeats(p.token, t)
 	p.next()
 	p.expect("}")
 	return t
+}
+
+// limitRepeats counts one use of a template.
+func (p *parser) limitRepeats(name string, t Template) {
+	size := (&node{values: t.Values}).size()
+	if !p.used[name] {
+		if p.used == nil {
+			p.used = make(map[string]bool)
+		}
+		p.used[name] = true
+		p.firstBytes += size
+		return
+	}
+	p.repeatBytes += size
+	if p.repeatBytes > freeRepeatBytes+maxRepeats*p.firstBytes {
+		p.fail("by being repeated, its templates add over %d MiB plus %d times their own size", freeRepeatBytes>>20, maxRepeats)
+	}
 }

@@ -15,6 +15,10 @@ const (
 	MaxValues = 1 << 20
 	// maxTemplateBytes bounds the strings that templates add, counting each use of one.
 	maxTemplateBytes = 64 << 20
+	// Each use of a template is a copy once the filter is encoded. So that a short request cannot become a
+	// long filter, the uses after the first may add freeRepeatBytes, and maxRepeats times what the first ones did.
+	freeRepeatBytes = 1 << 20
+	maxRepeats      = 3
 )
 
 // These estimate the memory that parsing takes.
@@ -43,7 +47,7 @@ func ParseWithin(source string, s *schema.Schema, templates map[string]Template,
 	if strings.TrimSpace(source) == "" {
 		return nil, nil
 	}
-	p := parser{lexer: lexer{source: source}, schema: s, templates: templates, reserve: reserve}
+	p := parser{lexer: lexer{schema: s, source: source}, templates: templates, reserve: reserve}
 	p.next()
 	root := p.disjunction()
 	if p.token != "" {
@@ -58,12 +62,14 @@ func ParseWithin(source string, s *schema.Schema, templates map[string]Template,
 // parser descends through the levels of precedence, loosest first.
 type parser struct {
 	lexer
-	schema    *schema.Schema
 	templates map[string]Template
 	reserve   func(bytes int64) error
 
 	nesting, operands, values int
 	templateBytes, unreserved int
+
+	used                    map[string]bool // templates
+	firstBytes, repeatBytes int             // of their first uses and their others, when encoded
 }
 
 // use accounts for memory that the parser is about to take.
@@ -106,10 +112,10 @@ func (p *parser) nested(parse func(*parser) term) term {
 
 func (p *parser) negation() term {
 	switch {
-	case p.accept("not") || p.accept("!"):
+	case p.keyword("not") || p.accept("!"):
 		return p.not(p.condition(p.nested((*parser).negation)))
-	case p.accept("exists"):
-		return p.not(p.apply(opIsNull, schema.Bool, p.operand()))
+	case p.keyword("exists"):
+		return p.not(p.isNull(p.operand()))
 	}
 	return p.predicate()
 }
@@ -120,7 +126,7 @@ func (p *parser) predicate() term {
 	case p.accept("is"):
 		negated := p.accept("not")
 		p.expect("null")
-		isNull := p.apply(opIsNull, schema.Bool, left)
+		isNull := p.isNull(left)
 		if negated {
 			return p.not(isNull)
 		}
@@ -190,8 +196,19 @@ func (p *parser) product() term {
 
 func (p *parser) power() term {
 	t := p.operand()
-	for p.accept("**") {
-		t = p.arithmetic(opPower, t, p.operand())
+	if p.accept("**") {
+		t = p.arithmetic(opPower, t, p.exponent())
+	}
+	if p.token == "**" {
+		p.fail("a ** b ** c is read from the left by some and from the right by others; add parentheses")
 	}
 	return t
+}
+
+// exponent reads an operand whose signs do not reach over a further power.
+func (p *parser) exponent() term {
+	if p.token == "-" || p.token == "+" {
+		return p.arithmetic(operators[p.next()], literal(integer(0)), p.nested((*parser).exponent))
+	}
+	return p.operand()
 }

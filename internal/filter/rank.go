@@ -19,9 +19,10 @@ const (
 	rankCompound // a JSON array or object
 	rankFalse
 	rankTrue
-	leastNumber                     // NaN, which compare puts first
-	mostNumber  Rank = 0xfff0 << 48 // +Inf; the strings follow
-	mostRank    Rank = math.MaxUint64
+	rankUndecided                     // of arithmetic that needs math/big; the row may pass any test, and is left to Match
+	leastNumber                       // NaN, which compare puts first
+	mostNumber    Rank = 0xfff0 << 48 // +Inf; the strings follow
+	mostRank      Rank = math.MaxUint64
 )
 
 var stringSeed = maphash.MakeSeed()

@@ -13,7 +13,7 @@ var operatorNames = [...]string{
 	opAnd: "and", opOr: "or", opNot: "not", opIsNull: "is_null", opIn: "in", opLike: "like",
 	opContainsAny: "contains_any", opContainsAll: "contains_all", opLength: "length",
 	opEqual: "eq", opLess: "lt", opAtMost: "le",
-	opAdd: "add", opSubtract: "sub", opMultiply: "mul", opDivide: "div", opModulo: "mod", opPower: "pow",
+	opAdd: "add", opSubtract: "sub", opMultiply: "mul", opDivide: "div", opQuotient: "quo", opModulo: "mod", opPower: "pow",
 }
 
 // Shape describes a filter without its values, for example "and(in(category),lt(price,?))".

@@ -87,11 +87,19 @@ func (m *mesh) count() int {
 
 // indexable reports whether an operand is cheap to evaluate on any row.
 func (n *node) indexable() bool {
-	return n.weight() <= maxOperandWeight && n.size() <= maxOperandBytes && !n.hasPattern()
+	return n.weight() <= maxOperandWeight && n.size() <= maxOperandBytes && !n.anyNode((*node).isPattern)
 }
 
-func (n *node) hasPattern() bool {
-	return n.op == opLike || slices.ContainsFunc(n.args, func(arg node) bool { return arg.hasPattern() })
+func (n *node) isPattern() bool { return n.op == opLike }
+
+// anyNode reports whether n, or any node under it, meets a condition.
+func (n *node) anyNode(meets func(*node) bool) bool {
+	for i := range n.args {
+		if n.args[i].anyNode(meets) {
+			return true
+		}
+	}
+	return meets(n)
 }
 
 // FieldTests returns a test of each of the named fields that is a scalar attribute, for
@@ -118,9 +126,12 @@ func (s *Sieve) collect(m *mesh) {
 
 // Rank returns the rank of the test's operand in a row.
 func (t *Test) Rank(key schema.Key, attrs []byte) Rank {
-	r := row{key: key, attrs: attrs}
+	r := row{key: key, attrs: attrs, avoidBig: true}
 	rank := rankOf(r.value(t.operand))
 	r.release()
+	if r.neededBig {
+		return rankUndecided
+	}
 	return rank
 }
 
@@ -174,6 +185,9 @@ func weave(n *node, negated bool) mesh {
 	t := testOf(n)
 	if t == nil || t.operand.op == opLiteral || !t.operand.indexable() {
 		return mesh{}
+	}
+	if t.operand.anyNode((*node).mayNeedBig) {
+		t.may = union(t.may, spans{{rankUndecided, rankUndecided}})
 	}
 	if negated {
 		t.may, t.sure = t.sure.others(), t.may.others()

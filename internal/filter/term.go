@@ -15,11 +15,26 @@ type term struct {
 	typ   schema.Type // JSON means that only the row can tell
 	name  string      // if it is a field
 	depth int
+	// truncated says that the term includes a division of integers, which may drop a fraction.
+	truncated bool
 }
 
+const truncatedMessage = "a division of two integers drops its fraction, which is unlikely to be meant here; " +
+	"write one of them with a point, as in 100.0"
+
 func literal(v schema.Value) term {
-	return term{node: node{op: opLiteral, values: []schema.Value{v}}, typ: v.Type, depth: 1}
+	return term{node: node{op: opLiteral, values: []schema.Value{v}}, typ: typeOf(v), depth: 1}
 }
+
+// typeOf returns the type of a constant as it was written.
+func typeOf(v schema.Value) schema.Type {
+	if writtenAsFloat(v) {
+		return schema.Double
+	}
+	return v.Type
+}
+
+func (t term) isInteger() bool { return t.typ >= schema.Int8 && t.typ <= schema.Int64 }
 
 func (t term) String() string {
 	if t.name != "" {
@@ -52,12 +67,37 @@ func (p *parser) comparable(a, b term) {
 	if a.typ != schema.JSON && b.typ != schema.JSON && family(a.typ) != family(b.typ) {
 		p.fail("cannot compare %v with %v", a, b)
 	}
+	p.checkTruncation(a, b)
+}
+
+// checkTruncation refuses a division of integers that meets a number which can have a fraction.
+// Whoever writes views / 100 < 0.5 does not expect 75 / 100 to be 0.
+func (p *parser) checkTruncation(a, b term) {
+	if a.truncated && !b.isInteger() || b.truncated && !a.isInteger() {
+		p.fail(truncatedMessage)
+	}
+}
+
+// checkSubject refuses a test of true or false themselves in a collection with dynamic fields.
+// A row may have a field of that name, and the test would pass every row or none.
+func (p *parser) checkSubject(t term) {
+	if p.schema.Dynamic && t.op == opLiteral && t.typ == schema.Bool {
+		p.fail(`true and false are values; write $meta["true"] for a dynamic field of such a name`)
+	}
+}
+
+func (p *parser) isNull(t term) term {
+	p.checkSubject(t)
+	return p.apply(opIsNull, schema.Bool, t)
 }
 
 func (p *parser) relate(relation string, a, b term) term {
 	p.comparable(a, b)
 	if p.err != nil {
 		return term{}
+	}
+	if b.op == opLiteral {
+		p.checkSubject(a)
 	}
 	a, b = a.beside(b), b.beside(a)
 	switch relation {
@@ -87,30 +127,40 @@ func (p *parser) equal(a, b term) term {
 
 // beside returns t as it should be when compared with other.
 func (t term) beside(other term) term {
-	if t.op == opLiteral && other.typ == schema.Float {
-		return literal(rounded(t.values[0]))
+	if t.op == opLiteral {
+		t.values = []schema.Value{other.adapt(t.values[0])}
 	}
 	return t
 }
 
-// rounded returns a number as a Float field would hold it, so that a row
-// written with 0.1 is equal to 0.1.
-func rounded(v schema.Value) schema.Value {
-	if x := asFloat(v); math.Abs(x) <= math.MaxFloat32 {
-		return double(float64(float32(x)))
+// adapt returns a constant as it should be when compared with t, so that a row is equal to the
+// number that it was written with.
+func (t term) adapt(v schema.Value) schema.Value {
+	switch {
+	case t.typ == schema.Float:
+		return besideFloat(v)
+	case t.typ == schema.JSON:
+		return besideJSON(v)
+	case t.typ == schema.Double && t.op == opAttr && writtenAsFloat(v):
+		return double(asFloat(v))
 	}
 	return v
 }
 
 func (p *parser) in(t term, values []schema.Value) term {
+	p.checkSubject(t)
+	in := p.apply(opIn, schema.Bool, t)
+	in.values = p.set(t, values)
+	return in
+}
+
+// set checks and sorts the constants that t is to be looked up in.
+func (p *parser) set(t term, values []schema.Value) []schema.Value {
 	for i, v := range values {
-		if p.comparable(t, term{typ: v.Type}); t.typ == schema.Float {
-			values[i] = rounded(v)
-		}
+		p.comparable(t, term{typ: typeOf(v)})
+		values[i] = t.adapt(v)
 	}
-	t = p.apply(opIn, schema.Bool, t)
-	t.values = sortedSet(values)
-	return t
+	return sortedSet(values)
 }
 
 func sortedSet(values []schema.Value) []schema.Value {
@@ -124,18 +174,45 @@ func (p *parser) arithmetic(op op, a, b term) term {
 			p.fail("cannot do arithmetic on %v", t)
 		}
 	}
+	p.checkTruncation(a, b)
 	if p.err != nil {
 		return term{}
 	}
-	if (op == opDivide || op == opModulo) && b.op == opLiteral && compare(b.values[0], integer(0)) == 0 {
+	if op.divides() && b.op == opLiteral && compare(b.values[0], integer(0)) == 0 {
 		p.fail("division by zero")
 	}
-	if a.op != opLiteral || b.op != opLiteral {
-		return p.apply(op, schema.Double, a, b)
+	// Only declared integers are divided as such. JSON has one kind of number, so 75 is 75.0 there.
+	typ := schema.Double
+	if a.isInteger() && b.isInteger() {
+		typ = schema.Int64
 	}
-	result := calculate(op, a.values[0], b.values[0])
-	if result.Null() {
+	if op == opDivide && typ == schema.Int64 {
+		op = opQuotient
+	}
+	var t term
+	if a.op == opLiteral && b.op == opLiteral {
+		t = p.fold(op, typ, a.values[0], b.values[0])
+	} else {
+		t = p.apply(op, typ, a, b)
+		t.truncated = op == opQuotient
+	}
+	t.truncated = t.truncated || a.truncated || b.truncated
+	return t
+}
+
+// fold does arithmetic on two constants.
+func (p *parser) fold(op op, typ schema.Type, a, b schema.Value) term {
+	result := new(row).calculate(op, a, b)
+	switch {
+	case result.Null():
 		p.fail("the arithmetic has no finite result")
+	case isRational(result):
+		p.fail("the arithmetic gives about %g, which neither a 64-bit integer nor a Double holds exactly", result.Float)
 	}
-	return literal(result)
+	t := literal(result)
+	if result.Float == math.Trunc(result.Float) {
+		t.typ = typ
+	}
+	t.truncated = op == opQuotient && compare(new(row).calculate(opModulo, a, b), integer(0)) != 0
+	return t
 }

@@ -3,7 +3,6 @@ package filter
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"unicode/utf8"
 
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -27,6 +26,11 @@ func compare(a, b schema.Value) int {
 		return cmp.Compare(a.Int, b.Int)
 	case family(a.Type) != family(b.Type):
 		return cmp.Compare(family(a.Type), family(b.Type))
+	case isRational(a) || isRational(b):
+		if c := cmp.Compare(asFloat(a), asFloat(b)); c != 0 {
+			return c
+		}
+		return asRat(a).Cmp(asRat(b))
 	case a.Type == schema.Int64:
 		return compareMixed(a.Int, b.Float)
 	case b.Type == schema.Int64:
@@ -54,57 +58,6 @@ func related(op op, a, b schema.Value) bool {
 	}
 	c := compare(a, b)
 	return c < 0 && op != opEqual || c == 0 && op != opLess
-}
-
-// calculate does arithmetic, in integers while they are exact. Where there is no
-// answer, as in dividing by zero, it returns null.
-func calculate(op op, a, b schema.Value) schema.Value {
-	switch {
-	case a.Null() || b.Null():
-		return schema.Value{}
-	case family(a.Type) != schema.Double || family(b.Type) != schema.Double:
-		return missing
-	case op == opModulo && a.Type == schema.Int64 && b.Type == schema.Int64 && b.Int != 0:
-		return integer(a.Int % b.Int) // math.Mod would cost several times the rest of a row's test.
-	}
-	x, y := asFloat(a), asFloat(b)
-	var result float64
-	switch op {
-	case opAdd:
-		result = x + y
-	case opSubtract:
-		result = x - y
-	case opMultiply:
-		result = x * y
-	case opDivide:
-		result = x / y
-	case opModulo:
-		result = math.Mod(x, y)
-	case opPower:
-		result = math.Pow(x, y)
-	}
-	if math.IsNaN(result) || math.IsInf(result, 0) {
-		return schema.Value{}
-	}
-	if a.Type == schema.Int64 && b.Type == schema.Int64 && op != opPower {
-		// A result that wrapped around is at least 2^63 from the estimate.
-		if n := wrapping(op, a.Int, b.Int); math.Abs(float64(n)-result) < 1<<62 {
-			return integer(n)
-		}
-	}
-	return double(result)
-}
-
-func wrapping(op op, a, b int64) int64 {
-	switch op {
-	case opAdd:
-		return a + b
-	case opSubtract:
-		return a - b
-	case opMultiply:
-		return a * b
-	}
-	return a / b
 }
 
 // like matches s against a pattern in which % is any text, _ is any character,

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -21,6 +22,9 @@ const (
 	maxCheckedKeys = 1 << 18
 	// maxFilterWork bounds the filter evaluation in one check, in the units of filter.Expr.Work.
 	maxFilterWork = 1 << 24
+	// maxMeteredWork bounds it too, in the units of a filter.Meter. The cost of arithmetic depends on
+	// the numbers, and so shows only as it runs.
+	maxMeteredWork = 4 * maxFilterWork
 )
 
 // rowState is the newest change to a key that a conditional write names.
@@ -39,6 +43,13 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 	}
 	states := newestStates(&w.Write, later)
 	filterWork, workPerByte := 0, c.OrMatches.Work()
+	var meter filter.Meter
+	meter.Pause = func() error {
+		if meter.Work() > maxMeteredWork {
+			return filter.ErrTooCostly
+		}
+		return nil
+	}
 	meets := func(key schema.Key) bool {
 		state := states[key]
 		if !state.changed {
@@ -49,9 +60,10 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 			return false
 		}
 		filterWork += cost
-		return c.OrMatches.Match(key, state.attrs)
+		return meter.Match(c.OrMatches, key, state.attrs)
 	}
 	w.Write, w.skipped = partition(&w.Write, meets)
+	filterWork = max(filterWork, int(meter.Work())/(maxMeteredWork/maxFilterWork))
 	return work + len(states) + filterWork/(maxFilterWork/maxCheckedKeys)
 }
 

@@ -46,6 +46,7 @@ func TestAConditionSeesEveryLaterWrite(t *testing.T) {
 		"a later snapshot":         {30, nil, []int64{3, 4, 5}},
 		"or still matching":        {20, parse(drafts), []int64{2, 4, 5}},
 		"too expensive on one row": {20, parse(drafts + strings.Repeat(" or "+drafts, 100)), []int64{2, 4, 5, 6}},
+		"slow arithmetic":          {20, parse(strings.Repeat("id * 1e300 / 7 / 7 > 0 and ", 2000) + drafts), []int64{2, 3, 4, 5, 6}},
 		"below the trim point":     {9, parse(drafts), []int64{1, 2, 3, 4, 5, 6}},
 	} {
 		w := write{}

@@ -50,6 +50,8 @@ type operand struct {
 	field
 	text  string
 	value func(row object) any
+	// declared says that the field is in the schema, and so can be null.
+	declared bool
 }
 
 // where returns a condition on the operand's value. A null field makes it unknown,
@@ -57,7 +59,7 @@ type operand struct {
 func (o operand) where(text string, holds func(v any) bool) condition {
 	return condition{text, func(row object) truth {
 		switch v := o.value(row); {
-		case v == nil && o.kind != schemapb.DataType_JSON:
+		case o.declared && row[o.name] == nil:
 			return unknown
 		case holds(v):
 			return yes
@@ -122,7 +124,7 @@ func (b *filterBuilder) tree(depth int) condition {
 
 func (b *filterBuilder) operandOf(f field) operand {
 	b.usesKey = b.usesKey || f.name == keyField
-	return operand{f, f.name, func(row object) any { return row[f.name] }}
+	return operand{f, f.name, func(row object) any { return row[f.name] }, !slices.Contains(dynamicFields, f.name)}
 }
 
 func (b *filterBuilder) operand() operand {
