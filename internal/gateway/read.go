@@ -16,6 +16,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -58,6 +60,8 @@ const (
 	firstPause, longestPause = 5 * time.Millisecond, 100 * time.Millisecond
 	// requestsAtOnce bounds the share of the query nodes that one call can take.
 	requestsAtOnce = 8
+	// filterBytesAtOnce makes a call run fewer at once if the copies of its filter would take more memory than this.
+	filterBytesAtOnce = 32 << 20
 )
 
 var (
@@ -179,7 +183,13 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	shared := newMask(v, at)
 	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
 	searches, target := make([]search, len(q.Requests)), q.target()
-	size := &resultSize{reserve: q.Reserve}
+	atOnce, filterBytes := filterCopies(v.View, q.Requests)
+	size := &resultSize{reserve: q.Reserve, filters: filterBytes}
+	if filterBytes > 0 {
+		if err := size.report(); err != nil {
+			return Answer{}, err
+		}
+	}
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
 		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
@@ -197,7 +207,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 		}
 		return size.report()
 	}
-	if err := each(ctx, len(searches), run); err != nil {
+	if err := each(ctx, len(searches), atOnce, run); err != nil {
 		return Answer{}, err
 	}
 	for i := range searches {
@@ -206,9 +216,27 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Sn
 	return answer, shared.intact()
 }
 
+// filterCopies returns how many of a call's requests may run at once, and the memory that their filter
+// then takes if it is large. It is encoded for each request, and copied for each query node that is asked.
+func filterCopies(v *view.View, requests []read.Request) (atOnce int, bytes int64) {
+	if len(requests) == 0 || !requests[0].Filter.Costly() {
+		return requestsAtOnce, 0
+	}
+	nodes := map[transport.Addr]bool{}
+	for i := range v.Regions {
+		for _, owner := range v.Regions[i].Owners {
+			nodes[owner] = true
+		}
+	}
+	perRequest := int64(requests[0].Filter.Size()) * int64(1+len(nodes))
+	atOnce = min(len(requests), requestsAtOnce, max(1, int(filterBytesAtOnce/perRequest)))
+	return atOnce, int64(atOnce) * perRequest
+}
+
 // resultSize adds up the memory that the searches of one Query hold.
 type resultSize struct {
 	reserve func(total int64) error // as in Query
+	filters int64                   // the encoded copies of a large filter
 	results atomic.Int64            // of the searches that have finished
 	replies atomic.Int64            // from query nodes, to those that have not
 }
@@ -217,7 +245,7 @@ func (r *resultSize) report() error {
 	if r.reserve == nil {
 		return nil
 	}
-	return r.reserve(r.results.Load() + r.replies.Load())
+	return r.reserve(r.filters + r.results.Load() + r.replies.Load())
 }
 
 // receive accounts for replies that a search keeps while it waits for the other nodes.
@@ -254,12 +282,12 @@ func (s *search) answer(ctx context.Context, target float64) (read.Result, error
 }
 
 // each calls f for 0 to n-1, a few at once, and stops at the first error.
-func each(ctx context.Context, n int, f func(context.Context, int) error) error {
+func each(ctx context.Context, n, atOnce int, f func(context.Context, int) error) error {
 	if n == 1 {
 		return f(ctx, 0)
 	}
 	group, ctx := panics.WithContext(ctx)
-	group.SetLimit(requestsAtOnce)
+	group.SetLimit(atOnce)
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error { return f(ctx, i) })
 	}

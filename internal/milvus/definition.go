@@ -8,6 +8,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -97,6 +98,8 @@ func checkField(f *schemapb.FieldSchema) error {
 		return unsupported("a partition or clustering key (field %.80q)", f.Name)
 	case f.AutoID && !f.IsPrimaryKey:
 		return invalid("field %.80q has auto_id but is not the primary key", f.Name)
+	case filter.IsReserved(f.Name):
+		return invalid("a field cannot be named %q, which is a keyword in filters", f.Name)
 	}
 	if err := checkKnown(f); err != nil {
 		return err
@@ -152,7 +155,7 @@ func defaultOf(f *schemapb.FieldSchema, field schema.Field) (schema.Value, error
 	if v.Type != valueType(field.Type) {
 		return v, invalid("the default value of field %.80q is not of type %v", f.Name, field.Type)
 	}
-	if err := field.Check(v); err != nil {
+	if err := field.CheckNew(v); err != nil {
 		return v, invalid("the default value of field %.80q: %v", f.Name, err)
 	}
 	return v, nil

@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -73,19 +74,33 @@ func (s *server) handlers() map[string]handler {
 	}
 }
 
-// need returns the level of token that an RPC takes. One that changes anything is
-// for admins unless it is named here.
+// levels lists the level of token that each supported RPC takes. Asking for the state of a flush or
+// a compaction also asks for its work again, since no node remembers it, so it takes the same level.
+var levels = map[access.Level][]string{
+	access.Read: {
+		"Search", "Query", "DescribeCollection", "HasCollection", "ShowCollections", "GetLoadingProgress", "GetLoadState",
+		"GetCollectionStatistics", "DescribeIndex", "GetIndexState", "GetIndexBuildProgress", "GetPersistentSegmentInfo",
+		"GetQuerySegmentInfo", "Connect", "GetVersion", "AllocTimestamp", "ListDatabases", "CheckHealth", "ListAliases",
+		"ShowPartitions", "HasPartition",
+	},
+	access.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "Flush", "GetFlushState"},
+	access.Admin: {
+		"CreateCollection", "DropCollection", "ReleaseCollection", "CreateIndex", "DropIndex",
+		"ManualCompaction", "GetCompactionState", "GetCompactionStateWithPlans",
+	},
+}
+
+// need returns the level of token that an RPC takes. Any token may learn that one is not supported.
 func need(name string, h handler) access.Level {
-	switch name {
-	case "Insert", "Upsert", "Delete", "LoadCollection", "Flush":
-		return access.Write
-	case "ManualCompaction":
-		return access.Admin
+	for level, names := range levels {
+		if slices.Contains(names, name) {
+			return level
+		}
 	}
-	if h.changes {
-		return access.Admin
+	if h.run == nil {
+		return access.Read
 	}
-	return access.Read
+	return access.Admin
 }
 
 type message[T any] interface {

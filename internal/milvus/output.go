@@ -1,13 +1,14 @@
 package milvus
 
 import (
-	"encoding/json"
-	"maps"
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
@@ -88,20 +89,60 @@ func (out *output) size(hits int64) int64 {
 }
 
 // data returns the columns, which an empty result must have too.
-func (out *output) data(hits []read.Hit) []*schemapb.FieldData {
-	return convert(out.columns, func(f *field) *schemapb.FieldData {
+func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.FieldData, error) {
+	columns := make([]*schemapb.FieldData, len(out.columns))
+	for i, f := range out.columns {
 		data := &schemapb.FieldData{Type: f.dataType, FieldName: f.Name, FieldId: f.id, IsDynamic: f.dynamic()}
+		columns[i] = data
 		if f == out.vector {
 			data.Field = &schemapb.FieldData_Vectors{Vectors: out.vectorsOf(hits)}
-			return data
+			continue
 		}
-		values := convert(hits, func(hit read.Hit) schema.Value { return out.value(f, hit.Row) })
+		values, err := out.values(ctx, f, hits)
+		if err != nil {
+			return nil, err
+		}
 		if f.Nullable && !f.dynamic() {
 			data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
 		}
 		data.Field = &schemapb.FieldData_Scalars{Scalars: columnOf(values, f.Type)}
-		return data
-	})
+	}
+	return columns, nil
+}
+
+// rowsPerCheck is how many rows of a column are read between two checks that the caller is still there.
+const rowsPerCheck = 64
+
+// values returns a field's value in each hit.
+func (out *output) values(ctx context.Context, f *field, hits []read.Hit) ([]schema.Value, error) {
+	var wanted map[string]bool
+	if f.dynamic() && out.members != nil {
+		wanted = make(map[string]bool, len(out.members))
+		for _, name := range out.members {
+			wanted[name] = true
+		}
+	}
+	values := make([]schema.Value, len(hits))
+	for i := range hits {
+		if i%rowsPerCheck == 0 {
+			if err := checkStillWanted(ctx); err != nil {
+				return nil, err
+			}
+		}
+		values[i] = out.value(f, hits[i].Row)
+		if wanted != nil && !values[i].Null() {
+			values[i].Bytes = filter.SelectMembers(values[i].Bytes, wanted)
+		}
+	}
+	return values, nil
+}
+
+// checkStillWanted fails once the caller of a read has left, so that its reply is built no further.
+func checkStillWanted(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return failure.Unavailable.Errorf("the call ended before its reply had been built: %v", err)
+	}
+	return nil
 }
 
 func (out *output) vectorsOf(hits []read.Hit) *schemapb.VectorField {
@@ -119,13 +160,7 @@ func (out *output) value(f *field, row schema.Row) schema.Value {
 	case f == out.key:
 		return intValue(row.Key.Int)
 	}
-	v := schema.Attr(row.Attrs, f.attr)
-	var members map[string]json.RawMessage
-	if f.dynamic() && out.members != nil && !v.Null() && json.Unmarshal(v.Bytes, &members) == nil {
-		maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return !slices.Contains(out.members, name) })
-		v.Bytes, _ = json.Marshal(members) // they were just parsed
-	}
-	return v
+	return schema.Attr(row.Attrs, f.attr)
 }
 
 func keyOf(hit read.Hit) schema.Key { return hit.Key }

@@ -97,7 +97,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 		case err != nil:
 			return nil, err
 		case whole || len(answer.Results[0].Hits) < request.Limit:
-			return out.rowsReply(answer, o.offset), nil
+			return out.rowsReply(ctx, answer, o.offset)
 		case request.Limit == most:
 			return nil, read.ErrTooLarge
 		}
@@ -116,10 +116,13 @@ func firstLimit(which *filter.Expr) (limit int, whole bool) {
 	return read.MaxLimit, false
 }
 
-func (out *output) rowsReply(answer gateway.Answer, offset int64) *milvuspb.QueryResults {
-	rows := &answer.Results[0]
+func (out *output) rowsReply(ctx context.Context, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
+	columns, err := out.data(ctx, skip(answer.Results[0].Hits, offset))
+	if err != nil {
+		return nil, err
+	}
 	return &milvuspb.QueryResults{
 		Status: answered(answer.Token), CollectionName: out.Name, SessionTs: uint64(answer.Snapshot),
-		OutputFields: out.names(), PrimaryFieldName: out.key.Name, FieldsData: out.data(skip(rows.Hits, offset)),
-	}
+		OutputFields: out.names(), PrimaryFieldName: out.key.Name, FieldsData: columns,
+	}, nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 const (
@@ -98,6 +99,9 @@ func takes[Request any](rpc string, f func(context.Context, Request) (restReply,
 func decodeJSON(body []byte, into any) error {
 	if !utf8.Valid(body) { // which the decoder would quietly mend
 		return invalid("the request is not UTF-8")
+	}
+	if err := schema.CheckJSONEscapes(body); err != nil {
+		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
@@ -244,12 +248,10 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	if err != nil {
 		return nil, err
 	}
-	text, err := json.Marshal(reply)
-	if _, rows := reply.Data.(table); rows && err == nil {
-		// Rows are larger as text. Unlike the reply to a write, they can still be refused.
-		err = c.reserveResult(int64(len(text)))
+	if rows, ok := reply.Data.(table); ok {
+		return rows.reply(c, reply.Topks)
 	}
-	return text, err
+	return json.Marshal(reply)
 }
 
 // receive reads a request's body, whose length HTTP need not announce.
@@ -270,9 +272,6 @@ func (e *restEndpoint) receive(c *call, w http.ResponseWriter, r *http.Request) 
 
 // refusal reports err. As in Milvus, the status is 200 unless the token is at fault.
 func refusal(err error, changes bool) (status int, text []byte) {
-	if wrapped, ok := errors.AsType[*json.MarshalerError](err); ok {
-		err = wrapped.Err
-	}
 	told := statusOf(err, changes)
 	switch status = http.StatusOK; {
 	case errors.Is(err, access.ErrStranger):

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -121,6 +123,10 @@ func (l *oneOrMany) UnmarshalJSON(text []byte) error {
 
 func isNull(value json.RawMessage) bool { return value == nil || string(value) == "null" }
 
+func isNumber(value json.RawMessage) bool {
+	return value[0] == '-' || value[0] >= '0' && value[0] <= '9'
+}
+
 func parseVector(text json.RawMessage) (floats []float32, err error) {
 	// The decoder would take a null for 0.
 	if len(text) > maxVectorText || bytes.Contains(text, []byte("null")) || json.Unmarshal(text, &floats) != nil {
@@ -174,6 +180,12 @@ func parseTemplate(text json.RawMessage) (*schemapb.TemplateValue, error) {
 			f.Type = schema.Double
 		}
 	}
+	for _, item := range items.list {
+		if f.Type == schema.Double && isNumber(item) && !filter.FitsDouble(string(item)) {
+			return nil, invalid("exprParams: %.40s would be rounded, since it or its list is written as floats; "+
+				"write integers with no point or exponent, in a list of their own", item)
+		}
+	}
 	t, err := templateList(items.list, f)
 	if err != nil || text[0] == '[' {
 		return t, err
@@ -224,10 +236,8 @@ func (s speller) spell(v schema.Value, t schema.Type) any {
 	switch t {
 	case schema.Bool:
 		return v.Int != 0
-	case schema.Float:
-		return float32(v.Float)
-	case schema.Double:
-		return v.Float
+	case schema.Float, schema.Double:
+		return spellFloat(v.Float, t)
 	case schema.String:
 		return string(v.Bytes)
 	case schema.JSON:
@@ -237,6 +247,18 @@ func (s speller) spell(v schema.Value, t schema.Type) any {
 		return strconv.FormatInt(v.Int, 10)
 	}
 	return v.Int
+}
+
+// spellFloat gives a whole number of up to 64 bits in full. The shortest digits that identify a float
+// may be those of another integer, which a filter would not find equal to it.
+func spellFloat(x float64, t schema.Type) any {
+	switch size := math.Abs(x); {
+	case size >= 1<<24 && size < 1<<63 && x == math.Trunc(x):
+		return int64(x)
+	case t == schema.Float:
+		return float32(x)
+	}
+	return x
 }
 
 func (s speller) keys(ids *schemapb.IDs) []any {

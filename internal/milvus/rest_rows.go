@@ -1,6 +1,8 @@
 package milvus
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -68,7 +70,7 @@ func (b *columnBuilder) take(c *collection, f *field, row object) error {
 	return err
 }
 
-// maxTable bounds the text of a reply's rows, which the encoder copies twice.
+// maxTable bounds the text of a reply's rows, which is copied as it grows.
 const maxTable = read.MaxBytes / 4
 
 // table is the rows of a reply, still in their columns.
@@ -83,11 +85,24 @@ type table struct {
 	scores  []float32
 }
 
-// MarshalJSON spells one row at a time, since a map for each would take far more than the text.
-func (t table) MarshalJSON() ([]byte, error) {
-	fillers := convert(t.columns, t.filler)
-	text, row := []byte{'['}, record{}
-	for i := range t.rows {
+// reply returns the whole text of a successful read. It spells one row at a time, since a map for each
+// would take far more than the text. Rows are larger as text, so it charges the call as it goes.
+func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
+	fillers, row := convert(t.columns, t.filler), record{}
+	text := bytes.NewBufferString(`{"code":0,"data":[`)
+	encoder := json.NewEncoder(text)
+	encoder.SetEscapeHTML(false) // which would spend six bytes on a "<"
+	encode := func(v any) error {
+		err := encoder.Encode(v)
+		if err == nil {
+			text.Truncate(text.Len() - 1) // The encoder ends each value with a newline.
+		}
+		return err
+	}
+	for i, charged := 0, 0; i < t.rows; i++ {
+		if err := checkStillWanted(ctx); err != nil {
+			return nil, err
+		}
 		clear(row)
 		for _, fill := range fillers {
 			fill(row, i)
@@ -95,18 +110,29 @@ func (t table) MarshalJSON() ([]byte, error) {
 		if t.keys != nil {
 			row[t.keyName], row["distance"] = t.keys[i], t.scores[i]
 		}
-		encoded, err := json.Marshal(row)
-		if err != nil {
+		if i > 0 {
+			text.WriteByte(',')
+		}
+		if err := encode(row); err != nil {
 			return nil, err
 		}
-		if i > 0 {
-			text = append(text, ',')
-		}
-		if text = append(text, encoded...); len(text) > maxTable {
+		if text.Len() > maxTable {
 			return nil, invalid("the result is over %d MiB as JSON; give a lower limit or fewer fields, or use gRPC", maxTable>>20)
 		}
+		if text.Cap() > charged {
+			charged = text.Cap()
+			if err := callOf(ctx).reserveResult(int64(charged)); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return append(text, ']'), nil
+	text.WriteByte(']')
+	if len(topks) > 0 {
+		text.WriteString(`,"topks":`)
+		encode(topks) // It cannot fail.
+	}
+	text.WriteByte('}')
+	return text.Bytes(), nil
 }
 
 // filler returns a function that puts a column's value in a row.

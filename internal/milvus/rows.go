@@ -212,7 +212,7 @@ func (c *column) next(row int) (schema.Value, error) {
 	if c.dynamic() && (len(v.Bytes) == 0 || string(v.Bytes) == "{}") {
 		return schema.Value{}, nil
 	}
-	if err := c.Check(v); err != nil {
+	if err := c.CheckNew(v); err != nil {
 		return v, invalid("field %q, row %d: %v", c.Name, row, err)
 	}
 	return v, nil

@@ -59,9 +59,13 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if err != nil {
 		return nil, err
 	}
+	results, err := out.searchResult(ctx, answer.Results, o)
+	if err != nil {
+		return nil, err
+	}
 	return &milvuspb.SearchResults{
 		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot),
-		Results: out.searchResult(answer.Results, o),
+		Results: results,
 	}, nil
 }
 
@@ -137,7 +141,7 @@ func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchReques
 	return requests, nil
 }
 
-func (out *output) searchResult(results []read.Result, o options) *schemapb.SearchResultData {
+func (out *output) searchResult(ctx context.Context, results []read.Result, o options) (_ *schemapb.SearchResultData, err error) {
 	data := &schemapb.SearchResultData{
 		NumQueries: int64(len(results)), Topks: make([]int64, len(results)),
 		PrimaryFieldName: out.key.Name, OutputFields: out.names(),
@@ -152,9 +156,10 @@ func (out *output) searchResult(results []read.Result, o options) *schemapb.Sear
 			all = append(all, hits...)
 		}
 	}
-	data.Ids, data.FieldsData = idsOf(out.key.Type, all, keyOf), out.data(all)
+	data.Ids = idsOf(out.key.Type, all, keyOf)
 	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals) })
-	return data
+	data.FieldsData, err = out.data(ctx, all)
+	return data, err
 }
 
 func skip(hits []read.Hit, offset int64) []read.Hit { return hits[min(int(offset), len(hits)):] }

@@ -1,0 +1,25 @@
+# Bug 75: a search of 79 KB that repeated a template took 2 GB
+
+State: fixed
+
+## How it showed
+
+A search of 64 vectors used a template of 60,000 bytes 1,000 times, and took the gateway past 2 GB.
+
+## Cause
+
+The filter was charged once. It is encoded for each of eight vectors at a time, and copied for each query node.
+
+## Fix
+
+The uses of templates after the first may add only 1 MiB, plus three times their size. The copies of any large filter are charged to the call,
+and fewer of its vectors are searched at once if the copies would take over 32 MiB.
+
+## Tests
+
+`TestAShortRequestCannotRepeatATemplateIntoALongFilter` in internal/filter, and `TestCopiesOfALargeFilterAreChargedAndLimited` in internal/gateway.
+On real processes, in test/regression: `test_repeated_template_is_bounded`.
+
+## Cost
+
+A batch whose filter has megabytes of values is slower. Not measured. One vector still makes a copy for each query node, and a delete by filter is not charged for its copies.
