@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -14,8 +16,9 @@ import (
 
 // decoder makes rows of one file's values.
 type decoder struct {
-	schema  *schema.Schema
-	columns []column
+	schema     *schema.Schema
+	columns    []column
+	checkValue func(*schema.Field, schema.Value) error
 
 	// The row in hand.
 	key    schema.Value
@@ -27,20 +30,31 @@ type decoder struct {
 type column struct {
 	name     string
 	unsigned bool
+	isJSON   bool
 	field    *schema.Field // nil for the vector, and for an extra
 	into     *schema.Value
 }
 
-func newDecoder(file *parquet.Schema, s *schema.Schema) (*decoder, error) {
-	d := &decoder{schema: s, attrs: make([]schema.Value, len(s.Attrs)), extras: map[string]any{}}
+// newDecoder matches a file's columns to fields. The rows of an exported file have been accepted
+// before, perhaps by an earlier version, so they are not held to the rules for new values.
+func newDecoder(file *parquet.Schema, s *schema.Schema, exported bool) (*decoder, error) {
+	d := &decoder{schema: s, attrs: make([]schema.Value, len(s.Attrs)), extras: map[string]any{}, checkValue: (*schema.Field).CheckNew}
+	if exported {
+		d.checkValue = (*schema.Field).Check
+	}
 	for _, path := range file.Columns() {
 		leaf, _ := file.Lookup(path...)
 		kind := leaf.Node.Type().String()
-		c := column{name: path[0], unsigned: strings.HasPrefix(kind, "INT(") && strings.HasSuffix(kind, "false)")}
+		c := column{name: path[0], unsigned: strings.HasPrefix(kind, "INT(") && strings.HasSuffix(kind, "false)"), isJSON: kind == "JSON"}
+		repeated := slices.ContainsFunc(d.columns, func(other column) bool { return other.name == c.name })
 		switch attr := s.Attr(c.name); {
+		case c.name == s.Vector && (repeated || leaf.MaxRepetitionLevel > 1):
+			return nil, fmt.Errorf("column %q must be one list of floats", c.name)
 		case c.name == s.Vector:
 		case len(path) > 1 || leaf.MaxRepetitionLevel > 0 || strings.HasPrefix(kind, "DECIMAL"):
 			return nil, fmt.Errorf("column %q is a list, a group or a decimal, which no field can hold; make it JSON text or a double", c.name)
+		case repeated || !utf8.ValidString(c.name):
+			return nil, fmt.Errorf("column name %q is given twice, or is not UTF-8", c.name)
 		case c.name == s.Key.Name:
 			c.field, c.into = &s.Key, &d.key
 		case attr >= 0:
@@ -48,9 +62,29 @@ func newDecoder(file *parquet.Schema, s *schema.Schema) (*decoder, error) {
 		case !s.Dynamic:
 			return nil, fmt.Errorf("the collection has no field %q, and no dynamic fields", c.name)
 		}
+		if c.name != s.Vector && !keepsMeaning(kind, c.field) {
+			return nil, fmt.Errorf("column %q has the type %s, which would not keep its meaning; make it a string, an integer or a float", c.name, kind)
+		}
 		d.columns = append(d.columns, c)
 	}
 	return d, nil
+}
+
+// keepsMeaning reports whether the values of a Parquet type mean the same in a field, which is nil for a
+// dynamic one. Any type that is not listed does not: UUIDs, 16-bit floats and the like are just bytes.
+func keepsMeaning(kind string, field *schema.Field) bool {
+	name, _, _ := strings.Cut(kind, "(")
+	switch name {
+	case "BOOLEAN", "INT", "INT32", "INT64", "FLOAT", "DOUBLE", "STRING", "ENUM", "JSON", "NULL":
+		return true
+	case "BYTE_ARRAY":
+		// Some writers do not mark their text. Only a declared field says that this is text.
+		return field != nil
+	case "DATE", "TIME", "TIMESTAMP":
+		// Only a declared integer field says that a count of the file's unit is wanted.
+		return field != nil && field.Type >= schema.Int8 && field.Type <= schema.Int64
+	}
+	return false
 }
 
 // decode returns a row whose vector is valid until the next call.
@@ -82,9 +116,21 @@ func (d *decoder) take(c *column, v parquet.Value) (err error) {
 	case c.field != nil:
 		*c.into, err = convert(c.plain(v), c.field.Type)
 	case !v.IsNull():
-		d.extras[c.name] = c.plain(v)
+		d.extras[c.name], err = c.extra(v)
 	}
 	return err
+}
+
+// extra returns v as the value of a dynamic field.
+func (c *column) extra(v parquet.Value) (any, error) {
+	plain := c.plain(v)
+	switch text, isText := plain.(string); {
+	case isText && !utf8.ValidString(text): // which the JSON encoder would quietly mend
+		return nil, errors.New("the string is not UTF-8")
+	case c.isJSON:
+		return json.RawMessage(text), nil
+	}
+	return plain, nil
 }
 
 // plain returns v as nil, a bool, an int64, a uint64 too large for that, a float64 or a string.
@@ -157,7 +203,7 @@ func (d *decoder) check() error {
 		}
 	}
 	for i, f := range s.Attrs {
-		if err := f.Check(d.attrs[i]); err != nil {
+		if err := d.checkValue(&f, d.attrs[i]); err != nil {
 			return fmt.Errorf("field %q: %w", f.Name, err)
 		}
 	}
@@ -167,7 +213,7 @@ func (d *decoder) check() error {
 // gather checks the row's dynamic fields, and adds the extra columns to them.
 func (d *decoder) gather(dynamic *schema.Value) (err error) {
 	var members map[string]json.RawMessage
-	if !dynamic.Null() && (json.Unmarshal(dynamic.Bytes, &members) != nil || bytes.Equal(dynamic.Bytes, []byte("null"))) {
+	if !dynamic.Null() && (!utf8.Valid(dynamic.Bytes) || json.Unmarshal(dynamic.Bytes, &members) != nil || members == nil) {
 		return errors.New("they must be a JSON object")
 	}
 	for name := range members {
@@ -176,11 +222,20 @@ func (d *decoder) gather(dynamic *schema.Value) (err error) {
 		}
 	}
 	if len(d.extras) > 0 {
+		if err := schema.CheckJSONEscapes(dynamic.Bytes); err != nil { // The members' names are about to be encoded again.
+			return err
+		}
 		for name, member := range members {
+			if _, taken := d.extras[name]; taken {
+				return fmt.Errorf("%q is both a column and a member of %s", name, schema.DynamicField)
+			}
 			d.extras[name] = member
 		}
-		dynamic.Type = schema.JSON
-		dynamic.Bytes, err = json.Marshal(d.extras)
+		var text bytes.Buffer
+		encoder := json.NewEncoder(&text)
+		encoder.SetEscapeHTML(false)
+		err = encoder.Encode(d.extras)
+		*dynamic = schema.Value{Type: schema.JSON, Bytes: bytes.TrimSpace(text.Bytes())}
 	}
 	return err
 }

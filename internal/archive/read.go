@@ -43,7 +43,7 @@ func Open(r io.ReaderAt, size int64) (*File, error) {
 // Read passes the rows after the first skip to visit, which owns them, in order
 // and a batch at a time. Columns are matched to the fields of s by name.
 func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error) error {
-	d, err := newDecoder(f.file.Schema(), s)
+	d, err := newDecoder(f.file.Schema(), s, f.Collection != nil)
 	if err != nil {
 		return err
 	}
