@@ -3,7 +3,11 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
+	"math"
+	"reflect"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 )
@@ -53,52 +57,80 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 	return columns, failed
 }
 
-// scalarColumn holds values, of which nil is null.
+// scalarColumn holds values, of which nil is null, as is a nil pointer, map or slice.
 func scalarColumn(name string, t schemapb.DataType, values []any) (*schemapb.FieldData, error) {
 	var err error
+	valid := make([]bool, len(values))
 	s := &schemapb.ScalarField{}
 	switch t {
 	case schemapb.DataType_Bool:
-		s.Data = &schemapb.ScalarField_BoolData{BoolData: &schemapb.BoolArray{Data: as[bool](values, &err)}}
+		s.Data = &schemapb.ScalarField_BoolData{BoolData: &schemapb.BoolArray{Data: as[bool](values, valid, &err)}}
 	case schemapb.DataType_Int64:
-		s.Data = &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: as[int64](values, &err)}}
+		s.Data = &schemapb.ScalarField_LongData{LongData: &schemapb.LongArray{Data: as[int64](values, valid, &err)}}
 	case schemapb.DataType_Float:
-		s.Data = &schemapb.ScalarField_FloatData{FloatData: &schemapb.FloatArray{Data: as[float32](values, &err)}}
+		s.Data = &schemapb.ScalarField_FloatData{FloatData: &schemapb.FloatArray{Data: as[float32](values, valid, &err)}}
 	case schemapb.DataType_Double:
-		s.Data = &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: as[float64](values, &err)}}
+		s.Data = &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: as[float64](values, valid, &err)}}
 	case schemapb.DataType_VarChar:
-		s.Data = &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: as[string](values, &err)}}
+		s.Data = &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: as[string](values, valid, &err)}}
 	case schemapb.DataType_JSON:
 		texts := &schemapb.JSONArray{}
-		for _, text := range as[json.RawMessage](values, &err) {
+		for _, text := range as[json.RawMessage](values, valid, &err) {
 			texts.Data = append(texts.Data, text)
 		}
 		s.Data = &schemapb.ScalarField_JsonData{JsonData: texts}
 	default:
-		s.Data = &schemapb.ScalarField_IntData{IntData: &schemapb.IntArray{Data: as[int32](values, &err)}}
+		s.Data = &schemapb.ScalarField_IntData{IntData: &schemapb.IntArray{Data: as[int32](values, valid, &err)}}
 	}
-	column := &schemapb.FieldData{FieldName: name, Type: t, Field: &schemapb.FieldData_Scalars{Scalars: s}}
-	for _, v := range values {
-		column.ValidData = append(column.ValidData, v != nil)
-	}
+	column := &schemapb.FieldData{FieldName: name, Type: t, Field: &schemapb.FieldData_Scalars{Scalars: s}, ValidData: valid}
 	return column, err
 }
 
-// as converts values to a column's type, by way of JSON if they have another,
-// which accepts an int for an int64 and refuses 1.5. It sets *err on failure.
-func as[T any](values []any, err *error) []T {
+// as converts values to a column's type, and marks those that are not null as valid. It sets *err on failure.
+func as[T any](values []any, valid []bool, err *error) []T {
 	typed := make([]T, len(values))
 	for i := 0; i < len(values) && *err == nil; i++ {
-		var ok bool
-		if typed[i], ok = values[i].(T); ok || values[i] == nil {
+		if raw, isRaw := values[i].(json.RawMessage); values[i] == nil || isRaw && raw == nil {
 			continue
 		}
-		var text []byte
-		if text, *err = json.Marshal(values[i]); *err == nil {
-			*err = json.Unmarshal(text, &typed[i])
+		typed[i], valid[i] = values[i].(T)
+		if !valid[i] {
+			valid[i], *err = convert(values[i], &typed[i])
 		}
 	}
 	return typed
+}
+
+// convert stores a value of another type by way of JSON, which accepts an int for an int64
+// and refuses 1.5. It reports false for a null, and refuses what JSON would quietly change.
+func convert(value, into any) (valid bool, err error) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return false, err
+	}
+	text := bytes.TrimSpace(encoded.Bytes())
+	if string(text) == "null" {
+		return false, nil
+	}
+	// The encoder writes this escape for a byte that is not UTF-8, and a real U+FFFD as it is.
+	if bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), []byte(`\ufffd`)) {
+		return false, errors.New("a string is not UTF-8")
+	}
+	v := reflect.Indirect(reflect.ValueOf(value))
+	switch into.(type) {
+	case *string:
+		if v.Type() == reflect.TypeFor[[]byte]() {
+			return false, errors.New("a []byte would be stored in base64; convert it to a string")
+		}
+	case *int32, *int64:
+		// JSON has only the digits that tell a float from its neighbours, and zeros after them.
+		if v.Kind() == reflect.Float64 && math.Abs(v.Float()) >= 1<<53 || v.Kind() == reflect.Float32 && math.Abs(v.Float()) >= 1<<24 {
+			return false, fmt.Errorf("the float %g is too large to stand for one integer", v.Float())
+		}
+	}
+	return true, json.Unmarshal(text, into)
 }
 
 func keysIn[K Key](ints *schemapb.LongArray, strings *schemapb.StringArray) []K {
