@@ -74,7 +74,7 @@ had opened. It now reads the catalog before it refuses.
 
 ## What is left
 
-Bugs [8](bug-008-restore-erases-new-writes.md), [10](bug-010-killed-restore-opens.md), [11](bug-011-gap-in-an-earlier-namesake.md) and 12 have since changed some of what this entry describes.
+Bugs [8](bug-008-restore-erases-new-writes.md), [10](bug-010-killed-restore-opens.md), [11](bug-011-gap-in-an-earlier-namesake.md) and [12](bug-012-row-written-after-its-takedown.md) have since changed some of what this entry describes.
 
 - A delete acknowledged while the copy is opening may reach it just after it opens, or not at all. No client can then have seen the restore still running, except by the command not having exited.
   If the gateway dies in that phase, the command repeats the step, or fails and says to drop the copy.

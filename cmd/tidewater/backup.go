@@ -120,6 +120,13 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	for _, name := range slices.Sorted(maps.Keys(p.TakenDown)) {
 		say(cmd, "  %d were deleted in %s.", p.TakenDown[name], name)
 	}
+	if p.Rewritten > 0 {
+		say(cmd, "%d rows are kept although an earlier collection of this name deleted their keys, since they were written afterwards.", p.Rewritten)
+	}
+	if p.Undecided > 0 {
+		say(cmd, "WARNING: %d rows are left out because an earlier collection of this name deleted their keys, but they may have been written "+
+			"afterwards: the record of writes has a gap, or has expired. A restore under a new name has them.", p.Undecided)
+	}
 	if p.Until != hlc.Max {
 		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))
 	}

@@ -84,6 +84,7 @@ func (s *Server) Handler() http.Handler {
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
+	route("writes", s.Gateway != nil, decoded(s.writes))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)

@@ -34,6 +34,9 @@ type Plan struct {
 	Options
 	// TakenDown counts the rows that are left out, by the name of a collection that deleted them.
 	TakenDown map[string]int64
+	// Rewritten counts the rows that are kept although an earlier collection of the target's name deleted their keys,
+	// because they were written afterwards. Undecided counts those left out for want of a record that would tell.
+	Rewritten, Undecided int64
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []Gap
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
@@ -47,6 +50,8 @@ type Plan struct {
 	// kept has the keys that are to be restored. It grows with the backup, where a set of
 	// the deletes would grow with the churn since.
 	kept map[takedown.Digest]schema.Key
+	// contested has the keys in kept that were deleted before the backup, and the latest such delete of each.
+	contested map[takedown.Digest]earlierDelete
 	// Once the rows are loaded, a key that leaves kept must be deleted from the target too.
 	loaded           bool
 	deletedSinceLoad []schema.Key
@@ -64,6 +69,8 @@ type source struct {
 	admin.Relative
 	// Deletes later than start are replayed, and must be provably complete.
 	start hlc.Timestamp
+	// Deletes up to atBackup came before the backup, so a row in the backup may be newer.
+	atBackup hlc.Timestamp
 	// position is how far its deletes have been read.
 	position hlc.Timestamp
 	// covered has the intervals for which other backups held all its deletes.
@@ -74,6 +81,12 @@ type source struct {
 	hasDeletes bool
 	// excused means that an earlier restore found no delete in it, so its record need not be complete.
 	excused bool
+}
+
+// earlierDelete is a delete from before the backup, in a collection that had the target's name.
+type earlierDelete struct {
+	time hlc.Timestamp // by the clock of the collection that was backed up
+	in   string
 }
 
 // Kept returns how many of the backup's rows are not known to have been deleted.
@@ -93,7 +106,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	}
 	p := &Plan{
 		Manifest: backup, Options: options, TakenDown: map[string]int64{}, store: store, target: j.Collection,
-		sources: map[catalog.GlobalID]*source{}, kept: map[takedown.Digest]schema.Key{},
+		sources: map[catalog.GlobalID]*source{}, kept: map[takedown.Digest]schema.Key{}, contested: map[takedown.Digest]earlierDelete{},
 	}
 	if err := p.readKeys(ctx); err != nil {
 		return nil, err
@@ -103,13 +116,19 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 		return nil, err
 	}
 	p.cluster = cluster
+	for _, r := range relatives {
+		p.source(r) // The cluster's description is preferred to a backup's.
+	}
 	p.excuseNamesakes(relatives)
 	if err := p.replayBackups(ctx); err != nil {
 		return nil, err
 	}
 	gaps, err := j.replayCluster(ctx, p, 0)
+	if err != nil {
+		return nil, err
+	}
 	p.Gaps = append(p.gapsElsewhere(), gaps...)
-	return p, err
+	return p, j.settleContested(ctx, p)
 }
 
 func (p *Plan) readKeys(ctx context.Context) error {
@@ -158,13 +177,14 @@ func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
 //
 // Those made after the backup always do. Earlier ones do not, since the row was live in the backed-up
 // collection afterwards, and may have been written there again. The exception is a collection that
-// had the target's name: its clients would see a row return, so there the delete wins.
+// had the target's name: its clients would see a row return, so there the delete wins unless the row
+// is known to be newer. See settleContested.
 func (p *Plan) source(r admin.Relative) *source {
 	if s := p.sources[r.GlobalID()]; s != nil {
 		return s
 	}
 	atBackup, known := p.position(r.GlobalID())
-	s := &source{Relative: r, start: max(atBackup, p.reflected(r))}
+	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r))}
 	if !known && r.Cluster != p.Cluster && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
 		s.start = max(r.Since, p.Time) // It merely has the same name, in another cluster, so only clocks can order the two.
 	}
@@ -214,12 +234,59 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 		if !kept || e.Time <= s.start || e.Time > p.Until {
 			continue
 		}
+		if e.Time <= s.atBackup && !p.loaded {
+			if at := e.Time + s.Lag; at > p.contested[e.Key].time {
+				p.contested[e.Key] = earlierDelete{at, s.Name}
+			}
+			continue
+		}
 		delete(p.kept, e.Key)
 		p.TakenDown[s.Name]++
 		if p.loaded {
 			p.deletedSinceLoad = append(p.deletedSinceLoad, key)
 		}
 	}
+}
+
+// settleContested leaves out each contested row, unless it was written after its delete. Only clocks can order
+// two collections' logs, so a write that is within takedown.MaxSkew of the delete loses, as one that raced it may.
+func (j Job) settleContested(ctx context.Context, p *Plan) error {
+	earliest := hlc.Max
+	for _, d := range p.contested {
+		earliest = min(earliest, d.time)
+	}
+	if earliest == hlc.Max {
+		return nil
+	}
+	newer := map[takedown.Digest]bool{}
+	completeAfter, err := j.Gateway.Writes(ctx, p.Snapshot, earliest, func(writes []takedown.Entry) {
+		for _, w := range writes {
+			if d, ok := p.contested[w.Key]; ok && w.Time > d.time.Add(takedown.MaxSkew) {
+				newer[w.Key] = true
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for key, d := range p.contested {
+		if _, kept := p.kept[key]; !kept {
+			continue
+		}
+		// A gap may hide a write. It may also mean that the log was ahead of the clock, so that an old write looks new.
+		known := completeAfter <= d.time
+		if known && newer[key] {
+			p.Rewritten++
+			continue
+		}
+		if !known {
+			p.Undecided++
+		}
+		delete(p.kept, key)
+		p.TakenDown[d.in]++
+	}
+	p.contested = nil
+	return nil
 }
 
 // replayBackups replays the deletes that related backups have copied.

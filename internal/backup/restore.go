@@ -26,7 +26,10 @@ const (
 // write the collection for anybody else, so no client sees it half full or with a deleted row.
 // To call it is to accept the plan's gaps.
 func (j Job) Restore(ctx context.Context, p *Plan) error {
-	origin := &catalog.Origin{Root: p.Collection.Root(p.Cluster), Phase: catalog.RestoreLoading, Namesakes: p.namesakesForTarget()}
+	origin := &catalog.Origin{
+		Root: p.Collection.Root(p.Cluster), Parent: p.Collection.ID.In(p.Cluster), BackupTime: p.Time,
+		Phase: catalog.RestoreLoading, Namesakes: p.namesakesForTarget(),
+	}
 	like := *p.Collection
 	if p.Cluster != p.cluster {
 		like.SkipForeignAutoIDs()

@@ -61,6 +61,8 @@ type Collection struct {
 	Notes map[string]string `json:",omitempty"`
 	// Origin is set if the collection was restored from a backup.
 	Origin *Origin `json:",omitempty"`
+	// Copied says that some collection in this cluster has this one as its root.
+	Copied bool `json:",omitempty"`
 }
 
 // Origin links a restored collection to the others that may hold the same rows.
@@ -68,6 +70,9 @@ type Origin struct {
 	// Root is the collection that the rows were first written to, however many
 	// backups and restores ago.
 	Root GlobalID
+	// Parent is the collection whose backup was restored, and BackupTime is that backup's. Older programs set neither.
+	Parent     GlobalID      `json:",omitempty"`
+	BackupTime hlc.Timestamp `json:",omitempty"`
 	// Phase says how far the restore has got.
 	Phase RestorePhase `json:",omitempty"`
 	// Opened is the time in this collection's logs when the restore finished.
@@ -118,6 +123,9 @@ func (c *Collection) Root(cluster string) GlobalID {
 	}
 	return c.ID.In(cluster)
 }
+
+// HasRelatives reports whether a restore links c to another collection, in which case its writes are recorded.
+func (c *Collection) HasRelatives() bool { return c.Copied || c.Origin != nil }
 
 // Restoring reports whether a restore into c is running, or was interrupted.
 func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Phase != RestoreDone }

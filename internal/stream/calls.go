@@ -96,8 +96,15 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 		return none, err
 	}
 	var writes panics.Group
+	sealed := takedown.Interval{After: seal.After, Through: seal.Through}
+	// The times of writes are compared with another log's, so a log that is ahead of the clock leaves a gap instead.
+	def := s.State.Catalog().Get(r.id.Collection)
+	if def != nil && def.HasRelatives() && seal.Through <= hlc.At(failpoint.Wall().Add(takedown.MaxSkew)) {
+		writes.Go(func() error {
+			return takedown.NewWriteRecord(s.Store, uint64(def.ID)).AddSealed(ctx, r.id.Index, sealed, writtenKeys(changes))
+		})
+	}
 	writes.Go(func() error {
-		sealed := takedown.Interval{After: seal.After, Through: seal.Through}
 		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(ctx, r.id.Index, sealed, takedowns(changes))
 	})
 	writes.Go(func() error {
@@ -107,6 +114,15 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 		return none, err
 	}
 	return none, failpoint.Hit("seal/after")
+}
+
+func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
+	for _, c := range changes {
+		for _, key := range c.Rows.Keys {
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
+		}
+	}
+	return entries
 }
 
 // takedowns lists every delete, even one that a later insert hides from the seal file.

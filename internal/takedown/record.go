@@ -20,6 +20,9 @@ const (
 	// so it need only exceed the time between two backups.
 	Retention = 7 * 24 * time.Hour
 
+	// MaxSkew is how far apart the clocks of two collections' logs are taken to be at most.
+	MaxSkew = 250 * time.Millisecond
+
 	root = "takedowns/"
 	// nameFormat lists the fields of a file, in order.
 	nameFormat = "%d-%d-%d-%d-%t-%x"
@@ -39,6 +42,12 @@ type Record struct {
 // NewRecord returns the record of the collection with that ID.
 func NewRecord(store blob.Store, collection uint64) Record {
 	return Record{store, fmt.Sprintf("%s%d/", root, collection)}
+}
+
+// NewWriteRecord returns the record of the keys that were written, and not deleted, in the collection with
+// that ID. It shows whether a row is newer than a takedown in a related collection.
+func NewWriteRecord(store blob.Store, collection uint64) Record {
+	return Record{store, fmt.Sprintf("%s%d-writes/", root, collection)}
 }
 
 // file is what an object's name says of it. A file holds either a sealed interval of a

@@ -30,7 +30,7 @@ func DigestOf(key schema.Key) Digest {
 	return Digest(sum[:])
 }
 
-// Entry says that a key was deleted.
+// Entry says that a key was deleted or, in a record of writes, written.
 type Entry struct {
 	Key  Digest
 	Time hlc.Timestamp

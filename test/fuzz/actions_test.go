@@ -70,6 +70,7 @@ type caller struct {
 	// Only a worker has these.
 	weights        []int // for each action
 	stopBackground func()
+	lateDeletes    []lateDelete
 }
 
 // work takes one collection after another through its life.

@@ -7,7 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 // command runs the program against the cluster, as an operator would.
@@ -46,9 +50,10 @@ func (c *caller) copyCollection(save, load string) error {
 	}
 	name, beside := source.name, oneIn(c.Rand, 2)
 	if beside {
-		// The name is new, because a restore also replays the deletes of any related
-		// collection that has had it, and the model does not follow those.
-		name = fmt.Sprintf("%s_copy%d", c.name, c.Uint32())
+		name = c.name + "_copy"
+		if name == source.name {
+			name = c.name + "_a"
+		}
 	} else if err == nil {
 		err = c.drop()
 	}
@@ -74,11 +79,63 @@ func (c *caller) copyCollection(save, load string) error {
 	w := strong(saved)
 	if load == "restore" { // which leaves out the rows that have been deleted since
 		w.deletesFrom, w.deletesTo = loaded.sent, c.round.now()
+		c.applyLateDeletes(source, w, name)
+	} else {
+		c.lateDeletes = nil // An import links nothing.
 	}
 	if err := c.adopt(name, definition, source, w); err != nil {
 		return err
 	}
-	return os.RemoveAll(dir)
+	c.lateDeletes = slices.DeleteFunc(c.lateDeletes, func(d lateDelete) bool { return c.model.rows[d.key] == nil })
+	if load == "restore" && beside {
+		c.noteLateDeletes(source, loaded)
+	}
+	c.startBackground()
+	return errors.Join(c.describe(), c.describeIndexes(), os.RemoveAll(dir))
+}
+
+// lateDelete is a delete that the original took while it was being restored under another name, too late
+// for the copy. It still counts if the rows are ever restored under the original's name again.
+type lateDelete struct {
+	deletion
+	name string
+	key  any
+}
+
+// noteLateDeletes finds the deletes in a source that its copy, which is now the model, may have missed.
+func (c *caller) noteLateDeletes(source *model, restored *outcome) {
+	for key := range c.model.rows {
+		for _, v := range source.rows[key] {
+			for _, d := range v.deletions {
+				if d.call.ended >= restored.sent {
+					c.lateDeletes = append(c.lateDeletes, lateDelete{d, source.name, key})
+				}
+			}
+		}
+	}
+	// A restore orders two collections by their clocks. After this pause every write to the copy is clearly later.
+	time.Sleep(takedown.MaxSkew + 50*time.Millisecond)
+}
+
+// applyLateDeletes marks the rows of a backup that must not return under a name: those that have a
+// late delete there, and have not been written since. The window w is the backup's.
+func (c *caller) applyLateDeletes(source *model, w window, name string) {
+	var remaining []lateDelete
+	for _, d := range c.lateDeletes {
+		versions := source.rows[d.key]
+		// The first version is the one that the source was restored with.
+		possible, _ := w.visible(versions)
+		if !slices.Contains(possible, versions[0]) {
+			continue
+		}
+		if d.name == name {
+			versions[0].deletions = append(versions[0].deletions, d.deletion)
+			continue
+		}
+		d.certain = d.certain && len(possible) == 1
+		remaining = append(remaining, d)
+	}
+	c.lateDeletes = remaining
 }
 
 // adopt reads all of a copy, checks it against its source, and makes it the model.
@@ -101,6 +158,5 @@ func (c *caller) adopt(name string, definition settings, source *model, w window
 	if source.spec.autoID {
 		c.model.autoIDs = convert(rows, func(row object) any { return row[keyField] })
 	}
-	c.startBackground()
-	return errors.Join(c.describe(), c.describeIndexes())
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 func (s *site) open(name string) *client.Collection[int64] {
@@ -396,4 +397,46 @@ func TestAKilledRestoreDoesNotOpen(t *testing.T) {
 		}
 		return []string{err.Error()}
 	})
+}
+
+func TestARestoreKeepsARowThatWasWrittenAfterItsTakedown(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	all := s.fill(s.create("a"), 100)
+	write := func(name string, key int64) {
+		t.Helper()
+		_, err := s.open(name).Insert(t.Context(), row(key, 2))
+		s.check(err)
+		all[key] = 2
+	}
+	s.run("backup", "a", place)
+	s.restoreAs("a", place, "b", all)
+	write("a", 1)
+	deleted, err := s.open("b").Delete(t.Context(), 1, 2, 3, 4)
+	s.check(err)
+	s.drop("b")
+	time.Sleep(time.Until(hlc.Timestamp(deleted).Time().Add(2 * takedown.MaxSkew)))
+	write("a", 2)
+	s.run("backup", "a", place)
+	s.restoreAs("a", place, "b", all.less(1, 3, 4))
+	s.drop("b")
+
+	// The writes are known through a chain of copies, and a restore's own are not taken for new ones.
+	s.restoreAs("a", place, "c", all)
+	write("c", 3)
+	s.run("backup", "c", place)
+	write("c", 4)
+	s.restoreAs("c", place, "b", all.less(1, 4))
+	s.drop("b")
+
+	// Without the record, the takedowns win and the operator is told.
+	records, err := filepath.Glob(filepath.Join(s.Dir, "store", "takedowns", "*-writes"))
+	s.check(err)
+	for _, record := range records {
+		s.check(os.Rename(record, filepath.Join(t.TempDir(), "lost")))
+	}
+	if out := s.run("restore", "c", place, "--as", "b"); !strings.Contains(out, "WARNING: 4 rows are left out") {
+		t.Fatal("the restore should warn")
+	}
+	s.expect("b", all.less(1, 2, 3, 4))
 }
