@@ -15,9 +15,12 @@ Backups were ordered by their names, which are times in the collection's log.
 Each [manifest](../internal/backup/backup.go) has a sequence number, above those of the backups that were in its folder when it began. Backups without one are older, and within
 a cluster they are ordered by collection ID and then by time.
 
+The same jump delayed erasure by an hour, since a delete's age was taken from its timestamp. While a log is ahead, the [planner](../internal/planner/erase.go) now notes
+when it saw each frontier, and goes by that. A new coordinator starts those notes again.
+
 ## Tests
 
-`TestBackupsAreListedInTheOrderThatTheyWereMade` and `test_restore_takes_the_newest_backup_after_a_clock_jump`.
+`TestBackupsAreListedInTheOrderThatTheyWereMade`, `TestADeleteIsErasedInTimeThoughItsLogIsAhead` and `test_restore_takes_the_newest_backup_after_a_clock_jump`.
 
 ## Cost
 

@@ -146,7 +146,7 @@ func (h *hold) renew(ctx context.Context) error {
 	if time.Since(h.renewed) < holdLife/5 {
 		return nil
 	}
-	file := view.HoldFile(h.collection, time.Now().Add(holdLife), rand.Uint64())
+	file := view.WithTerm(view.HoldFile(h.collection, time.Now().Add(holdLife), rand.Uint64()), holdLife)
 	if err := h.server.Store.Put(ctx, file, nil); err != nil {
 		return err
 	}

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -35,7 +37,24 @@ type driver struct {
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
 
+	undeleted atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
+
 	dropping bool // Server.finishDrop has been started; guarded by Server.mu
+}
+
+// undeleted is why the store has not deleted some old file, and since when that has been so.
+type undeleted struct {
+	err   error
+	since time.Time
+}
+
+// noteCollected takes the outcome of a planner.Collect.
+func (d *driver) noteCollected(err error) {
+	if !errors.Is(err, planner.ErrUndeleted) {
+		d.undeleted.Store(nil)
+	} else {
+		d.undeleted.CompareAndSwap(nil, &undeleted{err, time.Now()})
+	}
 }
 
 type upkeep struct {
@@ -148,6 +167,9 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 			work = collect
 		}
 		err := work.Do(ctx, d.node.Store, d.views)
+		if _, ok := work.(planner.Collect); ok {
+			d.noteCollected(err)
+		}
 		if publish, ok := work.(planner.Publish); ok && err == nil {
 			d.node.State.Published(publish.Next)
 		}

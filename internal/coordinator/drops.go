@@ -13,6 +13,9 @@ import (
 // dropGrace is how long a drop is left to the gateway that began it, which needs well under a second as a rule.
 const dropGrace = 2 * time.Second
 
+// undeletedGrace outlasts a passing failure of the store, and the round of deletions after it.
+const undeletedGrace = time.Minute
+
 // finishDrop completes the drop of a collection if its gateway does not. It returns when ctx
 // ends, which it does once the collection has left the catalog.
 func (s *Server) finishDrop(ctx context.Context, id catalog.ID) {
@@ -32,11 +35,18 @@ func (s *Server) finishDrop(ctx context.Context, id catalog.ID) {
 	}
 }
 
-// Problems lists the drops that this node, as the coordinator, has failed to finish, and what would not survive the loss of a zone.
+// Problems lists the drops and erasures that this node, as the coordinator, has failed to finish, and what would not survive the loss of a zone.
 func (s *Server) Problems() (problems []protocol.Problem) {
 	for _, detail := range s.stuckDrops.Range {
 		problems = append(problems, protocol.Problem{Kind: "drop_stuck", Detail: detail.(string)})
 	}
+	s.mu.Lock()
+	for _, d := range s.drivers {
+		if u := d.undeleted.Load(); u != nil && time.Since(u.since) > undeletedGrace {
+			problems = append(problems, protocol.Problem{Kind: "erasure_stuck", Detail: fmt.Sprintf("collection %q: %v", d.collection.Name, u.err)})
+		}
+	}
+	s.mu.Unlock()
 	for _, risk := range s.zoneRisks() {
 		problems = append(problems, protocol.Problem{Kind: "zone_risk", Detail: risk.Detail})
 	}

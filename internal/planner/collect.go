@@ -25,6 +25,7 @@ type collecting struct {
 	seen     []sighting  // from the rounds of the last grace, oldest first
 	kept     view.Number // the oldest view in use at the round before those
 	orphaned view.Number // a view that left orphans, which its successor will condemn
+	holds    view.Holds
 	last     time.Time
 	running  bool
 }
@@ -73,7 +74,7 @@ func (p *Planner) collect() {
 		return
 	}
 	s.running = true
-	work := Collect{Collection: p.collection.ID, Keep: s.kept, Now: p.now, Idle: s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
+	work := Collect{Collection: p.collection.ID, Keep: s.kept, Now: p.now, Holds: &s.holds, Idle: s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
 	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		if s.running = false; errors.Is(err, ErrOrphans) {
 			s.orphaned = work.Keep

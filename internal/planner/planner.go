@@ -67,6 +67,8 @@ type Planner struct {
 	moving      moving
 	publishing  publishing
 	collecting  collecting
+	// frontiersAhead is oldest first. See oldFrontier.
+	frontiersAhead []frontierSeen
 }
 
 // New returns a planner that carries on from c.View.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,7 +40,9 @@ func (w Publish) Do(ctx context.Context, _ blob.Store, views *view.Ledger) error
 type Collect struct {
 	Collection catalog.ID
 	Keep       view.Number
-	Now        time.Time // by which holds expire
+	// Holds expire by Now, counting from when Holds first had them.
+	Now   time.Time
+	Holds *view.Holds
 	// Idle says that Keep is the newest view and no work is in progress, so that
 	// Do should return ErrOrphans if it leaves any file that Keep does not name.
 	Idle bool
@@ -60,6 +63,9 @@ func (w Discard) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error
 // ErrHeld means that Collect left some files alone, because a backup or a long read needs them.
 var ErrHeld = errors.New("the files are held")
 
+// ErrUndeleted means that the store did not delete some file.
+var ErrUndeleted = errors.New("a file could not be deleted")
+
 // ErrOrphans means that files remain which only a further view can condemn.
 var ErrOrphans = errors.New("some orphaned files are too young to condemn")
 
@@ -74,16 +80,12 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return err
 	}
 	files := make([]string, len(objects))
-	var expired []string
 	for i, object := range objects {
 		files[i] = object.Name
-		until, isHold := view.HeldUntil(w.Collection, object.Name)
-		if !isHold {
-			continue
-		}
-		switch from := view.HeldFrom(w.Collection, object.Name); {
-		case !w.Now.Before(until):
-			expired = append(expired, object.Name)
+	}
+	live, expired := w.Holds.Sort(w.Collection, files, w.Now)
+	for _, hold := range live {
+		switch from := view.HeldFrom(w.Collection, hold); {
 		case from == 0:
 			return ErrHeld
 		case from < keep.Number:
@@ -95,17 +97,14 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 			}
 		}
 	}
-	if err := deleteFiles(ctx, store, append(expired, keep.Condemns(files)...), w.AtOnce); err != nil {
-		return err
-	}
-	if err := views.Prune(ctx, keep.Number); err != nil {
-		return err
-	}
+	// A file that cannot be deleted holds up nothing else.
+	err = deleteFiles(ctx, store, append(expired, keep.Condemns(files)...), w.AtOnce)
+	err = cmp.Or(err, views.Prune(ctx, keep.Number))
 	if keep.Number < w.Keep {
-		return ErrHeld
+		return cmp.Or(err, ErrHeld)
 	}
 	if !w.Idle {
-		return nil
+		return err
 	}
 	named := keep.Files()
 	young := func(file string) bool {
@@ -113,13 +112,14 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return ok && born >= keep.Cutoff && !named[file]
 	}
 	if slices.ContainsFunc(files, young) {
-		return ErrOrphans
+		return errors.Join(ErrOrphans, err)
 	}
-	return nil
+	return err
 }
 
+// deleteFiles tries every file, and returns the first error.
 func deleteFiles(ctx context.Context, store blob.Store, files []string, atOnce int) error {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(max(1, atOnce))
 	for _, file := range files {
 		group.Go(func() error {
@@ -129,5 +129,8 @@ func deleteFiles(ctx context.Context, store blob.Store, files []string, atOnce i
 			return store.Delete(ctx, file)
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("%w: %w", ErrUndeleted, err)
+	}
+	return nil
 }

@@ -44,7 +44,8 @@ func (f *follower) holdFiles(ctx context.Context, now time.Time) {
 	f.chores.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, holdRenewal)
 		defer cancel()
-		if err := f.node.Store.Put(ctx, view.HoldFileFrom(f.id, oldest, now.Add(holdTerm), rand.Uint64()), nil); err != nil {
+		hold := view.WithTerm(view.HoldFileFrom(f.id, oldest, now.Add(holdTerm), rand.Uint64()), holdTerm)
+		if err := f.node.Store.Put(ctx, hold, nil); err != nil {
 			f.log.Warn("cannot hold the files of an old view that is still being read", "view", oldest, "error", err)
 		}
 	})

@@ -2,13 +2,15 @@ package view
 
 import (
 	"fmt"
+	"path"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 )
 
-// A hold is an empty file that stops a collection's files being deleted until the
-// time in its name. Whoever writes one and then reads the newest view can read all
+// A hold is an empty file that stops a collection's files being deleted until it
+// expires: see Holds. Whoever writes one and then reads the newest view can read all
 // of that view: a collector that missed the hold had chosen no later one to keep.
 
 const holdFormat = "hold-%d-%x"
@@ -34,4 +36,44 @@ func HoldFileFrom(id catalog.ID, from Number, until time.Time, holder uint64) st
 func HeldFrom(id catalog.ID, file string) (from Number) {
 	_, _ = fmt.Sscanf(file, FileFolder(id)+holdFormat+"-%d", new(int64), new(uint64), &from)
 	return from
+}
+
+// WithTerm adds to a hold's name how long it is to last, so that nobody need compare two machines' clocks.
+func WithTerm(hold string, term time.Duration) string {
+	return fmt.Sprintf("%s.%ds", hold, int64(term.Seconds()))
+}
+
+// Holds tells a collector which holds have expired. One that states its term lasts that long from when the
+// collector first saw it. Any other, from an older program, lasts until the time in its name.
+// The zero value is ready to use, and is safe for concurrent use.
+type Holds struct {
+	mu   sync.Mutex // guards ends
+	ends map[string]time.Time
+}
+
+// Sort returns the holds in a listing of a collection's files.
+func (h *Holds) Sort(id catalog.ID, files []string, now time.Time) (live, expired []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ends := map[string]time.Time{}
+	for _, file := range files {
+		end, isHold := HeldUntil(id, file)
+		if !isHold {
+			continue
+		}
+		var seconds int64
+		if known, seen := h.ends[file]; seen {
+			end = known
+		} else if _, err := fmt.Sscanf(path.Ext(file), ".%ds", &seconds); err == nil {
+			end = now.Add(time.Duration(seconds) * time.Second)
+		}
+		ends[file] = end
+		if now.Before(end) {
+			live = append(live, file)
+		} else {
+			expired = append(expired, file)
+		}
+	}
+	h.ends = ends
+	return live, expired
 }
