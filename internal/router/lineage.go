@@ -147,8 +147,7 @@ func root(square float32) float32 { return float32(math.Sqrt(float64(square))) }
 
 // squareTo returns the squared distance from the query to a cell's centroid.
 func (d *descent) squareTo(cell Probe) float32 {
-	p := d.table.pieces[cell.Region]
-	return kernel.CodeL2(d.query, p.origin, p.code(int(cell.Cell)), p.steps[cell.Cell])
+	return d.table.pieces[cell.Region].squareTo(d.query, cell.Cell)
 }
 
 const (

@@ -85,9 +85,19 @@ func (p *partitioner) moveToNearest(clusters [][]int32, means matrix) [][]int32 
 	moved := make([][]int32, len(clusters))
 	for c, members := range clusters {
 		for _, row := range members {
-			to, point := m.nearest(row), p.points.row(int(row))
-			if to != c && !(kernel.SquaredL2(point, means.row(to)) < kernel.SquaredL2(point, means.row(c))) {
-				to = c
+			point := p.points.row(int(row))
+			to, least := c, kernel.SquaredL2(point, means.row(c))
+			if least > 0 {
+				// The rounded distances only say which centroids are worth measuring. Rounding has moved
+				// the row by about noise, and a centroid near it by no more.
+				m.nearest(row)
+				noise := m.scales[row].Step * root(float32(p.points.width)/12)
+				reach := root(least) + 2*noise
+				for _, other := range m.positions[:kernel.Below(m.positions, m.distances, reach*reach)] {
+					if square := kernel.SquaredL2(point, means.row(int(other))); square < least {
+						to, least = int(other), square
+					}
+				}
 			}
 			moved[to] = append(moved[to], row)
 		}

@@ -1,7 +1,9 @@
 package router
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -21,6 +23,9 @@ type Piece struct {
 	codes   []int8
 	steps   []float32
 	squares []float32 // of the centres' lengths, in whole lanes
+	// exact has the rotated centres, end to end, if their bytes are too coarse to tell them apart. That
+	// happens when a region spans clumps that lie much farther apart than the cells within each.
+	exact []float32
 }
 
 // NewPiece prepares a region's cell centres, which lie end to end, for
@@ -55,7 +60,44 @@ func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {
 		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))
 	}
 	rotate(p.origin, scratch)
+	if p.blurred() {
+		p.exact = make([]float32, n*width)
+		for c := range n {
+			copy(p.exact[c*width:], points.row(c))
+			rotate(p.exact[c*width:][:width], scratch)
+		}
+	}
 	return p
+}
+
+// blurredWithin is a multiple of the squared rounding error of a centre's bytes.
+const blurredWithin = 16
+
+// blurred reports whether any two centres lie so close together that rounding matters.
+func (p *Piece) blurred() bool {
+	type entry struct {
+		cell  int
+		first float32 // coordinate
+	}
+	width, entries := len(p.origin), make([]entry, p.cells)
+	for c := range entries {
+		entries[c] = entry{c, p.steps[c] * float32(p.code(c)[0])}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.first, b.first) })
+	centre := make([]float32, width)
+	for i, e := range entries {
+		limit := blurredWithin * float32(width) * p.steps[e.cell] * p.steps[e.cell] / 12
+		p.centre(centre, e.cell)
+		for _, other := range entries[i+1:] {
+			if gap := other.first - e.first; gap*gap > limit {
+				break
+			}
+			if kernel.CodeL2(centre, p.origin, p.code(other.cell), p.steps[other.cell]) < limit {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // carve takes n elements, which must be a whole number of floats, from the front of memory.
@@ -73,12 +115,30 @@ func (p *Piece) Cells() int { return p.cells }
 
 func (p *Piece) code(cell int) []int8 { return p.codes[cell*len(p.origin):][:len(p.origin)] }
 
+// noStep is the step of a code that adds nothing to its centre.
+var noStep float32
+
 func (p *Piece) coded(cell int) kernel.Coded {
+	if p.exact != nil {
+		return kernel.Coded{Centre: &p.exact[cell*len(p.origin)], Code: &p.codes[cell*len(p.origin)], Step: &noStep}
+	}
 	return kernel.Coded{Centre: &p.origin[0], Code: &p.codes[cell*len(p.origin)], Step: &p.steps[cell]}
 }
 
 // centre sets dst to a cell's centre, rotated, as nearly as its code tells.
 func (p *Piece) centre(dst []float32, cell int) {
+	if p.exact != nil {
+		copy(dst, p.exact[cell*len(p.origin):][:len(p.origin)])
+		return
+	}
 	copy(dst, p.origin)
 	kernel.AddCode(dst, p.code(cell), p.steps[cell])
+}
+
+// squareTo returns the squared distance from a rotated point to a cell's centre.
+func (p *Piece) squareTo(point []float32, cell uint32) float32 {
+	if p.exact != nil {
+		return kernel.SquaredL2(point, p.exact[int(cell)*len(p.origin):][:len(p.origin)])
+	}
+	return kernel.CodeL2(point, p.origin, p.code(int(cell)), p.steps[cell])
 }

@@ -64,8 +64,7 @@ func (v *Vicinity) Distance(placed []float32) float32 {
 	v.from.encode(v.rotated, v.point, kernel.QueryPeak)
 	v.centres.distances(v.distance, &v.from)
 	cell := v.cells[argMin(v.distance, v.chosen)]
-	p := v.table.pieces[cell.Region]
-	nearest := kernel.CodeL2(v.rotated, p.origin, p.code(int(cell.Cell)), p.steps[cell.Cell])
+	nearest := v.table.pieces[cell.Region].squareTo(v.rotated, cell.Cell)
 	if v.from.Exact <= vicinityShare*v.edge {
 		return nearest
 	}
