@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // Mutation is one call's write, which may span shards. Its rows must be valid.
@@ -43,6 +44,13 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	}
 	defer c.recoverPanic("a write", &err)
 	failpoint.Panic("gateway/write", c.name)
+	if !m.Restore && c.def.Load().Metric != vector.Cosine { // A backup's rows were accepted once, and must not be lost.
+		for i := range m.Rows.Len() {
+			if err := schema.CheckMagnitude(m.Rows.Row(i).Vector); err != nil {
+				return 0, nil, failure.Invalid.Errorf("row %d: %w", i, err)
+			}
+		}
+	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	if m.Retry.CheckFirst && spansShards(parts) {
 		err = c.dryRun(ctx, parts, m.Retry)

@@ -19,6 +19,8 @@ const (
 	// MaxNorm keeps every squared distance, and sums of thousands of them, far
 	// inside float32, which ends at 3e38.
 	MaxNorm = 1e15
+	// MinNorm keeps the square of a vector that is not zero from underflowing.
+	MinNorm = 1e-18
 )
 
 // String returns the name by which Milvus clients know t.
@@ -137,6 +139,22 @@ func CheckVector(v []float32) error {
 		}
 	}
 	return invalid("the vector's norm is over %g, so its distances would overflow", MaxNorm)
+}
+
+// CheckMagnitude refuses a vector that is not zero, but is so short that it would be indexed as if it were.
+// That does not apply under COSINE, which indexes only its direction.
+func CheckMagnitude(v []float32) error {
+	var squared float64
+	for _, x := range v {
+		squared += float64(x) * float64(x)
+		if squared >= MinNorm*MinNorm {
+			return nil
+		}
+	}
+	if squared == 0 {
+		return nil
+	}
+	return invalid("the vector's norm is under %g, so its distances would underflow; scale the vectors up", MinNorm)
 }
 
 func invalid(format string, args ...any) error {

@@ -57,6 +57,9 @@ func TestChecksNameTheProblem(t *testing.T) {
 		{CheckVector([]float32{0, float32(math.NaN())}), "element 1"},
 		{CheckVector([]float32{float32(math.Inf(-1))}), "element 0"},
 		{CheckVector([]float32{3e38}), "overflow"},
+		{CheckMagnitude([]float32{0, 0}), ""},
+		{CheckMagnitude([]float32{1e-40, 1e-17}), ""},
+		{CheckMagnitude([]float32{0, 1e-25}), "underflow"},
 	} {
 		if (c.err == nil) != (c.want == "") || c.err != nil && !strings.Contains(c.err.Error(), c.want) {
 			t.Errorf("case %d: got %v, want %q", i, c.err, c.want)
