@@ -38,6 +38,7 @@ type Index struct {
 	centres []float32 // rotated
 	cells   []cell
 	radii   []atomic.Uint32 // see radius
+	long    longRows
 	closed  atomic.Bool
 	// centroidChecksum covers origin and the centroids, as they were first computed.
 	centroidChecksum uint32
@@ -163,6 +164,7 @@ func (x *Index) commit(cell int, block []byte, lane int) {
 	x.extendRadius(cell, kernel.LaneNorm(block, lane))
 	rows := &x.cells[cell].rows
 	rows.Store(rows.Load() + 1)
+	x.noteLength(cell, int(rows.Load())-1, block, lane)
 }
 
 // encode stores the codes of x.residual in a record and in a lane of a block.

@@ -21,7 +21,7 @@ type Refinement []float32
 
 // refinementHeader precedes the low bytes, and for a wide row the high step and the high bytes.
 type refinementHeader struct {
-	hash  [2]uint32
+	hash  vector.Digest
 	cell  uint32
 	step  float32 // of the low bytes
 	codes uint32  // the checksum of the row's codes in memory; see Index.Verify
@@ -42,10 +42,7 @@ func (l layout) refinementLen() int {
 func (r Refinement) header() *refinementHeader { return (*refinementHeader)(unsafe.Pointer(&r[0])) }
 
 // Hash returns the vector.Hash of the row's original vector.
-func (r Refinement) Hash() uint64 {
-	hash := r.header().hash
-	return uint64(hash[0]) | uint64(hash[1])<<32
-}
+func (r Refinement) Hash() vector.Digest { return r.header().hash }
 
 func (r Refinement) low(width int) []int8 { return int8s(r[headerFloats:][:width/4]) }
 
@@ -68,9 +65,8 @@ func (x *Index) Refine(dst Refinement, cell int, vec []float32) {
 		copy(high, x.expanded)
 	}
 	kernel.AddCode(x.residual, x.expanded, -step)
-	hash := vector.Hash(vec)
 	*dst.header() = refinementHeader{
-		hash: [2]uint32{uint32(hash), uint32(hash >> 32)}, cell: uint32(cell), codes: codes,
+		hash: vector.Hash(vec), cell: uint32(cell), codes: codes,
 		step: kernel.Encode(dst.low(x.width), x.residual, kernel.BytePeak).Step,
 	}
 }
@@ -120,9 +116,16 @@ func (s *Searcher) refine(c *candidate, r Refinement) {
 	switch {
 	case s.accurate(*c):
 		c.refined = header.hash[0] | 1
-	case r.Hash() == vector.Hash(s.query):
+	case r.Hash() == s.queryHash():
 		s.makeExact(c, s.query)
 	}
+}
+
+func (s *Searcher) queryHash() vector.Digest {
+	if s.hash == (vector.Digest{}) {
+		s.hash = vector.Hash(s.query)
+	}
+	return s.hash
 }
 
 // AddRefined adds one row of a source to the search, given its refinement. It is for a caller that

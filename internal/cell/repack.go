@@ -78,6 +78,7 @@ func (x *Index) copyCell(c int, from *cell, keep func(row uint32) bool) {
 			kernel.CopyLane(
 				unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes,
 				unsafe.Slice(x.block(runs[0], n), x.blockBytes), n%kernel.Lanes)
+			x.noteLength(c, kept, unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes)
 			kept++
 		}
 	}

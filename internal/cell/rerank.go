@@ -103,12 +103,13 @@ const overflow = math.MaxFloat32 / 2
 func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.withoutUnlikely(s.best.drain())
 	closeCall := s.closeCall(contenders)
+	s.markTies(contenders)
 	s.foretold, s.doubtful = 0, s.doubtful[:0]
 	for i, c := range contenders {
 		if !s.mayPlace(c) {
 			continue
 		}
-		if !c.settled() && (c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
+		if !c.settled() && (c.tied || c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
 			if s.wide {
 				s.foretell(contenders, i)
 			}
@@ -123,6 +124,36 @@ func (s *Searcher) settle(read ReadOriginal) error {
 		s.best.add(c)
 	}
 	return s.settleFromOriginals(read)
+}
+
+const (
+	// shortResult is the most rows that a gateway asks for when its client wants five.
+	shortResult = 7
+	// twinResidual is the share by which the stored norms of two equal residuals can differ: two steps of 8 bits.
+	twinResidual = 1.0 / 64
+	// tieWindow is how many of the next contenders each is compared with.
+	tieWindow = 4
+)
+
+// markTies marks the contenders, which are in order, that their codes may have put in the wrong order.
+// The client's cut may fall between any two, since the gateway merges several nodes' rows. In a long
+// result a chance tie seldom lies at the cut, and costs little recall if it does. But near-duplicates
+// always tie, so those are marked: rows of one cell whose residuals are equally long.
+func (s *Searcher) markTies(contenders []candidate) {
+	for i := range contenders {
+		a := &contenders[i]
+		for j := i + 1; j < min(i+1+tieWindow, len(contenders)); j++ {
+			b := &contenders[j]
+			if b.distance-a.distance >= rankSigmas*sqrt(a.sigma*a.sigma+b.sigma*b.sigma) {
+				break
+			}
+			twins := a.source == b.source && a.centroidDistance == b.centroidDistance &&
+				max(a.residual, b.residual) <= (1+twinResidual)*min(a.residual, b.residual)
+			if twins || s.best.k <= shortResult {
+				a.tied, b.tied = true, true
+			}
+		}
+	}
 }
 
 // settled reports whether the local disk has nothing more to say about a candidate.
@@ -185,7 +216,12 @@ func (s *Searcher) closeCall(contenders []candidate) float32 {
 	return from
 }
 
+// accurate reports whether a candidate's distance is good enough to report. Under IP one that may be the
+// query's own is not, since the row that equals the query may be on another node, or still growing.
 func (s *Searcher) accurate(c candidate) bool {
+	if s.metric == vector.IP && s.best.mayBeQuery(c) {
+		return false
+	}
 	size := max(c.distance, -c.distance)
 	if s.metric == vector.Cosine {
 		size = min(size, max(rightAngle-size, size-rightAngle))

@@ -48,7 +48,8 @@ type Searcher struct {
 
 	layout
 	metric   vector.Metric
-	query    []float32 // as given
+	query    []float32     // as given
+	hash     vector.Digest // of query, or zero until it is needed
 	placed   []float32
 	length   float32 // of placed
 	rounding float32 // see roundingError
@@ -115,7 +116,13 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
 	s.listScan.reset()
+	s.hash = vector.Digest{}
+	s.best.shrink()
 	s.best.reset(k, infinity)
+	s.best.own = 0
+	if metric == vector.IP {
+		s.best.own = -s.length * s.length
+	}
 }
 
 // Scan adds cells of x to the search; name each cell once. Only rows that

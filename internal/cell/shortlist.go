@@ -8,6 +8,7 @@ import (
 
 // maxTies bounds the rows kept beyond k because their codes cannot be told
 // apart, and so the originals that one search may read: about 20 ms of work.
+// It does not apply to rows that may equal the query, or a row could not be found by its own vector.
 const maxTies = 16384
 
 // candidate is an accepted row, whose distance is known to within a Gaussian error.
@@ -18,6 +19,16 @@ type candidate struct {
 	centroidDistance, residual float32 // as in Hit
 	// refined is not zero once a refinement has scored the row well enough. It is then part of the vector's hash.
 	refined uint32
+	// tied says that its order against a neighbour in the result is in doubt. See markTies.
+	tied bool
+}
+
+// ownSigmas is the doubt allowed for in deciding that a row is not the query itself.
+const ownSigmas = 4
+
+// mayBeQuery reports whether a candidate's distance is in doubt, and may be that of the query from itself.
+func (l *shortlist) mayBeQuery(c candidate) bool {
+	return max(c.distance-l.own, l.own-c.distance) < ownSigmas*c.sigma
 }
 
 // shortlist keeps the candidates that may yet be among the k nearest.
@@ -28,6 +39,8 @@ type shortlist struct {
 	limit, ceiling float32
 	uppers         []float32 // a max-heap of the k least upper bounds
 	candidates     []candidate
+	own            float32 // the distance of a row that equals the query
+	kept           int     // how many candidates the last trim left
 
 	// These are the working memory of sort.
 	distances []float32
@@ -37,6 +50,7 @@ type shortlist struct {
 
 func (l *shortlist) reset(k int, ceiling float32) {
 	l.k, l.limit, l.ceiling, l.uppers, l.candidates = k, ceiling, ceiling, l.uppers[:0], l.candidates[:0]
+	l.kept = 0
 }
 
 func (l *shortlist) wants(c candidate) bool {
@@ -44,7 +58,7 @@ func (l *shortlist) wants(c candidate) bool {
 }
 
 func (l *shortlist) add(c candidate) {
-	if len(l.candidates) >= 2*(l.k+maxTies) {
+	if len(l.candidates) >= 2*max(l.k+maxTies, l.kept) {
 		l.trim()
 	}
 	l.candidates = append(l.candidates, c)
@@ -85,7 +99,18 @@ func (l *shortlist) trim() {
 		return c.distance-rankSigmas*c.sigma > l.limit
 	})
 	l.sort()
-	l.candidates = l.candidates[:min(len(l.candidates), l.k+maxTies)]
+	if most := l.k + maxTies; len(l.candidates) > most {
+		rest := slices.DeleteFunc(l.candidates[most:], func(c candidate) bool { return !l.mayBeQuery(c) })
+		l.candidates = l.candidates[:most+len(rest)]
+	}
+	l.kept = len(l.candidates)
+}
+
+// shrink gives up the memory that a search of a very large burst took.
+func (l *shortlist) shrink() {
+	if cap(l.candidates) > 4*(l.k+maxTies) {
+		*l = shortlist{}
+	}
 }
 
 // sort orders the candidates by distance. A comparison sort of a hundred would spend most of its

@@ -51,6 +51,10 @@ func writeShop(t *testing.T, store blob.Store) *view.View {
 	for n := range uint64(shopRows) {
 		vectors = shopData.AppendRow(vectors, n)
 	}
+	return writeShopOf(t, store, vectors)
+}
+
+func writeShopOf(t *testing.T, store blob.Store, vectors []float32) *view.View {
 	centres, cells := router.Partition(vectors, shopDim, router.Options{RowsPerCell: shopRowsPerCell})
 	groups, regions := router.Group(centres, shopDim, nil, shopRegions), make([]segment.Region, shopRegions)
 	for cell, group := range groups {

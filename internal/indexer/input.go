@@ -130,9 +130,9 @@ func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protoc
 			encoded.Buf = encoded.Buf[:0]
 			row.Key.Encode(&encoded)
 			if len(page.Hashes) > 0 {
-				encoded.Uint64(page.Hashes[i])
+				page.Hashes[i].Encode(&encoded)
 			} else {
-				encoded.Uint64(vector.Hash(row.Vector))
+				vector.Hash(row.Vector).Encode(&encoded)
 			}
 			encoded.Bytes(row.Attrs)
 			digest += xxhash.Sum64(encoded.Buf)

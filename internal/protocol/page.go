@@ -22,10 +22,10 @@ type Page struct {
 	// Rows has no vectors if the node keeps none for them. A loan then has Encoded in their
 	// place, and any other page has Hashes.
 	Rows    schema.Rows
-	Hashes  []uint64  // the vector.Hash of each row
-	Encoded []float32 // the cell.EncodedRow of each row, end to end
-	Origins []uint64  // the segment.Origin of each row
-	Next    uint64    // zero after the last page
+	Hashes  []vector.Digest // the vector.Hash of each row
+	Encoded []float32       // the cell.EncodedRow of each row, end to end
+	Origins []uint64        // the segment.Origin of each row
+	Next    uint64          // zero after the last page
 
 	Cells  []uint32    // of each row, in a loan
 	Header *LoanHeader // in the first page of a loan
@@ -71,7 +71,7 @@ func (m *Page) Encode(w *codec.Writer) {
 	}
 	w.Count(len(m.Hashes))
 	for _, hash := range m.Hashes {
-		w.Uint64(hash)
+		hash.Encode(w)
 	}
 	w.Floats(m.Encoded)
 	// Neighbouring rows have equal or close origins, so the steps between them are short.
@@ -109,9 +109,9 @@ func (m *Page) Decode(r *codec.Reader) {
 			m.Rows.Attrs[i] = r.Bytes()
 		}
 	}
-	m.Hashes = make([]uint64, r.Count(8))
+	m.Hashes = make([]vector.Digest, r.Count(16))
 	for i := range m.Hashes {
-		m.Hashes[i] = r.Uint64()
+		m.Hashes[i].Decode(r)
 	}
 	m.Encoded = r.Floats()
 	m.Origins = make([]uint64, r.Count(1))

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -69,8 +70,8 @@ func FuzzFeed(f *testing.F) {
 func FuzzAskPage(f *testing.F) { fuzzMessage(f, &AskPage{1, 2, 3, 4, true}) }
 
 func FuzzPage(f *testing.F) {
-	fuzzMessage(f, &Page{Rows: sampleWrite.Rows, Hashes: []uint64{}, Origins: []uint64{9, 5}, Next: 1, Cells: []uint32{2, 3}},
-		&Page{Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Attrs: [][]byte{{2}}}, Hashes: []uint64{7}, Origins: []uint64{9}},
+	fuzzMessage(f, &Page{Rows: sampleWrite.Rows, Hashes: []vector.Digest{}, Origins: []uint64{9, 5}, Next: 1, Cells: []uint32{2, 3}},
+		&Page{Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Attrs: [][]byte{{2}}}, Hashes: []vector.Digest{{7}}, Origins: []uint64{9}},
 		&Page{
 			Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Attrs: [][]byte{{2}}}, Encoded: []float32{7, 8}, Origins: []uint64{9}, Cells: []uint32{2},
 			Header: &LoanHeader{Metric: 1, Centroids: []float32{1, 2}, Origin: []float32{3}, Checksum: 4, Dead: 5},

@@ -51,6 +51,8 @@ type Request struct {
 	MaxDistance Bound
 	// Precise has a Nearest rank its rows by their raw vectors, and prune less by their codes.
 	Precise bool
+	// LongRows has a Nearest under IP also consider each region's unusually long rows, whatever their cells.
+	LongRows bool
 	// Floor leaves the nearest rows out of an Exact.
 	Floor Bound
 	// Exclude lists keys, some perhaps twice, whose sealed rows the asker knows to be stale.
@@ -138,6 +140,7 @@ func (q *Request) Encode(w *codec.Writer) {
 	w.Float32(q.MaxDistance.Distance)
 	w.Bool(q.Precise)
 	w.Bool(q.Batch)
+	w.Bool(q.LongRows)
 	w.Count(len(q.Masked))
 	for _, c := range q.Masked {
 		w.Uint64(c.Mirror)
@@ -152,6 +155,7 @@ func (q *Request) Decode(r *codec.Reader) {
 		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
 		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
 		Floor: Bound{r.Bool(), r.Float32()}, MaxDistance: Bound{r.Bool(), r.Float32()}, Precise: r.Bool(), Batch: r.Bool(),
+		LongRows: r.Bool(),
 	}
 	for range r.Count(24) {
 		q.Masked = append(q.Masked, Changes{r.Uint64(), hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())})

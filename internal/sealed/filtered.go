@@ -323,6 +323,12 @@ func (r *Reader) addToSearch(s *source) int {
 
 // probeCells searches the rows that may pass in the cells that were planned.
 func (r *Reader) probeCells() error {
+	for i, c := range r.filtering.cells {
+		s, first := r.scanned[c.source], i == 0 || r.filtering.cells[i-1].source != c.source
+		if r.q.LongRows && first && len(s.cells) > 0 {
+			r.searcher.PickLongRows(int(c.source), s.cells, s.matches)
+		}
+	}
 	for cells := range slices.Chunk(r.filtering.cells, flushCells) {
 		for i := -siftAhead; i < len(cells); i++ {
 			if i+siftAhead < len(cells) {

@@ -36,6 +36,9 @@ func (r *Reader) nearest() error {
 			return err
 		}
 		r.searcher.Scan(s.codes.Index, cells, s.shows)
+		if r.q.LongRows {
+			r.searcher.PickLongRows(len(r.scanned), cells, nil)
+		}
 		r.scanned = append(r.scanned, s)
 		r.countProbes(s, len(cells))
 		if pending += len(cells); pending > sliceCells {

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/segment"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // This file reads the vectors that are only in the object store. A request there takes tens of
@@ -32,10 +33,10 @@ type sourceRow struct {
 
 // storedVectors is the state of one read's fetches from the store.
 type storedVectors struct {
-	expected []sourceRow          // in the order in which they will be asked for
-	unscored []sourceRow          // that score has put off
-	refined  []sourceRow          // likewise, but to be scored by their refinements
-	byHash   map[uint64][]float32 // the last batch; duplicates of a vector are fetched once
+	expected []sourceRow                 // in the order in which they will be asked for
+	unscored []sourceRow                 // that score has put off
+	refined  []sourceRow                 // likewise, but to be scored by their refinements
+	byHash   map[vector.Digest][]float32 // the last batch; duplicates of a vector are fetched once
 	count    int
 }
 
@@ -79,7 +80,7 @@ func (r *Reader) storedVector(s *source, row uint32) ([]float32, error) {
 func (r *Reader) fetchStored(rows []sourceRow) error {
 	dim := r.shelf.schema.Dim
 	floats, wants := make([]float32, len(rows)*dim), make([]segment.Want, 0, len(rows))
-	batch, files := make(map[uint64][]float32, len(rows)), map[*source]*segment.Files{}
+	batch, files := make(map[vector.Digest][]float32, len(rows)), map[*source]*segment.Files{}
 	for _, at := range rows {
 		s := at.source
 		refinement, origin, err := r.record(s, at.row)

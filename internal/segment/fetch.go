@@ -57,8 +57,8 @@ type Want struct {
 	Files  *Files
 	Key    schema.Key
 	Origin Origin
-	Hash   uint64    // the vector.Hash, which stands in for the checksum of a part that is not read whole
-	Vector []float32 // to be filled
+	Hash   vector.Digest // the vector.Hash, which stands in for the checksum of a part that is not read whole
+	Vector []float32     // to be filled
 	found  bool
 }
 

@@ -57,6 +57,11 @@ func LaneNorm(block []byte, lane int) float32 {
 	return math.Float32frombits(binary.NativeEndian.Uint32(block[4*lane:]) << 16)
 }
 
+// LaneBias returns the bias that SetBlock stored in one lane of a block.
+func LaneBias(block []byte, lane int) float32 {
+	return math.Float32frombits(binary.NativeEndian.Uint32(block[4*lane:]))
+}
+
 // CopyLane copies one vector from a lane of one block to a lane of another.
 func CopyLane(dst []byte, to int, src []byte, from int) {
 	copy(dst[4*to:][:4], src[4*from:][:4])

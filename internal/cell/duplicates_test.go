@@ -1,0 +1,96 @@
+package cell
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/vector"
+)
+
+// unitRows returns n unit vectors scattered about centre.
+func unitRows(r *rand.Rand, n int, centre []float32, spread float64) [][]float32 {
+	rows := around(r, n, centre, spread)
+	for _, row := range rows {
+		vector.Normalize(row, row)
+	}
+	return rows
+}
+
+// searchOneCell returns the rows found in an index that has them all in one of its many cells.
+func searchOneCell(t *testing.T, metric vector.Metric, rows [][]float32) func(query []float32, k int) []Hit {
+	x := New(metric, len(rows[0]), make([]float32, 100*len(rows[0])))
+	t.Cleanup(x.Close)
+	for i, row := range rows {
+		x.Add(0, uint32(i), row)
+	}
+	var s Searcher
+	return func(query []float32, k int) []Hit {
+		s.Reset(query, metric, k)
+		s.Scan(x, []uint32{0}, nil)
+		hits, err := s.Finish(func(_ int, row uint32, dst []float32) error {
+			copy(dst, rows[row])
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return hits
+	}
+}
+
+// A gateway asks for a few more rows than its client did, and the client's cut divides a group.
+func TestNearDuplicatesAreRankedRightAtTheClientsCut(t *testing.T) {
+	const dim, queries = 64, 200
+	for _, metric := range metrics {
+		for _, c := range []struct{ copies, limit int }{{2, 1}, {2, 7}, {11, 10}, {12, 10}} {
+			r := rand.New(rand.NewPCG(1, 2))
+			var rows [][]float32
+			for _, product := range unitRows(r, 200, make([]float32, dim), 1) {
+				rows = append(rows, unitRows(r, c.copies, product, 1e-4)...)
+			}
+			search, missed := searchOneCell(t, metric, rows), 0
+			for range queries {
+				query, truth := unitRows(r, 1, rows[r.IntN(len(rows))], 0.1)[0], make([]float32, len(rows))
+				for i, row := range rows {
+					truth[i] = metric.Distance(query, row)
+				}
+				last := slices.Sorted(slices.Values(truth))[c.limit-1]
+				for _, hit := range search(query, c.limit+2+c.limit/8)[:c.limit] {
+					if truth[hit.Row] > last {
+						missed++
+					}
+				}
+			}
+			if missed > queries*c.limit/100 {
+				t.Errorf("%v, %+v: %d of %d rows were missed", metric, c, missed, queries*c.limit)
+			}
+		}
+	}
+}
+
+// The row that equals the query is elsewhere, so this one must not be scored above it.
+func TestANearDuplicateOfTheQueryScoresBelowItUnderIP(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	rows := unitRows(r, 200, make([]float32, 64), 1)
+	search := searchOneCell(t, vector.IP, rows)
+	for _, row := range rows {
+		query := unitRows(r, 1, row, 6e-4)[0]
+		if got, own := search(query, 3)[0].Distance, vector.IP.Distance(query, query); got <= own {
+			t.Fatalf("a near-duplicate is at %v, and the query itself at %v", got, own)
+		}
+	}
+}
+
+func TestARowInAVeryLargeBurstIsFoundByItsOwnVector(t *testing.T) {
+	for metric, spread := range map[vector.Metric]float64{vector.L2: 1e-6, vector.Cosine: 1e-4, vector.IP: 4e-4} {
+		r := rand.New(rand.NewPCG(5, 6))
+		rows := unitRows(r, 5*maxTies, unitRows(r, 1, make([]float32, 16), 1)[0], spread)
+		search := searchOneCell(t, metric, rows)
+		for row := 0; row < len(rows); row += len(rows) / 10 {
+			if got, own := search(rows[row], 13)[0].Distance, metric.Distance(rows[row], rows[row]); got > own {
+				t.Errorf("%v: the best match for row %d is at %v, and the row itself at %v", metric, row, got, own)
+			}
+		}
+	}
+}
