@@ -76,6 +76,9 @@ type Raft struct {
 	Room int
 	// Reach says how well the sender reaches the nodes other than the receiver.
 	Reach Reach
+	// Floor is that of the newest published view that the sender knows of. It lets a replica
+	// that cannot read the views trim all the same.
+	Floor hlc.Timestamp
 	Data  []byte
 }
 
@@ -95,10 +98,14 @@ func (m *Raft) Encode(w *codec.Writer) {
 	w.Uint(uint64(m.Room))
 	w.Int(int64(m.Reach.Delay))
 	w.Uint(uint64(m.Reach.Down))
+	w.Uint64(uint64(m.Floor))
 	w.Bytes(m.Data)
 }
 
 // Decode implements codec.Decoder.
 func (m *Raft) Decode(r *codec.Reader) {
-	*m = Raft{decodeShard(r), hlc.Timestamp(r.Uint64()), r.Bool(), int(r.Uint()), Reach{time.Duration(r.Int()), int(r.Uint())}, r.Bytes()}
+	*m = Raft{
+		Shard: decodeShard(r), Wall: hlc.Timestamp(r.Uint64()), Sought: r.Bool(), Room: int(r.Uint()),
+		Reach: Reach{time.Duration(r.Int()), int(r.Uint())}, Floor: hlc.Timestamp(r.Uint64()), Data: r.Bytes(),
+	}
 }

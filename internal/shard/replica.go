@@ -130,7 +130,13 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	if m.Sought && r.leader != nil {
 		r.leader.yieldIfHidden(now, from)
 	}
-	return r.Log.Receive(from, m.Data)
+	if err := r.Log.Receive(from, m.Data); err != nil {
+		return err
+	}
+	if m.Floor > r.floor {
+		r.SetFloor(m.Floor)
+	}
+	return nil
 }
 
 // Request takes a message from a gateway, and keeps references into it.
@@ -229,7 +235,7 @@ func (r *Replica) handle(now Now, out *shardlog.Ready) {
 		}
 		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
-			Reach: r.slowness.reachFor(m.To),
+			Reach: r.slowness.reachFor(m.To), Floor: r.floor,
 		}))
 	}
 	status := r.Log.Status()
