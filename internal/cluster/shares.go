@@ -61,12 +61,13 @@ type deck struct {
 	views   []*view.View // the last few that were dealt, newest first
 	shares  map[transport.Addr][]view.Region
 	patches map[view.Number]*view.Patch // by where they start
+	lone    []transport.Addr            // see loneOwners
 }
 
 func (d *dealer) news(ctx context.Context, ask protocol.AskNews) (protocol.News, error) {
 	ctx, cancel := context.WithTimeout(ctx, sharePatience/2)
 	defer cancel()
-	for k := d.state.known.Load(); !k.reaches(ask.Heard); k = d.state.known.Load() {
+	for k := d.state.known.Load(); !d.state.reaches(k, ask.Heard); k = d.state.known.Load() {
 		select {
 		case <-k.replaced:
 		case <-ctx.Done():
@@ -94,6 +95,7 @@ func (d *deck) deal(v *view.View, have view.Number, owner transport.Addr) protoc
 	if len(d.views) == 0 || d.views[0] != v {
 		d.views = slices.Insert(d.views[:min(len(d.views), keptViews)], 0, v)
 		d.shares, d.patches = view.Shares(v.Regions), map[view.Number]*view.Patch{}
+		d.lone = loneOwners(v)
 	}
 	old := &view.View{}
 	if i := slices.IndexFunc(d.views, func(v *view.View) bool { return v.Number == have }); i >= 0 {
@@ -104,12 +106,42 @@ func (d *deck) deal(v *view.View, have view.Number, owner transport.Addr) protoc
 	}
 	share := protocol.Share{View: *v, Since: old.Number, Patch: d.patches[old.Number]}
 	share.View.Regions, share.View.Deltas = d.shares[owner], nil
+	share.Lone = anyBut(d.lone, owner)
 	return share
 }
 
-func (k *known) reaches(wanted map[catalog.ID]view.Number) bool {
+// loneOwners returns the nodes that have the only copy of some region.
+func loneOwners(v *view.View) (owners []transport.Addr) {
+	for i := range v.Regions {
+		if r := &v.Regions[i]; len(r.Owners) == 1 && !slices.Contains(owners, r.Owners[0]) {
+			owners = append(owners, r.Owners[0])
+		}
+	}
+	return owners
+}
+
+func anyBut(nodes []transport.Addr, self transport.Addr) bool {
+	return slices.ContainsFunc(nodes, func(node transport.Addr) bool { return node != self })
+}
+
+// HasLoneRegion reports whether, in a collection's newest view, a node other than this one, self, has
+// the only copy of some region. It is right even on a node that follows only its share.
+func (s *State) HasLoneRegion(id catalog.ID, self transport.Addr) bool {
+	v := s.View(id)
+	if v == nil {
+		return false
+	}
+	if last, ok := s.lastLone.Load(id); ok && last.(view.Number) >= v.Number {
+		return true
+	}
+	return anyBut(loneOwners(v), self)
+}
+
+// reaches reports whether k has the wanted views. One collection that cannot be read must not
+// keep back the news of all the others, so it is left for the asker to read from the store.
+func (s *State) reaches(k *known, wanted map[catalog.ID]view.Number) bool {
 	for id, n := range wanted {
-		if v := k.views[id]; (v == nil || v.Number < n) && !k.catalog.Dropped(id) {
+		if v := k.views[id]; (v == nil || v.Number < n) && !k.catalog.Dropped(id) && !s.unreadable(id) {
 			return false
 		}
 	}
@@ -118,11 +150,12 @@ func (k *known) reaches(wanted map[catalog.ID]view.Number) bool {
 
 // asker is a query node's way to the meta nodes. It belongs to State.Run.
 type asker struct {
-	net     *transport.Network
-	members func() []meta.Member
-	turn    uint64 // stays with one node until it fails
-	born    time.Time
-	served  time.Time // when one last answered
+	net      *transport.Network
+	members  func() []meta.Member
+	turn     uint64 // stays with one node until it fails
+	born     time.Time
+	served   time.Time // when one last answered
+	answered bool      // the last request was
 }
 
 // AskShares has s follow the meta nodes, and the store only when they all fail. Its
@@ -172,7 +205,7 @@ func (s *State) WholeView(ctx context.Context, id catalog.ID) *view.View {
 	return v
 }
 
-// readShares does read's work through a meta node, and reports whether the store can be spared.
+// readShares gets the news from a meta node, and reports whether the store can be spared.
 func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
 	if s.asker == nil {
 		return false
@@ -197,9 +230,13 @@ func (s *State) readShares(ctx context.Context, heard map[string]uint64) bool {
 			old = k.views[share.View.Collection]
 		}
 		if old != nil && old.Number == share.Since && share.Patch != nil {
+			if share.Lone {
+				s.lastLone.Store(share.View.Collection, share.View.Number)
+			}
 			s.learnView(ctx, share.Patch.Apply(old, share.View))
 		}
 	}
+	s.asker.answered = err == nil
 	if err == nil {
 		s.asker.served = time.Now()
 	}

@@ -67,7 +67,8 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 			<-k.replaced
 		}
 	}
-	must(server.read(ctx, nil, true))
+	must(server.readCatalog(ctx, 0))
+	must(server.readView(ctx, id, 0))
 	if asker.asker.born = time.Now().Add(time.Hour); !asker.readShares(ctx, nil) || asker.View(id) == nil {
 		t.Error("a new node did not ask as soon as it knew whom")
 	}

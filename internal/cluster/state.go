@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -29,8 +28,8 @@ const (
 	// staleAfter is how long a node can fail to read the store, and still tell others
 	// what is new.
 	staleAfter = 2 * pollEvery
-	// storePatience bounds one round of reading.
-	storePatience = 5 * time.Second
+	// storePatience is the deadline of one request to the store.
+	storePatience = 10 * time.Second
 	catalogTopic  = "catalog"
 )
 
@@ -44,10 +43,13 @@ type State struct {
 	log      *slog.Logger
 	wake     wait.Signal
 	known    atomic.Pointer[known]
-	lastRead atomic.Pointer[time.Time] // when all of the store's news was last read
+	lastRead atomic.Pointer[time.Time] // when the catalog was last read
 	asker    *asker                    // or nil
 
-	ledgers sync.Map // of *view.Ledger, by catalog.ID
+	ledgers         sync.Map // of *view.Ledger, by catalog.ID
+	followers       sync.Map // of *follower, by catalog.ID; only Run changes it
+	lastLone        sync.Map // of the view.Number of the last share that was Lone, by catalog.ID
+	catalogFollower *follower
 
 	mu          sync.Mutex // serialises changes to known, and the subscribers' calls
 	subscribers []func(context.Context)
@@ -62,9 +64,11 @@ type known struct {
 
 // NewState returns a State that knows nothing until Refresh or Run.
 func NewState(store blob.Store, notices Notices, log *slog.Logger) *State {
+	store = timedStore{store}
 	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: wait.NewSignal()}
 	s.known.Store(&known{&catalog.Catalog{}, map[catalog.ID]*view.View{}, make(chan struct{})})
 	s.lastRead.Store(&time.Time{})
+	s.catalogFollower = newFollower(catalogTopic, "the catalog", s.readCatalog)
 	return s
 }
 
@@ -74,10 +78,10 @@ func (s *State) Catalog() *catalog.Catalog { return s.known.Load().catalog }
 // View returns the newest view seen of a collection, or nil before the first.
 func (s *State) View(id catalog.ID) *view.View { return s.known.Load().views[id] }
 
-// Announced returns the number of the newest view of a collection that this node has heard of, but perhaps not read.
-func (s *State) Announced(id catalog.ID) view.Number {
+// Announced returns a lookup of each collection's newest view that this node has heard of by now, but perhaps not read.
+func (s *State) Announced() func(catalog.ID) view.Number {
 	heard, _ := s.notices.Notices()
-	return view.Number(heard[viewTopic(id)])
+	return func(id catalog.ID) view.Number { return view.Number(heard[viewTopic(id)]) }
 }
 
 // Views returns the node's one ledger of a collection, which rarely has to read a whole view.
@@ -149,63 +153,4 @@ func (s *State) set(ctx context.Context, c *catalog.Catalog, views map[catalog.I
 	for _, f := range s.subscribers {
 		f(ctx)
 	}
-}
-
-// Run follows the store until ctx ends.
-func (s *State) Run(ctx context.Context) error {
-	s.mu.Lock()
-	s.set(ctx, s.Catalog(), s.known.Load().views)
-	s.mu.Unlock()
-	ticker := time.NewTicker(pollEvery)
-	defer ticker.Stop()
-	for everything, failing := true, false; ; {
-		heard, more := s.notices.Notices()
-		var err error
-		if !s.readShares(ctx, heard) {
-			err = s.read(ctx, heard, everything)
-		}
-		if err != nil && !failing && ctx.Err() == nil {
-			s.log.Warn("cannot follow the object store", "error", err)
-		}
-		failing = err != nil
-		select {
-		case <-more:
-			everything = false
-		case <-s.wake:
-			everything = true
-		case <-ticker.C:
-			everything = true
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-// read fetches everything, or only what the notices say is new.
-func (s *State) read(ctx context.Context, heard map[string]uint64, everything bool) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
-	if everything || heard[catalogTopic] > s.Catalog().Version {
-		err = s.Refresh(ctx)
-	}
-	current := s.Catalog()
-	for id := range s.ledgers.Range {
-		if current.Dropped(id.(catalog.ID)) {
-			s.ledgers.Delete(id)
-		}
-	}
-	for _, c := range current.Collections {
-		if have := s.View(c.ID); !everything && have != nil && heard[viewTopic(c.ID)] <= uint64(have.Number) {
-			continue
-		}
-		v, readErr := s.Views(c.ID).Latest(ctx)
-		if readErr == nil {
-			s.learnView(ctx, v)
-		}
-		err = errors.Join(err, readErr)
-	}
-	if everything && err == nil {
-		s.lastRead.Store(new(time.Now()))
-	}
-	return err
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	atlasPatience = 10 * time.Second
 	// atlasSpread is little beside the seconds for which the last view stays servable.
 	atlasSpread = 100 * time.Millisecond
+	// adoptionsAtOnce bounds the collections whose views are being opened at one time.
+	adoptionsAtOnce = 64
 )
 
 // collection is what a gateway keeps for one collection.
@@ -34,12 +37,17 @@ type collection struct {
 	restarted bool                  // it replaces one that panicked
 	crashed   atomic.Pointer[crash] // nil unless its work has panicked
 	def       atomic.Pointer[catalog.Collection]
-	held      atomic.Pointer[[]*heldView] // replaced, never modified, and only by Gateway.Run
+	held      atomic.Pointer[[]*heldView] // replaced, never modified, and only under changing
 	lastKeyed atomic.Int64                // when it was last read by key
 	// supersededAt is when the logs were first seen to have a later epoch than def, or nil if they do not.
 	supersededAt atomic.Pointer[time.Time]
 	calibrator   recall.Calibrator
 	autoIDs      autoIDs
+
+	changing  sync.Mutex
+	adopting  atomic.Bool           // a goroutine is opening a view
+	openError atomic.Pointer[error] // of the last attempt at that, or nil
+	backlog   backlogWatch          // Gateway.Run's own
 }
 
 // heldView is a view with what a gateway derives from it.
@@ -58,7 +66,8 @@ type heldView struct {
 	readers                 atomic.Int32
 	adopted                 int64        // when
 	replaced                atomic.Int64 // when the next was adopted, or 0
-	outdated                time.Time    // when keepViews first saw that a newer one was announced, or zero
+	lease                   viewLease    // keepViews' own
+	givenUp                 atomic.Bool  // the mirrors or the query nodes no longer keep what it needs
 }
 
 // views returns the views that a read may use, newest first.
@@ -84,26 +93,31 @@ func (c *collection) checkDefinition() {
 	}
 }
 
-// adopt makes v the view that reads try first, unless it already is.
+// lacks reports whether v, which may be nil, has yet to be adopted.
+func (c *collection) lacks(v *view.View) bool {
+	held := c.views()
+	return v != nil && (len(held) == 0 || held[0].View != v || held[0].metric != c.def.Load().Metric)
+}
+
+// adopt makes v the view that reads try first. Calls must not overlap.
 func (c *collection) adopt(ctx context.Context, v *view.View) error {
-	def, held := c.def.Load(), c.views()
-	if v == nil || len(held) > 0 && held[0].View == v && held[0].metric == def.Metric {
-		return nil
-	}
+	def := c.def.Load()
 	ctx, cancel := context.WithTimeout(ctx, atlasPatience)
 	defer cancel()
 	cells, err := c.g.atlases.Open(ctx, v.Regions, def.Schema.Dim, def.Metric)
 	if err != nil {
 		return err
 	}
-	next := c.hold(v, def, cells)
+	next, held := c.hold(v, def, cells), c.views()
 	if len(held) > 0 && held[0].searched.Load() {
 		next.fileAhead(held[0])
 	}
 	if len(held) > 0 {
 		held[0].replaced.Store(elapsed())
 	}
-	held = append([]*heldView{next}, held...)
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	held = append([]*heldView{next}, c.views()...)
 	c.held.Store(&held)
 	return nil
 }
@@ -152,6 +166,8 @@ func (ps *peers) parts(regions []view.Region, last []part) []part {
 // finds its mask no longer intact, and starts again. Long reads may keep budget
 // bytes of changes, and it returns how many they do.
 func (c *collection) release(budget int) int {
+	c.changing.Lock()
+	defer c.changing.Unlock()
 	held, mirrors := slices.Clone(c.views()), c.logs.Mirrors()
 	if len(held) == 0 {
 		return 0

@@ -40,8 +40,9 @@ type Gateway struct {
 	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
 	hub         *snapshot.Hub
 	atlases     *atlas.Cache
-	wake        wait.Signal // tells Run that the catalog or a view has changed
-	samples     chan sample // those that wait for the sampler
+	adoptions   chan struct{} // a semaphore
+	wake        wait.Signal   // tells Run that the catalog or a view has changed
+	samples     chan sample   // those that wait for the sampler
 	slowReads   *admission.Queue
 	bulkyReads  *admission.Queue
 	searches    admission.SearchQueue
@@ -66,6 +67,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		slowReads: admission.NewGrowingScanQueue(), keeper: directory.NewKeeper(node),
 		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
+	g.adoptions = make(chan struct{}, adoptionsAtOnce)
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
@@ -103,12 +105,12 @@ func (g *Gateway) Run(ctx context.Context) error {
 			return nil
 		}
 		failpoint.Panic("gateway/run", "")
-		budget := maxLongReadBytes
+		budget := memoryBudget{longReads: maxLongReadBytes, stuck: maxStuckBytes}
 		for id, c := range *g.open.Load() {
 			if c.dueForRestart() {
 				g.follow(ctx)
 			} else if c.crashed.Load() == nil {
-				budget -= c.maintain(ctx, g.State.View(id), budget)
+				c.maintain(ctx, id, &budget, &helpers)
 			}
 		}
 	}

@@ -73,8 +73,7 @@ func bytesBetween(mirrors []*growing.Segment, after, through hlc.Timestamp) (byt
 	return bytes
 }
 
-// keepViews expires pins, and renews the leases on old views, until ctx ends. It is apart from
-// Run's own loop, which may wait seconds for the object store.
+// keepViews expires pins, and renews the leases on old views, until ctx ends.
 func (g *Gateway) keepViews(ctx context.Context) {
 	ticker := time.NewTicker(keepCheckEvery)
 	defer ticker.Stop()
@@ -102,24 +101,21 @@ func (g *Gateway) keepViews(ctx context.Context) {
 	}
 }
 
-// stuck reports whether the gateway has been unable for some time to adopt a view that it has heard
-// of, as when the object store is slow. Query nodes get views from the meta nodes instead, and would
-// stop serving the only ones that this gateway has. Only keepViews may call it.
-func (c *collection) stuck(newest *heldView, now time.Time) bool {
-	if newest.outdated.IsZero() && c.g.State.Announced(newest.Collection) > newest.Number {
-		newest.outdated = now
-	}
-	behind := now.Sub(newest.outdated)
-	return !newest.outdated.IsZero() && behind > longReadAfter && behind < maxLongRead
-}
-
 // viewsToKeep expires pins, and returns the views that the remaining pins and the long reads
 // use, and those of a collection that is stuck.
 func (g *Gateway) viewsToKeep(now time.Time) map[*collection][]*view.View {
 	open, views := *g.open.Load(), map[*collection][]*view.View{}
-	for _, c := range open {
+	announced := g.State.Announced()
+	for id, c := range open {
 		held := c.views()
-		stuck := len(held) > 0 && c.stuck(held[0], now)
+		if len(held) == 0 {
+			continue
+		}
+		newest := held[0]
+		stuck := newest.lease.wanted(newest.Number, announced(id), now) && !newest.givenUp.Load()
+		if newest.lease.ended(now) {
+			newest.givenUp.Store(true)
+		}
 		for _, v := range held {
 			if stuck || v.replacedFor() > longReadAfter && v.readers.Load() > 0 {
 				views[c] = append(views[c], v.View)

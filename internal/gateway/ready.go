@@ -49,7 +49,23 @@ func (r *readiness) outageOf(id catalog.ID) outage {
 }
 
 // available reports whether a bounded read of the collection, which may be nil, could be answered.
-func (c *collection) available() bool { return c != nil && len(c.views()) > 0 && c.logs.Ready() }
+func (c *collection) available() bool {
+	return c != nil && len(c.views()) > 0 && !c.stuck() && c.logs.Ready()
+}
+
+// whyUnavailable names the reason for which available is false.
+func (c *collection) whyUnavailable() string {
+	if c == nil {
+		return "it has not read a view from the object store"
+	}
+	if len(c.views()) > 0 && !c.stuck() {
+		return "it does not hear from the leader of every shard"
+	}
+	if err := c.openError.Load(); err != nil {
+		return fmt.Sprintf("it cannot open the newest view: %v", *err)
+	}
+	return "it has not read the newest view from the object store"
+}
 
 // unavailable returns the collections that this gateway cannot read, and whether there is any that it can.
 // It leaves out those that are being created, dropped or restarted after a panic.
@@ -95,7 +111,8 @@ func (g *Gateway) outageProblems() (problems []protocol.Problem) {
 			others = "another gateway can"
 		}
 		problems = append(problems, protocol.Problem{
-			Kind: "collection_unavailable", Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s", def.Name, others),
+			Kind:   "collection_unavailable",
+			Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s; %s", def.Name, others, (*g.open.Load())[def.ID].whyUnavailable()),
 		})
 	}
 	return problems

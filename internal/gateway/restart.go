@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -71,16 +72,43 @@ func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarte
 	return c
 }
 
-// maintain brings the collection to its newest view, and lets go of old ones. Its long reads
-// may keep budget bytes of changes, and it returns how many they do.
-func (c *collection) maintain(ctx context.Context, v *view.View, budget int) (kept int) {
+// memoryBudget is how many more bytes of changes the mirrors may keep for long reads, and for views that are stuck.
+type memoryBudget struct{ longReads, stuck int }
+
+// maintain starts to bring the collection to its newest view, and lets go of old ones.
+func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memoryBudget, adoptions *sync.WaitGroup) {
 	defer c.recoverPanic("opening a view", nil)
 	failpoint.Panic("gateway/view", c.name)
-	if err := c.adopt(ctx, v); err != nil && ctx.Err() == nil {
-		c.g.Log.Warn("cannot open a view", "collection", c.name, "error", err)
+	if !c.adopting.Load() && c.lacks(c.g.State.View(id)) {
+		c.adopting.Store(true)
+		adoptions.Go(func() { c.adoptNewest(ctx, id) })
 	}
 	c.checkDefinition()
-	return c.release(budget)
+	budget.longReads -= c.release(budget.longReads)
+	budget.stuck -= c.limitBacklog(budget.stuck)
+}
+
+// adoptNewest runs on a goroutine of its own, so that no collection waits for another's reads of the store.
+func (c *collection) adoptNewest(ctx context.Context, id catalog.ID) {
+	defer c.recoverPanic("opening a view", nil)
+	select {
+	case c.g.adoptions <- struct{}{}:
+		defer func() { <-c.g.adoptions }()
+	case <-ctx.Done():
+		return
+	}
+	var err error
+	if v := c.g.State.View(id); v != nil {
+		err = c.adopt(ctx, v)
+	}
+	if err == nil {
+		c.openError.Store(nil)
+		defer c.g.wake.Raise() // After a failure, the next tick is soon enough.
+	} else if ctx.Err() == nil {
+		c.openError.Store(&err)
+		c.g.Log.Warn("cannot open a view", "collection", c.name, "error", err)
+	}
+	c.adopting.Store(false)
 }
 
 // keepSampling measures recall until ctx ends, and starts again after a panic.

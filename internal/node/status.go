@@ -120,6 +120,7 @@ func (n *node) problems() []protocol.Problem {
 	}
 	problems = append(problems, n.diskProblems(p.disks)...)
 	problems = append(problems, storeProblems(p.store)...)
+	problems = append(problems, p.state.Problems(time.Now())...)
 	unreachable := n.unreachablePeers()
 	if len(unreachable) > 0 {
 		problems = append(problems, protocol.Problem{Kind: "peers_unreachable", Detail: fmt.Sprintf(

@@ -25,4 +25,6 @@ type Share struct {
 	// Patch gives the rest, starting from view Since: the node's own, or the empty view 0.
 	Since view.Number
 	Patch *view.Patch
+	// Lone says that another node has the only copy of some region.
+	Lone bool
 }

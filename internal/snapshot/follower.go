@@ -162,6 +162,13 @@ func (f *Follower) Mirrors() []*growing.Segment {
 	return f.machine.Mirrors()
 }
 
+// Floors returns how far each shard has trimmed its own copy of the writes.
+func (f *Follower) Floors() []hlc.Timestamp {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Floors()
+}
+
 // Ready reports whether a bounded query could be answered without a barrier.
 func (f *Follower) Ready() bool { return f.machine.Ready(f.now()) }
 

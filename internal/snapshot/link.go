@@ -76,8 +76,9 @@ type link struct {
 
 	logEpoch       uint64 // of the log that mirror copies
 	mirror         *growing.Segment
-	unacknowledged int        // bytes of the feed
-	takedowns      []feedMark // the last pieces of the feed for which deletes were waiting, oldest first
+	floor          hlc.Timestamp // how far the shard has trimmed, as its feed last said
+	unacknowledged int           // bytes of the feed
+	takedowns      []feedMark    // the last pieces of the feed for which deletes were waiting, oldest first
 
 	parts  map[uint64]*part // started and not ended, by number
 	queued []*part          // to be attempted in the next request
@@ -144,6 +145,7 @@ func (l *link) have() hlc.Timestamp {
 // The leader sends again what stays unacknowledged.
 func (l *link) apply(feed *protocol.Feed) {
 	have := l.have()
+	l.floor = max(l.floor, feed.Floor)
 	if feed.After > have {
 		if feed.After != feed.Floor {
 			return

@@ -96,6 +96,15 @@ func (m *Machine) Mirrors() []*growing.Segment {
 	return mirrors
 }
 
+// Floors returns how far each shard has trimmed its own copy of the writes.
+func (m *Machine) Floors() []hlc.Timestamp {
+	floors := make([]hlc.Timestamp, len(m.links))
+	for i, l := range m.links {
+		floors[i] = l.floor
+	}
+	return floors
+}
+
 // Feed applies a piece of a shard's feed.
 func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
 	if l := m.link(feed.Shard); l != nil && feed.LogEpoch == l.logEpoch && m.learnEpoch(feed.Epoch) {
