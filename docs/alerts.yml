@@ -130,6 +130,12 @@ groups:
         labels: {severity: warning, promise: "12"}
         annotations: {summary: "Recall in {{ $labels.collection }} is {{ $value }} at {{ $labels.instance }}, for the filter '{{ $labels.filter }}' and a limit of about {{ $labels.limit }}"}
 
+      - alert: SealingStalled
+        expr: tidewater_coordinator_seal_wait_seconds > 20
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "A collection has waited {{ $value }} s for a seal; the status of {{ $labels.instance }} says which, and why"}
+
       - alert: BacklogGrowing # inserts are refused at 128 MiB to 1 GiB, depending on the machines and shards
         expr: max by (shard) (tidewater_stream_backlog_bytes) > 128 * 2^20
         for: 5m

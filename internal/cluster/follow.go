@@ -293,3 +293,10 @@ func (s timedStore) ReadAt(ctx context.Context, name string, p []byte, offset in
 	defer cancel()
 	return s.Store.ReadAt(ctx, name, p, offset)
 }
+
+// List gets longer, since a listing may take several requests.
+func (s timedStore) List(ctx context.Context, folder string) ([]blob.Object, error) {
+	ctx, cancel := context.WithTimeout(ctx, 6*storePatience)
+	defer cancel()
+	return s.Store.List(ctx, folder)
+}

@@ -36,6 +36,7 @@ type driver struct {
 
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
+	health  atomic.Pointer[planner.Health] // or nil until run begins
 
 	undeleted atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
 
@@ -73,12 +74,23 @@ func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, po
 // run starts a planner from the newest view, and again whenever a rival wins one or the
 // planner panics. A planner holds nothing that the published views do not, so that is always safe.
 func (d *driver) run() {
+	d.noteNotPlanning(nil)
 	for d.ctx.Err() == nil {
 		if err := d.plan(); d.ctx.Err() == nil {
 			d.log.Warn("starting again from the newest view", "error", err)
+			d.noteNotPlanning(err)
 		}
 		_ = wait.Sleep(d.ctx, retryPause)
 	}
+}
+
+// noteNotPlanning records that no planner is running. A wait that has begun carries on.
+func (d *driver) noteNotPlanning(err error) {
+	health := planner.Health{Waiting: time.Now(), Stage: "the coordinator to start from the newest view", Err: err}
+	if last := d.health.Load(); last != nil && !last.Waiting.IsZero() {
+		health.Waiting = last.Waiting
+	}
+	d.health.Store(&health)
 }
 
 func (d *driver) plan() (err error) {
@@ -115,6 +127,7 @@ func (d *driver) drive(p *planner.Planner) {
 			d.resign()
 			return
 		}
+		d.health.Store(new(p.Health()))
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		misplaced.Set(float64(p.Misplaced()))
 		for _, call := range actions.Start {

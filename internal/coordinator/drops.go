@@ -35,8 +35,10 @@ func (s *Server) finishDrop(ctx context.Context, id catalog.ID) {
 	}
 }
 
-// Problems lists the drops and erasures that this node, as the coordinator, has failed to finish, and what would not survive the loss of a zone.
-func (s *Server) Problems() (problems []protocol.Problem) {
+// Problems lists the seals, drops and erasures that this node, as the coordinator, has failed to finish, the query
+// nodes that are behind, and what would not survive the loss of a zone.
+func (s *Server) Problems() []protocol.Problem {
+	problems := healthProblems(s.healths(), time.Now())
 	for _, detail := range s.stuckDrops.Range {
 		problems = append(problems, protocol.Problem{Kind: "drop_stuck", Detail: detail.(string)})
 	}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/failpoint"
@@ -28,7 +30,7 @@ const (
 	maxUpkeeps = 256
 	// retryPause follows a failure of the object store, or the loss of a race.
 	retryPause = time.Second
-	// resignFor is how long a coordinator that was cut off leaves the election to the others.
+	// resignFor is how long a coordinator that has resigned leaves the election to the others.
 	resignFor = 5 * time.Second
 	// storeTimeout is the deadline of one piece of work on the object store.
 	storeTimeout = 30 * time.Second
@@ -54,8 +56,12 @@ func New(node cluster.Node, embeddedEtcd bool) *Server {
 	s := &Server{node: node, embeddedEtcd: embeddedEtcd, changed: wait.NewSignal(), drivers: map[catalog.ID]*driver{}}
 	s.metrics = newMetrics(node.Metrics, s.published)
 	node.Metrics.MustRegister(riskCollector(s.zoneRisks))
+	node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_coordinator_seal_wait_seconds", Help: "The longest that any collection has been waiting for its next seal.",
+	}, s.longestSealWait))
 	node.State.Subscribe(func(context.Context) { s.changed.Raise() })
 	protocol.Answer(node.Net, protocol.KindUpkeep, maxUpkeeps, s.upkeep)
+	protocol.Answer(node.Net, protocol.KindProbe, maxProbes, s.probe)
 	return s
 }
 
@@ -99,6 +105,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 	running.Go(func() { s.surveyDisks(ctx, surveys) })
 	running.Go(func() { s.repairReplicas(ctx, repair, surveys) })
 	running.Go(func() { s.spreadLeaders(ctx) })
+	running.Go(func() { s.watchFitness(ctx, resign) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
 	running.Go(func() { s.pruneTakedowns(ctx) })
 	for version := uint64(0); ; {

@@ -47,13 +47,15 @@ type calls struct {
 	last    CallID
 	open    map[CallID]openCall
 	errands []*errand
-	shunned map[transport.Addr]time.Time // until when
-	actions Actions                      // for the next Step to return
+	shunned map[transport.Addr]shunning
+	actions Actions // for the next Step to return
 }
 
 type openCall struct {
-	to   transport.Addr
-	done func(reply any, err error)
+	to    transport.Addr
+	kind  transport.Kind
+	began time.Time
+	done  func(reply any, err error)
 }
 
 // Done brings a call's result: its error, or the reply that package protocol
@@ -69,7 +71,7 @@ func (p *Planner) Done(now time.Time, id CallID, reply any, err error) {
 func (p *Planner) call(c Call, done func(reply any, err error)) CallID {
 	p.calls.last++
 	c.ID = p.calls.last
-	p.calls.open[c.ID] = openCall{c.To, done}
+	p.calls.open[c.ID] = openCall{c.To, c.Kind, p.now, done}
 	p.calls.actions.Start = append(p.calls.actions.Start, c)
 	return c.ID
 }
@@ -90,41 +92,55 @@ type errand struct {
 	request  func() any // makes each attempt's, with file names of its own
 	patience time.Duration
 	done     func(request, reply any, err error)
+	// standIns, unless nil, returns the nodes that could take over while the errand holds up the seals, and otherwise none.
+	standIns func() []transport.Addr
 
-	attempts []CallID // unanswered, oldest first
-	next     time.Time
+	attempts     []CallID // unanswered, oldest first
+	next         time.Time
+	failed       []transport.Addr
+	refusedUntil time.Time // a stand-in was too busy, and none is asked before then
+	straggled    bool      // it has been hedged early
 }
 
 func (p *Planner) send(e *errand) {
-	rank := func(node transport.Addr) int {
-		if p.now.Before(p.calls.shunned[node]) {
-			return 1
-		}
-		return 0
-	}
-	e.nodes = slices.Clone(e.nodes)
-	slices.SortStableFunc(e.nodes, func(a, b transport.Addr) int { return cmp.Compare(rank(a), rank(b)) })
+	e.nodes = p.byFavour(e.nodes)
 	p.calls.errands = append(p.calls.errands, e)
 	p.attempt(e)
 }
 
+// byFavour returns the nodes in their order, but with the shunned ones last.
+func (p *Planner) byFavour(nodes []transport.Addr) []transport.Addr {
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b transport.Addr) int { return cmp.Compare(p.disfavour(a), p.disfavour(b)) })
+}
+
+// attempt asks the next node.
 func (p *Planner) attempt(e *errand) {
-	node, request := e.nodes[0], e.request()
+	p.attemptOn(e, e.nodes[0], false)
+	// Each further node waits longer, in case it is the work that is slow.
+	e.next = p.now.Add(e.patience << (len(e.attempts) - 1))
+}
+
+// attemptOn asks one node. If the attempt is early, its failure leaves the errand as it was.
+func (p *Planner) attemptOn(e *errand, node transport.Addr, early bool) {
+	request, untried := e.request(), slices.Contains(e.nodes, node)
 	var id CallID
 	id = p.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutPatiences * e.patience}, func(reply any, err error) {
 		overtaken := slices.Index(e.attempts, id)
 		e.attempts = slices.Delete(e.attempts, overtaken, overtaken+1)
-		if err == nil {
-			if n := p.indexers.known[node]; n != nil && (e.kind == protocol.KindSealJob || e.kind == protocol.KindCompactJob) {
-				n.seasoned = true
+		switch {
+		case err == nil:
+			p.noteWinner(e, node, overtaken)
+		case !errors.Is(err, failure.Overloaded):
+			p.shun(node, shunTime)
+			e.failed = append(e.failed, node)
+		default:
+			e.refusedUntil = p.now.Add(retryPause)
+			if early && untried {
+				e.nodes = append(e.nodes, node)
 			}
-			for _, slow := range e.attempts[:overtaken] {
-				p.shun(p.calls.open[slow].to)
-			}
-		} else if !errors.Is(err, failure.Overloaded) {
-			p.shun(node)
 		}
 		switch {
+		case err != nil && early && len(e.attempts) > 0:
 		case err != nil && len(e.nodes) > 0:
 			p.attempt(e)
 		case err == nil || len(e.attempts) == 0:
@@ -132,12 +148,23 @@ func (p *Planner) attempt(e *errand) {
 			e.done(request, reply, err)
 		}
 	})
-	// Each further node waits longer, in case it is the work that is slow.
-	e.nodes, e.attempts = e.nodes[1:], append(e.attempts, id)
-	e.next = p.now.Add(e.patience << (len(e.attempts) - 1))
+	e.nodes = slices.DeleteFunc(e.nodes, func(other transport.Addr) bool { return other == node })
+	e.attempts, e.straggled = append(e.attempts, id), e.straggled || early
 }
 
-func (p *Planner) shun(node transport.Addr) { p.calls.shunned[node] = p.now.Add(shunTime) }
+// noteWinner learns from a success, which overtook so many of the errand's attempts.
+func (p *Planner) noteWinner(e *errand, node transport.Addr, overtaken int) {
+	if n := p.indexers.known[node]; n != nil && (e.kind == protocol.KindSealJob || e.kind == protocol.KindCompactJob) {
+		n.seasoned = true
+	}
+	for _, slow := range e.attempts[:overtaken] {
+		p.shunOvertaken(p.calls.open[slow])
+	}
+	// A straggler may win by its head start every time. The next seal tries another node first.
+	if e.straggled && overtaken == 0 && len(e.attempts) > 0 && e.kind != protocol.KindCompactJob {
+		p.shun(node, shunTime)
+	}
+}
 
 // abandon ends an errand without calling done.
 func (p *Planner) abandon(e *errand) {
@@ -153,5 +180,6 @@ func (p *Planner) hedge() {
 		for len(e.nodes) > 0 && p.due(e.next) {
 			p.attempt(e)
 		}
+		p.hedgeStraggler(e)
 	}
 }

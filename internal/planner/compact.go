@@ -86,10 +86,11 @@ func (p *Planner) forgetCompactions(of *cut) {
 func (p *Planner) compact() {
 	s := &p.compactions
 	running := 0
+	awaited := func(owner transport.Addr) bool { return !p.passedOver(owner) }
 	for _, c := range s.all {
 		if !c.finished {
 			running++
-		} else if !c.ready && !c.since.IsZero() && (len(c.loading) == 0 || p.due(c.since.Add(secondLoadWait))) {
+		} else if !c.ready && !c.since.IsZero() && (!slices.ContainsFunc(c.loading, awaited) || p.due(c.since.Add(secondLoadWait))) {
 			c.ready, p.sealing.nextPoll = true, p.now
 			s.backoff.reset()
 		}
@@ -164,6 +165,12 @@ func (p *Planner) beginCompaction(input view.Region) {
 	p.send(&errand{
 		nodes: p.idlest(), kind: protocol.KindCompactJob,
 		patience: allow(10*time.Second, 4*input.Size()),
+		standIns: func() []transport.Addr {
+			if !p.threatensSeals(c) {
+				return nil
+			}
+			return p.readyIndexers()
+		},
 		request: func() any {
 			return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID, Disputed: disputed}
 		},

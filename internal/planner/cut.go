@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -36,6 +39,9 @@ type sealing struct {
 	written  time.Time     // when a backlog was last seen
 	newest   hlc.Timestamp // no write that was seen is later
 	flooded  time.Time     // when a wave last showed a bulk load
+	crowded  bool          // some shard's log is filling, as of the last poll
+	due      time.Time     // see Health.Waiting
+	err      error         // see Health.Err
 }
 
 // cut is an interval of all the shards' logs, on its way to the sealed side.
@@ -86,6 +92,8 @@ func (p *Planner) cut() {
 				if err == nil {
 					backlogs = append(backlogs, reply.(protocol.Backlog))
 					p.heardLeader(i, reply.(protocol.Backlog).Leader)
+				} else {
+					p.noteDue(err)
 				}
 				answers++
 				if s.polling = answers < shards; len(backlogs) == shards && after == p.cutThrough() {
@@ -134,11 +142,16 @@ func (p *Planner) heardLeader(shard int, leader transport.Addr) {
 func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	s, after := &p.sealing, p.cutThrough()
 	changes, bytes, newest, limit := 0, 0, after, hlc.Max
+	s.crowded = false
 	for _, b := range backlogs {
+		s.crowded = s.crowded || b.Crowded
 		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
 		if b.Cut > after {
 			limit = min(limit, b.Cut)
 		}
+	}
+	if changes == 0 && len(s.cuts) == 0 && p.publishing.final == nil {
+		p.noteProgress()
 	}
 	if wanted > newest && wanted == s.wanted {
 		// No log has got there. Sealing to a client's guess at the future would
@@ -178,9 +191,16 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 func (p *Planner) beginCut(c *cut) {
 	c.born, c.seals = p.birth(), make([]string, len(p.collection.Shards))
 	p.sealing.cuts = append(p.sealing.cuts, c)
+	p.noteDue(nil)
 	for i := range c.seals {
 		e := &errand{
 			nodes: p.replicas(i), kind: protocol.KindSeal, patience: allow(2*replicaPatience, c.bytes),
+			standIns: func() []transport.Addr {
+				if !p.sealsAreLate() {
+					return nil
+				}
+				return p.replicas(i)
+			},
 			request: func() any {
 				return protocol.Seal{Shard: p.shard(i), After: c.after, Through: c.through, File: p.job(c.born).Prefix + ".seal"}
 			},
@@ -203,6 +223,7 @@ func (c *cut) written() bool { return !slices.Contains(c.seals, "") }
 // so this mends anything that can go wrong before a view is published.
 func (p *Planner) sealAgain(from *cut, why string, err error) {
 	p.log.Warn("sealing again: "+why, "after", from.after, "error", err)
+	p.noteDue(fmt.Errorf("%s: %w", why, cmp.Or(err, error(failure.Unavailable))))
 	s := &p.sealing
 	first := slices.Index(s.cuts, from)
 	for _, c := range s.cuts[first:] {

@@ -70,6 +70,7 @@ type host struct {
 	serves   *view.View             // the newest published view that it has whole
 
 	lowMemory bool // as it last said
+	lag
 
 	known   []*region         // of the regions in its last share
 	probes  map[string]uint64 // each region's count, by file
@@ -222,5 +223,5 @@ func (p *Planner) healthy() (nodes []transport.Addr) {
 			nodes = append(nodes, h.addr)
 		}
 	}
-	return p.spareDrained(nodes, copies)
+	return p.eligible(nodes)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -116,6 +117,12 @@ func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 	job.After, job.Through, job.Seals = c.after, c.through, c.seals
 	e := &errand{
 		nodes: p.readiest(), kind: protocol.KindSealJob, patience: allow(2*time.Second, 2*bytes),
+		standIns: func() []transport.Addr {
+			if !p.sealsAreLate() {
+				return nil
+			}
+			return p.readyIndexers()
+		},
 		request: func() any {
 			job.Job = p.job(c.born)
 			return job

@@ -45,7 +45,7 @@ func (p *Planner) settle() {
 		}
 	}
 	regions := p.view.Regions
-	work := &Settle{nodes: p.sized(p.spareDrained(standing, copies)), regions: p.placeables(regions)}
+	work := &Settle{nodes: p.sized(p.eligible(standing)), regions: p.placeables(regions)}
 	m.settling, m.stale, m.notBefore = true, p.loading(), p.now.Add(reviewEvery)
 	m.hurry = p.large() && !p.searched()
 	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {

@@ -123,5 +123,8 @@ func (h *host) lends(id view.RegionID) bool { return h != nil && h.err == nil &&
 func (p *Planner) awaitsLender(r view.Region) bool {
 	lenders := r.Owners[:min(len(r.Owners), copies)]
 	lendable := len(lenders) == copies && !slices.ContainsFunc(lenders, func(o transport.Addr) bool { return !p.hosts.byAddr[o].lends(r.ID) })
-	return !lendable && !p.regions.of(r).damaged && p.view.WorthBorrowing(&r, p.collection.Schema.Dim) && len(p.healthy()) >= copies
+	if lendable || p.regions.of(r).damaged || !p.view.WorthBorrowing(&r, p.collection.Schema.Dim) {
+		return false
+	}
+	return len(slices.DeleteFunc(p.healthy(), p.isImpaired)) >= copies
 }

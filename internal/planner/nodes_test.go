@@ -21,6 +21,7 @@ type node struct {
 	paused      bool // calls hang
 	unlisted    bool // etcd has noticed
 	lowMemory   bool
+	failure     string                   // unless empty, why it answers but loads nothing
 	loading     time.Time                // until when it makes progress, but serves nothing
 	slips       map[view.RegionID]uint32 // by how much its digests are wrong
 }
@@ -65,12 +66,18 @@ func (w *world) serve(n *node, c Call) (any, error) {
 		return w.worker.Merge(ctx, request)
 	}
 	v := c.Request.(*view.View)
+	if c.Kind == protocol.KindPreload && n.failure != "" {
+		return nil, failure.Unavailable
+	}
 	if c.Kind == protocol.KindPreload {
 		_, err := w.replay(v, v.Regions)
 		return struct{}{}, err
 	}
 	if newest := w.view(); v.Number <= newest.Number && v.Stamp != newest.Stamp {
 		return nil, failure.NotServed
+	}
+	if n.failure != "" {
+		return protocol.Prepared{Failure: n.failure}, nil
 	}
 	if w.now.Before(n.loading) {
 		return protocol.Prepared{Steps: uint64(w.now.Unix())}, nil
@@ -93,7 +100,7 @@ func (w *world) changes(shard int, after, through hlc.Timestamp) []*growing.Chan
 }
 
 func (w *world) backlog(n *node, ask protocol.AskBacklog) protocol.Backlog {
-	b := protocol.Backlog{Leader: n.addr, Newest: w.clock}
+	b := protocol.Backlog{Leader: n.addr, Newest: w.clock, Crowded: w.crowded}
 	for _, c := range w.changes(ask.Shard.Index, ask.After, hlc.Max) {
 		if b.Changes, b.Bytes = b.Changes+1, b.Bytes+c.Size(); b.Bytes >= ask.Budget && b.Cut == 0 {
 			b.Cut = c.Time

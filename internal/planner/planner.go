@@ -76,7 +76,7 @@ func New(now time.Time, c Config) *Planner {
 	return &Planner{
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
 		started: now, now: now, store: disk.Unlimited, zones: zone.Map{},
-		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]time.Time{}},
+		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]shunning{}},
 		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
 		indexers:   indexers{known: map[transport.Addr]*indexNode{}},
@@ -122,6 +122,7 @@ func (p *Planner) Step(now time.Time) Actions {
 	p.now, p.calls.actions.Wake = now, now.Add(time.Hour)
 	if !p.deposed {
 		p.watchHosts()
+		p.watchLag()
 		p.watchLosses()
 		p.compact()
 		p.cut()

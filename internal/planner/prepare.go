@@ -28,6 +28,12 @@ func (p *Planner) prepare() {
 				p.noteDamage(share, reply.(protocol.Prepared))
 				p.excuse(h, v, reply.(protocol.Prepared))
 				err = h.note(p.now, share, reply.(protocol.Prepared))
+				p.noteStruggle(h, reply.(protocol.Prepared).Failure)
+				if err != nil && !h.behind.IsZero() {
+					p.impair(h) // It would otherwise seem well again as soon as it had lost its regions.
+				}
+			} else {
+				h.struggling, h.failure = time.Time{}, ""
 			}
 			if h.err == nil {
 				h.since = p.now
@@ -57,7 +63,6 @@ func (p *Planner) excuse(h *host, v *view.View, prepared protocol.Prepared) {
 	if prepared.Steps != h.steps && slices.ContainsFunc(h.missing, unserved) {
 		h.headway = p.now
 	}
-	h.steps = prepared.Steps
 }
 
 // note records which regions of its share, v, the node can serve. It fails if
@@ -73,10 +78,14 @@ func (h *host) note(now time.Time, v *view.View, prepared protocol.Prepared) err
 			missing = append(missing, r.ID)
 		}
 	}
-	if len(h.missing) == 0 || slices.ContainsFunc(h.missing, func(id view.RegionID) bool { return !slices.Contains(missing, id) }) {
+	// A missing region that has been compacted or moved away counts only if the node has been loading.
+	working := prepared.Steps != h.steps
+	arrived := func(id view.RegionID) bool { return h.loaded[id] || working && !slices.Contains(missing, id) }
+	if len(h.missing) == 0 || len(missing) == 0 || slices.ContainsFunc(h.missing, arrived) {
 		h.headway = now
 	}
-	if h.missing = missing; now.Sub(h.headway) > loadTimeout {
+	h.missing, h.steps = missing, prepared.Steps
+	if now.Sub(h.headway) > loadTimeout {
 		return fmt.Errorf("it has not loaded regions %v in %v", missing, loadTimeout)
 	}
 	return nil
@@ -94,13 +103,13 @@ func (h *host) answered(v *view.View) bool {
 	return h != nil && h.err == nil && h.prepared != nil && h.prepared.Stamp == v.Stamp
 }
 
-// slowest returns the oldest view on which any of v's owners relies: v if
-// they all have it, and nil if there is one of which nothing is known.
+// slowest returns the oldest view on which any of v's owners relies: v if they all have it,
+// and nil if there is one of which nothing is known. It ignores those that are passed over.
 func (p *Planner) slowest(v *view.View, owners iter.Seq[transport.Addr]) *view.View {
 	oldest := v
 	for owner := range owners {
 		switch h := p.hosts.byAddr[owner]; {
-		case h.has(v):
+		case h.has(v) || p.passedOver(owner):
 		case h == nil || h.serves == nil:
 			return nil
 		case h.serves.Number < oldest.Number:

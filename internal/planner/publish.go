@@ -12,7 +12,7 @@ import (
 
 // secondCopyWait is how long a view that has one copy of everything waits for
 // the rest. Healthy nodes finish within it; a slow one costs each view no more.
-// A wave waits that long for each cut, since until all have it the logs cannot be trimmed.
+// A wave waits that long for each cut, since the logs are seldom trimmed until all have it.
 const secondCopyWait = 200 * time.Millisecond
 
 // spacingPerNode makes the least time between views, apart from seals', that of a seal
@@ -64,10 +64,14 @@ func (p *Planner) propose() {
 }
 
 // caughtUp reports whether a view is needed just to say that older ones are not.
-// Under load the next seal says so, and this never fires.
+// The next seal says so too, and is waited for unless the logs are filling and none is under way.
 func (p *Planner) caughtUp() bool {
 	s := &p.publishing
-	if p.view.Oldest >= s.changed || !p.due(s.last.Add(2*p.policy.SealAge)) {
+	pause := 2 * p.policy.SealAge
+	if p.sealing.crowded && len(p.sealing.cuts) == 0 {
+		pause = p.policy.SealAge / 2
+	}
+	if p.view.Oldest >= s.changed || !p.due(s.last.Add(pause)) {
 		return false
 	}
 	slowest := p.slowest(p.view, slices.Values(p.losses.owners))
@@ -89,6 +93,7 @@ func (p *Planner) publish() {
 			p.deposed = true
 		default: // it may be there or not, and only the same put can tell
 			p.log.Warn("cannot publish", "view", s.final.Number, "error", err)
+			p.noteDue(err)
 			s.notBefore = p.now.Add(retryPause)
 		}
 	})
@@ -214,6 +219,9 @@ func (p *Planner) published() {
 		p.earnCredit(cuts[0])
 		p.discardInputs(cuts[0])
 		p.forgetCompactions(cuts[0])
+	}
+	if v.Frontier != prev.Frontier {
+		p.noteProgress()
 	}
 	p.retire()
 	p.regions.keep(v)

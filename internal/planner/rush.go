@@ -61,6 +61,17 @@ func (p *Planner) outrunsCompaction() bool {
 	return gained > maxRerouted
 }
 
+// threatensSeals reports whether the seals will soon have to wait for c, among others.
+func (p *Planner) threatensSeals(c *compaction) bool {
+	gained := 0
+	for _, other := range p.compactions.all {
+		if !other.ready {
+			gained += p.gained(other)
+		}
+	}
+	return gained > maxRerouted/2 && p.gained(c) > 0
+}
+
 // patience returns by how much a bulk load stretches the share of added rows at which r
 // is due. A region of wide rows must still come due well before it is overfull.
 func (p *Planner) patience(r view.Region, share float64) float64 {

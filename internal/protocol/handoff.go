@@ -25,6 +25,8 @@ type Backlog struct {
 	Bytes   int
 	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
 	Cut hlc.Timestamp
+	// Crowded says that the replica would soon have to refuse inserts if its log were not trimmed.
+	Crowded bool
 }
 
 // Seal asks any replica of a shard to store the net effect of its writes in
@@ -55,6 +57,8 @@ type Prepared struct {
 	Steps uint64
 	// LowMemory says that the node's machine has little room for more regions.
 	LowMemory bool
+	// Failure is why the node has lately failed to load a region or apply a delta, if it lacks some of the view.
+	Failure string `json:",omitempty"`
 }
 
 // RegionState is what a query node knows of a region and a view does not.

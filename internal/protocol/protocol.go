@@ -77,6 +77,11 @@ const (
 	// KindRefresh is a call to any node, which replies once it has acted on the
 	// newest catalog. Neither has a body.
 	KindRefresh transport.Kind = 51
+	// KindPing is a call from a meta node to any node, which only answers: struct{}, struct{}.
+	KindPing transport.Kind = 56
+	// KindProbe is a call from the coordinator to another meta node: catalog.ID, struct{}.
+	// It fails unless that node can use the object store and reach the other roles.
+	KindProbe transport.Kind = 57
 
 	// KindVitals is a call from any node's console to any node: nothing, console.Vitals.
 	KindVitals transport.Kind = 60

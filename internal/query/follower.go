@@ -42,6 +42,7 @@ type follower struct {
 	chores       sync.WaitGroup // loading and closing regions
 	metDamage    atomic.Bool    // in the store, since the coordinator last asked
 	storeFailure atomic.Pointer[storeFailure]
+	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked. It then serves nothing, and closes.
 	crashed atomic.Bool
 	// loadFailures and applyFailures count consecutive failures, to back off.

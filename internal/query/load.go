@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -87,9 +88,25 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 
 func (f *follower) countFailure(step string, err error) {
 	f.metrics.failures.WithLabelValues(step).Inc()
+	if step != "store" && !errors.Is(err, failure.NotFound) { // A region that was compacted on its way here is no fault.
+		f.loadFailure.Store(&storeFailure{err, time.Now()})
+	}
 	if errors.Is(err, segment.ErrDamaged) {
 		f.metDamage.Store(true)
 	}
+}
+
+// maxFailureText bounds an error that joins those of many deltas.
+const maxFailureText = 300
+
+// recentFailure says why the follower may lack part of a view, or returns "".
+func (f *follower) recentFailure() string {
+	last := f.loadFailure.Load()
+	if last == nil || time.Since(last.at) > 2*retryAfter<<maxRetryDoublings {
+		return ""
+	}
+	text, _, _ := strings.Cut(last.err.Error(), "\n")
+	return text[:min(len(text), maxFailureText)]
 }
 
 // catchUp ignores errors: the follower's goroutine will try again, and report them.

@@ -68,7 +68,7 @@ func (f *follower) noteFailure(err error) {
 	}
 }
 
-// storeFailure is the last time that a read could not get its vectors from the object store.
+// storeFailure is an error in getting data from the object store, and its time.
 type storeFailure struct {
 	err error
 	at  time.Time

@@ -46,6 +46,7 @@ type Server struct {
 	// followers is replaced, never changed. It is nil until the first catalog.
 	followers atomic.Pointer[map[catalog.ID]*follower]
 	wake      wait.Signal
+	rejoined  atomic.Bool // see rejoin
 }
 
 // New returns a query node, whose calls wait or fail until it runs.
@@ -82,6 +83,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer panics.WaitOrExit(&group)
 	group.Go(func() { s.reads.run(ctx) })
+	group.Go(func() { s.rejoin(ctx) })
 	running := map[catalog.ID]context.CancelFunc{}
 	for {
 		failpoint.Panic("query/run", "")
@@ -120,8 +122,11 @@ func (s *Server) follow(ctx context.Context, f *follower) {
 	}
 }
 
-// Ready reports whether the node serves all that the newest published views give it.
-func (s *Server) Ready() bool {
+// Ready reports whether the node serves all that the newest published views give it, and has
+// taken its part of the regions that lacked a copy when it started.
+func (s *Server) Ready() bool { return s.servesAll() && s.checkRejoined() }
+
+func (s *Server) servesAll() bool {
 	for _, c := range s.node.State.Catalog().Collections {
 		if f, v := s.follower(c.ID), s.node.State.View(c.ID); f == nil || v == nil || !f.serves(v) {
 			return false
@@ -191,8 +196,12 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	}
 	ctx, cancel := context.WithTimeout(ctx, preparePatience)
 	defer cancel()
-	f.await(ctx, func() bool { return f.serves(&v) })
+	why := ""
+	if !f.await(ctx, func() bool { return f.serves(&v) }) {
+		why = f.recentFailure()
+	}
 	return protocol.Prepared{
+		Failure: why,
 		Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
 	}, nil
 }

@@ -17,3 +17,7 @@ func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Back
 	}
 	return b, err
 }
+
+// Crowded reports whether a replica holds enough of its limit that handoff should no longer
+// wait for anything slow. The rest of the limit must last until the floor has risen.
+func Crowded(segment *growing.Segment, maxBacklog int) bool { return segment.Size() > maxBacklog/4 }

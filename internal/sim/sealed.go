@@ -64,7 +64,7 @@ func (n *streamNode) backlog(ask protocol.AskBacklog) (protocol.Backlog, error) 
 		return protocol.Backlog{}, err
 	}
 	backlog, err := shard.Backlog(r.Segment(), ask)
-	backlog.Leader = r.Log.Status().Leader
+	backlog.Leader, backlog.Crowded = r.Log.Status().Leader, shard.Crowded(r.Segment(), r.MaxBacklog)
 	return backlog, err
 }
 

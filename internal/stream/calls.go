@@ -73,7 +73,9 @@ func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.B
 		return protocol.Backlog{}, err
 	}
 	backlog, err := shard.Backlog(held, ask)
-	backlog.Leader = r.report().leader
+	last := r.report()
+	backlog.Leader = last.leader
+	backlog.Crowded = shard.Crowded(held, r.maxBacklog()) || last.refusal != shard.NotRefusing
 	return backlog, err
 }
 

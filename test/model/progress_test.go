@@ -1,0 +1,127 @@
+package model_test
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
+)
+
+// startSealing starts a cluster that seals often, and waits until a row of collection "c" is sealed.
+func startSealing(t *testing.T, o local.Options) (*local.Cluster, api) {
+	o.Index, o.Gateways, o.Env = 1, 1, []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=500,200ms"}
+	nodes := localtest.Start(t, o)
+	a := dialAPI(t, nodes.Gateways[0])
+	must(t, a.create("c"))
+	insertAndAwaitTrim(t, nodes, a, 1)
+	return nodes, a
+}
+
+// insertAndAwaitTrim returns once every log replica has let go of the row.
+func insertAndAwaitTrim(t *testing.T, nodes *local.Cluster, a api, key int64) {
+	t.Helper()
+	streams := nodes.WithRole(meta.StreamRole)
+	held := func(n *local.Node) (bytes float64, reported bool) {
+		values, err := localtest.Metrics(n)
+		for shard := range 2 {
+			value, ok := values[fmt.Sprintf(`tidewater_stream_backlog_bytes{shard="c/%d"}`, shard)]
+			if err != nil || !ok {
+				return 0, false
+			}
+			bytes += value
+		}
+		return bytes, true
+	}
+	waittest.Until(t, "an insert to be taken", func() bool { return a.insert("c", key) == nil })
+	waittest.Until(t, "every replica to trim its log", func() bool {
+		return !slices.ContainsFunc(streams, func(n *local.Node) bool {
+			bytes, reported := held(n)
+			return !reported || bytes > 0
+		})
+	})
+}
+
+func loseStore(t *testing.T, n *local.Node) {
+	setFailpoint(t, n, "blob/read", "fail")
+	setFailpoint(t, n, "blob/write", "fail")
+}
+
+func coordinatorOf(t *testing.T, nodes *local.Cluster) (found *local.Node) {
+	waittest.Until(t, "a coordinator", func() bool {
+		for _, n := range nodes.WithRole(meta.MetaRole) {
+			if status, err := n.Status(t.Context()); err == nil && status.Coordinator {
+				found = n
+			}
+		}
+		return found != nil
+	})
+	return found
+}
+
+func TestReplicasThatCannotReadTheStoreTrimTheirLogs(t *testing.T) {
+	t.Parallel()
+	nodes, a := startSealing(t, local.Options{Meta: 1, Stream: 3, Query: 1})
+	for _, n := range nodes.WithRole(meta.StreamRole)[1:] {
+		loseStore(t, n)
+	}
+	insertAndAwaitTrim(t, nodes, a, 2)
+	insertAndAwaitTrim(t, nodes, a, 3)
+}
+
+func TestACoordinatorThatCannotDoItsJobResigns(t *testing.T) {
+	t.Parallel()
+	nodes, a := startSealing(t, local.Options{Meta: 3, Stream: 1, Query: 1})
+	first := coordinatorOf(t, nodes)
+	loseStore(t, first)
+	insertAndAwaitTrim(t, nodes, a, 2)
+
+	setFailpoint(t, first, "blob/read", "")
+	setFailpoint(t, first, "blob/write", "")
+	setFailpoint(t, coordinatorOf(t, nodes), "link/to/"+nodes.WithRole(meta.IndexRole)[0].Addr, "fail")
+	insertAndAwaitTrim(t, nodes, a, 3)
+}
+
+func TestARestartedQueryNodeIsNotReadyUntilEveryRegionHasTwoCopies(t *testing.T) {
+	t.Parallel()
+	nodes, a := startSealing(t, local.Options{Meta: 1, Stream: 1, Query: 2})
+	restarted, other, coordinator := nodes.WithRole(meta.QueryRole)[0], nodes.WithRole(meta.QueryRole)[1], coordinatorOf(t, nodes)
+	restarted.Signal(syscall.SIGTERM)
+	waittest.Until(t, "its region to have one copy", func() bool { return metric(t, `tidewater_view_lone_regions{collection="c"}`, coordinator) > 0 })
+	restarted.Kill()
+
+	setFailpoint(t, coordinator, "publish/before", "fail")
+	must(t, nodes.Launch(restarted))
+	waittest.Until(t, "it to load the region", func() bool {
+		values, err := localtest.Metrics(restarted)
+		return err == nil && values["tidewater_query_loaded_rows_total"] > 0
+	})
+	if saysReady(t, restarted) {
+		t.Fatal("it is ready, although no view gives it a copy")
+	}
+	if !saysReady(t, other) {
+		t.Fatal("the node that has the only copy is not ready")
+	}
+	setFailpoint(t, coordinator, "publish/before", "")
+	waittest.Until(t, "it to be ready", func() bool { return saysReady(t, restarted) })
+	other.Kill()
+	a.awaitScores("c", 1)
+}
+
+func TestACoordinatorThatIsCutOffResignsBeforeItMovesRegions(t *testing.T) {
+	t.Parallel()
+	nodes, a := startSealing(t, local.Options{Meta: 3, Stream: 1, Query: 2})
+	first := coordinatorOf(t, nodes)
+	for _, n := range append(nodes.WithRole(meta.MetaRole), nodes.WithRole(meta.QueryRole)[0]) {
+		if n != first {
+			setFailpoint(t, first, "link/to/"+n.Addr, "fail")
+		}
+	}
+	must(t, a.insert("c", 2))
+	waittest.Until(t, "another node to coordinate", func() bool { return coordinatorOf(t, nodes) != first })
+	insertAndAwaitTrim(t, nodes, a, 3)
+}
