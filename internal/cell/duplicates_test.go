@@ -83,6 +83,9 @@ func TestANearDuplicateOfTheQueryScoresBelowItUnderIP(t *testing.T) {
 }
 
 func TestARowInAVeryLargeBurstIsFoundByItsOwnVector(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each search reads 80,000 rows")
+	}
 	for metric, spread := range map[vector.Metric]float64{vector.L2: 1e-6, vector.Cosine: 1e-4, vector.IP: 4e-4} {
 		r := rand.New(rand.NewPCG(5, 6))
 		rows := unitRows(r, 5*maxTies, unitRows(r, 1, make([]float32, 16), 1)[0], spread)

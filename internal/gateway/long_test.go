@@ -10,6 +10,9 @@ import (
 
 // One row in 2,000 is twice as long as the rest, and is the best match of queries far from its cell.
 func TestRecallUnderIPWithAFewLongRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compares hundreds of searches with exact ones")
+	}
 	var vectors []float32
 	for n := range uint64(shopRows) {
 		vectors = shopData.AppendRow(vectors, n)

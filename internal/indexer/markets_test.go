@@ -191,6 +191,9 @@ func (m *marketplace) measure(a *atlas.Atlas, cells []schema.Tag, keys []int64) 
 // Markets arrive far from the old rows, or as dense clumps among them, all at once or as a trickle. In every
 // view, whichever regions have been compacted, the routes of each market's rows must lead to those rows.
 func TestRowsStayReachableAsMarketsArrive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs dozens of compactions")
+	}
 	for seed := range uint64(*marketSeeds) {
 		for i, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.IP} {
 			dim := []int{64, 16, 100, 32}[(int(seed)+i)%4]
