@@ -1,6 +1,6 @@
 # Bug 12: a restore left out a row that was written anew after its takedown
 
-State: fixed
+State: partly fixed
 
 ## How it showed
 
@@ -23,6 +23,7 @@ Only clocks can order two collections' logs, so every doubt goes to the takedown
 - If the record has a gap since the delete, the row is left out and the restore prints a warning with the number of such rows.
 
 The record lasts 7 days and backups do not copy it. So a delete that is older than that, and known only from a backup's copy, still wins, now with that warning.
+Backups could copy the record of writes as they do that of deletes, which has not been tried.
 
 ## Tests
 
