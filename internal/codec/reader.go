@@ -48,6 +48,13 @@ func (r *Reader) Fail(why string) {
 	r.buf = nil
 }
 
+// Explain adds the likely cause to the error that Finish will return, if there is one.
+func (r *Reader) Explain(cause string) {
+	if err := r.Finish(); err != nil {
+		r.err = fmt.Errorf("%s: %w", cause, err)
+	}
+}
+
 // Err returns the first error so far.
 func (r *Reader) Err() error { return r.err }
 

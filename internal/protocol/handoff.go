@@ -21,7 +21,7 @@ type AskBacklog struct {
 type Backlog struct {
 	Leader  transport.Addr // as far as this replica knows
 	Newest  hlc.Timestamp  // of any applied entry, a tick too
-	Changes int            // rows written and keys deleted
+	Changes int            // rows written and keys deleted, and one for each write of neither
 	Bytes   int
 	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
 	Cut hlc.Timestamp

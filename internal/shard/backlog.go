@@ -10,7 +10,8 @@ func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Back
 	_, b.Newest = segment.Bounds()
 	changes, err := segment.Changes(ask.After, b.Newest)
 	for _, c := range changes {
-		b.Changes += c.Rows.Len() + len(c.Deletes)
+		// A write that changed nothing must be sealed too, or the log could never be trimmed past it.
+		b.Changes += max(1, c.Rows.Len()+len(c.Deletes))
 		if b.Bytes += c.Size(); b.Cut == 0 && ask.Budget > 0 && b.Bytes >= ask.Budget {
 			b.Cut = c.Time
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -9,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/shardlog"
 )
 
 const (
@@ -18,6 +20,36 @@ const (
 	// its writes, so that they can be read without those.
 	revokingFormat = 2
 )
+
+// earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
+// Until commit 624ed7e, entries and snapshots gained fields without a new version.
+const earlierLayout = "the log has versions 1 and 2 as builds before 624ed7e wrote them, and this program reads them " +
+	"only as 624ed7e and later builds write them; export the collection with the build that wrote it, and import it with this one"
+
+// CheckVersion reads the snapshot and the first and last entries of a log that has just been opened. A log of another
+// version can thus be refused before its replica applies anything, or writes to its files.
+func CheckVersion(log *shardlog.Replica) error {
+	if base := log.Base(); len(base.Data) > 0 {
+		r := codec.NewReader(base.Data)
+		new(memory).Decode(r)
+		if base.Data[0] == format {
+			r.Explain(earlierLayout)
+		}
+		if err := r.Finish(); err != nil {
+			return fmt.Errorf("its snapshot at index %d: %w", base.Index, err)
+		}
+	}
+	entries := slices.DeleteFunc(log.Unapplied(), func(e shardlog.Entry) bool { return len(e.Data) == 0 })
+	if len(entries) == 0 {
+		return nil
+	}
+	for _, e := range []shardlog.Entry{entries[0], entries[len(entries)-1]} {
+		if err := codec.Unmarshal(e.Data, new(entry)); err != nil {
+			return fmt.Errorf("its entry at index %d: %w", e.Index, err)
+		}
+	}
+	return nil
+}
 
 // entry is what a leader puts in the log in one round. With nothing but a time,
 // it is a tick.
@@ -93,6 +125,10 @@ func (e *entry) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (e *entry) Decode(r *codec.Reader) {
 	e.decodeHead(r)
+	if r.Err() != nil {
+		return
+	}
+	defer r.Explain(earlierLayout)
 	e.floor = hlc.Timestamp(r.Uint())
 	e.wall = e.time - hlc.Timestamp(r.Int())
 	e.writes = make([]write, r.Count(34))

@@ -18,7 +18,7 @@ const (
 	tightRoom, tightTrimEvery = 128 << 20, 2 * time.Second
 	// largeSnapshot is the size from which making one shows in the latency of writes.
 	largeSnapshot = 1 << 20
-	// keptEntries are never trimmed, so that a follower a moment behind needs no snapshot.
+	// keptEntries are left untrimmed, so that a follower a moment behind needs no snapshot.
 	keptEntries = 16
 )
 
@@ -80,8 +80,11 @@ func (r *Replica) forget() {
 // frees more than the snapshot costs.
 func (r *Replica) trimLog(now Now) {
 	floor, needed := r.firstNeeded()
-	n, freed := 0, 0
-	for ; n < len(r.marks)-keptEntries && r.marks[n].time < needed; n++ {
+	n, freed, kept := 0, 0, keptEntries
+	if r.Log.Status().DiskError != nil {
+		kept = 0 // The disk may be full, and then no more entries will come to push these out.
+	}
+	for ; n < len(r.marks)-kept && r.marks[n].time < needed; n++ {
 		freed += r.marks[n].size
 	}
 	every := idleTrimEvery

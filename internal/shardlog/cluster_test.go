@@ -52,8 +52,9 @@ type node struct {
 	starts   int
 	late     int // messages for it that were marked Late
 
-	storeless  bool          // it has lost the object store since it started
-	readRecord time.Duration // when it last read the record
+	unreadableDisk bool          // its files give I/O errors
+	storeless      bool          // it has lost the object store since it started
+	readRecord     time.Duration // when it last read the record
 
 	index, state uint64            // the last entry applied, and a digest of all so far
 	owed         uint64            // what had committed when it started
@@ -102,6 +103,9 @@ func (c *cluster) config(n *node) Config {
 	cfg := Config{
 		Shard: "test", Self: n.addr, Founders: c.founders, FS: n.fs, Store: c.store,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)),
+	}
+	if n.unreadableDisk {
+		cfg.FS = badSector{n.fs}
 	}
 	if c.store != nil {
 		cfg.Record, _ = ReadRecord(context.Background(), c.store, cfg.Shard) // No test fails a read.

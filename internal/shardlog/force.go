@@ -61,6 +61,11 @@ func (r *Replica) Report() Report {
 	}
 }
 
+// Base returns the snapshot from which the replica's log starts.
+func (r *Replica) Base() Snapshot {
+	return Snapshot{Index: r.log.base.through.index, Data: r.log.base.data}
+}
+
 // Unapplied returns the entries that the replica holds and has yet to hand out.
 func (r *Replica) Unapplied() (entries []Entry) {
 	for _, e := range r.log.entries[r.log.offset(r.applied.index):] {

@@ -10,6 +10,8 @@ import (
 	"math"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -42,6 +44,12 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 // Close releases the files. No Write may be running.
 func (r *Replica) Close() error { return r.disk.wal.close() }
 
+// ShouldReopen reports that the log's files gave an I/O error, and that no leader has taken the replica back to replace
+// them. The shard may need them, and the error may have passed, so the owner should open the log again now and then.
+func (r *Replica) ShouldReopen() bool {
+	return r.unreadable && r.disk.issued == 0 && r.leader == raft.None
+}
+
 func (r *Replica) open(ctx context.Context) error {
 	w, s, err := openWAL(r.cfg.FS)
 	r.disk.wal, r.spare = w, r.newID()
@@ -50,6 +58,7 @@ func (r *Replica) open(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errDamaged):
 		r.logger.Error("treating the disk as lost", "error", err)
+		r.unreadable = errors.Is(err, errUnreadable)
 		r.join(founding)
 		return nil
 	case err != nil:

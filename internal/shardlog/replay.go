@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -12,6 +13,9 @@ import (
 
 // errDamaged means that something once synced is missing or altered.
 var errDamaged = errors.New("the stored log is damaged")
+
+// errUnreadable is damage that the disk itself reports. Unlike the rest, it may pass.
+var errUnreadable = fmt.Errorf("%w, or cannot be read at present", errDamaged)
 
 // stored is what a folder holds.
 type stored struct {
@@ -81,6 +85,9 @@ func (w *wal) read(number uint64, mayBeTorn bool) (batches []*batch, size int, e
 		return nil, 0, fmt.Errorf("%w: %s is missing", errDamaged, name)
 	}
 	file, err := w.fs.ReadFile(name)
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) { // The second is a file system's failed checksum.
+		return nil, 0, fmt.Errorf("%w: %w", errUnreadable, err)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

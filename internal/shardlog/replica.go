@@ -30,12 +30,13 @@ type Replica struct {
 	logger *slog.Logger
 
 	identity
-	spare    uint64 // the ID to take if this one is given up
-	record   roster // the latest that the object store is known to hold
-	log      *memLog
-	disk     disk
-	applied  position
-	applying int // bytes of entries in out
+	spare      uint64 // the ID to take if this one is given up
+	record     roster // the latest that the object store is known to hold
+	log        *memLog
+	disk       disk
+	unreadable bool // its files gave an I/O error when it was opened
+	applied    position
+	applying   int // bytes of entries in out
 
 	node      *raft.RawNode // nil while recovering
 	leader    uint64        // whom node follows, or its own ID

@@ -1,8 +1,10 @@
 package shardlog
 
 import (
+	"errors"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -28,17 +30,27 @@ type Write struct {
 	batch batch
 	whole bool
 	from  uint64 // the first index that differed from the disk
-	err   error
+	// rewrite, unless nil, must be written first. It is a checkpoint and the entries before from, and replaces all the files.
+	rewrite *batch
+	err     error
 }
 
 // Do writes and syncs the batch, on any goroutine. Pass w to Written afterwards.
-func (w *Write) Do() { w.err = w.wal.write(&w.batch, w.whole) }
+func (w *Write) Do() {
+	if w.rewrite != nil {
+		if w.err = w.wal.write(w.rewrite, true); w.err != nil {
+			return
+		}
+		w.rewrite = nil
+	}
+	w.err = w.wal.write(&w.batch, w.whole)
+}
 
 // Err returns the result of the last Do.
 func (w *Write) Err() error { return w.err }
 
-// ReplacesLog reports whether all of the older files are removed once the write succeeds.
-func (w *Write) ReplacesLog() bool { return w.whole }
+// ReplacesLog reports whether all of the older files are removed once the write, or its first part, succeeds.
+func (w *Write) ReplacesLog() bool { return w.whole || w.rewrite != nil }
 
 // disk tracks how far the wal lags the memLog, and what is waiting for it.
 // Writes are numbered from 1.
@@ -116,20 +128,24 @@ func (d *disk) tick(elapsed time.Duration, log *memLog) {
 
 // next returns the write to start now, if any.
 func (d *disk) next(who identity, log *memLog) *Write {
+	var rewrite *batch
 	if w := d.failed; w != nil && d.idle >= retryWrite {
 		d.failed = nil
-		from := min(w.from, d.unwritten)
-		if !d.checkpoint || from > log.base.through.index {
+		// The failed write may never fit on a full disk. After a trim, what is left of the log needs
+		// little room, and writing it afresh frees the old files.
+		from, trimmed := min(w.from, d.unwritten), d.checkpoint || w.batch.checkpoint != nil && !w.whole
+		if trimmed && from > log.base.through.index && outOfSpace(w.err) {
+			rewrite = rewriteBefore(from, who, log)
+		}
+		if rewrite == nil && (!d.checkpoint || from > log.base.through.index) {
 			return w
 		}
-		// A snapshot now covers the start of the failed write. Writing that in its place needs little
-		// room and frees the old files, whereas the failed write may never fit on a full disk.
-		d.unwritten = from
+		d.unwritten, d.checkpoint = from, rewrite == nil
 	} else if !d.due || d.synced < d.issued {
 		return nil
 	}
 	// A replica may apply and trim entries that its own disk has yet to see.
-	w := &Write{wal: d.wal, batch: batch{hard: log.hard}, from: d.unwritten, whole: d.unwritten <= log.base.through.index}
+	w := &Write{wal: d.wal, batch: batch{hard: log.hard}, rewrite: rewrite, from: d.unwritten, whole: d.unwritten <= log.base.through.index}
 	if d.checkpoint {
 		w.batch.checkpoint = &checkpoint{identity: who, base: log.base}
 	}
@@ -141,6 +157,23 @@ func (d *disk) next(who identity, log *memLog) *Write {
 	d.due, d.checkpoint, d.unwritten, d.commit = false, false, math.MaxUint64, log.hard.commit
 	d.issued++
 	return w
+}
+
+func outOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// rewriteBefore returns a batch that can replace the files, given the first index at which they differ from the log.
+// It leaves out the entries from there on, which may be many. It returns nil if the rest are too many as well.
+func rewriteBefore(from uint64, who identity, log *memLog) *batch {
+	last := min(from-1, log.last().index)
+	entries, hard := log.entries[:log.offset(last)], log.hard
+	// A forced epoch must reach the disk together with its first entries.
+	if sizeOf(entries) > segmentBytes || who.known.epoch != log.rosterAt(last).epoch {
+		return nil
+	}
+	hard.commit = min(hard.commit, last)
+	return &batch{hard: hard, checkpoint: &checkpoint{identity: who, base: log.base}, entries: entries}
 }
 
 // Written takes back a Write whose Do has returned. If it failed, nothing in it

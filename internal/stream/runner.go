@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -30,6 +31,8 @@ const (
 	maxInbox = 128 << 20
 	// reopenEvery is the pause between attempts to open a log.
 	reopenEvery = 250 * time.Millisecond
+	// rereadAfter is how long a replica whose files gave an I/O error waits for a leader before it reads them again.
+	rereadAfter = 5 * time.Second
 )
 
 // collectionBacklog returns the unsealed bytes that a collection's shards may hold between them.
@@ -109,9 +112,13 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	workers.Go(func() {
 		defer close(r.done)
 		var backoff panics.Backoff
-		for r.openAndRun(ctx, c.Shards[index].Founders) != nil {
+		for {
+			err := r.openAndRun(ctx, c.Shards[index].Founders)
+			if ctx.Err() != nil {
+				return
+			}
 			r.reset()
-			if wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
+			if err != nil && wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
 				return
 			}
 			r.reset()
@@ -121,8 +128,8 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	return r
 }
 
-// openAndRun runs a replica until ctx ends, and returns an error only if it panics. To its peers
-// that is a crash: it keeps nothing but its files, and must catch up before it votes or answers.
+// openAndRun runs a replica until ctx ends or it must be opened again, and returns an error only if it panics. To its peers
+// either is a crash: it keeps nothing but its files, and must catch up before it votes or answers.
 func (r *runner) openAndRun(ctx context.Context, founders []transport.Addr) (err error) {
 	defer r.server.Panics.Recover(r.collection, "a log replica", &err)
 	log := r.open(ctx, founders)
@@ -179,11 +186,18 @@ func (r *runner) tryOpen(ctx context.Context, founders []transport.Addr) (*shard
 	if err := r.readRecord(ctx); err != nil {
 		return nil, err
 	}
-	return shardlog.Open(ctx, shardlog.Config{
+	log, err := shardlog.Open(ctx, shardlog.Config{
 		Shard: r.id.LogName(), Self: r.server.Net.Self(), Founders: founders,
 		FS: shardlog.Dir(r.server.folder(r.id)), Store: r.server.Store, Record: *r.record.Load(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log,
 	})
+	if err != nil {
+		return nil, err
+	}
+	if err := shard.CheckVersion(log); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
 }
 
 func (r *runner) now() shard.Now {
@@ -213,6 +227,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var events []event
+	reread := r.now().Elapsed + rereadAfter
 	for due := time.Duration(-1); ; {
 		select {
 		case <-r.wake:
@@ -234,6 +249,9 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 			writes <- write
 		}
 		r.publish(replica, now)
+		if now.Elapsed >= reread && log.ShouldReopen() {
+			return
+		}
 		if wake != due {
 			due = wake
 			timer.Reset(wake - now.Elapsed)

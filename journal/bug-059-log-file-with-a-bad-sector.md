@@ -1,0 +1,24 @@
+# Bug 59: a log file that gave an I/O error was never mended
+
+State: fixed
+
+## How it showed
+
+A follower came back with a log file that gave `EIO` when read. It tried to open the log for ever, and the shard stalled when another replica restarted.
+
+## Cause
+
+Only a bad checksum or a missing file counted as damage. Any error from the disk was retried.
+
+## Fix
+
+`EIO` and `EBADMSG` from a read count as damage, so the replica joins under a new identity and copies the log. Its files stay until a leader has taken it back.
+Such an error may pass, and may strike a majority at once. So a replica that has found no leader reads its files again every 5 s.
+
+## Tests
+
+`TestUnreadableLogIsCopiedAfresh` and `TestUnreadableLogsAreKeptWhileTheShardNeedsThem`; `test_log_file_with_a_bad_sector` on real processes.
+
+## Cost
+
+A passing error on one replica now costs a copy of the log. While the error lasts, force-recover counts that replica as empty, as it does any damaged one.
