@@ -29,6 +29,6 @@ several nodes none of them need know anything yet.
 ## Cost
 
 A replica lists one folder of the store when it starts, and every 1 to 8 s while it has no leader or leads and misses a node. A node
-already needed the store to start. Each change of members writes one small object, under `logs/`, which stays until the collection
+already needed the store to start. Each change of members writes one small object and a spare copy, under `logs/`, which stay until the collection
 is dropped. A leader that cannot reach the store adds members but removes none. The time was not measured. Logs of 624ed7e have no
 record until they next have a leader, and are not protected before then.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 
@@ -22,7 +23,11 @@ import (
 //   - An epoch is recorded before it is forced. A replica of an earlier epoch is then fenced: it takes no part
 //     in Raft. It keeps its log until it hears from the new epoch, whose only copy may have been lost.
 
-const recordVersion = 1
+const (
+	recordVersion = 1
+	// spareSuffix names a second copy of each record. No replica starts without the latest, so one damaged object must not lose it.
+	spareSuffix = ".spare"
+)
 
 // Record is a committed list of members. If Index is zero, it is instead the decision to force its
 // one member into Epoch. The zero value stands for a shard whose founders are still its members.
@@ -50,14 +55,26 @@ func ReadRecord(ctx context.Context, store blob.Store, shard string) (Record, er
 	if err != nil || len(objects) == 0 {
 		return Record{}, err
 	}
-	name := objects[len(objects)-1].Name
+	name := strings.TrimSuffix(objects[len(objects)-1].Name, spareSuffix)
+	rec, err := readRecord(ctx, store, name)
+	if err == nil {
+		return rec, nil
+	}
+	rec, spareErr := readRecord(ctx, store, name+spareSuffix)
+	if spareErr != nil {
+		return Record{}, errors.Join(err, spareErr)
+	}
+	return rec, nil
+}
+
+func readRecord(ctx context.Context, store blob.Store, name string) (Record, error) {
 	data, err := store.Get(ctx, name)
 	if err != nil {
 		return Record{}, err
 	}
 	end := len(data) - 4
 	if end < 1 || binary.LittleEndian.Uint32(data[end:]) != codec.Checksum(data[:end]) {
-		return Record{}, fmt.Errorf("%s in the object store is damaged; if the shard has a leader, delete that object", name)
+		return Record{}, fmt.Errorf("%s in the object store is damaged; put it back, or start every stream node and then delete it", name)
 	}
 	if data[0] != recordVersion {
 		return Record{}, fmt.Errorf("%s has version %d, and this program reads only %d", name, data[0], recordVersion)
@@ -72,7 +89,12 @@ func ReadRecord(ctx context.Context, store blob.Store, shard string) (Record, er
 func writeRecord(ctx context.Context, store blob.Store, shard string, rec Record) error {
 	data := append([]byte{recordVersion}, codec.Marshal(rec.roster())...)
 	name := fmt.Sprintf("%s%020d-%020d", recordFolder(shard), rec.Epoch, rec.Index)
-	return store.Put(ctx, name, binary.LittleEndian.AppendUint32(data, codec.Checksum(data)))
+	data = binary.LittleEndian.AppendUint32(data, codec.Checksum(data))
+	if err := store.Put(ctx, name, data); err != nil {
+		return err
+	}
+	_ = store.Put(ctx, name+spareSuffix, data) // The record stands without it.
+	return nil
 }
 
 // RecordForce records that a replica is about to be forced into an epoch. It must succeed before Force is called.

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -235,6 +236,24 @@ func TestRepeatedRecoveriesKeepOneHistory(t *testing.T) {
 		c.awaitWhole(c.nodes[:3]...)
 		c.commit(1)
 	})
+}
+
+func TestDamagedRecordIsReadFromItsSpare(t *testing.T) {
+	for damaged := range 2 {
+		store := blob.NewMemory()
+		err := RecordForce(t.Context(), store, "test", 7, Member{ID: 1, Addr: "a"})
+		objects, _ := store.List(t.Context(), recordFolder("test"))
+		if err != nil || len(objects) != 2 {
+			t.Fatalf("wrote %v, %v", objects, err)
+		}
+		name := objects[damaged].Name
+		if err := errors.Join(store.Delete(t.Context(), name), store.Put(t.Context(), name, []byte("not a record"))); err != nil {
+			t.Fatal(err)
+		}
+		if rec, err := ReadRecord(t.Context(), store, "test"); err != nil || rec.Epoch != 7 {
+			t.Errorf("with %s damaged, got %+v, %v", name, rec, err)
+		}
+	}
 }
 
 func TestDamagedRecordIsRefused(t *testing.T) {
