@@ -17,7 +17,7 @@ way, counts as time spent suspended. It is added to the age of everything from b
 majority's vouching), the barrier behind a bounded or session snapshot, and the snapshot of a query that is under way. `CLOCK_BOOTTIME` would add nothing,
 since the kernel moves the wall clock whenever it moves that.
 
-The same mistake was in the detector of pauses, so inserts that had waited out a suspend in the gateway's sockets counted as prompt, and undid takedowns.
+The same mistake was in the detector of pauses, so inserts that a suspend had delayed counted as prompt, and undid takedowns.
 It now reads the wall clock too.
 
 The other time bounds were read, and left alone. A leader whose clock stands still waits longer for leases, and confirms every read with a majority.

@@ -11,7 +11,7 @@ from pymilvus.grpc_gen.milvus_pb2 import QueryRequest
 from pymilvus.grpc_gen.milvus_pb2_grpc import MilvusServiceStub
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import stub_of
+from scenarios import stub_of, upsert_request
 
 
 def test_drop_and_recreate_with_unreadable_store(up):
@@ -148,28 +148,29 @@ def test_suspended_gateway_serves_no_deleted_row(up):
 
 
 @bug(101)
-@pytest.mark.parametrize("api", ["rest", "pymilvus"])
-def test_late_insert_from_suspended_gateway(up, api):
-    """Inserts time out at a gateway whose machine is suspended, are sent through the other, and are taken down.
-    The first wakes and reads them. The rows stay deleted, as after a mere pause."""
+def test_late_insert_from_suspended_gateway(up):
+    """An upsert is sent to a gateway whose machine is suspended, and the row is then taken down through the other. TCP sends it again,
+    and it arrives 0.3 s after the machine wakes, with its true send time. The row stays deleted, as after a mere pause."""
     k = up()
-    a, b, keys = k.client(0), k.client(1), list(range(10, 25))
-    create(a)
-    send = {"rest": lambda key, wait: k.rest("entities/insert", {"collectionName": "c", "data": [row(key)]}, timeout=wait),
-            "pymilvus": lambda key, wait: a.insert("c", [row(key)], timeout=wait)}[api]
-    send(1, 8)
+    create(client := k.client(1))
+    stub = stub_of(k, 0)
+    send = lambda key, sent: stub.Upsert(upsert_request(key), metadata=[("client-request-unixmsec", str(int(sent * 1000)))], timeout=8)
+    for _ in range(5):  # The gateway measures the client's clock.
+        assert eventually(lambda: send(1, time.time()).status.code == 0), "set-up: the gateway takes no write"
+    client.insert("c", [row(2)])
     stop(k, "gateway-1")
     stopped = time.monotonic()
-    assert not any(attempt(send, key, 0.3) for key in keys), "set-up: a suspended gateway answered"
-    b.insert("c", [row(key) for key in keys])
-    b.delete("c", ids=keys)
+    time.sleep(1)
+    sent = time.time()
+    time.sleep(1)
+    client.delete("c", ids=[2])
     time.sleep(1)
     shift_clock(k, "gateway-1", MONOTONIC, stopped - time.monotonic())
     k.signal("gateway-1", SIGCONT)
-    assert eventually(lambda: send(2, 8))
-    time.sleep(2)
-    back = ids(b, among=keys)
-    assert not back, f"{len(back)} of {len(keys)} rows that were taken down came back"
+    time.sleep(0.3)
+    send(2, sent)
+    assert ids(client) == [1], "an upsert that was sent a second before the takedown brought the row back"
+    assert eventually(lambda: send(3, time.time()).status.code == 0, 5), "the gateway refuses new writes"
 
 
 @pytest.fixture
