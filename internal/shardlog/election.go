@@ -113,7 +113,7 @@ func (r *Replica) heard(from transport.Addr, m *pb.Message) {
 		}
 	case r.office != nil && (m.GetType() == pb.MsgAppResp || m.GetType() == pb.MsgHeartbeatResp):
 		if f := r.office.follower(from); f.id == m.GetFrom() {
-			f.quiet, f.answered, f.offer = 0, true, 0
+			f.quiet, f.answered, f.offer, f.stale = 0, true, 0, r.office.poll()
 		}
 	}
 }

@@ -20,8 +20,6 @@ const (
 	// lateTicks is how long a follower may lack committed entries before the rest are
 	// marked Late. Going back costs a refused append, so a slow sync should not be enough.
 	lateTicks = 4
-	// poll is the nonce of a leader's hello. Any answer will do.
-	poll = 1
 )
 
 // follower is what a leader knows of a member, or of a node that should be one.
@@ -32,6 +30,9 @@ type follower struct {
 	answered bool          // it has replied to Raft in this term
 	quiet    time.Duration // since then, or since the term began
 	offer    uint64        // the identity that the node last asked to be added under
+	// stale is the last poll from before this identity was listed, or last replied. An offer that answers no later
+	// poll may be a delayed one, from a process that has since died, and must not cost the present one its log.
+	stale uint64
 
 	match        uint64 // as of the last tick
 	stalled      bool   // it is behind, and acknowledged nothing for a whole tick
@@ -42,6 +43,16 @@ type follower struct {
 
 func (f *follower) silent() bool { return f.quiet >= silence }
 func (f *follower) active() bool { return f.answered && !f.silent() }
+
+// poll returns the nonce of the leader's hellos, which rises with each tick and each term.
+func (o *office) poll() uint64 { return o.term<<32 + uint64(o.ticks) }
+
+// noteOffer takes the identity that a node offers, if its hello answers a recent poll.
+func (o *office) noteOffer(from transport.Addr, h *hello) {
+	if f := o.follower(from); f.stale < h.answer && h.answer <= o.poll() {
+		f.offer = h.offer
+	}
+}
 
 // follower returns the record of addr, or a throwaway for a stranger.
 func (o *office) follower(addr transport.Addr) *follower {
@@ -62,7 +73,7 @@ func (r *Replica) listFollowers() {
 	})
 	add := func(addr transport.Addr, id uint64) {
 		if addr != r.cfg.Self && !slices.ContainsFunc(o.followers, func(f *follower) bool { return f.addr == addr }) {
-			o.followers = append(o.followers, &follower{addr: addr, id: id})
+			o.followers = append(o.followers, &follower{addr: addr, id: id, stale: o.poll()})
 		}
 	}
 	for _, m := range r.known.members {
@@ -94,7 +105,7 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 			r.watch(f, elapsed)
 		}
 		if (f.id == 0 || f.quiet >= silence-heartbeatEvery) && o.ticks%2 == 0 {
-			r.greet(f.addr, poll, 0)
+			r.greet(f.addr, o.poll(), 0)
 		}
 	}
 	if r.disk.broken() && r.log.hard.commit > o.ticked {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/codec"
 )
 
 // replace moves the shard from one of its members to a spare, and returns the new members.
@@ -236,6 +237,24 @@ func TestRepeatedRecoveriesKeepOneHistory(t *testing.T) {
 		c.awaitWhole(c.nodes[:3]...)
 		c.commit(1)
 	})
+}
+
+// A process that has since died offered a new identity, and the message arrives while its successor is briefly silent.
+func TestDelayedOfferDoesNotReplaceAVoter(t *testing.T) {
+	c := running(t, 0, 3, 0)
+	leader, n, _ := c.roles()
+	id, answered := n.id, leader.office.poll()
+	c.run(time.Second)
+	c.isolate(n)
+	c.run(silence)
+	late := envelope{hello: &hello{answer: answered, id: 1 << 62, offer: 1 << 62, term: 1, last: origin, known: n.known, pending: n.known}}
+	if err := leader.Receive(n.addr, codec.Marshal(late)); err != nil {
+		t.Fatal(err)
+	}
+	c.run(time.Second)
+	if !leader.known.votes(id) {
+		c.fail("a voter with a sound log was replaced")
+	}
 }
 
 func TestDamagedRecordIsReadFromItsSpare(t *testing.T) {

@@ -138,7 +138,7 @@ func (r *Replica) receiveHello(from transport.Addr, h *hello) {
 	r.learn(h.known)
 	r.noteResignation(h)
 	if r.office != nil {
-		r.office.follower(from).offer = h.offer
+		r.office.noteOffer(from, h)
 	}
 	var ask uint64
 	if q := r.recovery.inquiry; q != nil {
