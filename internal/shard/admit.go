@@ -79,10 +79,11 @@ func (l *leader) expired(a *protocol.Attempt, t hlc.Timestamp) bool {
 		return t > a.Expiry || a.Expiry > t.Add(maxRetryLife)
 	}
 	wall := hlc.At(l.clock.wall)
+	latest := max(wall, hlc.At(l.clock.median)).Add(maxRetryLife)
 	// The wall clock can go back, so it alone does not show that an ID is still remembered.
 	// A mark beyond every valid expiry was left by clients whose own clocks had jumped.
-	forgotten := a.Expiry <= l.forgottenExpiry && l.forgottenExpiry <= wall.Add(maxRetryLife)
-	return wall > a.Expiry || forgotten || a.Expiry > max(wall, hlc.At(l.clock.median)).Add(maxRetryLife)
+	forgotten := a.Expiry <= l.forgottenExpiry && l.forgottenExpiry <= latest
+	return wall > a.Expiry || forgotten || a.Expiry > latest
 }
 
 func (l *leader) forgetRetry(x retry) {

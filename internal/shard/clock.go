@@ -31,6 +31,7 @@ type clock struct {
 	// replica believed. They differ while a step forward is in doubt.
 	median, wall time.Time
 	trusted      reading       // the last median that was believed
+	agreed       bool          // a majority's clocks have shown trusted; until then it yields to the first time that they show
 	steppedAt    time.Duration // since when the median has disagreed with trusted; 0 if it agrees
 }
 
@@ -52,22 +53,41 @@ type peerClock struct {
 
 // update sets median and wall. The median outvotes one bad clock, but clocks that share a
 // time server can jump together. So a step is checked against the monotonic clock too, and
-// is trusted only once it has lasted, or if the log is at that time already. Until then
-// the earlier of the two times is used, because only a step forward is irreversible.
+// is trusted only once it has lasted, or if it goes forward to where the log is already. Until
+// then the earlier of the two times is used, because only a step forward is irreversible.
+//
+// A message that was held up makes its sender's clock look slow. So the log cannot confirm a
+// step back, since its newest entry is just as old after a pause. Nor is such a step used
+// while this node's own clock has kept to the time on which a majority agreed.
 func (c *clock) update(now Now, members []shardlog.Member, newest hlc.Timestamp) {
-	c.median = c.read(now, members)
-	expected := c.trusted.read(now)
+	median, agreed := c.read(now, members)
+	step := median.Sub(c.trusted.read(now))
 	switch {
-	case c.trusted.wall.IsZero(), c.median.Sub(expected).Abs() <= maxSkew, c.median.Sub(newest.Time()).Abs() <= nearLog,
-		c.steppedAt != 0 && now.Elapsed >= c.steppedAt+stepTimeout:
-		c.trusted, c.steppedAt, expected = reading{c.median, now.Elapsed}, 0, c.median
+	case step.Abs() <= maxSkew:
+		c.trust(now, median, agreed || c.agreed)
+	case c.trusted.wall.IsZero(), agreed && !c.agreed, step > 0 && median.Sub(newest.Time()).Abs() <= nearLog, c.stepHasLasted(now):
+		c.trust(now, median, agreed)
 	case c.steppedAt == 0:
 		c.steppedAt = now.Elapsed
 	}
-	c.wall = c.median
-	if expected.Before(c.median) {
+	c.median, c.wall = median, median
+	if expected := c.trusted.read(now); expected.Before(median) || c.agreed && now.Wall.Sub(expected).Abs() <= maxSkew {
 		c.wall = expected
 	}
+}
+
+func (c *clock) trust(now Now, median time.Time, agreed bool) {
+	c.trusted, c.agreed, c.steppedAt = reading{median, now.Elapsed}, agreed, 0
+}
+
+// stepHasLasted reports whether a step is to be followed. Peers that have since been silent do not
+// show that it has lasted, so one that only they have made waits for a recent sample.
+func (c *clock) stepHasLasted(now Now) bool {
+	if c.steppedAt == 0 || now.Elapsed < c.steppedAt+stepTimeout {
+		return false
+	}
+	return now.Wall.Sub(c.trusted.read(now)).Abs() > maxSkew ||
+		slices.ContainsFunc(c.peers, func(p peerClock) bool { return now.Elapsed <= p.at+sampleLife })
 }
 
 func (c *clock) sample(now Now, from transport.Addr, wall hlc.Timestamp) {
@@ -82,7 +102,8 @@ func (c *clock) sample(now Now, from transport.Addr, wall hlc.Timestamp) {
 
 // read returns this node's time, unless the median of the
 // members' clocks is far from it. Of two clocks it believes the slower.
-func (c *clock) read(now Now, members []shardlog.Member) time.Time {
+// It also reports whether a majority of the members' clocks are near the result.
+func (c *clock) read(now Now, members []shardlog.Member) (wall time.Time, agreed bool) {
 	clocks := append(make([]time.Time, 0, 8), now.Wall)
 	for i := range c.peers {
 		if p := &c.peers[i]; slices.ContainsFunc(members, func(m shardlog.Member) bool { return m.Addr == p.addr }) {
@@ -90,10 +111,12 @@ func (c *clock) read(now Now, members []shardlog.Member) time.Time {
 		}
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
+	wall = now.Wall
 	if median := clocks[(len(clocks)-1)/2]; now.Wall.Sub(median).Abs() > maxSkew {
-		return median
+		wall = median
 	}
-	return now.Wall
+	near := slices.DeleteFunc(clocks, func(t time.Time) bool { return t.Sub(wall).Abs() > maxSkew })
+	return wall, len(members) > 0 && 2*len(near) > len(members)
 }
 
 // agrees reports whether a peer's clock is well within maxSkew of wall.

@@ -183,7 +183,8 @@ func (r *Replica) ClockOffset(now Now) time.Duration {
 // Cede has the leader of term begin to hand over, and reports whether it has. It does
 // not if the heir is behind or slow, or has a clock for which it might have to step down.
 func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
-	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, r.clock.read(now, r.Log.Status().Members)) {
+	wall, _ := r.clock.read(now, r.Log.Status().Members)
+	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, wall) {
 		return false
 	}
 	if r.slowness.isSlower(now, heir) {

@@ -16,6 +16,10 @@ const (
 	// for. An idle log lags the wall clock by up to 200 ms, so a token in that gap can be
 	// honest: from a clock, or from a dropped collection that had the same name.
 	maxTokenLead = time.Second
+	// maxLogLag is how far a snapshot's timestamp may be behind the leaders' clocks before the excess
+	// counts against a query's bound. The contract allows a second. A working log is not so far
+	// behind, but one that has just regained its majority is, until its next tick.
+	maxLogLag = 800 * time.Millisecond
 	// maxBarriers bounds the barriers that wait for a slow feed.
 	maxBarriers = 64
 )
@@ -24,6 +28,7 @@ const (
 type barrier struct {
 	began time.Duration
 	time  hlc.Timestamp
+	clock hlc.Timestamp // the latest that a leader had told when the barrier was formed
 }
 
 // query is a query waiting for a snapshot.
@@ -66,7 +71,7 @@ func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot,
 func (m *Machine) formBarrier() {
 	// The first grants of a new collection carry the time zero. Waiting for a time above
 	// that makes the first snapshot wait for each log's first entry.
-	b := barrier{began: never, time: 1}
+	b := barrier{began: never, time: 1, clock: m.fastestClock()}
 	for _, l := range m.links {
 		b.began, b.time = min(b.began, l.grant.Probe), max(b.time, l.grant.Newest)
 	}
@@ -93,12 +98,13 @@ func (m *Machine) advance(now time.Duration) {
 		h.time, h.leased, h.unrevoked = min(h.time, l.have()), min(h.leased, l.leased), min(h.unrevoked, l.unrevoked)
 	}
 	for len(m.barriers) > 0 && m.barriers[0].time <= h.time {
-		m.began = m.barriers[0].began
+		m.began, m.beganClock = m.barriers[0].began, m.barriers[0].clock
 		m.barriers = slices.Delete(m.barriers, 0, 1)
 	}
 	if h.began = m.began; h.began == 0 {
 		return
 	}
+	h.lag = max(m.beganClock.Time().Sub(h.time.Time())-maxLogLag, 0)
 	old := m.horizon.Load()
 	if old != nil && slices.EqualFunc(old.shards, m.links, func(s *growing.Segment, l *link) bool { return s == l.mirror }) {
 		if old.time == h.time && old.began == h.began && old.leased == h.leased && old.unrevoked == h.unrevoked {

@@ -120,3 +120,21 @@ func TestALeapOfTheLogDoesNotHideDeletesFromADelayedWrite(t *testing.T) {
 		t.Errorf("a write sent after the leap is guarded from %v, want %v", got, want)
 	}
 }
+
+// The first grant after an outage names an entry from before it.
+func TestASnapshotAfterAnOutageWaitsForATick(t *testing.T) {
+	c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
+	m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
+	newest := hlc.At(time.UnixMilli(1e12))
+	clock := newest.Add(6 * time.Second)
+	var got []hlc.Timestamp
+	m.Acquire(1, Freshness{Level: Bounded, Bound: DefaultBound}, func(s Snapshot, _ error) { got = append(got, s.Time) })
+	m.Feed(3, &protocol.Feed{Through: newest})
+	m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Clock: clock, Grant: protocol.Grant{Probe: 2, Newest: newest, Leased: true}})
+	m.Step(3)
+	m.Feed(4, &protocol.Feed{After: newest, Through: clock})
+	m.Step(4)
+	if len(got) != 1 || got[0] < clock.Add(-time.Second) {
+		t.Errorf("with the leader's clock at %v, the query got the snapshots %v", clock, got)
+	}
+}

@@ -51,12 +51,13 @@ type Machine struct {
 
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.
-	horizon  atomic.Pointer[horizon]
-	began    time.Duration // of the newest complete barrier
-	barriers []barrier     // whose T the feeds have yet to reach, oldest first
-	wanted   time.Duration // when the last query that needs a new barrier arrived
-	doubted  time.Duration // when the last of those arrived that a lease might serve instead
-	queries  []query       // waiting, oldest first
+	horizon    atomic.Pointer[horizon]
+	began      time.Duration // of the newest complete barrier
+	beganClock hlc.Timestamp // that barrier's clock
+	barriers   []barrier     // whose T the feeds have yet to reach, oldest first
+	wanted     time.Duration // when the last query that needs a new barrier arrived
+	doubted    time.Duration // when the last of those arrived that a lease might serve instead
+	queries    []query       // waiting, oldest first
 
 	calls    []*Call       // oldest first; the first has not ended
 	held     []*Call       // not yet started, because some shard has no leader

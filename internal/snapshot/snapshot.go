@@ -44,6 +44,7 @@ func (m *Machine) Check(now time.Duration, s Snapshot) error {
 type horizon struct {
 	time   hlc.Timestamp // every feed is gapless through it
 	began  time.Duration // when the newest barrier whose T is at or below time began
+	lag    time.Duration // how much older than that barrier its timestamp makes it look; see maxLogLag
 	leased time.Duration // when the first of the shards' leases ends
 	// unrevoked is a moment at which none of them had been revoked.
 	unrevoked time.Duration
@@ -57,6 +58,9 @@ func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, b
 		return Snapshot{}, false
 	}
 	s := Snapshot{Time: h.time, Shards: h.shards, Age: now - h.began, taken: now}
+	if want.Level == Bounded && h.lag > 0 && max(arrived-h.began, 0)+h.lag > want.Bound {
+		return Snapshot{}, false
+	}
 	if h.began > arrived {
 		return s, true // Strong, which satisfies every level and needs no lease.
 	}
