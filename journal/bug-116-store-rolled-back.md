@@ -16,9 +16,14 @@ A stream node [compares them](../internal/stream/rollback.go) twice a second, an
 `store_rolled_back` with what to do. Deletes are still taken, and hold when the current store is put back. If the catalog is old too, the nodes refuse to start:
 see [bug 1](bug-001-folder-and-store-of-different-clusters.md). The writes that only the lost store had cannot be recovered.
 
+If the store is rolled back under a running cluster, the coordinator publishes no view and collects no files there, since it first looks for the newest view that it knows.
+It also gives up its work in progress, whose files may be in the old store, and starts none until the current one is back.
+A rollback that both begins and ends between the writing of a file and the next publication goes unnoticed.
+
 ## Tests
 
-`TestALogThatIsTrimmedBeyondTheStoreRefusesInserts`, `TestLedgerNoticesThatItsStoreWasRolledBack` and `test_start_on_a_store_that_was_rolled_back`.
+`TestALogThatIsTrimmedBeyondTheStoreRefusesInserts`, `TestLedgerNoticesThatItsStoreWasRolledBack`,
+`TestNothingIsCollectedFromAStoreThatWasRolledBack`, `test_store_that_is_rolled_back_under_a_running_cluster` and `test_start_on_a_store_that_was_rolled_back`.
 
 ## Cost
 

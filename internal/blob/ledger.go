@@ -256,6 +256,10 @@ func (l *Ledger) Prune(ctx context.Context, keep uint64) error {
 	if err != nil {
 		return err
 	}
+	// A spare that was put into a store which has been rolled back would hide that.
+	if err := l.Verify(ctx, newest); err != nil {
+		return err
+	}
 	keep = min(keep, newest)
 	keep -= keep % pruneBlock
 	objects, err := l.store.List(ctx, l.folder+"/records/")

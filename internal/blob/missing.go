@@ -75,6 +75,15 @@ func (l *Ledger) verifyEnd(ctx context.Context, last uint64) (uint64, error) {
 	return 0, fmt.Errorf("%w: %s is missing; put it back, or put back the current store", ErrRolledBack, l.record(last))
 }
 
+// Verify fails with ErrRolledBack if the store no longer has the newest record known to be published: n, or a later one.
+func (l *Ledger) Verify(ctx context.Context, n uint64) error {
+	l.mu.Lock()
+	n = max(n, l.newest, l.end)
+	l.mu.Unlock()
+	_, err := l.verifyEnd(ctx, n)
+	return err
+}
+
 // exists reports whether an object is there, even a damaged one. Only a later call
 // of checkUnpruned shows that the answer came from the right store.
 func (l *Ledger) exists(ctx context.Context, name string) (bool, error) {

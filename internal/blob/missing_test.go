@@ -45,6 +45,7 @@ func TestLedgerNoticesThatItsStoreWasRolledBack(t *testing.T) {
 	publishThrough(t, l, 5)
 
 	mount.Store = old
+	wantError(t, l.Prune(ctx, 5), ErrRolledBack)
 	wantError(t, l.Publish(ctx, 6, recordOf(6)), ErrRolledBack)
 	var err error
 	for range verifyEvery {

@@ -98,6 +98,9 @@ func (d *driver) plan() (err error) {
 	ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
 	defer cancel()
 	latest, err := d.views.Latest(ctx)
+	if err == nil {
+		err = d.views.Verify(ctx, latest.Number) // No job may write its files to a store that was rolled back.
+	}
 	if err != nil {
 		return err
 	}
@@ -107,7 +110,7 @@ func (d *driver) plan() (err error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
 	})
 	d.drive(p)
-	return fmt.Errorf("another coordinator published view %d", p.View().Number+1)
+	return fmt.Errorf("view %d is another coordinator's, or the store has lost the one before", p.View().Number+1)
 }
 
 // drive feeds events to p until it is deposed, or the driver is stopped.

@@ -89,6 +89,10 @@ func (p *Planner) publish() {
 		switch s.putting = false; {
 		case err == nil:
 			p.published()
+		case errors.Is(err, blob.ErrRolledBack):
+			// The new files may have gone to the old store, so all work begins again once the current one is back.
+			p.log.Warn("cannot publish", "view", s.final.Number, "error", err)
+			p.deposed = true
 		case errors.Is(err, blob.ErrExists):
 			p.deposed = true
 		default: // it may be there or not, and only the same put can tell

@@ -97,6 +97,10 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 			}
 		}
 	}
+	// In a store that was rolled back, the condemned files would be all that is left.
+	if err := views.Verify(ctx, keep.Number); err != nil {
+		return err
+	}
 	// A file that cannot be deleted holds up nothing else.
 	err = deleteFiles(ctx, store, append(expired, keep.Condemns(files)...), w.AtOnce)
 	err = cmp.Or(err, views.Prune(ctx, keep.Number))

@@ -125,6 +125,9 @@ func (l *Ledger) Publish(ctx context.Context, prev, next *View) error {
 	return l.records.Publish(ctx, uint64(next.Number), encodeRecord(prev, next))
 }
 
+// Verify fails with blob.ErrRolledBack if the store no longer has the newest view known to be published: n, or a later one.
+func (l *Ledger) Verify(ctx context.Context, n Number) error { return l.records.Verify(ctx, uint64(n)) }
+
 // Prune lets go of the views before keep.
 func (l *Ledger) Prune(ctx context.Context, keep Number) error {
 	return l.records.Prune(ctx, uint64(keep))

@@ -535,3 +535,37 @@ def test_damaged_file_is_mended_whoever_finds_it(up, node):
         return count(client) == 2001
 
     assert eventually(works, 40, 1), f"after 40 s: {last_warning(k, node if node == 'gateway-1' else 'meta-1')}"
+
+
+@bug(116)
+def test_store_that_is_rolled_back_under_a_running_cluster(up):
+    """An old snapshot of the store takes its place for 15 s while the cluster runs, and then the current one is put back.
+    Nothing is deleted from the snapshot, and after a restart every acknowledged write is there."""
+    k = up()
+    create(client := k.client())
+    client.insert("c", [row(key) for key in range(100)])
+    client.flush("c")
+    stop_all(k)
+    store = k.dir / "store"
+    shutil.copytree(store, k.dir / "snapshot")
+    assert start_every_node(k), "set-up: the cluster did not start again"
+    client = k.client()
+    for start in range(100, 400, 100):
+        client.insert("c", [row(key) for key in range(start, start + 100)])
+        client.flush("c")
+    files = [file.relative_to(k.dir / "snapshot") for file in k.dir.glob("snapshot/collections/*/files/*")]
+    store.rename(k.dir / "current")
+    (k.dir / "snapshot").rename(store)
+    acknowledged = list(range(400))
+    for key in range(400, 415):
+        if (attempt(rest, k, 0, "entities/insert", collectionName="c", data=[row(key)]) or {}).get("code") == 0:
+            acknowledged.append(key)
+        time.sleep(1)
+    deleted = [file.name for file in files if not (store / file).exists()]
+    assert not deleted, f"the snapshot has lost {deleted}"
+    store.rename(k.dir / "snapshot")
+    (k.dir / "current").rename(store)
+    time.sleep(10)
+    stop_all(k)
+    start_all(k)
+    assert eventually(lambda: set(acknowledged) <= set(live(k)), 20), f"a strong query returns {live(k)}"
