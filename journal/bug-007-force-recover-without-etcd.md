@@ -31,3 +31,6 @@ Taking every node that cannot be reached for dead would have been simpler. But a
 Each stream node and gateway lists one empty folder of the store every 1.5 s. A recovery takes 3.5 s longer. A gateway that is running and
 cannot be consulted now holds it up. A gateway that is paused, or has lost the store, is not known at all to a node that restarted without etcd.
 The command then still says truly from what time on writes may be lost.
+
+The command restores the logs, and not etcd. On three machines with every role, writes worked 6 s after it was run on the last one. Reads of a region
+whose copies were both lost were refused until the other two had been replaced, since only a coordinator places regions.
