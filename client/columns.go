@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,6 +49,9 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 		values := make([]any, len(rows))
 		for i, row := range rows {
 			values[i] = row.Fields[f.Name]
+			if f.DataType == schemapb.DataType_JSON && !f.Nullable && isNilSliceOrMap(values[i]) {
+				values[i] = json.RawMessage("null") // The field cannot be null, but it can hold JSON's null.
+			}
 		}
 		add(f.Name, f.DataType, values)
 	}
@@ -55,6 +59,11 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 		add(dynamicField, schemapb.DataType_JSON, undeclared)
 	}
 	return columns, failed
+}
+
+func isNilSliceOrMap(value any) bool {
+	v := reflect.ValueOf(value)
+	return (v.Kind() == reflect.Slice || v.Kind() == reflect.Map) && v.IsNil()
 }
 
 // scalarColumn holds values, of which nil is null, as is a nil pointer, map or slice.
@@ -120,9 +129,10 @@ func convert(value, into any) (valid bool, err error) {
 	}
 	v := reflect.Indirect(reflect.ValueOf(value))
 	switch into.(type) {
-	case *string:
-		if v.Type() == reflect.TypeFor[[]byte]() {
-			return false, errors.New("a []byte would be stored in base64; convert it to a string")
+	case *string, *json.RawMessage:
+		isBytes := v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8
+		if isBytes && string(text) == `"`+base64.StdEncoding.EncodeToString(v.Bytes())+`"` {
+			return false, errors.New("a []byte would be stored in base64; convert it to a string or a json.RawMessage")
 		}
 	case *int32, *int64:
 		// JSON has only the digits that tell a float from its neighbours, and zeros after them.

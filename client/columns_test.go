@@ -1,8 +1,10 @@
 package client
 
 import (
+	"database/sql"
 	"encoding/json"
 	"errors"
+	"net"
 	"reflect"
 	"testing"
 
@@ -42,6 +44,8 @@ func TestNilPointerIsNull(t *testing.T) {
 		{schemapb.DataType_VarChar, new("\ufffd \\ufffd"), "\ufffd \\ufffd"},
 		{schemapb.DataType_JSON, json.RawMessage(nil), nil},
 		{schemapb.DataType_JSON, map[string]any(nil), nil},
+		{schemapb.DataType_JSON, new(json.RawMessage(`"bike"`)), "bike"},
+		{schemapb.DataType_VarChar, net.IPv4(10, 0, 0, 1), "10.0.0.1"},
 	} {
 		if got, err := throughColumns(c.kind, c.value); err != nil || !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%#v in a field of type %v reads back as %#v: %v", c.value, c.kind, got, err)
@@ -57,11 +61,27 @@ func TestValuesThatJSONWouldChangeAreRefused(t *testing.T) {
 		{schemapb.DataType_Int64, float64(1 << 60)},
 		{schemapb.DataType_Int32, float32(1 << 30)},
 		{schemapb.DataType_VarChar, []byte("bike")},
+		{schemapb.DataType_VarChar, sql.RawBytes("bike")},
+		{schemapb.DataType_JSON, []byte(`{"state":"listed"}`)},
 		{schemapb.DataType_VarChar, new("bike \xf0\x9f")},
 		{schemapb.DataType_JSON, map[string]any{"title": "bike \xf0\x9f"}},
 	} {
 		if got, err := throughColumns(c.kind, c.value); !errors.Is(err, ErrRefused) {
 			t.Errorf("%#v in a field of type %v reads back as %#v: %v", c.value, c.kind, got, err)
 		}
+	}
+}
+
+// A nil slice or map is Go's usual empty one, so it must not keep a row from being written.
+func TestNilSliceIsJSONNullInAFieldThatCannotBeNull(t *testing.T) {
+	field := &schemapb.FieldSchema{Name: "tags", DataType: schemapb.DataType_JSON}
+	c := &Collection[int64]{key: &schemapb.FieldSchema{DataType: schemapb.DataType_Int64}, vector: &schemapb.FieldSchema{}, scalars: []*schemapb.FieldSchema{field}}
+	columns, err := c.columns([]Row[int64]{{Fields: map[string]any{"tags": []string(nil)}}, {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	tags := columns[2]
+	if text := tags.GetScalars().GetJsonData().Data[0]; string(text) != "null" || !tags.ValidData[0] || tags.ValidData[1] {
+		t.Errorf("a nil slice and a missing field are sent as %v", tags)
 	}
 }
