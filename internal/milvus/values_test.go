@@ -52,6 +52,7 @@ func TestJSONThatClientsCannotReadIsRefused(t *testing.T) {
 	for value, words := range map[string]string{
 		nestedArrays(schema.MaxJSONDepth - 1): "", nestedArrays(schema.MaxJSONDepth): "nested",
 		`"\"` + strings.Repeat("[", 1000) + `"`: "", `["\ud83d"]`: "surrogate",
+		strings.Repeat("1", 4301): "digits", "[" + strings.Repeat("1", 4300) + `,1,"` + strings.Repeat("1", 5000) + `"]`: "",
 	} {
 		g, s := newStub(t)
 		_, err := s.insert(t.Context(), validInsert(func(r *milvuspb.InsertRequest) {

@@ -11,20 +11,23 @@ import (
 // up at about a thousand levels, and one such row would fail every read that includes it.
 const MaxJSONDepth = 256
 
+// maxJSONDigits is the most digits in a row that a JSON number may have. Python's parser fails on a longer integer.
+const maxJSONDigits = 4300
+
 // CheckNew is Check for a value that is not yet in any collection. It adds the rules that rows
 // written by earlier versions may break, and which must not keep those from being restored.
 func (f *Field) CheckNew(v Value) error {
 	if err := f.Check(v); err != nil || v.Type != JSON {
 		return err
 	}
-	if jsonDepth(v.Bytes) > MaxJSONDepth {
-		return invalid("the JSON is nested over %d deep", MaxJSONDepth)
+	if err := checkJSONLimits(v.Bytes); err != nil {
+		return err
 	}
 	return CheckJSONEscapes(v.Bytes)
 }
 
-// jsonDepth returns how deeply valid JSON nests.
-func jsonDepth(text []byte) (deepest int) {
+// checkJSONLimits refuses valid JSON that nests too deeply, or has too long a number.
+func checkJSONLimits(text []byte) error {
 	depth, quoted := 0, false
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
@@ -35,13 +38,25 @@ func jsonDepth(text []byte) (deepest int) {
 		case quoted:
 		case c == '[' || c == '{':
 			depth++
-			deepest = max(deepest, depth)
+			if depth > MaxJSONDepth {
+				return invalid("the JSON is nested over %d deep", MaxJSONDepth)
+			}
 		case c == ']' || c == '}':
 			depth--
+		case isDigit(c):
+			start := i
+			for i+1 < len(text) && isDigit(text[i+1]) {
+				i++
+			}
+			if i+1-start > maxJSONDigits {
+				return invalid("the JSON has a number of over %d digits", maxJSONDigits)
+			}
 		}
 	}
-	return deepest
+	return nil
 }
+
+func isDigit(c byte) bool { return c >= '0' && c <= '9' }
 
 // CheckJSONEscapes refuses JSON text that has half of a surrogate pair, such as \ud83d alone. That is
 // no character, and Go's decoder would turn every such half into the same U+FFFD.
