@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_minus_before_a_power_in_a_delete`.
 ## Cost
 
 Filters with those two spellings must be rewritten. Speed was not measured.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -12,7 +12,7 @@ With keys from 10^18, a delete by `id % 2**4 == 0` or by `id == 10**18 + 1` remo
 
 ## Fix
 
-A power of whole numbers is exact, and no arithmetic rounds a large number. See [bug 103](bug-103-large-numbers-rounded.md).
+A power of whole numbers is exact, and no arithmetic rounds a large number. A division with a power in it keeps its fraction, as it did before. See [bug 103](bug-103-large-numbers-rounded.md).
 
 ## Tests
 
@@ -22,3 +22,7 @@ On real processes, in test/regression: `test_power_beside_large_keys_in_a_delete
 ## Cost
 
 See [bug 103](bug-103-large-numbers-rounded.md).
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -25,3 +25,7 @@ On real processes, in test/regression: `test_negation_passes_null_json_field`.
 ## Cost
 
 A path takes one more byte in a message between nodes, which is a part of protocol version 29. `info["a"] != 1` no longer returns rows whose `info` is null.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -22,3 +22,7 @@ On real processes, in test/regression: `test_rest_list_keeps_every_digit_of_a_ke
 ## Cost
 
 Such a list must be written as integers. Speed was not measured.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -27,3 +27,7 @@ On real processes, in test/regression: `test_import_does_not_mangle_binary_colum
 ## Cost
 
 Such columns must be converted before an import. A timestamp column used to become a dynamic field with no unit. Speed was not measured.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

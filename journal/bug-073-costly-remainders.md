@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_costly_remainders_stop_no_seal`, `t
 ## Cost
 
 None known. An index is still built without a meter, for an operand of at most 32 nodes.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -22,3 +22,7 @@ On real processes, in test/regression: `test_nested_key_lists_end_with_their_cli
 ## Cost
 
 None known. The one sort cannot be interrupted, and is bounded by the limit of 1,048,576 values.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_repeated_template_is_bounded`.
 ## Cost
 
 A batch whose filter has megabytes of values is slower. Not measured. One vector still makes a copy for each query node, and a delete by filter is not charged for its copies.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

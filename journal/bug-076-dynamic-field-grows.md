@@ -22,3 +22,7 @@ On real processes, in test/regression: `test_dynamic_field_is_returned_at_its_si
 ## Cost
 
 The members come back in the order in which they were written, and no longer sorted.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -22,3 +22,7 @@ On real processes, in test/regression: `test_reply_is_not_built_for_a_client_tha
 ## Cost
 
 Not measured.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_read_token_cannot_compact`.
 ## Cost
 
 A token can no longer watch a flush or a compaction that it could not have started.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

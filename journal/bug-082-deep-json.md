@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_deep_json_spoils_no_rest_read`.
 ## Cost
 
 Each new JSON value is scanned once more. Not measured. A client's own parser may still fail on an old row that is very deep.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

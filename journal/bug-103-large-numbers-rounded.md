@@ -30,3 +30,7 @@ On real processes, in test/regression: `test_integer_beside_a_float_field_in_a_d
 
 Arithmetic that needs math/big, such as `id / 1e9` on keys near 10^18, allocates and gets no help from an index. It is charged to the filter's allowance of work.
 On a busy machine `id / 1e9 > 5` took 2 µs a row and `id * 31 % 7 == 1` 6 µs, against 0.14 µs for `id % 100 == 3`. A constant expression that fits neither an Int64 nor a Double, such as `10**30`, is refused.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -22,3 +22,7 @@ On real processes, in test/regression: `test_json_member_that_is_given_twice`.
 ## Cost
 
 A path now scans the whole of each object, instead of half on average. Not measured.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_rest_keys_with_half_an_emoji_stay_a
 ## Cost
 
 A REST request is searched once more for backslashes. Not measured. A key that was stored with U+FFFD must be named that way.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -12,7 +12,8 @@ Only a nil interface counted as null. A nil pointer was converted by way of JSON
 
 ## Fix
 
-Whatever JSON encodes as `null` is sent as null. The same conversion changed three other kinds of value, which are now refused: a string that is not UTF-8,
+Whatever JSON encodes as `null` is sent as null, except that a nil slice or map stays JSON's `null` in a JSON field that is not nullable.
+The same conversion changed three other kinds of value, which are now refused: a string that is not UTF-8,
 a `[]byte` for a VarChar, which became base64, and a float too large to stand for one integer.
 
 ## Tests
@@ -22,3 +23,7 @@ a `[]byte` for a VarChar, which became base64, and a float too large to stand fo
 ## Cost
 
 A `json.RawMessage` inside another value is refused if it spells U+FFFD as an escape. Speed was not measured.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -23,3 +23,7 @@ On real processes, in test/regression: `test_field_named_like_a_literal_in_a_del
 ## Cost
 
 Such a field of an older collection cannot be filtered.
+
+## Review
+
+See [the review of values and filters](review-of-values-and-filters.md).

@@ -45,7 +45,7 @@ var matches = map[string]string{
 	"0 < id <= 2": "12", "2 > id >= 1": "1", "id != 1": "02", "id <> 1": "02", "id in {ids}": "02", "id < 0.5": "0",
 	"id == 0 or id == 1 and sold": "0", "(id == 0 || id == 1) && NOT sold": "1", "not id in [0] AND not (id > 1)": "1",
 	"views == 9007199254740993": "0", "views == 9007199254740992": "", "views > 9007199254740992.0": "0",
-	"views == -9223372036854775808": "1", "views - 1 < 0": "1", "views * 4096 > 0": "0", "views % 2 == 1": "0",
+	"views == -9223372036854775808": "1", "views - 1 < 0": "1", "views * 4096 > 0": "0", "views * 1023 > 0": "0", "views % 2 == 1": "0",
 	"views is null": "2", "views IS NOT NULL": "01", "views != 5": "01", "not (views > 0)": "1", "views not in [1]": "01",
 	"views > 0 or id == 2": "02", "not (views > 0 and sold)": "12", "10 / id == 5": "2", "-id == -1": "1",
 	"price == 0.1": "0", "price <= 0.1": "0", "price in [0.1, 30]": "02", "price * 2 + 1 == 6": "1", "price > 2 ** 4": "2",
@@ -87,12 +87,13 @@ func TestMatch(t *testing.T) {
 		} else if got := passing(roundTrip(t, e)); got != want {
 			t.Errorf("%s passes %q, want %q", source, got, want)
 		}
+		allowed := 0.0
 		if source == "views * 4096 > 0" {
-			continue // The product needs 66 bits, and so math/big.
+			allowed = 40 // The product needs 66 bits, and so math/big.
 		}
 		// The average rounds down, which forgives a scratch buffer that the pool dropped.
-		if allocs := testing.AllocsPerRun(100, func() { e.Match(schema.Key{}, rows[0]) }); allocs > 0 {
-			t.Errorf("%s allocates", source)
+		if allocs := testing.AllocsPerRun(100, func() { e.Match(schema.Key{}, rows[0]) }); allocs > allowed {
+			t.Errorf("%s makes %v allocations", source, allocs)
 		}
 	}
 }

@@ -137,7 +137,11 @@ func (r *row) fromJSON(item []byte) schema.Value {
 	case item[0] == '"' && len(item) >= 2:
 		return schema.Value{Type: schema.String, Bytes: r.unquote(item[1 : len(item)-1])}
 	}
-	return jsonNumber(item)
+	number := jsonNumber(item)
+	if number.Type == schema.Double && slowToParse(item, number.Float) {
+		r.meter.spend(slowNumberWork)
+	}
+	return number
 }
 
 // maxScratch bounds the unescaped strings that pile up while a long filter tests one row.

@@ -152,6 +152,16 @@ func (l *lexer) beforePower() bool {
 	return ahead.token == "**"
 }
 
+// spacedAsOperator reports whether the token is a + or a - that is written as if it stood between two
+// operands, as in "a - 1" and "a-1", and not as a sign, as in "not -1".
+func (l *lexer) spacedAsOperator() bool {
+	if l.token != "-" && l.token != "+" {
+		return false
+	}
+	spaceAt := func(i int) bool { return i >= 0 && i < len(l.source) && l.source[i] <= ' ' }
+	return !spaceAt(l.start-1) || spaceAt(l.start+1)
+}
+
 func (l *lexer) number(digits string) schema.Value {
 	defer l.next()
 	v, err := parseNumber(digits)

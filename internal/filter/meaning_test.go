@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -40,6 +41,11 @@ func TestFiltersMeanWhatTheySay(t *testing.T) {
 		{where: "id == 10**18 + 1", key: 1e18},
 		{where: "id == 2**63 - 1", key: math.MaxInt64, want: true},
 		{where: "id**2 % 10 == 1 and (-1)**id == -1", key: 1e18 + 1, want: true},
+		// A power is not divided as an integer, since it is a float in Milvus and in SQL.
+		{where: "id / 10**3 <= 1 or id / -10**3 == -1 or id / (2**10 - 24) == 1 or id**1 / 1000 == 1", key: 1500},
+		{where: "id / 10**3 == 1.5 and id / 1000 == 10**0", key: 1500, want: true},
+		{where: "150 * 10**-id / 2 == 0 or 150 / 10**id == 1", key: 2},
+		{where: "id / 10**3 == 10**15", key: 1e18 + 1},
 		// A null JSON field is unknown, and a row with no dynamic fields merely lacks each (bug 18).
 		{where: `info != "keep"`},
 		{where: `info != "keep"`, info: " null "},
@@ -79,12 +85,13 @@ func TestAmbiguousFiltersAreRefused(t *testing.T) {
 	old := &schema.Schema{Key: listings.Key, Attrs: []schema.Field{{Name: "False", Type: schema.Bool}, {Name: "not", Type: schema.Int64}}}
 	for s, refusals := range map[*schema.Schema]map[string]string{
 		listings: {
-			"id == 2**3**2": "parentheses", "id == 2**-3**2": "parentheses", "id == 0123": "leading zero",
+			"id == 2**3**2": "parentheses", "id == 2**-3**2": "parentheses", "id == 0123": "leading zero", "id == 0_123": "leading zero",
 			"views / 100 < 0.5": "fraction", "price > 1 / 2": "fraction", "n == views / 2": "fraction",
 			"(views / 2 + 1) * 1.5 > 1": "fraction", "price in [1 / 2]": "fraction",
 			"id >= 9007199254740992.5": "more digits", "id == -9223372036854775809.0": "more digits", "id < 9223372036854775806.5": "more digits",
 			"id < 10**30": "exactly", "id < 10**400": "finite", "id < 2**9223372036854775807": "finite", `title == "bike \ud83d"`: "surrogate",
 			"False == false": "$meta", "true in [true]": "$meta", "exists true": "$meta", "true is not null": "$meta",
+			"not - 1 > 0": "$meta", "sold and NOT+views > 0": "$meta",
 		},
 		old: {"False == false": "keyword", "id in [1] or False": "keyword", "not - 1 > 0": "keyword"},
 	} {
@@ -93,6 +100,9 @@ func TestAmbiguousFiltersAreRefused(t *testing.T) {
 				t.Errorf("%s: got %v, want %q", source, err, want)
 			}
 		}
+	}
+	if _, err := Parse("not (- views > 0) and !-views > 0 and not -5 < views < 5", listings, nil); err != nil {
+		t.Errorf("a condition that begins with a sign cannot be negated: %v", err)
 	}
 	if _, err := Parse("NOT (id > 1) or false", old, nil); err != nil {
 		t.Errorf("the keywords cannot be written in other capitals: %v", err)
@@ -140,6 +150,33 @@ func TestAShortRequestCannotRepeatATemplateIntoALongFilter(t *testing.T) {
 	} {
 		if _, err := Parse(source+"sold", listings, templates); (err == nil) != accepted {
 			t.Errorf("%.20s, in %d bytes: %v", source, len(source), err)
+		}
+	}
+}
+
+// A number such as 5e-324 takes fifty times as long to read as most, so a list of them can take many seconds.
+func TestALongListIsNotReadForACallerThatHasLeft(t *testing.T) {
+	left, calls := errors.New("the caller has left"), 0
+	_, err := ParseWithin("price in ["+strings.Repeat("5e-324,", 5000)+"]", listings, nil, func(int64) error {
+		if calls++; calls > 1 { // The first call reserves the memory of the whole list.
+			return left
+		}
+		return nil
+	})
+	if err != left {
+		t.Errorf("got %v after %d checks", err, calls)
+	}
+}
+
+func TestNumbersThatAreSlowToReadAreMetered(t *testing.T) {
+	for number, slow := range map[string]bool{
+		"5e-324": true, "1e-329": true, "1e309": true, "12345678901234567890e280": true,
+		"0.000000e+00": false, "-1.2345678901234567e-120": false, "0.1000000000000000055511151231257827": false, "7": false,
+	} {
+		m := Meter{Pause: func() error { return nil }}
+		m.Match(anyOf(t, "json_contains(doc, 2)", 1), schema.Key{}, schema.AppendAttrs(nil, []schema.Value{{}, {Type: schema.JSON, Bytes: []byte("[" + number + "]")}}))
+		if (m.Work() > 10_000) != slow {
+			t.Errorf("%s is charged %d units", number, m.Work())
 		}
 	}
 }

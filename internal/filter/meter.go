@@ -22,6 +22,8 @@ const (
 	// bigWork is the cost of an operation in math/big, and bigDigitWork that of each digit in it.
 	bigWork      = 1024
 	bigDigitWork = 64
+	// slowNumberWork is the cost of reading a JSON number such as 5e-324.
+	slowNumberWork = 1 << 14
 	// pauseWork is the work between two calls of Meter.Pause.
 	pauseWork = 1 << 19
 

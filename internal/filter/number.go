@@ -17,7 +17,7 @@ import (
 // are its text; see writtenAsFloat.
 func parseNumber(digits string) (schema.Value, error) {
 	if n, err := strconv.ParseInt(digits, 0, 64); err == nil {
-		if decimal, err := strconv.ParseInt(digits, 10, 64); err == nil && decimal != n {
+		if decimal, err := strconv.ParseInt(strings.ReplaceAll(digits, "_", ""), 10, 64); err == nil && decimal != n {
 			return schema.Value{}, errors.New("has a leading zero, so it could be octal or decimal")
 		}
 		return integer(n), nil
@@ -107,6 +107,21 @@ func jsonNumber(item []byte) schema.Value {
 		}
 	}
 	return double(x)
+}
+
+// slowToParse reports whether strconv may have needed long arithmetic to read some digits as x. It does for
+// a number outside the normal range of a double, and may for one of over 19 digits. That is slow if the exponent is large.
+func slowToParse(digits []byte, x float64) bool {
+	size := math.Abs(x)
+	if size > 1e-30 && size < 1e30 {
+		return false
+	}
+	mantissa := transient(digits)
+	if i := strings.IndexAny(mantissa, "eE"); i >= 0 {
+		mantissa = mantissa[:i]
+	}
+	isZero := !strings.ContainsAny(mantissa, "123456789")
+	return !isZero && (len(mantissa) > 19 || size < 0x1p-1022 || !finite(x))
 }
 
 // besideFloat returns a constant as it is compared with a Float field. A small number is rounded as the

@@ -141,6 +141,9 @@ func (p *parser) list() []schema.Value {
 			p.use(2 * ValueBytes)
 		}
 		values = append(values, p.item())
+		if len(values)%valuesPerCheck == 0 {
+			p.reserveUsed()
+		}
 		if p.count(1); !p.accept(",") {
 			break
 		}

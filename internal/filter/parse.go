@@ -30,6 +30,9 @@ const (
 	reserveStep = 16 << 10
 )
 
+// valuesPerCheck is how many values of a list are read between two chances to stop. Some numbers take 20 µs each.
+const valuesPerCheck = 1024
+
 // Template is what a {name} in a filter stands for: a list, or else one value.
 type Template struct {
 	Values []schema.Value
@@ -43,6 +46,7 @@ func Parse(source string, s *schema.Schema, templates map[string]Template) (*Exp
 
 // ParseWithin is Parse for a filter from a client, which can take 40 times its length in
 // memory. It calls reserve for each further piece of that, and stops if reserve fails.
+// It also calls reserve now and then during a long list, so that the caller can stop it.
 func ParseWithin(source string, s *schema.Schema, templates map[string]Template, reserve func(bytes int64) error) (*Expr, error) {
 	if strings.TrimSpace(source) == "" {
 		return nil, nil
@@ -75,7 +79,14 @@ type parser struct {
 // use accounts for memory that the parser is about to take.
 func (p *parser) use(bytes int) {
 	p.unreserved += bytes
-	if p.unreserved < reserveStep || p.err != nil {
+	if p.unreserved >= reserveStep {
+		p.reserveUsed()
+	}
+}
+
+// reserveUsed asks for the memory used since it last did, and stops the parser if that fails.
+func (p *parser) reserveUsed() {
+	if p.err != nil {
 		return
 	}
 	p.err, p.unreserved = p.reserve(int64(p.unreserved)), 0
@@ -112,7 +123,12 @@ func (p *parser) nested(parse func(*parser) term) term {
 
 func (p *parser) negation() term {
 	switch {
-	case p.keyword("not") || p.accept("!"):
+	case p.keyword("not"):
+		if p.schema.Dynamic && p.spacedAsOperator() {
+			p.fail(`put the condition after not in parentheses, or write $meta["not"] for a dynamic field of that name`)
+		}
+		fallthrough
+	case p.accept("!"):
 		return p.not(p.condition(p.nested((*parser).negation)))
 	case p.keyword("exists"):
 		return p.not(p.isNull(p.operand()))

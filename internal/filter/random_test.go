@@ -160,6 +160,7 @@ type phrase struct {
 	precedence int
 	value      func(modelRow) any
 	integer    bool        // it is made of declared integers only
+	hasPower   bool        // it includes a power
 	field      schema.Type // if it is a declared field
 	written    string      // if it is a constant with a point or an exponent
 }
@@ -305,6 +306,10 @@ func powerOf(base phrase, exponent int64) phrase {
 func arithmeticOf(a phrase, operator string, b phrase) phrase {
 	p := phrase{precedence: map[string]int{"+": ofSum, "-": ofSum, "*": ofProduct, "/": ofProduct, "%": ofProduct, "**": ofPower}[operator]}
 	p.text, p.integer = fmt.Sprint(a.within(p.precedence), " ", operator, " ", b.within(p.precedence+1)), a.integer && b.integer
+	p.hasPower = operator == "**" || a.hasPower || b.hasPower
+	if operator == "/" && p.hasPower {
+		p.integer = false
+	}
 	if operator == "**" {
 		p.text = a.within(ofAtom) + "**" + b.text
 	}

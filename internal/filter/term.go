@@ -17,6 +17,8 @@ type term struct {
 	depth int
 	// truncated says that the term includes a division of integers, which may drop a fraction.
 	truncated bool
+	// hasPower says that the term includes a power.
+	hasPower bool
 }
 
 const truncatedMessage = "a division of two integers drops its fraction, which is unlikely to be meant here; " +
@@ -182,8 +184,9 @@ func (p *parser) arithmetic(op op, a, b term) term {
 		p.fail("division by zero")
 	}
 	// Only declared integers are divided as such. JSON has one kind of number, so 75 is 75.0 there.
-	typ := schema.Double
-	if a.isInteger() && b.isInteger() {
+	// A power is a float in Milvus and in SQL, so nobody expects size / 2**20 to drop its fraction.
+	typ, hasPower := schema.Double, op == opPower || a.hasPower || b.hasPower
+	if a.isInteger() && b.isInteger() && (op != opDivide || !hasPower) {
 		typ = schema.Int64
 	}
 	if op == opDivide && typ == schema.Int64 {
@@ -197,6 +200,7 @@ func (p *parser) arithmetic(op op, a, b term) term {
 		t.truncated = op == opQuotient
 	}
 	t.truncated = t.truncated || a.truncated || b.truncated
+	t.hasPower = hasPower
 	return t
 }
 

@@ -149,6 +149,17 @@ def test_minus_before_a_power_in_a_delete(up):
 
 
 @bug(17)
+def test_division_by_a_power_in_a_delete(up):
+    """A power is a float in Milvus and in SQL, so `id / 10**3 <= 1` matches 1,000 and not 1,500. The first fix of this bug
+    made the power an integer, and the division then dropped its fraction."""
+    client = up().client()
+    create(client)
+    client.insert("c", [row(1000), row(1500)])
+    client.delete("c", filter="id / 10**3 <= 1")
+    assert ids(client) == [1500], f"the delete left {ids(client)} of the keys 1000 and 1500"
+
+
+@bug(17)
 @pytest.mark.parametrize("where, matching", [("id % 2**4 == 0", range(0, 160, 16)), ("id == 10**18 + 1", [1])], ids=["remainder", "sum"])
 def test_power_beside_large_keys_in_a_delete(up, where, matching):
     """The keys are 10**18 and the 159 after it, as large as Snowflake IDs are. A delete's filter has a power of two integers.
