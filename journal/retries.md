@@ -1,5 +1,7 @@
 # Retries, delayed requests and takedowns
 
+This describes the guard up to 624ed7e. [What clients send](what-clients-send.md) describes the one that replaced it.
+
 ## The problems, and why the tests missed them
 
 Tests with real SDKs behind a relay showed five ways to undo an acknowledged write.

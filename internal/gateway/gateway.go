@@ -48,6 +48,7 @@ type Gateway struct {
 	searches    admission.SearchQueue
 	pins        pinTable
 	shared      sharedMirrors
+	challenges  ChallengeTable
 	peers       peers // query nodes
 	holders     peers // other gateways
 	keeper      *directory.Keeper
@@ -75,6 +76,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	node.Metrics.MustRegister(recallCollector{g})
 	protocol.Answer(node.Net, protocol.KindReach, maxReaches, g.reach)
 	protocol.Answer(node.Net, protocol.KindPinSnapshot, maxPinCalls, g.servePin)
+	protocol.Answer(node.Net, protocol.KindChallenge, maxChallengeCalls, g.serveChallenge)
 	protocol.Answer(node.Net, protocol.KindAvailable, maxAvailableCalls, g.serveAvailable)
 	node.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, g.shared.serve)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
@@ -52,6 +53,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		}
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
+	m.Retry.Restored = c.def.Load().Origin != nil
 	if m.Retry.CheckFirst && spansShards(parts) {
 		err = c.dryRun(ctx, parts, m.Retry)
 		if err != nil {
@@ -66,23 +68,27 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 }
 
 func spansShards(parts []schema.Write) bool {
-	withRows := 0
+	written := 0
 	for i := range parts {
-		withRows += min(parts[i].Rows.Len(), 1)
+		written += min(parts[i].Rows.Len()+len(parts[i].Deletes), 1)
 	}
-	return withRows > 1
+	return written > 1
 }
 
-// dryRun returns an error if some shard would refuse its rows. It applies nothing, so the error is always a refusal.
+// dryRunTimeout keeps a shard that has no leader from holding up the other shards' parts of a delete.
+const dryRunTimeout = 200 * time.Millisecond
+
+// dryRun returns an error if some shard says that its part would be superseded. Nothing depends
+// on a shard that does not answer, since each checks its part again when it comes to apply it.
 func (c *collection) dryRun(ctx context.Context, parts []schema.Write, retry snapshot.Retry) error {
-	_, _, err := c.logs.Write(ctx, snapshot.Write{Parts: slices.Clone(parts), Retry: retry, DryRun: true})
-	switch {
-	case failure.CodeOf(err) != failure.Unknown:
+	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
+	defer cancel()
+	retry.DryRun = true
+	_, _, err := c.logs.Write(ctx, snapshot.Write{Parts: slices.Clone(parts), Retry: retry})
+	if errors.Is(err, snapshot.ErrSuperseded) {
 		return err
-	case errors.Is(err, snapshot.ErrSuperseded):
-		return failure.Invalid.Errorf("%w: one of its rows may have been deleted since this call was first sent", snapshot.ErrSuperseded)
 	}
-	return failure.Unavailable.Errorf("some shard of collection %q did not say whether it would take the rows", c.name)
+	return nil
 }
 
 // split returns each shard's part of m.

@@ -12,22 +12,21 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
 const (
-	// newConnectionFor is how long a client's connection counts as new. pymilvus resends a
-	// write at most 3 s after it reconnects, plus the time that it takes to encode the rows.
-	newConnectionFor = 10 * time.Second
 	// transitJitter is the variation in a request's transit time that is not counted as delay.
 	transitJitter = 20 * time.Millisecond
 	// Requests that are all late by the same time, to within stepTolerance, for stepAfter, show
-	// that the client's clock has been set back. Requests that were held up arrive together.
+	// that the client's clock has been set back, or that its link has become slow. Either may be so
+	// from then on, so that lateness is no longer certain, and stays possible.
 	stepTolerance, stepAfter = 100 * time.Millisecond, 2 * time.Second
 	// Every time zone differs from UTC by a multiple of zoneUnit.
 	zoneUnit = 15 * time.Minute
 )
 
-// clientTable remembers each gRPC client's connection, and the offset of its clock. With the
+// clientTable remembers the offset of each gRPC client's clock. With the
 // offset, a request's send time shows how long it was delayed, however wrong that clock is.
 // A client that has been forgotten is treated as a new one, which is the cautious choice.
 type clientTable struct {
@@ -36,11 +35,8 @@ type clientTable struct {
 }
 
 type clientState struct {
-	peer      net.Addr
-	connected time.Time // when it was first seen at peer
-	clock     clientClock
-	// The first and last of a run of writes that were refused for overload.
-	firstRefused, lastRefused time.Time
+	peer  net.Addr
+	clock clientClock
 }
 
 // clientClock relates a client's wall clock to this process's monotonic clock.
@@ -52,23 +48,26 @@ type clientClock struct {
 	// Every request since lateSince has been late by about lateBy.
 	lateSince time.Time
 	lateBy    time.Duration
+	// slack is how much slower the request at sent was than the fastest ever, unless the clock was set back.
+	slack time.Duration
 }
 
 // clientFacts is what the table can say about one request.
 type clientFacts struct {
 	key           uint64
-	newConnection bool
-	refusedSince  time.Time // unless zero, the request may repeat one that was refused since then
 	clockMeasured bool
 	delay         time.Duration // if clockMeasured
+	// possibleDelay is at least delay. It also has whatever could be due to a slow clock or to a slow link.
+	possibleDelay time.Duration
+	sentAgo       time.Duration // the best estimate of the delay, however short
 	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
 }
 
 // A client repeats its identifier to every gateway, so the identifier carries the offset of its
 // clock, in milliseconds and modulo zoneUnit. From the top, its 53 bits (as many as a JavaScript
-// number holds) are a tag that says so, 24 random bits, and 20 for the offset.
+// number holds) are a tag that says so and names the SDK, 24 random bits, and 20 for the offset.
 const (
-	offsetTag, offsetTagShift = 0x1d5, 44
+	offsetTag, offsetTagShift = 0x1d5, 44 // the tag of otherSDK, which the others follow
 	offsetBits                = 20
 	// maxClockLead is how far ahead of this gateway's clock a corrected send time may be.
 	// The rest of zoneUnit is left for delays.
@@ -97,8 +96,8 @@ func (a arrival) undelayed(sent time.Time) time.Time {
 
 // connect records a Connect call, and returns the client's identifier. Node and Go give a
 // send time, and pymilvus its local time.
-func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime string, a arrival) int64 {
-	state, identifier := clientState{peer: peerOf(ctx), connected: a.at}, rand.Int64N(1<<offsetTagShift)
+func (t *clientTable) connect(ctx context.Context, kind sdk, sent hlc.Timestamp, localTime string, a arrival) int64 {
+	state, identifier := clientState{peer: peerOf(ctx)}, rand.Int64N(1<<offsetTagShift)
 	if sent != 0 {
 		state.clock = clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}
 	} else if local, err := time.Parse(time.DateTime, localTime); err == nil {
@@ -106,7 +105,7 @@ func (t *clientTable) connect(ctx context.Context, sent hlc.Timestamp, localTime
 	}
 	if !state.clock.sent.IsZero() {
 		offset := withinZoneUnit(state.clock.arrived.UnixMilli() - state.clock.sent.UnixMilli())
-		identifier = offsetTag<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
+		identifier = (offsetTag+int64(kind))<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -127,15 +126,24 @@ func (t *clientTable) measureConnection(ctx context.Context, a arrival) {
 	defer t.mu.Unlock()
 	state, _ := t.clients.take(key)
 	if state.peer != from || !state.clock.measured {
-		state = clientState{peer: from, connected: a.at, clock: clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}}
+		state = clientState{peer: from, clock: clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}}
 	}
 	t.clients.put(key, state)
 }
 
+// parseIdentifier returns an identifier's number, and its SDK if it has the tag.
+func parseIdentifier(identifier string) (n int64, kind sdk, tagged bool) {
+	n, _ = strconv.ParseInt(identifier, 10, 64)
+	if tag := n>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) {
+		return n, sdk(tag), true
+	}
+	return n, otherSDK, false
+}
+
 // correctSendTime moves a send time onto the clock of the gateway that issued an identifier.
 func correctSendTime(identifier string, sent hlc.Timestamp, now time.Time) hlc.Timestamp {
-	n, _ := strconv.ParseInt(identifier, 10, 64)
-	if sent == 0 || n>>offsetTagShift != offsetTag {
+	n, _, tagged := parseIdentifier(identifier)
+	if sent == 0 || !tagged {
 		return sent
 	}
 	latest, offset := now.Add(maxClockLead).UnixMilli(), n&(1<<offsetBits-1)
@@ -152,7 +160,7 @@ func withinZoneUnit(ms int64) int64 {
 func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.Timestamp, now time.Time) clientFacts {
 	from := peerOf(ctx)
 	if from == nil || identifier == "" && sent == 0 {
-		return clientFacts{sent: sent}
+		return clientFacts{sent: sent, possibleDelay: min(behindWallClock(sent, now), unknownAge)}
 	}
 	byAddress := identifier == ""
 	if byAddress {
@@ -162,40 +170,35 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	state, _ := t.clients.take(facts.key)
-	if state.peer != from { // Each connection has one address value.
-		if byAddress {
-			state = clientState{} // A proxy may have given the port to another client.
-		}
-		state.peer, state.connected = from, now
-	}
-	if now.Sub(state.lastRefused) < throttledLife {
-		facts.refusedSince = state.firstRefused
+	if byAddress && state.peer != from { // Each connection has one address value.
+		state = clientState{peer: from} // A proxy may have given the port to another client.
 	}
 	if sent != 0 {
 		facts.delay = state.clock.observe(sent.Time(), facts.sent.Time(), now)
 		facts.clockMeasured = state.clock.measured
+		facts.sentAgo = now.Sub(facts.sent.Time())
+		if facts.clockMeasured {
+			facts.sentAgo = state.clock.delay(sent.Time(), now)
+		}
+		if possible := facts.sentAgo + state.clock.slack; possible > transitJitter {
+			facts.possibleDelay = possible
+		}
+		// No client waits so long for Connect, so a greater difference is its clock's and says nothing of its link.
+		if behind := behindWallClock(sent, now); behind-facts.sentAgo < protocol.SendTimeLife {
+			facts.possibleDelay = max(facts.possibleDelay, behind)
+		}
 	}
-	// What counts is when the request was sent, since a retry can itself be held up.
-	facts.newConnection = now.Sub(state.connected)-facts.delay < newConnectionFor
 	t.clients.put(facts.key, state)
 	return facts
 }
 
-// refused records that a write was refused for overload, perhaps before its request was read or decoded.
-// pymilvus will send it again, and the gateway then cannot know which of its next writes that is.
-func (t *clientTable) refused(identifier string, now time.Time) {
-	if identifier == "" {
-		return
+// behindWallClock returns how far a send time is behind this process's wall clock, if that is more than clocks
+// that run NTP differ by. A link that has been slow since before the client connected shows in no other way.
+func behindWallClock(sent hlc.Timestamp, now time.Time) time.Duration {
+	if behind := now.Sub(sent.Time()); sent != 0 && behind > protocol.RaceWindow {
+		return behind
 	}
-	key := xxhash.Sum64String(identifier)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	state, _ := t.clients.take(key)
-	if now.Sub(state.lastRefused) >= throttledLife {
-		state.firstRefused = now
-	}
-	state.lastRefused = now
-	t.clients.put(key, state)
+	return 0
 }
 
 func peerOf(ctx context.Context) net.Addr {
@@ -226,7 +229,7 @@ func (c *clientClock) observe(sent, corrected, arrived time.Time) time.Duration 
 	case arrived.Sub(c.lateSince) < stepAfter:
 		return c.known(delay)
 	}
-	*c = clientClock{sent: sent, arrived: arrived, measured: true}
+	*c = clientClock{sent: sent, arrived: arrived, measured: true, slack: max(c.slack+delay, 0)}
 	return 0
 }
 
@@ -254,12 +257,17 @@ func (m *boundedMap[K, V]) put(key K, value V) {
 	m.newer[key] = value
 }
 
-// take removes an entry and returns it.
-func (m *boundedMap[K, V]) take(key K) (V, bool) {
+func (m *boundedMap[K, V]) get(key K) (V, bool) {
 	value, ok := m.newer[key]
 	if !ok {
 		value, ok = m.older[key]
 	}
+	return value, ok
+}
+
+// take removes an entry and returns it.
+func (m *boundedMap[K, V]) take(key K) (V, bool) {
+	value, ok := m.get(key)
 	delete(m.newer, key)
 	delete(m.older, key)
 	return value, ok

@@ -2,8 +2,8 @@ package milvus
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
@@ -43,16 +43,14 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
-	if retry.Strict || !retry.Earliest.IsZero() && time.Since(retry.Earliest) > minPause {
-		// The call may be an old one, so ask the shards whether it has been applied already.
-		retry.Strict = true
-		_, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: retry})
-		if err != nil {
-			return nil, err
-		}
-	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: snapshot.Retry{Sent: retry.Sent}}
-	err := d.deletePages(ctx)
+	err := d.checkAge(ctx, retry)
+	switch {
+	case err == nil:
+		err = d.deletePages(ctx)
+	case errors.Is(err, snapshot.ErrSuperseded) && !retry.Late && s.noneMatch(ctx, c, which):
+		err = nil // Its rows are gone, so there is nothing to repeat.
+	}
 	result := &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: d.deleted}
 	if err == nil {
 		// A row may have been missed only because somebody else's delete, not yet
@@ -66,6 +64,20 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
 	}
 	return result, err
+}
+
+// checkAge returns snapshot.ErrSuperseded if the call may have run to its end before. It also does if the
+// attempt may be late, since any row that it would find may then be newer than it is.
+func (d *filterDelete) checkAge(ctx context.Context, retry snapshot.Retry) error {
+	if retry.Late {
+		return failure.Invalid.Errorf("%w: this delete may have been held up", snapshot.ErrSuperseded)
+	}
+	if retry.ResentSince.IsZero() {
+		return nil
+	}
+	retry.DryRun = true
+	_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: retry})
+	return err
 }
 
 // deletePages deletes the matching rows in the order of their keys.

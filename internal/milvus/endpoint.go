@@ -9,7 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -50,10 +52,14 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	if err == nil {
 		reply, err = e.answer(ctx, c, start)
 	}
+	if errors.Is(err, errResend) {
+		e.server.countFailure(e.name, failure.Unknown)
+		_ = stream.SendHeader(nil) // Some proxies mangle a reply that has only trailers.
+		return status.Error(codes.Unavailable, errResend.Error())
+	}
 	if err != nil {
-		_, probed := errors.AsType[coded](err) // The backoff test follows its own calls.
-		if e.changes && failure.CodeOf(err) == failure.Overloaded && !probed {
-			e.server.clients.refused(header(ctx, "identifier"), start)
+		if e.changes && e.bulky {
+			err = reportUnread(ctx, err)
 		}
 		reply = e.failed(err)
 	}

@@ -46,6 +46,12 @@ type stub struct {
 	query    gateway.Query
 	upkeep   protocol.Upkeep
 	mutation *gateway.Mutation
+
+	challenges gateway.ChallengeTable
+}
+
+func (g *stub) Challenge(_ context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
+	return g.challenges.Answer(ask, time.Now())
 }
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }

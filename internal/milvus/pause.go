@@ -89,6 +89,13 @@ type restArrival struct {
 	// notBefore, unless zero, is when the connection was opened or last carried a reply.
 	// HTTP/1 clients send a request only after that.
 	notBefore time.Time
+	first     bool // it is the connection's first write
+}
+
+// restConn is a REST connection, whose requests are handled one at a time.
+type restConn struct {
+	net.Conn
+	written bool
 }
 
 type (
@@ -100,14 +107,15 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
-	return context.WithValue(ctx, restConnKey{}, conn)
+	return context.WithValue(ctx, restConnKey{}, &restConn{Conn: conn})
 }
 
 // withArrival records a REST request's arrival. It must be called before the body is read.
 func withArrival(r *http.Request, started time.Time) *http.Request {
 	arrival := restArrival{started: started}
-	if conn, ok := r.Context().Value(restConnKey{}).(net.Conn); ok {
-		arrival.notBefore = lastSent(conn)
+	if conn, ok := r.Context().Value(restConnKey{}).(*restConn); ok {
+		arrival.notBefore, arrival.first = lastSent(conn.Conn), !conn.written
+		conn.written = true
 	}
 	return r.WithContext(context.WithValue(r.Context(), restArrivalKey{}, arrival))
 }

@@ -31,17 +31,17 @@ var errAlreadyApplied = errors.New("an earlier attempt at this call was applied"
 // The request is any text that is the same for every attempt at the call.
 func (s *server) guardRemoval(ctx context.Context, request string, remove func(removal) error) error {
 	call, err := s.beginWrite(ctx)
-	if err == nil {
-		err = call.identify(keyedInsert, func() uint64 { return xxhash.Sum64String(request) })
-	}
 	if err != nil {
 		return err
 	}
-	err = call.submit(ctx, func(retry snapshot.Retry) error { return remove(removal{&call, retry}) })
-	if errors.Is(err, errAlreadyApplied) {
-		err = nil
-	}
-	return call.finish(err)
+	call.identify(keyedWrite, xxhash.Sum64String(request))
+	return call.submit(ctx, func(retry snapshot.Retry) error {
+		err := remove(removal{&call, retry})
+		if errors.Is(err, errAlreadyApplied) {
+			return nil
+		}
+		return err
+	})
 }
 
 // check returns an error if the call may be older than what it would remove. It is
@@ -63,14 +63,13 @@ func (r removal) mayPrecede(made hlc.Timestamp, earlier []catalog.Drop) bool {
 	now := hlc.At(failpoint.Wall())
 	onWall := func(t time.Time) hlc.Timestamp { return now.Add(-time.Since(t)) }
 	sent := r.retry.Earliest
-	if r.resent {
+	if !r.retry.ResentSince.IsZero() {
 		// Its first attempt may be minutes old. That would cover the making of every young collection,
 		// so it is stopped only if that attempt may have applied.
-		first := onWall(r.retry.Earliest)
+		first := onWall(r.retry.ResentSince)
 		if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Time > first }) {
 			return true
 		}
-		sent = r.attemptSent
 	}
 	if made > now {
 		return false

@@ -20,26 +20,24 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// A write must not undo a delete that came after its call was first sent. The shards enforce
-// that (see protocol.Guard), given the earliest moment at which the call may have been sent.
-// This file works out that moment. The stock SDKs all resend a write when a connection
-// breaks, and each gives different evidence:
+// A resent or late write must not undo a later one. The shards decide whether it would (see
+// protocol.Guard), and this file tells them how old each attempt may be. It takes three steps:
 //
-//   - Node repeats its identifier and send time, which with the request make an idempotency key.
-//   - Go renews the send time, and marks a retry with a header.
-//   - pymilvus renews everything and marks nothing. See backoff.go.
+//  1. The write is tried under the worst that its metadata allows. Nearly every write applies here.
+//  2. If it conflicts with something newer, its caller must show that it is still waiting, and that
+//     the call is no retry. A stock SDK is challenged (see challenge.go). Any other caller is given
+//     a moment to hang up.
+//  3. The write is then tried under what is certain of its age.
 //
-// journal/retries.md has the alternatives that were considered.
+// journal/what-clients-send.md has the evidence that each client gives.
 const (
-	// goRetryWindow covers the Go SDK's five sleeps (22 s), and the 15 s that each
-	// attempt can take to find its connection dead.
-	goRetryWindow = 2 * time.Minute
-	// pythonRetryWindow covers the 75 retries (210 s) that pymilvus makes if it has no timeout.
-	pythonRetryWindow = 5 * time.Minute
+	// unknownAge is the age that is assumed for a call that nothing dates. It matters only for
+	// what a shard has forgotten: whatever the shard remembers counts at any age.
+	unknownAge = time.Hour
 	// pythonOverrun is how long after its timeout pymilvus can still resend: a sleep of 3 s, and time to encode the rows.
 	pythonOverrun = 15 * time.Second
-	// clockError is allowed for when a send time is used to find an earlier attempt.
-	clockError = time.Second
+	// nodeBackoff is under the Node SDK's shortest sleep, by the rounding of send times.
+	nodeBackoff = 17 * time.Millisecond
 	// A REST request may have been held by a proxy if its connection has been idle for minIdle.
 	// If its client has given up, the end of the connection follows it within closeWait.
 	minIdle, closeWait = 200 * time.Millisecond, 25 * time.Millisecond
@@ -47,180 +45,286 @@ const (
 
 // writeCall is one attempt at an insert, upsert or delete, with what is known of its past.
 type writeCall struct {
+	// Retry is the guard that rests on what is certain.
 	snapshot.Retry
-	arrived time.Time
-	// attemptSent is the earliest moment at which this attempt, rather than its call, may have been sent.
-	attemptSent time.Time
-	// resent says that an earlier attempt at this call is known or suspected.
-	resent bool
-	// idleSince, unless zero, is since when the connection of a REST request had been idle.
-	idleSince time.Time
+	server   *server
+	arrived  time.Time
+	sendTime hlc.Timestamp // by the client's clock, or 0
+	client   clientFacts
+	sdk      sdk // otherSDK unless it resends this call by itself
 
-	nodeCall uint64       // a hash of the Node SDK's identifier and send time; 0 for other clients
-	python   *backoffTest // nil for other clients
+	// lateSince, unless zero, says that this attempt may have been held up, and since when.
+	lateSince time.Time
+	// resentSince, unless zero, says that the call may have had other attempts, and since when.
+	resentSince time.Time
+	anyAge      bool   // see protocol.GuardFlags
+	retries     int    // the Go SDK's count of earlier attempts
+	nodeCall    uint64 // a hash of the Node SDK's identifier and send time; 0 for other clients
+	waiting     bool   // the Node SDK cannot have given the call up, so a challenge would show nothing
+	timedOut    bool   // its caller's timeout had passed when it arrived
+
+	request   uint64                       // a hash that is the same for every attempt at the call
+	record    chan protocol.ChallengeFound // see takeRecord
+	recalled  bool                         // challenge has been looked up
+	challenge protocol.Challenge
+	absence   time.Duration // see protocol.ChallengeFound
+	// stopped says that the call was ended as a retry that conflicts with something newer.
+	stopped bool
 }
 
 // beginWrite reads what a call's metadata and connection say about when it was sent.
 func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
-	call.arrived = time.Now()
+	call.server, call.arrived = s, time.Now()
 	call.Retry, err = retryIDOf(ctx)
 	if err != nil {
 		return call, err
 	}
 	identifier, sendTime := header(ctx, "identifier"), header(ctx, "client-request-unixmsec")
-	sent := millis(sendTime)
-	client := s.clients.observe(ctx, identifier, sent, call.arrived)
-	call.Earliest = call.arrived.Add(-client.delay)
+	call.sendTime = millis(sendTime)
+	client := s.clients.observe(ctx, identifier, call.sendTime, call.arrived)
+	call.client, call.Earliest = client, call.arrived.Add(-client.delay)
 	if !client.clockMeasured && call.Expiry == 0 {
 		call.Sent = client.sent
 	}
-	s.allowForPause(ctx, &call, client.clockMeasured)
-	deadline, _ := ctx.Deadline()
-	if client.delay > 0 && (client.delay >= minPause || client.delay >= deadline.Sub(call.arrived) && !deadline.IsZero()) {
+	if client.possibleDelay > 0 {
+		call.lateSince = call.arrived.Add(-client.possibleDelay)
+	}
+	s.allowForPause(ctx, &call)
+	deadline, hasDeadline := ctx.Deadline()
+	call.timedOut = hasDeadline && client.delay > 0 && client.delay >= deadline.Sub(call.arrived)
+	if client.delay >= minPause || call.timedOut {
 		// Its client may have timed out or resent it, and then it does not merely race the deletes since.
 		call.Strict = true
 	}
-	call.attemptSent = call.Earliest
+	if call.Expiry != 0 { // The client's own ID settles whether it is a retry, and its send time may be the first attempt's.
+		call.timedOut = false
+		return call, nil
+	}
 
-	switch agent := header(ctx, "user-agent"); {
-	case call.Expiry != 0: // The client's own ID settles everything.
-	case header(ctx, "x-retry-attempty") != "":
-		call.assumeResent(goRetryWindow)
-	case strings.HasPrefix(agent, "grpc-node") && sent != 0:
+	call.sdk, call.retries = sdkOf(ctx), goRetries(ctx)
+	switch call.sdk {
+	case goSDK:
+		if call.retries > 0 {
+			call.resentSince, call.anyAge = call.arrived.Add(-unknownAge), true
+		}
+	case nodeSDK:
 		call.nodeCall = xxhash.Sum64String(identifier + " " + sendTime)
-	case strings.HasPrefix(agent, "grpc-python") && identifier != "":
-		call.python = &backoffTest{table: &s.backoffs, client: client.key, maxWindow: pythonWindow(ctx)}
-		if client.newConnection {
-			call.python.suspectFor(call.python.maxWindow)
-		}
-		if !client.refusedSince.IsZero() {
-			call.python.suspectFor(call.arrived.Sub(client.refusedSince))
-		}
-		if client.delay > 0 {
-			// It may be an attempt that pymilvus has given up, and has resent with success in under 50 ms.
-			call.python.suspectFor(client.delay)
+		// Until its timeout it resends the call or waits for it, and either way the call applies once.
+		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < deadline.Sub(call.arrived)
+	case pythonSDK:
+		// It gives every attempt the call's whole timeout, and stops retrying once that has passed.
+		timeout := deadline.Sub(call.arrived)
+		call.resentSince = call.arrived.Add(-client.possibleDelay - timeout - pythonOverrun)
+		if !hasDeadline || timeout > maxCallTime-time.Minute { // That is the gateway's own limit.
+			call.resentSince, call.anyAge = call.arrived.Add(-unknownAge), true
 		}
 	}
 	return call, nil
 }
 
-// pythonWindow returns for how long pymilvus may have been retrying a call. It gives every
-// attempt the call's whole timeout, and stops retrying once that has passed.
-func pythonWindow(ctx context.Context) time.Duration {
-	deadline, ok := ctx.Deadline()
-	timeout := time.Until(deadline)
-	if !ok || timeout > maxCallTime-time.Minute { // That is the gateway's own limit.
-		return pythonRetryWindow
-	}
-	return timeout + pythonOverrun
-}
-
 // allowForPause accounts for the time that a call may have spent in a socket's buffer while
-// this process was not running.
-func (s *server) allowForPause(ctx context.Context, call *writeCall, clockMeasured bool) {
-	began, ended := s.pauses.recent(call.arrived)
+// this process was not running, and for the time that a proxy may have held a REST request.
+func (s *server) allowForPause(ctx context.Context, call *writeCall) {
 	request, overREST := ctx.Value(restArrivalKey{}).(restArrival)
 	if overREST {
 		call.Earliest = request.started
-		if request.started.Sub(request.notBefore) >= minIdle {
-			call.idleSince = request.notBefore
+		switch {
+		case request.first && call.sendTime == 0:
+			call.mayDateFrom(call.arrived.Add(-unknownAge)) // A proxy may connect only once it has the request.
+		case request.started.Sub(request.notBefore) >= minIdle && !request.notBefore.IsZero():
+			call.mayDateFrom(request.notBefore)
 		}
 	}
+	began, ended := s.pauses.recent(call.arrived)
 	if began.IsZero() {
 		return
 	}
-	if !clockMeasured || suspendedBetween(began, ended) { // A client's clock is measured against the monotonic one.
+	if !call.client.clockMeasured || suspendedBetween(began, ended) { // A client's clock is measured against the monotonic one.
 		// Only a REST connection shows that a request is more recent than the pause.
 		call.Earliest = earlier(call.Earliest, later(began, request.notBefore))
 	}
 	call.Strict = call.Earliest.Before(ended)
+	if call.Strict {
+		call.mayDateFrom(call.Earliest)
+	}
 }
 
-func (c *writeCall) assumeResent(window time.Duration) {
-	c.resent, c.Strict, c.Earliest = true, true, earlier(c.Earliest, c.arrived.Add(-window))
+func (c *writeCall) mayDateFrom(t time.Time) {
+	if c.lateSince.IsZero() || t.Before(c.lateSince) {
+		c.lateSince = t
+	}
 }
 
-// writeKind says how a repetition of a write is recognised.
+// writeKind says what the repetition of a write would do.
 type writeKind int
 
 const (
-	keyedInsert  writeKind = iota // by the tombstones of its keys
-	keyedDelete                   // by its fingerprint
-	unkeyedWrite                  // by its fingerprint alone: an insert with auto IDs, or a delete by filter
+	keyedWrite   writeKind = iota // it would write the same keys again
+	unkeyedWrite                  // it would write others: an insert with auto IDs, or a delete by filter
 )
 
-// identify completes the call's Retry, given a function that hashes its request. If it returns
-// an error, that is the reply. Otherwise the write's result must pass through finish.
-func (c *writeCall) identify(kind writeKind, hash func() uint64) error {
-	if c.Expiry != 0 || kind == keyedInsert && c.nodeCall == 0 && c.python == nil {
-		return nil
-	}
-	content := max(hash(), 1)
-	if kind != keyedInsert {
-		c.Fingerprint = content
-	}
+// identify completes the call's Retry, given a hash of its request.
+func (c *writeCall) identify(kind writeKind, content uint64) {
+	c.request, c.Unkeyed = content^c.nodeCall, kind == unkeyedWrite
 	switch {
-	case c.python != nil:
-		return c.python.begin(c, kind, content)
-	case c.nodeCall != 0 && kind == unkeyedWrite:
-		// Attempts at these differ in the keys that they write, so they cannot share an ID.
-		c.Fingerprint, c.Strict, c.Earliest = max(content^c.nodeCall, 1), true, c.Earliest.Add(-clockError)
-		if c.Sent != 0 {
-			c.Earliest = c.arrived.Add(-protocol.SendTimeLife)
-		}
-	case c.nodeCall != 0:
+	case c.Expiry != 0:
+		// An ID that is used again for another write must not make that one pass for applied.
+		binary.LittleEndian.PutUint64(c.ID[8:], binary.LittleEndian.Uint64(c.ID[8:])^content)
+	case c.sdk == nodeSDK && kind == keyedWrite:
 		binary.LittleEndian.PutUint64(c.ID[:], c.nodeCall)
 		binary.LittleEndian.PutUint64(c.ID[8:], content)
+	default:
+		c.Fingerprint = max(c.request%protocol.FingerprintLimit, 1)
+	}
+	if c.sdk == nodeSDK && kind == unkeyedWrite {
+		// Attempts at these differ in the keys that they write, so they cannot share an ID. No other call has this fingerprint.
+		c.ResentSince, c.AnyAge = c.Earliest.Add(-2*transitJitter), true
+	}
+}
+
+// worstCase returns the guard of the first step.
+func (c *writeCall) worstCase() snapshot.Retry {
+	retry := c.Retry
+	if !c.resentSince.IsZero() {
+		retry.ResentSince, retry.AnyAge = c.resentSince, c.anyAge
+	}
+	if !c.lateSince.IsZero() {
+		retry.Earliest, retry.Late = earlier(retry.Earliest, c.lateSince), true
+	}
+	// A part that has an ID can be sent again safely.
+	retry.CheckFirst = retry.ID == [16]byte{} && (retry.Late || !retry.ResentSince.IsZero())
+	return retry
+}
+
+// submit takes a write through the three steps, and returns the error to report. It calls write with each guard.
+func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error) error {
+	if c.sdk != otherSDK && c.server.challenged.has(c.client.key, c.request) {
+		c.recall(ctx)
+	} else if !c.resentSince.IsZero() {
+		c.takeRecord(ctx) // even if the write applies, or a later call would inherit the record
+	}
+	if c.challenge.Reason == "" {
+		err := write(c.worstCase())
+		if !errors.Is(err, snapshot.ErrSuperseded) {
+			return c.report(ctx, err)
+		}
+		if c.sdk != otherSDK {
+			c.recall(ctx)
+		}
+		c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.Invalid
+		c.challenge.Partial = c.challenge.Partial || failure.CodeOf(err) == failure.Unknown
+		c.challenge.Twins = errors.Is(err, snapshot.ErrTwins)
+	}
+	if err := c.verify(ctx); err != nil {
+		return judged{err}
+	}
+	err := write(c.verified())
+	c.stopped = errors.Is(err, snapshot.ErrSuperseded) && !c.ResentSince.IsZero()
+	c.challenge.Reason = ""
+	return c.report(ctx, err)
+}
+
+// verify is the second step. It returns the reply to the attempt, or nil if the write may go on.
+func (c *writeCall) verify(ctx context.Context) error {
+	switch {
+	case c.sdk == otherSDK || c.waiting:
+		if c.timedOut || wait.Sleep(ctx, closeWait) != nil {
+			return errResent(c.challenge.Reason)
+		}
+	case !c.challenge.New:
+		return c.challengeAgain(ctx)
+	case c.challenge.Refusal != failure.Invalid:
+		return c.challenge.Refusal.With(c.challenge.Reason)
+	case c.sdk == pythonSDK && c.challenge.Twins && !c.awaitTwins(ctx):
+		return errResent(c.challenge.Reason)
 	}
 	return nil
 }
 
-// submit calls write with the call's guard. A REST request has no send time, and may be as old as its
-// connection's last reply. If it conflicts with what happened since then, it applies only if its
-// client is still there to hear of it.
-func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error) error {
-	if c.idleSince.IsZero() {
-		return write(c.Retry)
-	}
+// verified returns the guard of the third step.
+func (c *writeCall) verified() snapshot.Retry {
 	retry := c.Retry
-	retry.Earliest = earlier(retry.Earliest, c.idleSince)
-	conflict := write(retry)
-	if !errors.Is(conflict, snapshot.ErrSuperseded) || wait.Sleep(ctx, closeWait) != nil {
-		return conflict
+	// A part that has applied must not apply again over a later change.
+	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
+	if c.sdk != pythonSDK && c.sdk != goSDK {
+		return retry
 	}
-	partial := failure.CodeOf(conflict) == failure.Unknown
-	retry.Earliest, retry.Strict = c.Earliest, c.Strict || partial
-	err := write(retry)
-	if err != nil && partial && !errors.Is(err, snapshot.ErrSuperseded) {
-		return errResent(err)
+	sent, late := c.firstSent()
+	retry.Earliest, retry.Sent, retry.Strict = sent, 0, false
+	if raceEnded := sent.Add(protocol.RaceWindow); !late && !c.challenge.Partial && time.Until(raceEnded) < closeWait {
+		// Only the challenge has held it up, so the deletes that it was racing do not stop it.
+		retry.Earliest, retry.Strict = earlier(raceEnded, time.Now()), true
 	}
-	if err != nil && partial {
-		return conflict
-	}
-	return err
+	return retry
 }
 
-// merelySlow reports whether a call that matched an earlier one's fingerprint is known to be a
-// call of its own: it arrived promptly, it is no retry, and its client is still waiting.
-func (s *server) merelySlow(ctx context.Context, call *writeCall) bool {
-	paused, _ := s.pauses.recent(time.Now())
-	return call.Fingerprint != 0 && !call.Strict && call.arrived.Sub(call.attemptSent) < minPause && paused.IsZero() && ctx.Err() == nil
+// judged is an error that already allows for the other attempts that its call may have had.
+type judged struct{ error }
+
+func (e judged) Unwrap() error { return e.error }
+
+// dependsOnTiming reports whether a refusal leaves it possible that another attempt at the same call applied.
+func dependsOnTiming(err error) bool {
+	code := failure.CodeOf(err)
+	return code == failure.Overloaded || code == failure.Unavailable || code == failure.NotServed || errors.Is(err, snapshot.ErrSuperseded)
 }
 
-// finish returns the error to report for a write that ended with err.
-func (c *writeCall) finish(err error) error {
-	if c.python != nil {
-		return c.python.finish(err)
+// report returns the error for an attempt that ended with err. It is a refusal only if no attempt at the call can have applied.
+func (c *writeCall) report(ctx context.Context, err error) error {
+	if !dependsOnTiming(err) {
+		if err != nil && c.challenge.Partial {
+			return errResent(err.Error())
+		}
+		return err
 	}
-	if errors.Is(err, snapshot.ErrSuperseded) && (c.resent || c.Fingerprint != 0) {
-		return errResent(err)
+	overloaded := failure.CodeOf(err) == failure.Overloaded
+	if c.sdk == pythonSDK && ctx.Err() == nil {
+		c.recall(ctx)
+		if overloaded { // pymilvus will resend it, and its backoff must be followed.
+			c.challenge.Reason, c.challenge.Twins = "", false
+			c.sendBack(ctx)
+		} else if !c.challenge.New {
+			c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.CodeOf(err)
+			return judged{c.challengeAgain(ctx)}
+		}
 	}
-	return err
+	resent := !c.resentSince.IsZero() && !c.challenge.New || c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff
+	if resent || c.stopped || c.challenge.Partial {
+		err = inDoubt(err)
+	}
+	return judged{err}
 }
 
-// errResent reports a retry that was turned down. It is no refusal, since an earlier attempt may have applied.
-func errResent(err error) error {
-	return failure.Unknown.Errorf("an earlier attempt at this call may have been applied, and this one was stopped: %v", err)
+// reportUnread is report for a write that was turned away before it reached submit.
+func reportUnread(ctx context.Context, err error) error {
+	if _, done := errors.AsType[judged](err); done || !dependsOnTiming(err) {
+		return err
+	}
+	if retry, _ := retryIDOf(ctx); retry.Expiry != 0 {
+		return err
+	}
+	switch sdkOf(ctx) {
+	case otherSDK:
+		return err
+	case goSDK:
+		if goRetries(ctx) == 0 {
+			return err
+		}
+	}
+	return inDoubt(err)
+}
+
+// inDoubt turns a refusal of one attempt into an unknown outcome of its call. A rate limit keeps its code.
+func inDoubt(err error) error {
+	if failure.CodeOf(err) == failure.Overloaded {
+		return coded{errResent(err.Error()), milvusCodes[failure.Overloaded]}
+	}
+	return errResent(err.Error())
+}
+
+// errResent reports an attempt that was turned down. It is no refusal, since another may have applied.
+func errResent(reason string) error {
+	return failure.Unknown.Errorf("an earlier attempt at this call may have been applied, and this one was stopped: %s", reason)
 }
 
 // retryIDOf reads the idempotency key that a client may give a write.

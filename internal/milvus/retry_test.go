@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -19,7 +20,36 @@ import (
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
-// The client here is pymilvus on a new connection, whose write conflicts with a recent delete.
+// sdkCall returns the context of an attempt by an SDK whose clock has been measured. It was sent some time ago.
+func sdkCall(t *testing.T, s *server, kind sdk) func(delay time.Duration, pairs ...string) context.Context {
+	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}})
+	identifier := strconv.FormatInt(s.clients.connect(ctx, kind, hlc.At(time.Now()), "", s.arrivalNow()), 10)
+	return func(delay time.Duration, pairs ...string) context.Context {
+		sent := strconv.FormatInt(time.Now().Add(-delay).UnixMilli(), 10)
+		return metadata.NewIncomingContext(ctx, metadata.Pairs(append(pairs, "identifier", identifier, "client-request-unixmsec", sent)...))
+	}
+}
+
+// conflicting makes a stub's shards supersede every write that may be resent or late.
+func conflicting(m gateway.Mutation) error {
+	if !m.Retry.ResentSince.IsZero() || m.Retry.Late {
+		return failure.Invalid.Errorf("%w", snapshot.ErrSuperseded)
+	}
+	return nil
+}
+
+// playPymilvus makes a call that has already lost some attempts, and sleeps for longer than it must.
+func playPymilvus(t *testing.T, s *server, lost int, delay time.Duration) error {
+	attempt := sdkCall(t, s, pythonSDK)
+	for failures := lost + 1; ; failures++ {
+		_, err := s.insert(attempt(0), validInsert(nil))
+		if err == nil || statusOf(err, true).Code != milvusCodes[failure.Overloaded].code {
+			return err
+		}
+		time.Sleep(pythonBackoff(failures) + delay)
+	}
+}
+
 func TestBackoffTellsARetryFromANewCall(t *testing.T) {
 	for name, c := range map[string]struct {
 		lost    int           // attempts that the gateway never saw
@@ -32,43 +62,85 @@ func TestBackoffTellsARetryFromANewCall(t *testing.T) {
 		"a retry, slow":         {1, 100 * time.Millisecond, false},
 		"a tenth retry":         {10, 0, false},
 	} {
-		var table backoffTable
-		var err error
-		var absence time.Duration
-		for failures := c.lost + 1; ; failures++ {
-			call := writeCall{arrived: time.Now().Add(absence), python: &backoffTest{table: &table, suspect: true, window: time.Minute, maxWindow: time.Minute}}
-			err = call.identify(keyedInsert, func() uint64 { return 1 })
-			if err == nil && call.resent {
-				err = call.finish(failure.Invalid.Errorf("%w", snapshot.ErrSuperseded))
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			g.onWrite = conflicting
+			err := playPymilvus(t, s, c.lost, c.delay)
+			if c.applied && err != nil || !c.applied && failure.CodeOf(err) != failure.Unknown {
+				t.Errorf("%s ended with %v", name, err)
 			}
-			if err == nil || statusOf(err, true).Code != milvusCodes[failure.Overloaded].code {
-				break
-			}
-			absence = pythonBackoff(failures) + c.delay
-		}
-		if c.applied && err != nil || !c.applied && failure.CodeOf(err) != failure.Unknown {
-			t.Errorf("%s ended with %v", name, err)
-		}
+		})
 	}
 }
 
-func TestAWriteMayRepeatOneThatWasRefusedUnread(t *testing.T) {
-	_, s := newStub(t)
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("identifier", "7", "user-agent", "grpc-python/1"))
-	ctx = peer.NewContext(ctx, &peer.Peer{Addr: &net.TCPAddr{}})
-	s.clients.observe(ctx, "7", 0, time.Now().Add(-time.Hour))
-	begin := func() writeCall {
-		call, _ := s.beginWrite(ctx)
-		call.identify(keyedInsert, func() uint64 { return 1 })
-		return call
-	}
-	if call := begin(); call.Strict {
-		t.Errorf("a write on an old connection is suspected: %+v", call)
-	}
-	refused := time.Now().Add(-time.Second)
-	s.clients.refused("7", refused)
-	if call := begin(); !call.Strict || !call.Earliest.Equal(refused) {
-		t.Errorf("after a refusal at %v, a write is guarded as %+v", refused, call)
+func TestANewCallThatMetOverloadCanStillShowThatItIsNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newStub(t)
+		writes := 0
+		g.onWrite = func(m gateway.Mutation) error {
+			if writes++; writes <= 3 {
+				return failure.Overloaded
+			}
+			return conflicting(m)
+		}
+		if err := playPymilvus(t, s, 0, 0); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOnlyACallWithNoOtherAttemptIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newStub(t)
+		g.onWrite = func(gateway.Mutation) error { return failure.Unavailable }
+		insert := func(ctx context.Context) error {
+			_, err := s.insert(ctx, validInsert(nil))
+			return err
+		}
+		for name, c := range map[string]struct {
+			err  error
+			want string
+		}{
+			"a new pymilvus call":      {playPymilvus(t, s, 0, 0), "refused"},
+			"a pymilvus retry":         {playPymilvus(t, s, 1, 0), "unknown"},
+			"a new Go call":            {insert(sdkCall(t, s, goSDK)(0)), "refused"},
+			"a Go retry":               {insert(sdkCall(t, s, goSDK)(0, "x-retry-attempty", "1")), "unknown"},
+			"a new Node call":          {insert(sdkCall(t, s, nodeSDK)(0)), "refused"},
+			"a Node retry":             {insert(sdkCall(t, s, nodeSDK)(20 * time.Millisecond)), "unknown"},
+			"an unread pymilvus write": {reportUnread(sdkCall(t, s, pythonSDK)(0), failure.Overloaded), "unknown"},
+			"any other client's":       {reportUnread(t.Context(), insert(t.Context())), "refused"},
+		} {
+			if got := statusOf(c.err, true).ExtraInfo["outcome"]; got != c.want {
+				t.Errorf("%s: the outcome is %s, want %s: %v", name, got, c.want, c.err)
+			}
+		}
+	})
+}
+
+// The link has been slow for so long that the client's clock seems slow instead.
+func TestALateAttemptAppliesOnlyIfItsSDKSendsItAgain(t *testing.T) {
+	for kind, next := range map[sdk][]string{goSDK: {"x-retry-attempty", "1"}, nodeSDK: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			const delay = 1500 * time.Millisecond
+			g, s := newStub(t)
+			attempt := sdkCall(t, s, kind)
+			for range 3 {
+				s.insert(attempt(delay), validInsert(nil))
+				time.Sleep(stepAfter)
+			}
+			g.onWrite = conflicting
+			if _, err := s.insert(attempt(delay), validInsert(nil)); !errors.Is(err, errResend) {
+				t.Errorf("SDK %d: the late attempt ended with %v", kind, err)
+			}
+			time.Sleep(goBackoff)
+			again := attempt(delay, next...)
+			if kind == nodeSDK { // It keeps its send time.
+				again = attempt(delay + goBackoff)
+			}
+			if _, err := s.insert(again, validInsert(nil)); err != nil {
+				t.Errorf("SDK %d: the attempt that came back ended with %v", kind, err)
+			}
+		})
 	}
 }
 
@@ -92,7 +164,7 @@ func TestDelayIsMeasuredByAWrongClock(t *testing.T) {
 		}
 
 		var table clientTable
-		identifier := table.connect(context.Background(), hlc.At(start.Add(skew)), "", arrival{at: start})
+		identifier := table.connect(context.Background(), nodeSDK, hlc.At(start.Add(skew)), "", arrival{at: start})
 		got := correctSendTime(strconv.FormatInt(identifier, 10), hlc.At(start.Add(skew+time.Hour)), start.Add(time.Hour+time.Minute))
 		if want := hlc.At(start.Add(time.Hour)); got != want || identifier >= 1<<53 {
 			t.Errorf("skew %v: identifier %d corrects a send time to %v, want %v", skew, identifier, got, want)
@@ -130,16 +202,13 @@ func TestAPauseCountsUntilTheProcessHasRun(t *testing.T) {
 	expect("once both have", time.Time{})
 }
 
-func TestARetryThatIsHeldUpStillCountsAsOnANewConnection(t *testing.T) {
-	var table clientTable
-	ctx, start := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now()
-	identifier := strconv.FormatInt(table.connect(ctx, 0, start.UTC().Format("2006-01-02 15:04:05.000000"), arrival{at: start}), 10)
-	arrived := start.Add(2 * newConnectionFor)
-	if !table.observe(ctx, identifier, hlc.At(start.Add(firstBackoff)), arrived).newConnection {
-		t.Error("a write that was sent just after Connect is not suspected of being a retry")
-	}
-	if table.observe(ctx, identifier, hlc.At(arrived), arrived).newConnection {
-		t.Error("a write that was sent long after Connect is suspected")
+func TestARetryThatIsHeldUpMayBeOlderByAsMuch(t *testing.T) {
+	_, s := newStub(t)
+	ctx, cancel := context.WithTimeout(sdkCall(t, s, pythonSDK)(time.Minute), time.Minute)
+	defer cancel()
+	call, _ := s.beginWrite(ctx)
+	if age := time.Since(call.worstCase().ResentSince); age < 2*time.Minute {
+		t.Errorf("its call is taken to be at most %v old", age)
 	}
 }
 
@@ -149,7 +218,7 @@ func TestAConnectThatWaitedForAPauseHidesNoDelay(t *testing.T) {
 	woke := paused.Add(2 * time.Second)
 	for _, skew := range []time.Duration{0, -7 * time.Second, 7 * time.Second} {
 		var table clientTable
-		identifier := table.connect(ctx, hlc.At(paused.Add(time.Second+skew)), "", arrival{woke, paused})
+		identifier := table.connect(ctx, nodeSDK, hlc.At(paused.Add(time.Second+skew)), "", arrival{woke, paused})
 		got := table.observe(ctx, strconv.FormatInt(identifier, 10), hlc.At(woke.Add(skew)), woke.Add(delay)).delay
 		if got < delay-transitJitter || skew == 0 && got > delay+transitJitter {
 			t.Errorf("skew %v: a write that was delayed by %v seems delayed by %v", skew, delay, got)
@@ -168,7 +237,7 @@ func TestAResentDeleteIsNotRepeatedIfItsRowsCannotBeRead(t *testing.T) {
 	g, s := newStub(t)
 	s.gateway = unreadable{g}
 	g.onWrite = func(m gateway.Mutation) error {
-		if !m.Retry.Strict {
+		if m.Retry.ResentSince.IsZero() {
 			t.Error("the delete was repeated, though its key may have been inserted again")
 		}
 		return snapshot.ErrSuperseded
@@ -180,79 +249,37 @@ func TestAResentDeleteIsNotRepeatedIfItsRowsCannotBeRead(t *testing.T) {
 	}
 }
 
-// oldPythonClient returns the context of a pymilvus call that was sent some time ago on an old connection.
-func oldPythonClient(t *testing.T, s *server) func(delay time.Duration) context.Context {
-	from := &peer.Peer{Addr: &net.TCPAddr{}}
-	connected := time.Now().Add(-time.Hour)
-	s.clients.observe(peer.NewContext(t.Context(), from), "7", hlc.At(connected), connected)
-	return func(delay time.Duration) context.Context {
-		sent := strconv.FormatInt(time.Now().Add(-delay).UnixMilli(), 10)
-		headers := metadata.Pairs("identifier", "7", "user-agent", "grpc-python/1", "client-request-unixmsec", sent)
-		return peer.NewContext(metadata.NewIncomingContext(t.Context(), headers), from)
+func TestAResentDeleteWhoseRowsAreGoneDeletesNothing(t *testing.T) {
+	g, s := newStub(t)
+	g.onWrite = func(m gateway.Mutation) error {
+		err := conflicting(m)
+		if err == nil && len(m.Deletes) > 0 {
+			t.Error("the delete was repeated, though its key may have been inserted since the read")
+		}
+		return err
+	}
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("x-retry-attempty", "1"))
+	result, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "id in [1]"})
+	if err != nil || result.DeleteCnt != 1 {
+		t.Errorf("the delete ended with %v, %v", result, err)
 	}
 }
 
-func TestWhichWritesOnAnOldConnectionAreSuspected(t *testing.T) {
-	for name, c := range map[string]struct {
-		contents []uint64
-		delay    time.Duration
-	}{
-		"one that was held up for less than a race lasts": {[]uint64{1}, 50 * time.Millisecond},
-		"an insert that repeats the last write":           {[]uint64{1, 2, 2}, 0},
-	} {
-		_, s := newStub(t)
-		sentAgo := oldPythonClient(t, s)
-		var call writeCall
-		for _, content := range c.contents {
-			call, _ = s.beginWrite(sentAgo(c.delay))
-			call.identify(keyedInsert, func() uint64 { return content })
-		}
-		if !call.Strict || !call.python.call.suspect || time.Since(call.Earliest) > time.Minute {
-			t.Errorf("%s is guarded as %+v", name, call)
-		}
-	}
-}
-
-// Two threads resend the same write. The second is answered later, which must not make the first look prompt.
-func TestIdenticalRetriesDoNotPassForEachOther(t *testing.T) {
-	var table backoffTable
-	key, start := throttledKey{1, 1}, time.Now()
-	answeredAt := func(ms time.Duration) throttledCall {
-		return throttledCall{answered: start.Add(ms * time.Millisecond), answers: 1, suspect: true}
-	}
-	table.calls.put(key, []throttledCall{answeredAt(0)})
-	if _, returned := table.take(key, start.Add(time.Millisecond)); returned {
-		t.Error("an attempt that came before any backoff could have ended was taken for the same call")
-	}
-	table.calls.put(key, []throttledCall{answeredAt(15), answeredAt(0)})
-	for _, ms := range []time.Duration{31, 46} {
-		if call, returned := table.take(key, start.Add(ms*time.Millisecond)); !returned || !call.suspect {
-			t.Errorf("the retry that returned at %d ms was cleared", ms)
-		}
-	}
-	// Two new calls both pass, though one of them is slow.
-	table.calls.put(key, []throttledCall{answeredAt(0), answeredAt(1)})
-	for _, ms := range []time.Duration{11, 50} {
-		if call, returned := table.take(key, start.Add(ms*time.Millisecond)); !returned || call.suspect {
-			t.Errorf("the new call that returned at %d ms is still suspected", ms)
-		}
-	}
-}
-
-func TestAClearedCallMayRaceADeleteUnlessPartOfItHasApplied(t *testing.T) {
+func TestAClearedCallMayRepeatAnotherUnlessPartOfItHasApplied(t *testing.T) {
 	for _, conflict := range []failure.Code{failure.Invalid, failure.Unknown} {
-		var table backoffTable
-		var call writeCall
-		for attempt := range 2 {
-			call = writeCall{arrived: time.Now(), python: &backoffTest{table: &table, suspect: true}}
-			if attempt == 1 {
-				call.arrived = table.calls.newer[throttledKey{0, 1}][0].due()
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			var last snapshot.Retry
+			g.onWrite = func(m gateway.Mutation) error {
+				last = m.Retry
+				if conflicting(m) != nil {
+					return conflict.Errorf("%w", snapshot.ErrSuperseded)
+				}
+				return nil
 			}
-			call.identify(keyedInsert, func() uint64 { return 1 })
-			call.finish(conflict.Errorf("%w", snapshot.ErrSuperseded))
-		}
-		if call.Strict != (conflict == failure.Unknown) {
-			t.Errorf("after the outcome %q, the new call is guarded as %+v", conflict, call)
-		}
+			if err := playPymilvus(t, s, 0, 0); err != nil || last.New != (conflict == failure.Invalid) {
+				t.Errorf("after the outcome %q, the new call is guarded as %+v: %v", conflict, last, err)
+			}
+		})
 	}
 }

@@ -42,6 +42,7 @@ type Gateway interface {
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
 	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)
+	Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
@@ -70,9 +71,9 @@ type server struct {
 	params      memo[string, []param]
 
 	// These tell how long ago a write may have been sent. See retry.go.
-	clients  clientTable
-	backoffs backoffTable
-	pauses   pauseDetector
+	clients    clientTable
+	challenged challengedRequests
+	pauses     pauseDetector
 
 	latency  *prometheus.HistogramVec
 	failures *prometheus.CounterVec

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -70,17 +71,20 @@ func TestRetryMetadata(t *testing.T) {
 		_, err := s.insert(metadata.NewIncomingContext(t.Context(), metadata.Pairs(pairs...)), validInsert(nil))
 		return err
 	}
-	if err := insert("client-request-unixmsec", "5"); err != nil || g.mutation.Retry != (snapshot.Retry{Sent: 5 << 18}) {
+	if err := insert("client-request-unixmsec", "5"); err != nil || g.mutation.Retry.Sent != 5<<18 || g.mutation.Retry.ID != [16]byte{} {
 		t.Errorf("got %+v, %v", g.mutation.Retry, err)
 	}
 	id := "ff" + strings.Repeat("0", 30)
-	if err := insert("tidewater-retry-id", id, "tidewater-retry-expiry", "6"); err != nil || g.mutation.Retry != (snapshot.Retry{ID: [16]byte{255}, Expiry: 6 << 18}) {
+	mixed := [16]byte{255} // with the request's hash
+	items, _ := s.collection(t.Context(), "items")
+	binary.LittleEndian.PutUint64(mixed[8:], hashRows(items, &g.mutation.Rows))
+	if err := insert("tidewater-retry-id", id, "tidewater-retry-expiry", "6"); err != nil || g.mutation.Retry != (snapshot.Retry{ID: mixed, Expiry: 6 << 18}) {
 		t.Errorf("got %+v, %v", g.mutation.Retry, err)
 	}
-	if err := insert("client-request-id", "tidewater-retry:"+id+":7"); err != nil || g.mutation.Retry != (snapshot.Retry{ID: [16]byte{255}, Expiry: 7 << 18}) {
+	if err := insert("client-request-id", "tidewater-retry:"+id+":7"); err != nil || g.mutation.Retry != (snapshot.Retry{ID: mixed, Expiry: 7 << 18}) {
 		t.Errorf("got %+v, %v", g.mutation.Retry, err)
 	}
-	if err := insert("client-request-id", id); err != nil || g.mutation.Retry != (snapshot.Retry{}) {
+	if err := insert("client-request-id", id); err != nil || g.mutation.Retry != (snapshot.Retry{Fingerprint: g.mutation.Retry.Fingerprint}) {
 		t.Errorf("an ID for tracing, which calls may share, gave %+v, %v", g.mutation.Retry, err)
 	}
 	if insert("client-request-id", "tidewater-retry:") == nil || insert("tidewater-retry-id", id) == nil || insert("tidewater-retry-id", id+"00", "tidewater-retry-expiry", "6") == nil {

@@ -2,7 +2,6 @@ package milvus
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -59,25 +58,19 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	keyed := upsert || !c.Schema.AutoID
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
-	kind := keyedInsert
-	if !keyed {
-		kind = unkeyedWrite
-	}
-	if err == nil {
-		err = call.identify(kind, func() uint64 { return hashRows(c, &rows) })
+	if err != nil {
+		return nil, err
 	}
 	var free hlc.Timestamp
-	if err == nil && !keyed {
+	if keyed {
+		call.identify(keyedWrite, hashRows(c, &rows))
+	} else {
+		call.identify(unkeyedWrite, hashRows(c, &rows))
 		free, err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
 	}
 	if err != nil {
 		return nil, err
 	}
-	err = s.limiter.Pace(ctx, &rows)
-	if err != nil {
-		return nil, call.finish(err)
-	}
-	s.limiter.Charge(rows.Len(), time.Now())
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),
 		IDs: idsOf(c.key.Type, rows.Keys, itself), SuccIndex: make([]uint32, rows.Len()),
@@ -85,21 +78,25 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	for i := range result.SuccIndex {
 		result.SuccIndex[i] = uint32(i)
 	}
-	apply := func(retry snapshot.Retry) error {
+	paced := false
+	err = call.submit(ctx, func(retry snapshot.Retry) error {
+		if !paced {
+			if err := s.limiter.Pace(ctx, &rows); err != nil {
+				return err
+			}
+			s.limiter.Charge(rows.Len(), time.Now())
+			paced = true
+		}
 		if !keyed {
 			t, keys, err := s.insertNew(ctx, c, rows, free, retry)
 			result.Timestamp, result.IDs = uint64(t), idsOf(c.key.Type, keys, itself)
-			return err
+			return s.explainDrop(ctx, c, err)
 		}
 		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
 		result.Timestamp = uint64(t)
-		return err
-	}
-	err = call.submit(ctx, apply)
-	if errors.Is(err, snapshot.ErrSuperseded) && s.merelySlow(ctx, &call) {
-		err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
-	}
-	return result, call.finish(s.explainDrop(ctx, c, err))
+		return s.explainDrop(ctx, c, err)
+	})
+	return result, err
 }
 
 func itself(key schema.Key) schema.Key { return key }
@@ -132,34 +129,36 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
 	}
 	keys, _, sufficient := which.Keys()
-	kind, hash := keyedDelete, func() uint64 { return hashKeys(c, keys) }
-	if !sufficient {
-		if call.Expiry != 0 {
-			return nil, unsupported("a retry ID on a delete that does not simply list its keys")
-		}
-		kind, hash = unkeyedWrite, func() uint64 { return hashKeys(c, nil) ^ xxhash.Sum64(codec.Marshal(which)) }
-	}
-	err = call.identify(kind, hash)
-	if err != nil {
-		return nil, err
+	switch {
+	case sufficient:
+		call.identify(keyedWrite, hashKeys(c, keys))
+	case call.Expiry != 0:
+		return nil, unsupported("a retry ID on a delete that does not simply list its keys")
+	default:
+		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which)))
 	}
 	var result *milvuspb.MutationResult
-	apply := func(retry snapshot.Retry) (err error) {
-		if !sufficient {
-			result, err = s.deleteMatching(ctx, c, which, retry)
-			return err
-		}
-		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
-		result = &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(keys)), Timestamp: uint64(t)}
+	write := func(m gateway.Mutation) error {
+		t, err := s.gateway.Write(ctx, c.ID, m)
+		result = &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(m.Deletes)), Timestamp: uint64(t)}
 		return err
 	}
-	err = call.submit(ctx, apply)
-	if errors.Is(err, snapshot.ErrSuperseded) && (s.merelySlow(ctx, &call) || s.noneMatch(ctx, c, which)) {
-		// The same delete has been applied before. Either this one is new, or none of its rows
-		// has been written since, so that repeating it does no harm.
-		err = apply(snapshot.Retry{Fingerprint: call.Fingerprint})
+	err = call.submit(ctx, func(retry snapshot.Retry) (err error) {
+		if sufficient {
+			err = write(gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
+		} else {
+			result, err = s.deleteMatching(ctx, c, which, retry)
+		}
+		return s.explainDrop(ctx, c, err)
+	})
+	if call.stopped && s.noneMatch(ctx, c, which) && write(gateway.Mutation{Confirm: true}) == nil {
+		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
+		if sufficient {
+			result.DeleteCnt = int64(len(keys))
+		}
+		return result, nil
 	}
-	return result, call.finish(s.explainDrop(ctx, c, err))
+	return result, err
 }
 
 // noneMatch reports whether it is known that no live row passes a filter. If the read fails, a

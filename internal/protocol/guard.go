@@ -11,34 +11,76 @@ import (
 // The Node SDK makes four attempts of 15 s.
 const SendTimeLife = 65 * time.Second
 
-// Guard keeps a delayed or resent write from undoing what happened after its call was first
-// sent. A shard answers Superseded if, after Since, it deleted a key that the write inserts,
-// or applied a write with the same Fingerprint. It does the same to an insert if it no
-// longer knows what it deleted that long ago. The zero value guards nothing.
+// RaceWindow is how long a write may be under way and still count as merely racing the
+// deletes that overtook it. Refusing those would fail ordinary concurrent calls.
+const RaceWindow = 200 * time.Millisecond
+
+// Guard says how old a write may be, so that a delayed or resent one does not undo a later one.
+// A shard answers Superseded, and applies nothing, if any of these holds:
+//
+//   - The write inserts a key that was deleted after Since, or after ResentSince.
+//   - A write with its Fingerprint applied after either time, and one of its keys has changed since.
+//   - It is Late, and one of its keys has changed after Since.
+//
+// Whatever the shard has forgotten of those times counts against the write. The zero value guards nothing.
 type Guard struct {
-	// Since is the earliest time, by the shard's log, at which the call may have been sent.
+	// Since is the earliest time, by the shard's log, at which this attempt may have been sent.
 	Since hlc.Timestamp
-	// Strict has the write checked however recent Since is. Without it, a write that has been
-	// under way only briefly counts as concurrent with the deletes that overtook it.
-	Strict bool
-	// Fingerprint, unless zero, is a hash of a call whose repetition would do harm that no
-	// deleted key reveals: a delete, or an insert with auto IDs. The shard records it, unless
-	// the write is both Strict and empty, which only asks whether it has been recorded.
+	// ResentSince, unless zero, says that the call may have had earlier attempts, from that time on.
+	ResentSince hlc.Timestamp
+	// Fingerprint, unless zero, is a hash of the request, under FingerprintLimit. The shard records it.
 	Fingerprint uint64
-	// DryRun only asks for the verdict on an insert of the keys that the write lists as its
-	// Deletes. Nothing is applied or recorded.
+	GuardFlags
+}
+
+// FingerprintLimit leaves a fingerprint's top bit to the log.
+const FingerprintLimit = 1 << 63
+
+// GuardFlags is the part of a Guard that does not depend on the shard.
+type GuardFlags struct {
+	// Strict has deletes count however recent Since is. Without it, a write that has been
+	// under way only briefly is concurrent with the deletes that overtook it.
+	Strict bool
+	// Late says that the attempt may have been held up, so that its caller may have moved on. It implies Strict.
+	Late bool
+	// AnyAge says that nothing bounds the age of the earlier attempts. All that the shard
+	// remembers then counts, and ResentSince limits only how long what it has forgotten does.
+	AnyAge bool
+	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
+	New bool
+	// Unkeyed says that any repetition does harm, since it would write other keys: the
+	// call is an insert with auto IDs, or a delete by filter.
+	Unkeyed bool
+	// Restored says that the collection has a past which this log never saw.
+	Restored bool
+	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
+	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
+}
+
+func (f *GuardFlags) all() [7]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun}
 }
 
 // Encode implements codec.Encoder.
 func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.Since))
-	w.Bool(g.Strict)
+	w.Uint(uint64(g.ResentSince))
 	w.Uint(g.Fingerprint)
-	w.Bool(g.DryRun)
+	var bits byte
+	for i, flag := range g.all() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	w.Byte(bits)
 }
 
 // Decode implements codec.Decoder.
 func (g *Guard) Decode(r *codec.Reader) {
-	*g = Guard{hlc.Timestamp(r.Uint()), r.Bool(), r.Uint(), r.Bool()}
+	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
+	bits := r.Byte()
+	for i, flag := range g.all() {
+		*flag = bits&(1<<i) != 0
+	}
 }

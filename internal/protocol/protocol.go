@@ -39,6 +39,8 @@ const (
 	KindPinSnapshot transport.Kind = 27
 	// KindRenewSnapshot is a message between gateways: SnapshotPin.
 	KindRenewSnapshot transport.Kind = 28
+	// KindChallenge is a call between gateways: AskChallenge, ChallengeFound.
+	KindChallenge transport.Kind = 77
 	// KindKeepViews is a message from a gateway to a query node: KeepViews.
 	KindKeepViews transport.Kind = 29
 

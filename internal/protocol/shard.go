@@ -175,6 +175,9 @@ const (
 	DiskFull                  // no majority of the replicas has room for the insert
 	Expired                   // Expiry has passed, or is too far ahead to remember
 	Superseded                // the write could undo or repeat a later one: see Guard
+	// SupersededTwins is Superseded for a write that has applied more than once from callers
+	// that may resend it, so that several identical retries may be on their way.
+	SupersededTwins
 )
 
 // Encode implements codec.Encoder.
@@ -211,7 +214,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	}
 	for i := range m.Outcomes {
 		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r)}
-		if m.Outcomes[i].Verdict > Superseded {
+		if m.Outcomes[i].Verdict > SupersededTwins {
 			r.Fail("unknown verdict")
 		}
 	}

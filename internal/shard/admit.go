@@ -36,9 +36,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			if outcome.Verdict == protocol.Applied && !s.Guard.DryRun {
 				outcome.Time, e.time, l.ids[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
-				if !s.Guard.Strict || s.Write.Rows.Len()+len(s.Write.Deletes) > 0 {
-					w.fingerprint = s.Guard.Fingerprint
-				}
+				w.fingerprint = late.fingerprintOf(&s.Guard)
 				if s.Condition.Set() {
 					checked += l.applyCondition(&w, &s.Condition, e)
 				}
@@ -48,7 +46,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		} else if s.Condition.Set() {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
-		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && outcome.Verdict == protocol.Applied})
+		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && !s.Guard.DryRun && outcome.Verdict == protocol.Applied})
 		if checked >= maxCheckedKeys {
 			break
 		}
@@ -66,10 +64,13 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if overfull && a.Write.Rows.Len() > 0 {
 		return protocol.Busy
 	}
-	if late.supersedes(a, t) {
-		return protocol.Superseded
+	if !late.supersedes(a, t) {
+		return protocol.Applied
 	}
-	return protocol.Applied
+	if late.hasTwins(&a.Guard) {
+		return protocol.SupersededTwins
+	}
+	return protocol.Superseded
 }
 
 // expired reports whether an attempt's ID may have been forgotten, or would have to be

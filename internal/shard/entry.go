@@ -19,6 +19,8 @@ const (
 	// revokingFormat begins instead an entry that revokes leases. It lists them before
 	// its writes, so that they can be read without those.
 	revokingFormat = 2
+	// callsFormat begins a snapshot that lists the fingerprints of calls apart from the tombstones.
+	callsFormat = 2
 )
 
 // earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
@@ -73,7 +75,7 @@ type write struct {
 	// skipped lists the keys that failed the write's condition. The Change lacks them.
 	skipped      []schema.Key
 	clientExpiry bool   // see protocol.Attempt
-	fingerprint  uint64 // see protocol.Guard
+	fingerprint  uint64 // see protocol.Guard, and twinBit
 	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest
 }
 

@@ -10,10 +10,7 @@ import (
 )
 
 const (
-	// raceWindow is how long a write may be under way and still count as merely racing the
-	// deletes that overtook it. Refusing those would fail ordinary concurrent calls.
-	// Nearly every write is within it, and so costs no lookup.
-	raceWindow = 200 * time.Millisecond
+	raceWindow = protocol.RaceWindow
 	// lateMargin is by how much an insert's sending must precede a delete's for it
 	// to count as late. It allows for the skew between two clients that run NTP.
 	lateMargin = 250 * time.Millisecond
@@ -23,39 +20,97 @@ const (
 type lateCheck struct {
 	leader *leader
 	entry  *entry
-	// pending holds the tombstones of uncommitted writes, through indexed. They must not
-	// enter the replica's table, since they may never commit. It is filled on demand.
-	pending tombstones
-	indexed hlc.Timestamp
+	// pending holds the uncommitted writes, through indexed. They must not enter the
+	// replica's tables, since they may never commit. It is filled on demand.
+	pending recentWrites
+	indexed [tables]hlc.Timestamp
+	// restored is the flag of the guard that is being checked.
+	restored bool
 }
 
-// supersedes reports whether applying an attempt at t could undo a delete, or repeat a
-// write, that the log took after the attempt's call was first sent.
+// supersedes reports whether applying an attempt at t could undo or repeat a write that
+// the log took after the attempt's call was first sent.
 func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
-	keys, g := a.Write.Rows.Keys, &a.Guard
-	if g.DryRun {
-		keys = a.Write.Deletes
+	g := &a.Guard
+	inserted, deleted := a.Write.Rows.Keys, a.Write.Deletes
+	if g.DryRun && !a.Takedown {
+		inserted, deleted = deleted, nil
 	}
-	if g.Since != 0 && (g.Strict || t > g.Since.Add(raceWindow)) {
-		if len(keys) > 0 && c.forgotten() > g.Since {
+	if g.Unkeyed {
+		inserted = nil // Auto IDs have no past.
+	}
+	c.restored = g.Restored
+	if g.ResentSince != 0 {
+		since := g.ResentSince
+		if g.AnyAge {
+			since = 0
+		}
+		if c.anyAfter(deletedKeys, inserted, since, g.ResentSince) || c.repeats(g, inserted, deleted, since, g.ResentSince) {
 			return true
 		}
-		if g.Fingerprint != 0 {
-			_, repeated := c.find(g.Fingerprint, g.Since)
-			return repeated
-		}
-		if slices.ContainsFunc(keys, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
+	}
+	if g.Since != 0 {
+		if g.Late && c.changed(inserted, deleted, g.Since) || c.repeats(g, inserted, deleted, g.Since, g.Since) {
 			return true
+		}
+		if len(inserted) > 0 && (g.Strict || t > g.Since.Add(raceWindow)) {
+			if c.forgotten(deletedKeys) > g.Since || slices.ContainsFunc(inserted, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
+				return true
+			}
 		}
 	}
 	sent := a.Sent.Add(lateMargin)
-	if a.Sent == 0 || len(keys) == 0 || t <= sent {
+	if a.Sent == 0 || len(inserted) == 0 || t <= sent {
 		return false
 	}
 	// A send time older than any retry shows a slow clock. It is held only against the
 	// deletes that are known, or such a client could never insert anything.
 	oldest := t.Add(-protocol.SendTimeLife)
-	return sent >= oldest && c.forgotten() > sent || c.anyDeleted(keys, max(sent, oldest), sent)
+	return sent >= oldest && c.forgotten(deletedKeys) > sent || c.anyDeleted(inserted, max(sent, oldest), sent)
+}
+
+// repeats reports whether the same call may have applied after since, so that applying it again would do
+// harm. If its keys are as that call left them, it would do none. Calls forgotten before mark do not count.
+func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, since, mark hlc.Timestamp) bool {
+	if g.Fingerprint == 0 || g.New {
+		return false
+	}
+	if times, found := c.find(appliedCalls, g.Fingerprint, since); found {
+		return g.Unkeyed || c.changed(inserted, deleted, times.time)
+	}
+	return c.forgotten(appliedCalls) > mark && (g.Unkeyed || c.changed(inserted, deleted, mark))
+}
+
+// changed reports whether a write may undo a change made after since. A delete undoes no other delete.
+func (c *lateCheck) changed(inserted, deleted []schema.Key, since hlc.Timestamp) bool {
+	return c.anyAfter(insertedKeys, inserted, since, since) || c.anyAfter(deletedKeys, inserted, since, since) ||
+		c.anyAfter(insertedKeys, deleted, since, since)
+}
+
+// anyAfter reports whether a table has one of some keys after since, or may have forgotten one after mark.
+func (c *lateCheck) anyAfter(which table, keys []schema.Key, since, mark hlc.Timestamp) bool {
+	return len(keys) > 0 && c.forgotten(which) > mark || slices.ContainsFunc(keys, func(key schema.Key) bool {
+		_, found := c.find(which, key.Hash(), since)
+		return found
+	})
+}
+
+// fingerprintOf returns what the log records of a write that is to apply.
+func (c *lateCheck) fingerprintOf(g *protocol.Guard) uint64 {
+	if g.Fingerprint == 0 || g.ResentSince == 0 || g.New {
+		return g.Fingerprint
+	}
+	if _, found := c.find(appliedCalls, g.Fingerprint, g.ResentSince); found {
+		return g.Fingerprint | twinBit
+	}
+	return g.Fingerprint
+}
+
+// hasTwins reports whether the last write with a guard's fingerprint had twinBit.
+func (c *lateCheck) hasTwins(g *protocol.Guard) bool {
+	last, _ := c.find(appliedCalls, g.Fingerprint, 0)
+	twin, found := c.find(appliedCalls, g.Fingerprint|twinBit, 0)
+	return found && twin.time == last.time
 }
 
 // overtaken reports whether a delete of key stops an insert that would apply at t.
@@ -64,7 +119,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 // order. So a delete that was sent at about the same time as the insert merely races it, provided that
 // this leader has only just stamped the delete. An earlier leader may have acknowledged one long ago.
 func (c *lateCheck) overtaken(key schema.Key, g *protocol.Guard, t hlc.Timestamp) bool {
-	times, found := c.find(key.Hash(), g.Since)
+	times, found := c.find(deletedKeys, key.Hash(), g.Since)
 	if !found || g.Strict {
 		return found
 	}
@@ -77,32 +132,39 @@ func (c *lateCheck) overtaken(key schema.Key, g *protocol.Guard, t hlc.Timestamp
 // anyDeleted reports whether any key's last delete was stamped after since and sent after sent.
 func (c *lateCheck) anyDeleted(keys []schema.Key, since, sent hlc.Timestamp) bool {
 	return slices.ContainsFunc(keys, func(key schema.Key) bool {
-		times, ok := c.find(key.Hash(), since)
+		times, ok := c.find(deletedKeys, key.Hash(), since)
 		return ok && times.sent > sent
 	})
 }
 
-func (c *lateCheck) find(hash uint64, since hlc.Timestamp) (deleteTimes, bool) {
-	c.indexPending()
-	if times, ok := c.pending.find(hash, since); ok {
+func (c *lateCheck) find(which table, hash uint64, since hlc.Timestamp) (deleteTimes, bool) {
+	if times, ok := c.indexPending(which).find(hash, since); ok {
 		return times, true
 	}
-	return c.leader.tombstones.find(hash, since)
+	return c.leader.table(which).find(hash, since)
 }
 
-func (c *lateCheck) forgotten() hlc.Timestamp {
-	c.indexPending()
-	return max(c.pending.forgotten, c.leader.tombstones.forgotten)
-}
-
-func (c *lateCheck) indexPending() {
-	if c.indexed == c.entry.time {
-		return
+// forgotten returns a table's low-water mark.
+func (c *lateCheck) forgotten(which table) hlc.Timestamp {
+	mark := max(c.indexPending(which).forgotten, c.leader.table(which).forgotten)
+	if c.restored && c.leader.newest == 0 { // The first entry has yet to commit.
+		return c.leader.elected
 	}
-	for w := range c.leader.uncommitted(c.entry) {
-		if w.Time > c.indexed {
-			c.pending.record(w)
+	if c.restored {
+		return max(mark, c.leader.began)
+	}
+	return mark
+}
+
+// indexPending brings one of the pending tables up to date, and returns it.
+func (c *lateCheck) indexPending(which table) *tombstones {
+	if c.indexed[which] != c.entry.time {
+		for w := range c.leader.uncommitted(c.entry) {
+			if w.Time > c.indexed[which] {
+				c.pending.recordIn(which, w)
+			}
 		}
+		c.indexed[which] = c.entry.time
 	}
-	c.indexed = c.entry.time
+	return c.pending.table(which)
 }

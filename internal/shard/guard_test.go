@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 func TestAnInsertThatWaitedForALeaderMayRaceADelete(t *testing.T) {
@@ -26,7 +28,7 @@ func TestAnInsertThatWaitedForALeaderMayRaceADelete(t *testing.T) {
 		s.restart()
 		s.submitAttempt(protocol.Attempt{Number: 1, Write: oneDelete(1), Sent: sent.Add(c.deleteSent)})
 		s.runFor(c.lag)
-		s.submitAttempt(protocol.Attempt{Number: 2, Write: wideRow(1, 1), Guard: protocol.Guard{Since: sent, Strict: c.strict}})
+		s.submitAttempt(protocol.Attempt{Number: 2, Write: wideRow(1, 1), Guard: protocol.Guard{Since: sent, GuardFlags: protocol.GuardFlags{Strict: c.strict}}})
 		s.until(func() bool { return len(s.answered) == 2 })
 		if s.verdicts[2] != c.want {
 			t.Errorf("%s: the verdict is %v, want %v", name, s.verdicts[2], c.want)
@@ -36,7 +38,7 @@ func TestAnInsertThatWaitedForALeaderMayRaceADelete(t *testing.T) {
 
 func TestADryRunChangesNothing(t *testing.T) {
 	s := newSoloShard(t)
-	guard := protocol.Guard{Since: hlc.At(s.now.Wall), Strict: true, DryRun: true}
+	guard := protocol.Guard{Since: hlc.At(s.now.Wall), GuardFlags: protocol.GuardFlags{Strict: true, DryRun: true}}
 	s.step()
 	s.submit(1, oneDelete(1))
 	s.submitAttempt(protocol.Attempt{Number: 2, Write: oneDelete(1), Guard: guard})
@@ -59,5 +61,66 @@ func TestAnElectionDoesNotLetAnInsertUndoAnEarlierTakedown(t *testing.T) {
 	s.until(func() bool { return len(s.answered) == 2 })
 	if s.verdicts[1] != protocol.Applied || s.verdicts[2] != protocol.Superseded {
 		t.Errorf("the delete's verdict is %v and the insert's is %v", s.verdicts[1], s.verdicts[2])
+	}
+}
+
+func TestTheGuardStopsExactlyWhatWouldUndoALaterWrite(t *testing.T) {
+	const call = 7
+	put, remove := wideRow(1, 1), oneDelete(1)
+	type step struct {
+		write schema.Write
+		guard protocol.Guard
+	}
+	first := func(w schema.Write) step { return step{w, protocol.Guard{Fingerprint: call, ResentSince: 1}} }
+	other := func(w schema.Write) step { return step{write: w} }
+	bulk := other(deleteRange(0, 1000, maxKeysPerWrite+1).Write)
+	resent, late := protocol.Guard{Fingerprint: call, ResentSince: 1}, protocol.Guard{Since: 1, GuardFlags: protocol.GuardFlags{Late: true}}
+	with := func(flags protocol.GuardFlags) protocol.Guard {
+		return protocol.Guard{Fingerprint: call, ResentSince: 1, GuardFlags: flags}
+	}
+	future := hlc.Timestamp(1 << 62)
+	for name, c := range map[string]struct {
+		before []step
+		last   step
+		want   protocol.Verdict
+	}{
+		"a retry whose first attempt was lost":     {[]step{other(put)}, step{put, resent}, protocol.Applied},
+		"a retry that changes nothing":             {[]step{first(put)}, step{put, resent}, protocol.Applied},
+		"a retry over a later upsert":              {[]step{first(put), other(put)}, step{put, resent}, protocol.Superseded},
+		"a retry of twins":                         {[]step{first(put), first(put), other(remove)}, step{put, resent}, protocol.SupersededTwins},
+		"a retry with auto IDs":                    {[]step{first(put)}, step{put, with(protocol.GuardFlags{Unkeyed: true})}, protocol.Superseded},
+		"a retry into a restored collection":       {nil, step{put, with(protocol.GuardFlags{Restored: true})}, protocol.Superseded},
+		"a retry of any age":                       {[]step{other(remove)}, step{put, protocol.Guard{ResentSince: future, GuardFlags: protocol.GuardFlags{AnyAge: true}}}, protocol.Superseded},
+		"a resent delete whose row is still gone":  {[]step{first(remove), other(remove)}, step{remove, resent}, protocol.Applied},
+		"a resent delete after a bulk delete":      {[]step{first(remove), bulk, other(put)}, step{remove, resent}, protocol.Superseded},
+		"a first takedown after a bulk delete":     {[]step{bulk, other(put)}, step{remove, resent}, protocol.Applied},
+		"a first attempt that its retry overtook":  {[]step{first(put), other(put)}, step{put, protocol.Guard{Fingerprint: call, Since: 1}}, protocol.Superseded},
+		"the same, from a call that is shown new":  {[]step{first(put), other(put)}, step{put, protocol.Guard{Fingerprint: call, Since: 1, GuardFlags: protocol.GuardFlags{New: true}}}, protocol.Applied},
+		"a late upsert over a later one":           {[]step{other(put)}, step{put, late}, protocol.Superseded},
+		"a late delete over a later insert":        {[]step{other(put)}, step{remove, late}, protocol.Superseded},
+		"a late delete that follows other deletes": {[]step{other(remove)}, step{remove, late}, protocol.Applied},
+	} {
+		s := newSoloShard(t)
+		s.step()
+		steps := append(c.before, c.last)
+		for i, x := range steps {
+			s.submitAttempt(protocol.Attempt{Number: uint64(i + 1), Write: x.write, Guard: x.guard})
+			s.until(func() bool { return len(s.answered) == i+1 })
+		}
+		if got := s.verdicts[uint64(len(steps))]; got != c.want {
+			t.Errorf("%s: the verdict is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// A snapshot of 624ed7e kept fingerprints among the tombstones, and had none for most calls.
+func TestAnOlderSnapshotHasForgottenItsCalls(t *testing.T) {
+	cut := replay(t, nil, sampleLog()).asOf(60, 60)
+	encoded := codec.Marshal(cut)
+	encoded = encoded[:len(encoded)-len(codec.Marshal(&cut.calls))-8]
+	encoded[0] = format
+	s := replay(t, encoded, nil)
+	if _, found := s.tombstones.find(schema.Key{Int: 1}.Hash(), 0); !found || s.calls.forgotten != 60 {
+		t.Errorf("the tombstone is found: %v; calls are forgotten up to %v", found, s.calls.forgotten)
 	}
 }

@@ -219,7 +219,7 @@ func TestALargeDeleteIsStagedAndAppliesWhole(t *testing.T) {
 
 func TestAStagedInsertIsRememberedLikeAnyOther(t *testing.T) {
 	s := newSoloShard(t)
-	guard := protocol.Guard{Since: hlc.At(s.now.Wall), Strict: true, Fingerprint: 7}
+	guard := protocol.Guard{Since: hlc.At(s.now.Wall), Fingerprint: 7, GuardFlags: protocol.GuardFlags{Strict: true, Unkeyed: true}}
 	s.submitAttempt(protocol.Attempt{Number: 1, Write: wideRow(1, 5<<20), Guard: guard, ClientExpiry: true})
 	s.until(func() bool { return len(s.answered) == 1 })
 	s.restart()

@@ -50,8 +50,8 @@ type memory struct {
 	retries []retry // by rising time
 	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
 	forgottenExpiry hlc.Timestamp
-	tombstones      tombstones
-	epoch           catalog.Epoch
+	recentWrites
+	epoch catalog.Epoch
 }
 
 // retry says that the write with some ID has been applied.
@@ -96,17 +96,20 @@ func (s *state) apply(committed shardlog.Entry) error {
 }
 
 func (s *state) applyEntry(e *entry) {
+	if s.newest == 0 {
+		s.began = e.time
+	}
 	for i := range e.writes {
 		w := &e.writes[i]
 		s.segment.Append(&w.Change)
 		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
-		s.tombstones.record(w)
+		s.recentWrites.record(w)
 	}
 	s.newest, s.loggedWall, s.epoch = e.time, e.wall, max(s.epoch, e.epoch)
 	s.segment.Advance(e.time)
 	if e.floor != 0 {
 		s.segment.Trim(e.floor)
-		s.tombstones.forgetAll(e.time) // The log may lack deletes too.
+		s.recentWrites.forgetAll(e.time) // The log may lack deletes too.
 	}
 	for _, h := range e.revoked {
 		s.revocations = append(s.revocations, revocation{h, e.time})
@@ -125,7 +128,7 @@ func (s *state) applyEntry(e *entry) {
 func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
 	cut := *m
-	cut.newest, cut.floor, cut.retries, cut.tombstones = t, min(floor, t), m.retries[:retries], m.tombstones.asOf(t)
+	cut.newest, cut.floor, cut.retries, cut.recentWrites = t, min(floor, t), m.retries[:retries], m.recentWrites.asOf(t)
 	return &cut
 }
 
@@ -149,7 +152,7 @@ func (s *state) restore(snapshot []byte) (err error) {
 
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
-	w.Byte(format)
+	w.Byte(callsFormat)
 	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))
 	w.Uint64(uint64(m.floor))
@@ -164,11 +167,13 @@ func (m *memory) Encode(w *codec.Writer) {
 	}
 	w.Uint64(uint64(m.forgottenExpiry))
 	m.tombstones.Encode(w)
+	m.calls.Encode(w)
+	w.Uint64(uint64(m.began))
 }
 
 // Decode implements codec.Decoder.
 func (m *memory) Decode(r *codec.Reader) {
-	decodeFormat(r, format)
+	version := decodeFormat(r, callsFormat)
 	m.epoch = catalog.Epoch(r.Uint())
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
 	m.retries = make([]retry, r.Count(32))
@@ -180,4 +185,11 @@ func (m *memory) Decode(r *codec.Reader) {
 	}
 	m.forgottenExpiry = hlc.Timestamp(r.Uint64())
 	m.tombstones.Decode(r)
+	m.inserts.forgetAll(m.newest)
+	if version < callsFormat {
+		m.calls.forgetAll(m.newest)
+		return
+	}
+	m.calls.Decode(r)
+	m.began = hlc.Timestamp(r.Uint64())
 }

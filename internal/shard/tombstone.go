@@ -14,9 +14,8 @@ const (
 	// At 15,000 deletes a second over 8 shards, that is over five minutes of them. The
 	// size is just under what a Go map of 65,536 slots holds.
 	generationSize, maxGenerations = 56_000, 12
-	// tombstoneLife is how long a tombstone is kept if there is room. It is twice
-	// the time for which pymilvus retries by default.
-	tombstoneLife = 10 * time.Minute
+	// tombstoneLife is how long a tombstone is kept if there is room. It only frees the memory of idle shards.
+	tombstoneLife = 24 * time.Hour
 	// snapshotTombstones is how many of the newest tombstones a Raft snapshot holds, in under 64 KB.
 	snapshotTombstones = 4096
 	// maxKeysPerWrite is the largest delete whose keys are recorded. A larger one
@@ -25,9 +24,8 @@ const (
 )
 
 // tombstones records when keys were last deleted, so that a leader can refuse an insert
-// that was sent before the delete. It also records the fingerprints of writes that must
-// not be repeated (see protocol.Guard). Both are 64-bit hashes; a collision can only
-// cause a refusal.
+// that was sent before the delete. It holds 64-bit hashes, and a collision can only cause
+// a refusal. recentWrites keeps inserted keys and calls in tables of the same kind.
 //
 // Every replica maintains the table as it applies the log, so an election builds nothing.
 // Its size is bounded: the oldest generation is dropped whole, and a low-water mark says
@@ -66,9 +64,6 @@ func (t *tombstones) record(w *write) {
 	times := deleteTimes{w.Time, w.deleteSent()}
 	for _, key := range w.Deletes {
 		t.add(tombstone{key.Hash(), times})
-	}
-	if w.fingerprint != 0 {
-		t.add(tombstone{w.fingerprint, times})
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Replica) forget() {
 		}
 		return expired
 	})
-	r.tombstones.expire(r.newest)
+	r.recentWrites.expire(r.newest)
 }
 
 // trimLog drops the entries before the first write above the floor, once that

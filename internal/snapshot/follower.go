@@ -234,6 +234,9 @@ func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.
 		if !w.Retry.Earliest.IsZero() {
 			w.Age = max(now-w.Retry.Earliest.Sub(f.origin), 1)
 		}
+		if !w.Retry.ResentSince.IsZero() {
+			w.ResentAge = max(now-w.Retry.ResentSince.Sub(f.origin), 1)
+		}
 		call = m.Write(now, w, result.keep)
 	})
 	select {

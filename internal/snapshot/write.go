@@ -3,6 +3,7 @@ package snapshot
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,17 +34,19 @@ type Write struct {
 	// been deleted by a call that is still waiting for some gateway.
 	Confirm bool
 	Retry   Retry
-	// Age, unless zero, is how long ago Retry.Earliest was. A Follower sets it, since a Machine has no clock.
-	Age time.Duration
+	// Age and ResentAge, unless zero, are how long ago Retry.Earliest and Retry.ResentSince were.
+	// A Follower sets them, since a Machine has no clock.
+	Age, ResentAge time.Duration
 	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
 	Condition protocol.Condition
-	// DryRun only finds out whether some shard would refuse the rows because of Retry.
-	DryRun bool
 }
 
 // ErrSuperseded is matched by the error of a write that some shard refused because of its
 // protocol.Guard or its send time. Other shards may have applied their parts.
-var ErrSuperseded = errors.New("a delayed or resent write must not undo a delete")
+var ErrSuperseded = errors.New("a delayed or resent write must not undo a later one")
+
+// ErrTwins is the ErrSuperseded of the verdict protocol.SupersededTwins.
+var ErrTwins = fmt.Errorf("%w", ErrSuperseded)
 
 // Retry is what is known about a write that may have been delayed, or sent before.
 type Retry struct {
@@ -54,13 +57,13 @@ type Retry struct {
 	Expiry hlc.Timestamp
 	// Sent, unless zero, is when a stock client says that it first sent the write.
 	Sent hlc.Timestamp
-	// Earliest, unless zero, is the earliest moment on this process's monotonic clock at
-	// which the call may have been sent. With the two fields below it makes a protocol.Guard.
-	Earliest    time.Time
-	Strict      bool
-	Fingerprint uint64
-	// CheckFirst is for an insert that will be sent again if it is superseded. Every shard is asked before any
-	// applies its part, since a part that had applied might be deleted before the next attempt, and so fail it.
+	// Earliest and ResentSince, unless zero, are the moments on this process's monotonic clock
+	// that become a protocol.Guard's Since and ResentSince.
+	Earliest, ResentSince time.Time
+	Fingerprint           uint64
+	protocol.GuardFlags
+	// CheckFirst is for a write that will be tried again if it is superseded. Every shard is asked before any
+	// applies its part, since a part that had applied might be changed before the next try, and so fail it.
 	CheckFirst bool
 }
 
@@ -74,16 +77,18 @@ func (r *Retry) life() time.Duration {
 
 // Call is a Write in progress.
 type Call struct {
-	parts    []part
-	open     int // parts not yet ended
-	started  time.Duration
-	deadline time.Duration
-	guarded  bool
-	earliest time.Duration // when the call may have been sent, if it is guarded
-	time     hlc.Timestamp // the highest that any part was given
-	skipped  []schema.Key
-	err      error // why the first part to fail did
-	done     func(hlc.Timestamp, error)
+	parts     []part
+	open      int // parts not yet ended
+	started   time.Duration
+	deadline  time.Duration
+	guarded   bool
+	earliest  time.Duration // when the call may have been sent, if it is guarded
+	resentAge time.Duration // see Write
+	dryRun    bool
+	time      hlc.Timestamp // the highest that any part was given
+	skipped   []schema.Key
+	err       error // why the first part to fail did
+	done      func(hlc.Timestamp, error)
 }
 
 // part is one shard's part of a Call.
@@ -105,16 +110,16 @@ type part struct {
 // but failure.Unknown means that no part of it was applied, or ever will be.
 func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
 	c := &Call{parts: make([]part, 0, len(w.Parts)), started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
+	c.resentAge, c.dryRun = w.ResentAge, w.Retry.DryRun
 	for i, write := range w.Parts {
 		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
-			if w.DryRun {
+			if c.dryRun && !takedown {
 				write = schema.Write{Deletes: write.Rows.Keys}
 			}
 			c.parts = append(c.parts, part{
 				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], life: w.Retry.life(),
 			})
 			c.parts[len(c.parts)-1].Condition = w.Condition
-			c.parts[len(c.parts)-1].Guard.DryRun = w.DryRun
 		}
 	}
 	switch c.open = len(c.parts); {
@@ -133,7 +138,7 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 func (m *Machine) newAttempt(write schema.Write, takedown bool, retry Retry) protocol.Attempt {
 	m.numbered++
 	a := protocol.Attempt{Number: m.numbered, ID: retry.ID, Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
-	a.ClientExpiry, a.Guard = retry.Expiry != 0, protocol.Guard{Strict: retry.Strict, Fingerprint: retry.Fingerprint}
+	a.ClientExpiry, a.Guard = retry.Expiry != 0, protocol.Guard{Fingerprint: retry.Fingerprint, GuardFlags: retry.GuardFlags}
 	if a.ID == [16]byte{} {
 		binary.LittleEndian.PutUint64(a.ID[:], uint64(m.holder))
 		binary.LittleEndian.PutUint64(a.ID[8:], a.Number)
@@ -205,6 +210,9 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		if p.call.guarded && p.attempts == 0 {
 			p.Guard.Since = l.logTimeAt(p.call.earliest)
 		}
+		if p.call.resentAge != 0 && p.attempts == 0 {
+			p.Guard.ResentSince = l.logTimeAt(p.call.started - p.call.resentAge)
+		}
 		if p.call.guarded && p.Takedown && p.Sent == 0 && now > p.call.started+busyPause {
 			// The delete has had to wait, so its timestamp will not show which inserts were sent along with it.
 			p.Sent = l.clock.Add(p.call.started - l.clockAt)
@@ -230,9 +238,9 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.call.skipped = append(p.call.skipped, outcome.Skipped...)
 		p.end(nil)
 	case protocol.Superseded:
-		p.end(failure.Invalid.Errorf("%w: since this call may first have been sent, shard %s has deleted one of its rows, "+
-			"applied the same call, or deleted more than it can remember; if the write is still wanted, make a new call",
-			ErrSuperseded, p.link.name))
+		p.end(p.link.errSuperseded(ErrSuperseded))
+	case protocol.SupersededTwins:
+		p.end(p.link.errSuperseded(ErrTwins))
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
 	case protocol.Expired:
@@ -257,14 +265,14 @@ func (p *part) end(err error) {
 	p.ended, p.Write = true, schema.Write{}
 	delete(p.link.parts, p.Number)
 	c := p.call
-	if c.err == nil {
+	if c.err == nil || c.dryRun && errors.Is(err, ErrSuperseded) {
 		c.err = err
 	}
 	switch c.open--; {
 	case c.open > 0:
 	case c.err == nil:
 		c.done(c.time, nil)
-	case slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
+	case !c.dryRun && slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
 		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %w", cause{c.err}))
 	default:
 		c.done(0, c.err)
@@ -275,7 +283,9 @@ func (p *part) end(err error) {
 // as a refusal, and still lets callers see ErrSuperseded.
 type cause struct{ error }
 
-func (c cause) Is(target error) bool { return target == ErrSuperseded && errors.Is(c.error, target) }
+func (c cause) Is(target error) bool {
+	return (target == ErrSuperseded || target == ErrTwins) && errors.Is(c.error, target)
+}
 
 // resend queues the parts whose last attempts have gone unanswered, or were
 // refused for the moment. Any order will do, so long as it is always the same.
@@ -325,6 +335,11 @@ func (c *Call) whyStalled(now time.Duration) (err error) {
 		}
 	}
 	return err
+}
+
+func (l *link) errSuperseded(kind error) error {
+	return failure.Invalid.Errorf("%w: since this call may first have been sent, shard %s has changed one of its rows, "+
+		"applied the same call, or taken more writes than it can remember; if the write is still wanted, make a new call", kind, l.name)
 }
 
 func (l *link) errDiskFull() error {

@@ -125,9 +125,9 @@ var bugs = []bug{
 		in("shardlog/frame.go", "== codec.Checksum(body)", "== codec.Checksum(body) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
-	{11, "ignore the Go SDK's retry header", "every-workload", in("milvus/retry.go", "call.assumeResent(goRetryWindow)", "")},
-	{11, "trust a new pymilvus connection", "every-workload", in("milvus/retry.go", "if client.newConnection {", "if false {")},
-	{11, "ignore how long a request was delayed", "every-workload", in("milvus/retry.go", "call.arrived.Add(-client.delay)", "call.arrived")},
+	{11, "ignore the Go SDK's retry header", "every-workload", in("milvus/retry.go", "if call.retries > 0 {", "if false {")},
+	{11, "take every pymilvus call for a new one", "every-workload", in("milvus/retry.go", "	case pythonSDK:", "	case sdks:")},
+	{11, "ignore how long a request was delayed", "every-workload", in("milvus/retry.go", "call.sendTime = millis(sendTime)", "")},
 	{11, "apply no delete made during a restore", "every-workload", in("backup/restore.go", "def, p.deletedSinceLoad)", "def, nil)")},
 	{2, "delete by filter whatever has changed", "every-workload", in("shard/condition.go", "if !state.changed {", "if true {")},
 	{7, "take a new snapshot for each page", "every-workload", in("gateway/iterator.go", "if q.pinned == 0 {", "if true {")},

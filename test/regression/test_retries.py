@@ -1029,3 +1029,38 @@ def test_applied_write_is_not_reported_as_refused(up, write):
     relay.lose_reply(call, cut_off)
     assert applied(), "set-up: the write was undone"
     assert not any(error.startswith("refused") for error in errors), f"the {write} had applied, and its caller was told: {errors[0]}"
+
+
+@bug(40, case="undated")
+@pytest.mark.parametrize("request_is", ["undated", "dated"])
+def test_rest_insert_held_by_a_proxy_that_stays_connected(up, request_is):
+    """A proxy holds a REST insert while its row is taken down, then delivers it and reads the reply. The row stays deleted.
+    No server can do that unless the request has a send time, since it otherwise equals a new listing."""
+    k = up()
+    create(other := k.client(1))
+    other.insert("c", [row(1)])
+    k.rest("entities/insert", {"collectionName": "c", "data": [row(100)]})
+    headers = {"client-request-unixmsec": str(int(time.time() * 1000))} if request_is == "dated" else {}
+    time.sleep(1)
+    take_down(other, 1)
+    attempt(k.rest, "entities/insert", {"collectionName": "c", "data": [row(1)]}, headers=headers)
+    assert not ids(other, among=[1]), "an insert that was held in a proxy brought back a row that was taken down"
+
+
+@bug(124)
+def test_resent_insert_into_a_collection_that_was_made_anew(up):
+    """An insert applies and its connection breaks. The row is taken down, and the collection is dropped and created again.
+    pymilvus resends the insert. The row stays deleted."""
+    k = up()
+    moderator, balancer = k.client(1), Balancer(k.gateways[0])
+    create(moderator)
+    seller = k.client(url=balancer.url)
+    seller.insert("c", [row(1)])
+
+    def meanwhile():
+        take_down(moderator, 2)
+        moderator.drop_collection("c")
+        create(moderator)
+
+    balancer.lose_reply(lambda: seller.insert("c", [row(2)], timeout=30), meanwhile)
+    assert not ids(moderator), "the resent insert brought back a row that was taken down"

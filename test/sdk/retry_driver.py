@@ -22,13 +22,10 @@ if api == "orm":
         getattr(collections[name], verb)(argument)
 elif api == "async":
     loop = asyncio.new_event_loop()
-    client, deleter = AsyncMilvusClient(uri), MilvusClient(uri)
+    client = AsyncMilvusClient(uri)
 
     def call(verb, name, argument):
-        if verb == "delete":  # In 3.0.2, an asynchronous delete does not read its reply's Status.
-            deleter.delete(name, filter=argument)
-        else:
-            loop.run_until_complete(getattr(client, verb)(name, argument))
+        loop.run_until_complete(getattr(client, verb)(name, **{"filter" if verb == "delete" else "data": argument}))
 else:
     client = MilvusClient(uri)
 

@@ -48,10 +48,13 @@ func TestRetriesDoNotUndoLaterWrites(t *testing.T) {
 			s.lostInsertReply("upsert", 3)
 			s.lostInsertReplyAndNoDelete(4)
 			s.lostAutoIDReply(5)
-			s.lostDeleteReply("id in [6]", 6)
-			s.lostDeleteReply("tag == 7", 7)
-			s.lostDeleteReplyAndNoInsert(8)
-			s.lostDeleteRequest(9)
+			s.lostUpsertReplyAndALaterUpsert(12)
+			if name != "pymilvus_async" { // It never resends a delete.
+				s.lostDeleteReply("id in [6]", 6)
+				s.lostDeleteReply("tag == 7", 7)
+				s.lostDeleteReplyAndNoInsert(8)
+				s.lostDeleteRequest(9)
+			}
 			s.lostUpsertRequest(10)
 			// Nothing here is a retry, though each call repeats an earlier one to the byte.
 			s.repeatOnPurpose(11)
@@ -184,6 +187,14 @@ func (s *seller) lostInsertReplyAndNoDelete(key int) {
 	}
 }
 
+func (s *seller) lostUpsertReplyAndALaterUpsert(key int) {
+	s.sendMuted("upsert", s.name, key)
+	s.awaitRows(s.name, key, 1)
+	s.moderate("upsert", fmt.Sprintf(`"data": [{"id": %d, "vector": [2, 2], "tag": %d}]`, key, key+100))
+	s.breakConnection()
+	s.expect(s.name, key+100, 1, "a later upsert and then a resent one")
+}
+
 func (s *seller) lostAutoIDReply(tag int) {
 	s.sendMuted("auto", s.auto, tag)
 	s.awaitRows(s.auto, tag, 1)
@@ -274,13 +285,17 @@ type seller struct {
 func newSeller(t *testing.T, gateways []string, name string, argv []string) *seller {
 	s := &seller{t: t, gateways: gateways, name: name, auto: name + "_auto", relay: newRelay(t, gateways[0]), moved: gateways[1]}
 	s.driver = startDriver(t, s.relay.addr, argv)
+	s.createCollections()
+	s.must("insert", s.name, 0)
+	return s
+}
+
+func (s *seller) createCollections() {
 	for _, collection := range []string{s.name, s.auto} {
 		s.rest("collections/create", collection, fmt.Sprintf(`"params": {"shardsNum": 2}, "schema": {"autoId": %v, "fields": [
 			{"fieldName": "id", "dataType": "Int64", "isPrimary": true}, {"fieldName": "tag", "dataType": "Int64"},
 			{"fieldName": "vector", "dataType": "FloatVector", "elementTypeParams": {"dim": 2}}]}`, collection == s.auto))
 	}
-	s.must("insert", s.name, 0)
-	return s
 }
 
 // breakConnection makes the SDK retry its call, and returns the result.

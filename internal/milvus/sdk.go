@@ -1,0 +1,81 @@
+package milvus
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc"
+)
+
+// sdk is a stock client that resends calls by itself.
+type sdk int
+
+// An identifier holds these numbers, so they must not change.
+const (
+	otherSDK sdk = iota
+	pythonSDK
+	// asyncPythonSDK is AsyncMilvusClient, which is pythonSDK except that it never resends a delete.
+	asyncPythonSDK
+	nodeSDK
+	goSDK
+	sdks // their number
+)
+
+// connectingSDK names the SDK that makes a Connect call. Its identifier then says so to every
+// gateway, even through a proxy that replaces the user agent.
+func connectingSDK(ctx context.Context, sdkType string) sdk {
+	switch sdkType {
+	case "Python":
+		if sdkByAgent(ctx) == asyncPythonSDK {
+			return asyncPythonSDK
+		}
+		return pythonSDK
+	case "nodejs":
+		return nodeSDK
+	case "GoMilvusClient":
+		return goSDK
+	}
+	return otherSDK
+}
+
+func sdkByAgent(ctx context.Context) sdk {
+	switch agent := header(ctx, "user-agent"); {
+	case strings.HasPrefix(agent, "grpc-python-asyncio"):
+		return asyncPythonSDK
+	case strings.HasPrefix(agent, "grpc-python"):
+		return pythonSDK
+	case strings.HasPrefix(agent, "grpc-node"):
+		return nodeSDK
+	}
+	return otherSDK
+}
+
+// sdkOf returns the SDK that may resend a call, which is never asyncPythonSDK.
+func sdkOf(ctx context.Context) sdk {
+	if goRetries(ctx) > 0 {
+		return goSDK
+	}
+	identifier := header(ctx, "identifier")
+	_, kind, _ := parseIdentifier(identifier)
+	if kind == otherSDK {
+		kind = sdkByAgent(ctx)
+	}
+	switch method, _ := grpc.Method(ctx); {
+	case kind == nodeSDK && header(ctx, "client-request-unixmsec") == "":
+		return otherSDK
+	case kind != nodeSDK && identifier == "": // Only Node does not wait for Connect.
+		return otherSDK
+	case kind == asyncPythonSDK && strings.HasSuffix(method, "/Delete"):
+		return otherSDK
+	case kind == asyncPythonSDK:
+		return pythonSDK
+	}
+	return kind
+}
+
+// goRetries returns how many attempts at a call the Go SDK has made before this one.
+func goRetries(ctx context.Context) int {
+	n, _ := strconv.Atoi(header(ctx, "x-retry-attempty")) // The SDK spells it so.
+	return n
+}

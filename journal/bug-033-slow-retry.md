@@ -1,0 +1,25 @@
+# Bug 33: a retry after five minutes undid a takedown
+
+State: fixed
+
+## How it showed
+
+A proxy sat on a reply for 305 s. pymilvus then resent the insert, and the row came back. For Go the limit was two minutes.
+
+## Cause
+
+A retry was checked only against a fixed window.
+
+## Fix
+
+A call that nothing dates is checked against all that the shard remembers, and the shard forgets only for lack of room or after a day. What it has forgotten counts against the call for an hour.
+
+That hour is still a limit: a retry that comes over an hour after a takedown which the shard has forgotten applies. Without it, every pymilvus write with no timeout would be challenged for ever after one restart, and those that cannot answer would always fail. A timeout or a retry ID removes the limit.
+
+## Tests
+
+`test_slow_resent_insert_five_minutes_after_takedown`, and "a retry of any age" in `TestTheGuardStopsExactlyWhatWouldUndoALaterWrite`.
+
+## Cost
+
+See [the guard's costs](what-clients-send.md#what-it-costs).

@@ -1,0 +1,24 @@
+# Bug 124: a resent insert brings a row into a collection that was created anew
+
+State: open
+
+## How it showed
+
+A row was taken down, and its collection was dropped and created again. pymilvus then resent the row's insert, which applied to the new collection.
+
+## Cause
+
+The new log has no tombstones. Only a restored collection has a low-water mark that says so ([bug 34](bug-034-retry-across-a-restore.md)).
+
+## Fix
+
+None yet. The same mark would stop it, but pymilvus writes after every drop and create would then be challenged. Loads would be sent several
+times, and the largest batches would fail. Carrying the old log's tables over to the new one would cost ordinary work nothing.
+
+## Tests
+
+`test_resent_insert_into_a_collection_that_was_made_anew` is expected to fail.
+
+## Cost
+
+None.

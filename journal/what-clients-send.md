@@ -1,0 +1,57 @@
+# What clients send, and the guard that is built on it
+
+The [first guard](retries.md) guessed which calls looked suspicious. An independent review found some twenty that did not (bugs 21 to 40).
+This page starts from what a server can know.
+
+## What each client sends
+
+This is from the sources of pymilvus 3.0.2 and 3.0.5, the Node SDK 3.0.6 and the Go SDK 2.6.2. The headers of both pymilvus versions were
+also recorded by a stub server, and the two differ in nothing below but the last row.
+
+| | pymilvus, synchronous | pymilvus, asynchronous | Node | Go SDK | Our Go client | REST |
+|---|---|---|---|---|---|---|
+| Resends after | Any gRPC error but seven (a timeout is one of them), and code 8 | The same, but **never a delete** | Most gRPC errors, but no timeout | `UNAVAILABLE`, `RESOURCE_EXHAUSTED` | A failure that may pass | Nothing |
+| Sleeps | 10 ms, tripling to 3 s | The same | 20, 40, 80 ms | 180 ms, tripling | | |
+| Gives up after | Its timeout, or 75 retries of any length | The same | 4 attempts | 6 attempts, or its deadline | Its deadline | |
+| Send time | Renewed | Renewed | Kept | Renewed | Kept | None, unless the application sets it |
+| Timeout sent | The whole, each time | The same | The whole, each time | What is left | | None |
+| Identifier | New after `UNAVAILABLE` with `MilvusClient`; kept by the ORM | New after `UNAVAILABLE` | Kept; the first call may lack it | Kept | | None |
+| A retry is marked by | **Nothing** | **Nothing** | Its old send time | `x-retry-attempty` | Its retry ID | |
+| Other | No resend after code 8 with `_async=True` or `retry_on_rate_limit=False` | Differs only in its user agent. 3.0.2 ignores a delete's Status | A retry does not end its stream | | | |
+
+So a server can know this much.
+
+- Node and our client name their calls, so these apply once at most.
+- A Go retry is known to be one, but not how old its call is.
+- Any pymilvus attempt may be a retry. Its connection says nothing, since a proxy has connections of its own. Only its next sleep tells.
+- A send time dates an attempt, but a slow link looks like a slow clock until a round trip has been measured.
+- An SDK's caller is still waiting if the SDK answers an error by sending the call again. Of any other caller a server sees only whether it hangs up.
+
+## The guard
+
+[Guarantees](../docs/guarantees.md#resent-and-late-calls) has its four rules. A write takes up to three steps.
+
+1. The gateway sends it with the worst that its metadata allows: how late the attempt may be, and how old its call. The leader applies it
+   unless it would [undo something](../internal/protocol/guard.go) in that time. A repeat whose keys are as it left them undoes nothing.
+2. After a conflict the caller is [challenged](../internal/milvus/challenge.go). One gateway, chosen by the client's identifier, keeps the
+   record for all of them. If it cannot be reached, each keeps its own.
+3. A call that has shown that it is new and alive is sent again, with only what is certain of its age. A takedown that came over 200 ms
+   after it was sent still stops it.
+
+The suspicion of new connections, of a client's last write and of writes after an overload is gone, as are the windows of 2 and 5 minutes.
+
+We did not challenge every pymilvus write. That needs no memory in the log, but would send every bulk load several times, and fail
+every call that cannot answer.
+
+**The first version failed ordinary work.** With four threads that switched one row between two prices, or listed and took down the same rows, 23 of 2,400 calls failed.
+One thread's first attempt took another's record, and the other then seemed to have lost an attempt. A record that has passed now serves once more, and
+every attempt takes its record even if it applies at once. The same runs then had no failure.
+
+## What it costs
+
+- A pymilvus write that spans shards asks them all before any applies its part, which takes one more round of the log. So does a pymilvus delete by filter.
+- Each pymilvus write makes one small call to another gateway, and waits for it only after a conflict or a failure.
+- A replica has two more tables, of at most about 25 and 8 MB, and keeps all three for a day instead of 10 minutes. It records every inserted key. We did not measure what that does to throughput.
+- On a shard that takes over 600,000 calls or deleted keys an hour, every pymilvus write with no timeout is challenged, and a Go retry may fail where it need not.
+  The same holds for an hour after a restore, a bulk delete, or a restart of a shard that had over 4,096 of either.
+- A Raft snapshot has a second list, of up to 60 KB, under a new format byte. Those of 624ed7e are read, and 624ed7e cannot read the new ones. Messages between nodes changed too.

@@ -1,0 +1,93 @@
+"""With no fault, the guard against resent and late calls lets honest calls through. Run with -s, each test prints what it cost them."""
+import asyncio, itertools, random, re, statistics, time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from pymilvus import AsyncMilvusClient
+
+from conftest import create, ids, row
+from test_retries import CallProxy
+
+
+class RoundRobin(CallProxy):
+    """Sends each call to the next gateway."""
+    turns = itertools.count()
+    turn = property(lambda self: next(self.turns) % len(self.channels), lambda self, _: None)
+
+
+def sent_back(k):
+    """How many attempts the gateways have answered with an error."""
+    pages = "".join(k.page(node, "/metrics") for node in k.nodes if node.startswith("gateway"))
+    return int(sum(map(float, re.findall(r"^tidewater_api_failures_total\S* (\S+)$", pages.replace("outcome unknown", "").replace("invalid request", ""), re.M))))
+
+
+def relist(upsert, delete, thread, n):
+    """Each thread lists its own row and takes it down twice, again and again, with the same bytes."""
+    key = 100 + thread
+    upsert([row(key), row(key + 100)]) if n % 3 == 0 else delete([key, key + 100])
+
+
+def update(upsert, delete, thread, n):
+    upsert([row(1, price=1000 * thread + n), row(2)])
+
+
+def toggle(upsert, delete, thread, n):
+    """All threads switch one row between the same two prices."""
+    upsert([row(1, price=(thread + n) % 2)])
+
+
+def contend(upsert, delete, thread, n):
+    """All threads list and take down the same few rows."""
+    keys = random.sample(range(8), 2)
+    upsert([row(key) for key in keys]) if random.random() < 0.5 else delete(keys)
+
+
+@pytest.mark.parametrize("route", ["direct", "proxy"])
+def test_ordinary_work_with_threads_of_one_client(up, route):
+    """One thread and then four, which share a pymilvus client, relist deleted keys, repeat takedowns and update one key.
+    The proxy sends each attempt to another gateway. No call fails."""
+    k = up()
+    create(k.client(), shards=2)
+    proxy = RoundRobin(k.gateways)
+    client, failures = k.client(url=proxy.url if route == "proxy" else None), []
+    time.sleep(11)  # 624ed7e treated a connection's first 10 s differently.
+    upsert, delete = lambda rows: client.upsert("c", rows), lambda keys: client.delete("c", ids=keys)
+    for work, threads in itertools.product([relist, update, toggle, contend], [1, 4]):
+        took, failed, before = [], [], sent_back(k)
+
+        def run(thread):
+            for n in range(150):
+                began = time.monotonic()
+                try:
+                    work(upsert, delete, thread, n)
+                except Exception as error:
+                    failed.append(f"{work.__name__}, {threads} threads: {error}")
+                took.append(1000 * (time.monotonic() - began))
+
+        list(ThreadPoolExecutor(threads).map(run, range(threads)))
+        print(f"{route}, {work.__name__}, {threads} threads: {len(failed)} of {len(took)} failed, {sent_back(k) - before} attempts sent back, "
+              f"median {statistics.median(took):.1f} ms, longest {max(took):.0f} ms")
+        failures += failed
+    proxy.server.stop(0)
+    assert not failures, f"{len(failures)} honest calls failed: {failures[:5]}"
+
+
+def test_ordinary_work_with_the_asynchronous_client(up):
+    """Four tasks of one AsyncMilvusClient each relist a row and take it down, twenty times. Every call takes effect."""
+    k = up()
+    create(reader := k.client(1), shards=2)
+
+    async def relist_often(client, key):
+        for _ in range(20):
+            await client.upsert("c", [row(key)])
+            assert await asyncio.to_thread(ids, reader, among=[key]), "a relisting was lost"
+            for _ in range(2):
+                await client.delete("c", ids=[key])
+            assert not await asyncio.to_thread(ids, reader, among=[key]), "a takedown was lost"
+
+    async def main():
+        client = AsyncMilvusClient(k.urls[0])
+        await asyncio.gather(*(relist_often(client, key) for key in range(4)))
+        await client.close()
+
+    asyncio.run(main())
