@@ -38,6 +38,8 @@ type Catalog struct {
 	FailedDisks []transport.Addr
 	// Drops are the latest calls to drop a collection, oldest first, whether or not there was one.
 	Drops []Drop
+	// ForgottenDrops is the low-water mark of Drops: it lists every drop after this version.
+	ForgottenDrops uint64
 	// NextAutoID is the lowest auto ID that no gateway has reserved, or 0 before the first reservation.
 	NextAutoID int64
 }
@@ -48,9 +50,8 @@ type Collection struct {
 	Name   string
 	Schema schema.Schema
 	Epoch  Epoch `json:",omitempty"`
-	// Created is when the collection got its name, and Changed when its epoch was last raised by anything but
-	// a drop, or else Created. They are a gateway's wall-clock times, and let it stop a resent call.
-	Created, Changed hlc.Timestamp `json:",omitempty"`
+	// ChangedIn is the version of the catalog that last raised Epoch, other than for a drop, or else zero.
+	ChangedIn uint64 `json:",omitempty"`
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric
 	// Indexed names the fields whose scalar indexes are made before a filter needs them.

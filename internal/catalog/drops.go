@@ -1,31 +1,32 @@
 package catalog
 
-import (
-	"slices"
-	"time"
+import "slices"
 
-	"github.com/parcelbright/tidewater/internal/hlc"
-)
-
-// Every node reads the whole catalog, so it lists few drops, and for only twice as long as any SDK retries one.
-const maxDrops, dropLife = 256, 10 * time.Minute
+// Every node reads the whole catalog, so it lists few drops.
+const maxDrops = 256
 
 // Drop records that something was dropped, so that a repetition of the call can be recognised.
 type Drop struct {
-	Name string
-	Time hlc.Timestamp // by a gateway's wall clock
-	Call uint64        `json:",omitempty"` // an idempotency key, if the client gave one
+	Name    string `json:",omitempty"`
+	Version uint64 `json:",omitempty"` // of the catalog that recorded it
+	Call    uint64 `json:",omitempty"` // an idempotency key, if the client gave one
 }
 
-// RecordDrop adds to Drops, and forgets those that are too old or too many.
-func (c *Catalog) RecordDrop(drop Drop) {
-	c.Drops = slices.DeleteFunc(c.Drops, func(d Drop) bool {
-		return d.Name == drop.Name && d.Call == drop.Call || d.Time.Add(dropLife) < drop.Time
-	})
-	c.Drops = append(c.Drops[max(0, len(c.Drops)+1-maxDrops):], drop)
+// RecordDrop adds a call to the Drops of a catalog that is being edited. If there are too many, it forgets the oldest.
+func (c *Catalog) RecordDrop(name string, call uint64) {
+	c.Drops = slices.DeleteFunc(c.Drops, func(d Drop) bool { return d.Name == name && d.Call == call })
+	for len(c.Drops) >= maxDrops {
+		c.ForgottenDrops, c.Drops = max(c.ForgottenDrops, c.Drops[0].Version, 1), c.Drops[1:]
+	}
+	c.Drops = append(c.Drops, Drop{Name: name, Version: c.Version, Call: call})
 }
 
-// DropsOf returns the recorded drops of a name.
+// DropsOf returns the drops that a name may have had. Any of the forgotten ones may have
+// been of this name, so one more, with no Name or Call, stands for those.
 func (c *Catalog) DropsOf(name string) []Drop {
-	return slices.DeleteFunc(slices.Clone(c.Drops), func(d Drop) bool { return d.Name != name })
+	drops := slices.DeleteFunc(slices.Clone(c.Drops), func(d Drop) bool { return d.Name != name })
+	if c.ForgottenDrops != 0 {
+		drops = slices.Insert(drops, 0, Drop{Version: c.ForgottenDrops})
+	}
+	return drops
 }

@@ -24,6 +24,8 @@ type record struct {
 	FailedDisks []transport.Addr `json:",omitempty"`
 	Drops       []Drop           `json:",omitempty"`
 	NextAutoID  int64            `json:",omitempty"`
+
+	ForgottenDrops uint64 `json:",omitempty"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
@@ -49,7 +51,10 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	if r.Format != format {
 		return nil, fmt.Errorf("catalog %d has format %d, and this program reads only %d", version, r.Format, format)
 	}
-	return &Catalog{Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks, Drops: r.Drops, NextAutoID: r.NextAutoID}, nil
+	return &Catalog{
+		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
+		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID,
+	}, nil
 }
 
 // Update publishes the catalog that edit makes of the newest, starting again if
@@ -65,7 +70,7 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 		if err := edit(next); err != nil {
 			return nil, err
 		}
-		data, err := json.Marshal(record{format, rand.Uint64(), next.Collections, next.Drained, next.FailedDisks, next.Drops, next.NextAutoID})
+		data, err := json.Marshal(record{format, rand.Uint64(), next.Collections, next.Drained, next.FailedDisks, next.Drops, next.NextAutoID, next.ForgottenDrops})
 		if err != nil {
 			return nil, err
 		}

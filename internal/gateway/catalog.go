@@ -10,7 +10,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -162,9 +161,7 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {
 			alive = staying
 		}
-		def.ID, def.Epoch = catalog.ID(c.Version), 0
-		def.Created = hlc.At(failpoint.Wall())
-		def.Changed = def.Created
+		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
 		return nil
@@ -189,7 +186,7 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 		before = def.Epoch
 		err = edit(def)
 		if def.Epoch != before {
-			def.Changed = hlc.At(failpoint.Wall())
+			def.ChangedIn = c.Version
 		}
 		return err
 	})
@@ -205,9 +202,9 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 // Drop removes a collection and everything in it. It is a takedown of every row, so it returns
 // only when the logs accept no more writes and no gateway that holds a lease can answer. Once
 // the catalog marks the collection, the coordinator finishes the drop if this call does not.
-// It first calls check with when the collection was created and the recent drops of its name, and stops at an error.
+// It first calls check with the version of the catalog that created the collection and the recent drops of its name, and stops at an error.
 // The call is recorded among those; see catalog.Drop.
-func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error {
+func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error {
 	if err := g.refresh(ctx); err != nil {
 		return err
 	}
@@ -216,13 +213,13 @@ func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func
 	if err != nil {
 		// This call too may be resent after somebody has taken the name. It has its answer even if the store is full.
 		_ = g.State.Update(ctx, func(c *catalog.Catalog) error {
-			c.RecordDrop(catalog.Drop{Name: name, Time: hlc.At(failpoint.Wall()), Call: call})
+			c.RecordDrop(name, call)
 			return nil
 		})
 		return err
 	}
 	if !def.Dropping() {
-		err = check(def.Created, current.DropsOf(name))
+		err = check(uint64(def.ID), current.DropsOf(name))
 		if err == nil {
 			def, err = g.beginDrop(ctx, def, call)
 		}
@@ -254,7 +251,7 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
 		}
 		marked.Epoch = catalog.DropEpoch
-		c.RecordDrop(catalog.Drop{Name: def.Name, Time: hlc.At(failpoint.Wall()), Call: call})
+		c.RecordDrop(def.Name, call)
 		return nil
 	})
 	return marked, err

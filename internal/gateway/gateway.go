@@ -47,6 +47,7 @@ type Gateway struct {
 	bulkyReads  *admission.Queue
 	searches    admission.SearchQueue
 	pins        pinTable
+	versions    versionHistory
 	shared      sharedMirrors
 	challenges  ChallengeTable
 	peers       peers // query nodes
@@ -144,6 +145,7 @@ func (g *Gateway) follow(context.Context) {
 	g.following.Lock()
 	defer g.following.Unlock()
 	current, open := g.State.Catalog(), maps.Clone(*g.open.Load())
+	g.versions.note(current.Version, time.Now())
 	for _, def := range current.Collections {
 		v := g.State.View(def.ID)
 		if v == nil || def.Dropping() {

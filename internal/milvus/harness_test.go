@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"testing"
@@ -46,6 +47,7 @@ type stub struct {
 	query    gateway.Query
 	upkeep   protocol.Upkeep
 	mutation *gateway.Mutation
+	seen     time.Time // when the gateway first saw the catalog
 
 	challenges gateway.ChallengeTable
 }
@@ -60,9 +62,16 @@ func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return
 func (g *stub) EstimateRows(context.Context, catalog.ID) (int64, error) { return 0, nil }
 func (g *stub) View(context.Context, catalog.ID) (*view.View, error)    { return &view.View{}, nil }
 
-func (g *stub) Drop(_ context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error {
+func (g *stub) FirstVersionAfter(t time.Time) uint64 {
+	if t.Before(g.seen) {
+		return 0
+	}
+	return math.MaxUint64
+}
+
+func (g *stub) Drop(_ context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error {
 	if def := g.catalog.Named(name); def != nil {
-		return check(def.Created, g.catalog.DropsOf(name))
+		return check(uint64(def.ID), g.catalog.DropsOf(name))
 	}
 	return nil
 }

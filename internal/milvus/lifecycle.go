@@ -99,7 +99,7 @@ func (s *server) dropCollection(ctx context.Context, r *milvuspb.DropCollectionR
 	err := schema.CheckName("collection", r.CollectionName)
 	if err == nil {
 		err = s.guardRemoval(ctx, "drop "+r.CollectionName, func(attempt removal) error {
-			return s.gateway.Drop(ctx, r.CollectionName, attempt.nodeCall, attempt.check)
+			return s.gateway.Drop(ctx, r.CollectionName, attempt.idempotencyKey(), attempt.check)
 		})
 	}
 	if errors.Is(err, failure.NotFound) {

@@ -5,14 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
@@ -44,10 +41,19 @@ func (s *server) guardRemoval(ctx context.Context, request string, remove func(r
 	})
 }
 
-// check returns an error if the call may be older than what it would remove. It is
-// given when that was made, and the recent calls that removed something of its name.
-func (r removal) check(made hlc.Timestamp, earlier []catalog.Drop) error {
-	if r.nodeCall != 0 && slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Call == r.nodeCall }) {
+// idempotencyKey returns what only the attempts at this call share, or 0. Node gives
+// the same identifier and send time to all the calls of one millisecond.
+func (r removal) idempotencyKey() uint64 {
+	if r.nodeCall == 0 {
+		return 0
+	}
+	return r.request
+}
+
+// check returns an error if the call may be older than what it would remove. It is given the
+// version of the catalog that made that, and the calls that may have removed something of its name.
+func (r removal) check(made uint64, earlier []catalog.Drop) error {
+	if key := r.idempotencyKey(); key != 0 && slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Call == key }) {
 		return errAlreadyApplied
 	}
 	if !r.mayPrecede(made, earlier) {
@@ -57,37 +63,41 @@ func (r removal) check(made hlc.Timestamp, earlier []catalog.Drop) error {
 		"if it is still wanted, make a new call", snapshot.ErrSuperseded)
 }
 
-// mayPrecede compares times from some gateway's wall clock. That may be wrong, so
-// they are not held against a call that shows no sign of being old.
-func (r removal) mayPrecede(made hlc.Timestamp, earlier []catalog.Drop) bool {
-	now := hlc.At(failpoint.Wall())
-	onWall := func(t time.Time) hlc.Timestamp { return now.Add(-time.Since(t)) }
-	sent := r.retry.Earliest
+// mayPrecede compares versions of the catalog, so it does not matter whether the gateways' clocks agree.
+func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
+	firstAfter := r.server.gateway.FirstVersionAfter
 	if !r.retry.ResentSince.IsZero() {
 		// Its first attempt may be minutes old. That would cover the making of every young collection,
 		// so it is stopped only if that attempt may have applied.
-		first := onWall(r.retry.ResentSince)
-		if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Time > first }) {
+		since := firstAfter(r.retry.ResentSince)
+		// Only a marked retry is stopped by a listed drop of any age. A new call that
+		// cannot answer a challenge would otherwise be refused for good.
+		marked := r.retries > 0
+		if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Version >= since || marked && d.Name != "" }) {
 			return true
 		}
 	}
-	if made > now {
-		return false
+	age := r.arrived.Sub(r.retry.Earliest)
+	if r.retry.Sent != 0 {
+		// A send time older than any retry shows a slow clock.
+		age = max(age, min(r.arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
 	}
-	if r.retry.Sent != 0 && made > max(r.retry.Sent, now.Add(-protocol.SendTimeLife)) {
-		return true
-	}
-	return r.arrived.Sub(sent) > transitJitter/2 && made > onWall(sent)
+	return age > transitJitter/2 && made >= firstAfter(r.arrived.Add(-age))
 }
 
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it in a note.
+// The note has only the last such call. It stands for all of them, and none is later than the last change.
 func (r removal) record(c *collection, note string) error {
+	changed := max(uint64(c.ID), c.ChangedIn)
+	var earlier []catalog.Drop
 	var last catalog.Drop
-	_ = json.Unmarshal([]byte(c.Notes[note]), &last) // There may be none.
-	next, err := json.Marshal(catalog.Drop{Time: hlc.At(failpoint.Wall()), Call: r.nodeCall})
+	if json.Unmarshal([]byte(c.Notes[note]), &last) == nil {
+		earlier = []catalog.Drop{{Name: c.Name, Version: changed, Call: last.Call}}
+	}
+	next, err := json.Marshal(catalog.Drop{Call: r.idempotencyKey()})
 	if err != nil {
 		return err
 	}
 	c.Notes[note] = string(next)
-	return r.check(c.Changed, []catalog.Drop{last})
+	return r.check(changed, earlier)
 }

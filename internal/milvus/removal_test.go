@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,29 +11,62 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
 func TestAMarkedRetryDropsOnlyWhatIsOlderThanItsCall(t *testing.T) {
 	for name, c := range map[string]struct {
-		age            time.Duration
+		age            time.Duration // of the catalog
+		dropped        []string
 		retry, stopped bool
 	}{
-		"a new call":                        {0, false, false},
-		"a new call, if a clock is ahead":   {-time.Minute, false, false},
-		"a retry":                           {time.Second, true, true},
-		"a retry, if the collection is old": {time.Hour, true, false},
+		"a new call": {0, []string{"items"}, false, false},
+		"a new call, if drops have been forgotten": {0, manyNames(), false, false},
+		"a retry":                                      {time.Second, []string{"items"}, true, true},
+		"a retry, however old the drop":                {2 * unknownAge, []string{"items"}, true, true},
+		"a retry, if the name was never dropped":       {time.Second, []string{"other"}, true, false},
+		"a retry, if its drop may have been forgotten": {time.Second, manyNames(), true, true},
+		"a retry, if the forgotten drops are old":      {2 * unknownAge, manyNames(), true, false},
 	} {
 		g, s := newStub(t)
-		def, ctx := g.catalog.Named("items"), t.Context()
-		def.Created = hlc.At(time.Now().Add(-c.age))
-		g.catalog.RecordDrop(catalog.Drop{Name: def.Name, Time: def.Created - 1})
+		ctx := t.Context()
+		g.seen = time.Now().Add(-c.age)
+		for _, name := range c.dropped {
+			g.catalog.RecordDrop(name, 0)
+		}
 		if c.retry {
 			ctx = metadata.NewIncomingContext(ctx, metadata.Pairs("x-retry-attempty", "1"))
 		}
-		_, err := s.dropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: def.Name})
+		_, err := s.dropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: "items"})
 		if c.stopped && !errors.Is(err, failure.Unknown) || !c.stopped && err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// manyNames returns "items", and then more names than the catalog lists drops of.
+func manyNames() []string {
+	names := []string{"items"}
+	for i := range 300 {
+		names = append(names, fmt.Sprint("scratch", i))
+	}
+	return names
+}
+
+// Node gives the calls of one millisecond the same identifier and send time.
+func TestOneNodeCallIsNotTakenForAnother(t *testing.T) {
+	_, s := newStub(t)
+	ctx, def := sdkCall(t, s, nodeSDK)(0), &collection{Collection: &catalog.Collection{Notes: map[string]string{}}}
+	for _, c := range []struct {
+		request  string
+		repeated bool
+	}{{"drop index a", false}, {"drop index b", false}, {"drop index b", true}} {
+		var verdict error
+		err := s.guardRemoval(ctx, c.request, func(attempt removal) error {
+			verdict = attempt.record(def, noteLastIndexDrop)
+			return verdict
+		})
+		if err != nil || errors.Is(verdict, errAlreadyApplied) != c.repeated {
+			t.Errorf("%s: %v, %v", c.request, verdict, err)
 		}
 	}
 }

@@ -38,7 +38,8 @@ type Gateway interface {
 	Catalog(ctx context.Context) *catalog.Catalog
 	Create(ctx context.Context, def catalog.Collection, shards int) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
-	Drop(ctx context.Context, name string, call uint64, check func(hlc.Timestamp, []catalog.Drop) error) error
+	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
+	FirstVersionAfter(time.Time) uint64
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
 	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)

@@ -1,0 +1,25 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+)
+
+func TestAForgottenDropLeavesALowWaterMark(t *testing.T) {
+	ledger := NewLedger(blob.NewMemory())
+	for i := range maxDrops + 5 {
+		if _, err := ledger.Update(t.Context(), func(c *Catalog) error { c.RecordDrop(fmt.Sprint(i), 7); return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c, err := ledger.Latest(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := c.DropsOf("0"); len(c.Drops) != maxDrops || !slices.Equal(got, []Drop{{Version: 5}}) {
+		t.Errorf("the catalog lists %d drops, and says of the first name: %v", len(c.Drops), got)
+	}
+}
