@@ -28,6 +28,9 @@ type Guard struct {
 	Since hlc.Timestamp
 	// ResentSince, unless zero, says that the call may have had earlier attempts, from that time on.
 	ResentSince hlc.Timestamp
+	// Watched is the first reading of the log's clock that the gateway took. It has allowed for any leap
+	// of that clock since then. The shard allows for earlier ones, in these times and in Attempt.Sent.
+	Watched hlc.Timestamp
 	// Fingerprint, unless zero, is a hash of the request, under FingerprintLimit. The shard records it.
 	Fingerprint uint64
 	GuardFlags
@@ -66,6 +69,7 @@ func (f *GuardFlags) all() [7]*bool {
 func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.Since))
 	w.Uint(uint64(g.ResentSince))
+	w.Uint(uint64(g.Watched))
 	w.Uint(g.Fingerprint)
 	var bits byte
 	for i, flag := range g.all() {
@@ -78,7 +82,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (g *Guard) Decode(r *codec.Reader) {
-	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
+	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Watched: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
 	bits := r.Byte()
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0

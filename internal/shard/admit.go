@@ -8,8 +8,16 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
-// maxRetryLife is the longest that a retry ID is remembered.
-const maxRetryLife = 5 * time.Minute
+const (
+	// maxRetryLife is the longest that a retry ID is remembered.
+	maxRetryLife = 5 * time.Minute
+	// maxRetryIDs bounds the IDs that clients can make a shard remember, at about 100 MB. It is over
+	// 15,000 calls a second from Node, or from the Go client. Those that are to live for
+	// longer than usualRetryLife, which is all that the documents offer, may fill only half.
+	maxRetryIDs, usualRetryLife = 1 << 20, 2 * time.Minute
+	// briefRetryLife covers the IDs that gateways give to all other writes. Those are never refused.
+	briefRetryLife = 10 * time.Second
+)
 
 // full reports whether gateways should refuse inserts.
 func (l *leader) full() bool { return l.segment.Size() > l.MaxBacklog }
@@ -26,7 +34,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 	late := lateCheck{leader: l, entry: e}
 	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
 	for s := range l.dequeue(e, l.stamped.Next(wall)) {
-		outcome := protocol.Outcome{Number: s.Number, Time: l.ids[s.ID]}
+		outcome := protocol.Outcome{Number: s.Number, Time: l.timeOf(s.ID)}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
 			outcome.Verdict = l.judge(s.Attempt, t, overfull, &late)
@@ -34,7 +42,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				outcome.Verdict = l.takeRoom(now, &s)
 			}
 			if outcome.Verdict == protocol.Applied && !s.Guard.DryRun {
-				outcome.Time, e.time, l.ids[s.ID] = t, t, t
+				outcome.Time, e.time, l.proposedIDs[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				w.fingerprint = late.fingerprintOf(&s.Guard)
 				if s.Condition.Set() {
@@ -61,7 +69,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if l.expired(a, t) {
 		return protocol.Expired
 	}
-	if overfull && a.Write.Rows.Len() > 0 {
+	if overfull && a.Write.Rows.Len() > 0 || !l.canRemember(a, t) {
 		return protocol.Busy
 	}
 	if !late.supersedes(a, t) {
@@ -84,11 +92,22 @@ func (l *leader) expired(a *protocol.Attempt, t hlc.Timestamp) bool {
 	// The wall clock can go back, so it alone does not show that an ID is still remembered.
 	// A mark beyond every valid expiry was left by clients whose own clocks had jumped.
 	forgotten := a.Expiry <= l.forgottenExpiry && l.forgottenExpiry <= latest
+	if !forgotten && a.Expiry < l.newest {
+		// Timestamps never fall, so only such an ID can have been forgotten under a mark that no longer counts.
+		_, forgotten = l.calls.find(hashID(a.ID), 0)
+	}
 	return wall > a.Expiry || forgotten || a.Expiry > latest
 }
 
-func (l *leader) forgetRetry(x retry) {
-	if l.ids[x.id] == x.time {
-		delete(l.ids, x.id)
+// canRemember reports whether there is room for an attempt's ID. None can be forgotten
+// early to make room, since the low-water mark would then refuse the new ones.
+func (l *leader) canRemember(a *protocol.Attempt, t hlc.Timestamp) bool {
+	if a.ClientExpiry {
+		t = hlc.At(l.clock.median)
 	}
+	held := len(l.retries) + len(l.proposedIDs)
+	return held < maxRetryIDs/2 || a.Expiry <= t.Add(briefRetryLife) || held < maxRetryIDs && a.Expiry <= t.Add(usualRetryLife)
 }
+
+// timeOf returns the time of the committed or proposed write that has an ID, or 0.
+func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids[id], l.proposedIDs[id]) }

@@ -31,7 +31,9 @@ type lateCheck struct {
 // supersedes reports whether applying an attempt at t could undo or repeat a write that
 // the log took after the attempt's call was first sent.
 func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
-	g := &a.Guard
+	guard, gaps := a.Guard, c.leader.gaps.with(c.leader.newest, c.leader.elected) // The first entry of this term may not have committed.
+	g := &guard
+	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := a.Write.Rows.Keys, a.Write.Deletes
 	if g.DryRun && !a.Takedown {
 		inserted, deleted = deleted, nil
@@ -60,12 +62,15 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 		}
 	}
 	sent := a.Sent.Add(lateMargin)
+	if sent >= t.Add(-protocol.SendTimeLife) {
+		sent = gaps.rewind(a.Sent, g.Watched).Add(lateMargin)
+	}
 	if a.Sent == 0 || len(inserted) == 0 || t <= sent {
 		return false
 	}
 	// A send time older than any retry shows a slow clock. It is held only against the
 	// deletes that are known, or such a client could never insert anything.
-	oldest := t.Add(-protocol.SendTimeLife)
+	oldest := gaps.rewind(t.Add(-protocol.SendTimeLife), hlc.Max)
 	return sent >= oldest && c.forgotten(deletedKeys) > sent || c.anyDeleted(inserted, max(sent, oldest), sent)
 }
 

@@ -117,7 +117,7 @@ func TestTheGuardStopsExactlyWhatWouldUndoALaterWrite(t *testing.T) {
 func TestAnOlderSnapshotHasForgottenItsCalls(t *testing.T) {
 	cut := replay(t, nil, sampleLog()).asOf(60, 60)
 	encoded := codec.Marshal(cut)
-	encoded = encoded[:len(encoded)-len(codec.Marshal(&cut.calls))-8]
+	encoded = encoded[:len(encoded)-len(codec.Marshal(&cut.calls))-8-len(codec.Marshal(&cut.gaps))]
 	encoded[0] = format
 	s := replay(t, encoded, nil)
 	if _, found := s.tombstones.find(schema.Key{Int: 1}.Hash(), 0); !found || s.calls.forgotten != 60 {

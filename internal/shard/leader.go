@@ -41,8 +41,8 @@ type leader struct {
 
 	transfer transfer
 
-	// ids indexes the memory's retry IDs, and those of the entries proposed besides.
-	ids map[[16]byte]hlc.Timestamp // to the write's time
+	// proposedIDs is to the entries in proposals what state.ids is to the committed ones.
+	proposedIDs map[[16]byte]hlc.Timestamp
 	// anchor is a timestamp of the log, and when this leader had it. See logClock.
 	anchor reading
 
@@ -94,10 +94,7 @@ type confirmation struct {
 func newLeader(r *Replica, term uint64, now Now) *leader {
 	l := &leader{
 		Replica: r, term: term, stamped: r.newest, reached: now.Elapsed, pacer: protocol.Pacer{Longest: roundEvery},
-		ids: make(map[[16]byte]hlc.Timestamp, len(r.retries)), anchor: reading{r.newest.Time(), now.Elapsed},
-	}
-	for _, x := range r.retries {
-		l.ids[x.id] = x.time
+		proposedIDs: map[[16]byte]hlc.Timestamp{}, anchor: reading{r.newest.Time(), now.Elapsed},
 	}
 	l.proposedEpoch, l.elected = r.epoch, hlc.At(l.logClock(now))
 	if r.newest == 0 {
@@ -234,7 +231,7 @@ func (l *leader) withdraw(e *entry, p *proposal, why error) {
 	}
 	l.staging.proposed -= len(e.chunk.data) + len(e.chunk.keys)
 	for i := range e.writes {
-		delete(l.ids, e.writes[i].id)
+		delete(l.proposedIDs, e.writes[i].id)
 	}
 	for _, w := range p.waiters {
 		l.tell(w.gateway, protocol.Outcome{Number: w.outcome.Number, Verdict: verdict})
@@ -249,6 +246,9 @@ func (l *leader) committed(now Now, index uint64) {
 	p := l.proposals[0]
 	l.proposals = slices.Delete(l.proposals, 0, 1)
 	l.proposedBytes -= p.size
+	for i := range p.writes {
+		delete(l.proposedIDs, p.writes[i].id)
+	}
 	var held []waiter
 	for _, w := range p.waiters {
 		if w.takedown {

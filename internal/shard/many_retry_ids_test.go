@@ -11,7 +11,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // For five minutes a shard gets 15,000 small deletes a second, each with a retry ID that expires as late as the leader
@@ -47,7 +46,29 @@ func TestElectionAfterManyRetryIDs(t *testing.T) {
 		t.Fatal("set-up: the replica did not take office again")
 	}
 	if took > 400*time.Millisecond {
-		regression.Fatalf(t, 67, "with %d retry IDs, a new leader is silent for %v; its followers campaign after 500ms", len(s.retries), took)
+		t.Fatalf("with %d retry IDs, a new leader is silent for %v; its followers campaign after 500ms", len(s.retries), took)
+	}
+}
+
+func TestRetryIDsAreBoundedAndLongLivedOnesGoFirst(t *testing.T) {
+	s, held := newSoloShard(t), make([]retry, maxRetryIDs)
+	for _, c := range []struct {
+		held int
+		life time.Duration
+		want bool
+	}{
+		{maxRetryIDs/2 - 1, maxRetryLife, true},
+		{maxRetryIDs / 2, maxRetryLife, false},
+		{maxRetryIDs / 2, time.Minute, true},
+		{maxRetryIDs, time.Minute, false},
+		{maxRetryIDs, 7 * time.Second, true},
+	} {
+		s.retries = held[:c.held]
+		now := hlc.At(s.now.Wall)
+		attempt := protocol.Attempt{Write: oneDelete(1), ClientExpiry: true, Expiry: now.Add(c.life)}
+		if got := s.leader.judge(&attempt, now, false, &lateCheck{leader: s.leader, entry: &entry{}}); (got == protocol.Applied) != c.want {
+			t.Errorf("with %d IDs held, the verdict on one that lives for %v is %v", c.held, c.life, got)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
@@ -19,7 +21,7 @@ const (
 type recentWrites struct {
 	tombstones tombstones
 	inserts    tombstones // when keys were last inserted; no snapshot holds it
-	calls      tombstones // when a write with each fingerprint last applied
+	calls      tombstones // when a write with each fingerprint, or client's retry ID, last applied
 	// began is the time of the log's first entry, or zero if that is not known.
 	began hlc.Timestamp
 }
@@ -58,6 +60,9 @@ func (r *recentWrites) recordIn(which table, w *write) {
 			r.inserts.dropOldest()
 		}
 	case appliedCalls:
+		if w.clientExpiry {
+			r.calls.add(tombstone{hashID(w.id), times})
+		}
 		if w.fingerprint != 0 {
 			r.calls.add(tombstone{w.fingerprint &^ twinBit, times})
 		}
@@ -83,3 +88,5 @@ func (r *recentWrites) expire(now hlc.Timestamp) {
 func (r *recentWrites) asOf(at hlc.Timestamp) recentWrites {
 	return recentWrites{tombstones: r.tombstones.asOf(at), calls: r.calls.asOf(at), began: r.began}
 }
+
+func hashID(id [16]byte) uint64 { return xxhash.Sum64(id[:]) }

@@ -101,7 +101,7 @@ func New(cfg Config, now Now) *Replica {
 		cfg.ChunkBytes = defaultChunkBytes
 	}
 	return &Replica{
-		Config: cfg, state: state{segment: growing.New(0)}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
+		Config: cfg, state: state{segment: growing.New(0), ids: map[[16]byte]hlc.Timestamp{}}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
 		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
 	}
 }

@@ -125,7 +125,7 @@ func (l *leader) large(s *submission) bool {
 
 // needsStaging reports whether s is a large write that is likely to apply at about t.
 func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
-	return l.large(s) && l.ids[s.ID] == 0 && !l.expired(s.Attempt, t) &&
+	return l.large(s) && l.timeOf(s.ID) == 0 && !l.expired(s.Attempt, t) &&
 		(s.largeDelete() || !l.overfull() && s.size <= l.budget.reported)
 }
 

@@ -17,6 +17,8 @@ import (
 type state struct {
 	memory
 	segment *growing.Segment
+	// ids indexes retries, and gives each write's time. Every replica keeps it, so an election builds nothing.
+	ids map[[16]byte]hlc.Timestamp
 	// marks are the entries after which the log may be trimmed: all that it still holds,
 	// except those that leave a write staged, since a snapshot does not hold its chunks.
 	marks    []mark
@@ -51,6 +53,7 @@ type memory struct {
 	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
 	forgottenExpiry hlc.Timestamp
 	recentWrites
+	gaps  gaps
 	epoch catalog.Epoch
 }
 
@@ -96,6 +99,11 @@ func (s *state) apply(committed shardlog.Entry) error {
 }
 
 func (s *state) applyEntry(e *entry) {
+	first := e.time
+	if len(e.writes) > 0 {
+		first = e.writes[0].Time
+	}
+	s.noteGap(first)
 	if s.newest == 0 {
 		s.began = e.time
 	}
@@ -103,6 +111,7 @@ func (s *state) applyEntry(e *entry) {
 		w := &e.writes[i]
 		s.segment.Append(&w.Change)
 		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
+		s.ids[w.id] = w.Time
 		s.recentWrites.record(w)
 	}
 	s.newest, s.loggedWall, s.epoch = e.time, e.wall, max(s.epoch, e.epoch)
@@ -129,6 +138,7 @@ func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
 	cut := *m
 	cut.newest, cut.floor, cut.retries, cut.recentWrites = t, min(floor, t), m.retries[:retries], m.recentWrites.asOf(t)
+	cut.gaps = m.gaps.asOf(t)
 	return &cut
 }
 
@@ -144,6 +154,10 @@ func (s *state) restore(snapshot []byte) (err error) {
 	*s = state{}
 	if len(snapshot) > 0 {
 		err = codec.Unmarshal(snapshot, &s.memory)
+	}
+	s.ids = make(map[[16]byte]hlc.Timestamp, len(s.retries))
+	for _, x := range s.retries {
+		s.ids[x.id] = x.time
 	}
 	s.segment, s.recalled = growing.New(s.memory.floor), s.newest
 	s.segment.Advance(s.newest)
@@ -169,6 +183,7 @@ func (m *memory) Encode(w *codec.Writer) {
 	m.tombstones.Encode(w)
 	m.calls.Encode(w)
 	w.Uint64(uint64(m.began))
+	m.gaps.Encode(w)
 }
 
 // Decode implements codec.Decoder.
@@ -192,4 +207,5 @@ func (m *memory) Decode(r *codec.Reader) {
 	}
 	m.calls.Decode(r)
 	m.began = hlc.Timestamp(r.Uint64())
+	m.gaps.Decode(r)
 }

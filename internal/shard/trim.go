@@ -68,8 +68,8 @@ func (r *Replica) forget() {
 		if expired && x.clientExpiry {
 			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
 		}
-		if expired && r.leader != nil {
-			r.leader.forgetRetry(x)
+		if expired && r.ids[x.id] == x.time {
+			delete(r.ids, x.id)
 		}
 		return expired
 	})

@@ -237,6 +237,9 @@ func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.
 		if !w.Retry.ResentSince.IsZero() {
 			w.ResentAge = max(now-w.Retry.ResentSince.Sub(f.origin), 1)
 		}
+		if w.Retry.Sent != 0 {
+			w.SentAge = max(time.Since(w.Retry.Sent.Time()), 1)
+		}
 		call = m.Write(now, w, result.keep)
 	})
 	select {

@@ -60,7 +60,8 @@ type link struct {
 	diskFull bool
 	clock    hlc.Timestamp // the leader's, at clockAt
 	clockAt  time.Duration
-	leaps    []leap // of clock, oldest first
+	leaps    []leap        // of clock, oldest first
+	watched  hlc.Timestamp // the reading of clock from which leaps is complete
 
 	probed   time.Duration  // when the last probe left
 	awaiting time.Duration  // since when a grant has been due; 0 if none is
@@ -110,8 +111,12 @@ func (l *link) setClock(now time.Duration, clock hlc.Timestamp) {
 	if l.clock != 0 && clock > l.clock.Add(now-l.clockAt+minLeap) {
 		if len(l.leaps) == keptLeaps {
 			l.leaps = slices.Delete(l.leaps, 0, 1)
+			l.watched = l.leaps[0].from
 		}
 		l.leaps = append(l.leaps, leap{l.clock, l.clockAt, now})
+	}
+	if l.watched == 0 {
+		l.watched = clock
 	}
 	l.clock, l.clockAt = clock, now
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -136,5 +137,25 @@ func TestASnapshotAfterAnOutageWaitsForATick(t *testing.T) {
 	m.Step(4)
 	if len(got) != 1 || got[0] < clock.Add(-time.Second) {
 		t.Errorf("with the leader's clock at %v, the query got the snapshots %v", clock, got)
+	}
+}
+
+// The log's clock is a minute slow, so a send time by a right clock is after all of its deletes.
+func TestASendTimeIsCountedBackFromASlowLog(t *testing.T) {
+	var sent []hlc.Timestamp
+	c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
+	m := NewMachine(c, 0, 1, func(_ transport.Addr, _ transport.Lane, _ transport.Kind, body []byte) {
+		var req protocol.Request
+		if codec.Unmarshal(body, &req) == nil && len(req.Attempts) > 0 {
+			sent = append(sent, req.Attempts[0].Sent)
+		}
+	})
+	const now, age = time.Hour, 2 * time.Second
+	clock, rows := hlc.At(time.UnixMilli(1e12)), schema.Rows{Keys: []schema.Key{{Int: 1}}, Vectors: []float32{1}, Attrs: [][]byte{nil}}
+	m.Reply(now, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Clock: clock, Grant: protocol.Grant{Probe: now}})
+	m.Write(now, Write{Parts: []schema.Write{{Rows: rows}}, Retry: Retry{Sent: clock.Add(time.Minute - age)}, SentAge: age}, func(hlc.Timestamp, error) {})
+	m.Step(now)
+	if len(sent) != 1 || sent[0] != clock.Add(-age) {
+		t.Errorf("with the log at %v, an insert that is %v old is dated %v", clock, age, sent)
 	}
 }

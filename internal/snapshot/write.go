@@ -34,9 +34,9 @@ type Write struct {
 	// been deleted by a call that is still waiting for some gateway.
 	Confirm bool
 	Retry   Retry
-	// Age and ResentAge, unless zero, are how long ago Retry.Earliest and Retry.ResentSince were.
+	// Age, ResentAge and SentAge, unless zero, are how long ago Retry.Earliest, Retry.ResentSince and Retry.Sent were.
 	// A Follower sets them, since a Machine has no clock.
-	Age, ResentAge time.Duration
+	Age, ResentAge, SentAge time.Duration
 	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
 	Condition protocol.Condition
 }
@@ -84,6 +84,7 @@ type Call struct {
 	guarded   bool
 	earliest  time.Duration // when the call may have been sent, if it is guarded
 	resentAge time.Duration // see Write
+	sentAge   time.Duration
 	dryRun    bool
 	time      hlc.Timestamp // the highest that any part was given
 	skipped   []schema.Key
@@ -110,7 +111,7 @@ type part struct {
 // but failure.Unknown means that no part of it was applied, or ever will be.
 func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
 	c := &Call{parts: make([]part, 0, len(w.Parts)), started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
-	c.resentAge, c.dryRun = w.ResentAge, w.Retry.DryRun
+	c.resentAge, c.sentAge, c.dryRun = w.ResentAge, w.SentAge, w.Retry.DryRun
 	for i, write := range w.Parts {
 		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
 			if c.dryRun && !takedown {
@@ -212,6 +213,13 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		}
 		if p.call.resentAge != 0 && p.attempts == 0 {
 			p.Guard.ResentSince = l.logTimeAt(p.call.started - p.call.resentAge)
+		}
+		if p.call.sentAge != 0 && p.call.sentAge <= protocol.SendTimeLife && p.attempts == 0 && !p.Takedown {
+			// The log's clock may be slow, and this gateway's may be. The earlier time lets no takedown be undone.
+			p.Sent = min(p.Sent, l.logTimeAt(p.call.started-p.call.sentAge))
+		}
+		if p.attempts == 0 {
+			p.Guard.Watched = l.watched
 		}
 		if p.call.guarded && p.Takedown && p.Sent == 0 && now > p.call.started+busyPause {
 			// The delete has had to wait, so its timestamp will not show which inserts were sent along with it.

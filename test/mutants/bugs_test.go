@@ -135,7 +135,7 @@ var bugs = []bug{
 	{otherRule, "tell no log of a change of index", "catalog-changes", in("milvus/collection.go", "c.Epoch++", "")},
 
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("milvus/bounds.go", "if !o.radius.set {", "if true {")},
-	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.ids[x.id] = x.time", "_ = x")},
+	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
 	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(len(p.waiters))")},
 }
