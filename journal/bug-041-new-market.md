@@ -57,3 +57,19 @@ A base file has 32 more bytes for each cell, which gateways and index nodes keep
 
 A sample costs in proportion to the collection. A gateway rests 5 µs a cell after each, so a large collection is calibrated more slowly,
 and probes more cells until it is.
+
+These figures are from one run of each, on two cores of a busy machine, with the fixes for bugs 42 to 45 and 108 as well. The first two rows are
+the processor time of the gateway and the query nodes over 12,000 searches, after 8,000 more, on the data of `test_recall_in_a_new_market`.
+The rest are from `go test ./internal/planner -run '^$' -bench Churn -benchtime 1x -args -rows 600000 -effort 70 -churn 1`.
+
+| | 624ed7e | Now |
+|---|---|---|
+| A query among 400,000 ordinary rows | 470 µs, 63 cells | 494 µs, 72 cells |
+| A query in the new market | 2,099 µs, 1,155 cells | 1,226 µs, 374 cells |
+| Rows rewritten for each one loaded, until at rest | 1.9 | 1.7 |
+| Rows rewritten for each one inserted under churn | 2.6 | 2.6 |
+| Jobs' processor time for each row loaded, and for each under churn | 15 µs, 21 µs | 19 µs, 26 µs |
+| Rows scanned at one effort, and recall, at rest after the load | 19,600, 0.979 | 27,700, 0.984 |
+| The same at the end of the churn | 25,000, 0.965 | 27,200, 0.969 |
+
+The cells are the gateway's mean over recent searches. Nothing was measured in a large cluster.
