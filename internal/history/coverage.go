@@ -30,9 +30,12 @@ var coverageGoals = [...]coverageGoal{
 	{SDKRetries, "writes resent by Node", func(c *Call) bool { return c.Resent && c.SDK == NodeSDK }},
 	{SDKRetries, "writes resent by Go", func(c *Call) bool { return c.Resent && c.SDK == GoSDK }},
 	{SDKRetries, "inserts delayed past a takedown", func(c *Call) bool {
-		return c.Kind == Insert && c.SDK != "" && !c.Resent && c.Returned-c.Sent > overtakingTime
+		return c.Kind == Insert && c.SDK != "" && !c.Resent && c.Returned-c.Sent > takedownDelay
 	}},
 	{SDKRetries, "rows listed again after a takedown", succeeded(func(c *Call) bool { return c.Relisting })},
+	{ProxiedRetries, "inserts that a proxy held up", func(c *Call) bool { return c.SDK != "" && !c.Resent && c.Returned-c.Sent > takedownDelay }},
+	{ProxiedRetries, "writes resent through a proxy", func(c *Call) bool { return c.Resent }},
+	{ProxiedRetries, "rows listed again through a proxy", succeeded(func(c *Call) bool { return c.Relisting })},
 }
 
 // Coverage counts the calls that the workloads exist to make. A workload whose calls always

@@ -28,6 +28,8 @@ const (
 	Backups Workload = "backups"
 	// SDKRetries writes as each stock SDK does, over connections that break and stall.
 	SDKRetries Workload = "SDK retries"
+	// ProxiedRetries does so through an HTTP/2 proxy that loses replies and holds up requests.
+	ProxiedRetries Workload = "retries behind a proxy"
 )
 
 // workloads holds each workload's loop, which runs until its context ends.
@@ -37,6 +39,7 @@ var workloads = map[Workload]func(*Recorder, context.Context){
 	Iterators:      (*Recorder).iterate,
 	Backups:        (*Recorder).backUpAndRestore,
 	SDKRetries:     (*Recorder).retryAsSDKs,
+	ProxiedRetries: (*Recorder).retryBehindProxies,
 }
 
 // Episode is the record of all the calls to one collection other than the main one, and to

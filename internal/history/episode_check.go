@@ -44,7 +44,7 @@ func (e *Episode) check() []Violation {
 			}
 		}
 		return alsoPromise11(violations)
-	case SDKRetries:
+	case SDKRetries, ProxiedRetries:
 		// A write that is sent again after it has succeeded must change nothing.
 		return alsoPromise11(checkReads(slices.DeleteFunc(calls, func(c *Call) bool { return c.Resent })).violations)
 	}

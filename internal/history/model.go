@@ -47,7 +47,9 @@ func (w *write) spares(insert *write) bool {
 
 // overtakingTime is how long after a stock client's insert was first sent a delete must
 // be sent, for promise 11 to forbid the insert to apply after it. Closer calls are a race.
-const overtakingTime = 500 * time.Millisecond
+// Node's retry can reach a gateway that has not measured its clock, which allows it a little more.
+// Both are the times in docs/compatibility.md.
+const overtakingTime, unmeasuredOvertakingTime = 200 * time.Millisecond, 250 * time.Millisecond
 
 // life is all that happened to one key.
 type life struct {
@@ -95,7 +97,9 @@ func (m *model) add(key int64, c *Call) {
 	if c.Outcome == OK {
 		w.settled = c.Returned
 	}
-	if c.Kind == Insert && c.SDK != "" {
+	if c.Kind == Insert && c.SDK == NodeSDK {
+		w.settled = min(w.settled, c.Sent+unmeasuredOvertakingTime)
+	} else if c.Kind == Insert && c.SDK != "" {
 		w.settled = min(w.settled, c.Sent+overtakingTime)
 	}
 	if c.Kind == Insert {

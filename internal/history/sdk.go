@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/parcelbright/tidewater/internal/access"
 )
 
 // SDK is a stock client. This file imitates what each one sends, and how it retries.
@@ -103,6 +105,8 @@ type sdkClient struct {
 	identifier int64
 	// retryDelay is how long the network holds up the first retry after a lost reply.
 	retryDelay time.Duration
+	// proxy, unless nil, takes all its connections, and chooses the gateway for each call.
+	proxy *proxy
 }
 
 // dial replaces the client's connection. As in every SDK, the new one opens when it is first used.
@@ -113,8 +117,12 @@ func (c *sdkClient) dial(index int) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return stallingConn{conn, &connection.stall}, err
 	}
-	options := append(c.config.Caller.DialOptions(), grpc.WithContextDialer(dialer), grpc.WithUserAgent(c.sdk.userAgent()))
-	conn, err := grpc.NewClient(c.config.Gateways[index], options...)
+	address, options := c.config.Gateways[index], c.config.Caller.DialOptions()
+	if c.proxy != nil {
+		address, options = c.proxy.address, access.Caller{}.DialOptions()
+	}
+	options = append(options, grpc.WithContextDialer(dialer), grpc.WithUserAgent(c.sdk.userAgent()))
+	conn, err := grpc.NewClient(address, options...)
 	if err != nil {
 		panic(err) // The recorder has already dialled this address with these credentials.
 	}
@@ -139,6 +147,9 @@ func (c *sdkClient) connect(ctx context.Context, index int) bool {
 		info.SdkType, info.LocalTime = "Python", time.Now().Format("2006-01-02 15:04:05.000000")
 	} else {
 		ctx = withSendTime(ctx)
+	}
+	if c.proxy != nil && !c.sdk.isPython() { // Nothing else says which SDK it is.
+		info.SdkType = map[SDK]string{NodeSDK: "nodejs", GoSDK: "GoMilvusClient"}[c.sdk]
 	}
 	reply, err := c.connection.api.Connect(ctx, &milvuspb.ConnectRequest{ClientInfo: info})
 	if failed(reply.GetStatus(), err) != nil {

@@ -10,7 +10,7 @@ const (
 	// retryPause is the time between one client's stories.
 	retryPause = 200 * time.Millisecond
 	// takedownDelay is how long an insert is outstanding before its rows are taken down.
-	takedownDelay = overtakingTime + 50*time.Millisecond
+	takedownDelay = unmeasuredOvertakingTime + 100*time.Millisecond
 	// longRetryDelay outlasts the 10 s for which docs/compatibility.md calls a connection new.
 	longRetryDelay = 11 * time.Second
 	// sweepKeys is how many of the latest keys are read again, to find rows that came back late.
@@ -50,11 +50,16 @@ func (r *Recorder) retryAsSDKs(ctx context.Context) {
 			start(sdk, g, 0, (*retrier).insertPlainly)
 		}
 	}
-	for s := r.newSession(); sleep(ctx, time.Second); {
+	e.sweep(ctx)
+	clients.Wait()
+}
+
+// sweep reads the latest keys every second, until ctx ends.
+func (e *episode) sweep(ctx context.Context) {
+	for s := e.recorder.newSession(); sleep(ctx, time.Second); {
 		used, _ := e.stock.size()
 		e.once(ctx, Call{Kind: Get, Gateway: s.anyGateway(), Level: Strong, From: max(0, used-sweepKeys), To: used + 1})
 	}
-	clients.Wait()
 }
 
 // newInsert returns an insert of one row, or of enough to span the shards.

@@ -42,6 +42,7 @@ func workloadScenarios() []scenario {
 			kill.to(coordinator), kill.toAll(every("index")), storeFails.to(gateway), storeFails.toAll(everyNode))},
 		{name: "sdk-retries", workloads: only(history.SDKRetries), play: commonAnd(
 			cutOff.to(leader), pause.to(gateway), kill.to(queryNode), emptyDisk.to(leader), storeFails.toAll(everyNode))},
+		{name: "proxy-retries", workloads: only(history.ProxiedRetries), play: commonAnd(cutOff.to(leader))},
 		// A resent delete is judged by reading its rows. Clients get few calls through an outage, so there are two.
 		{name: "sdk-retries-without-reads", workloads: only(history.SDKRetries), play: outlast(kill.toAll(every("query")), kill.toAll(every("query")))},
 		{name: "every-workload", quick: true, workloads: all, play: inTurn(
