@@ -14,7 +14,7 @@ Send times alone cannot tell a slow link from a slow clock, and the gateway chos
 
 Lateness that may be either now stays *possible*, as does a send time over 200 ms behind the gateway's clock. A write that conflicts within it is challenged, so one whose caller has left never applies. For pymilvus and Go the challenge also measures a round trip, which dates the first attempt whatever the clock says.
 
-Node keeps its send time on every attempt, so there is no round trip to measure. It is challenged only if its timeout may have passed. A Node insert on a steadily slow link, whose caller is still waiting, can follow a takedown that overlaps it. Its requests equal those of a client with a slow clock.
+Node keeps its send time on every attempt, so there is no round trip to measure. It is challenged only if its timeout may have passed. A Node insert on a link that has been slow since it connected (see bug 132), whose caller is still waiting, can follow a takedown that overlaps it. Its requests equal those of a client with a slow clock.
 
 ## Tests
 

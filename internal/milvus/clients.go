@@ -59,6 +59,7 @@ type clientFacts struct {
 	delay         time.Duration // if clockMeasured
 	// possibleDelay is at least delay. It also has whatever could be due to a slow clock or to a slow link.
 	possibleDelay time.Duration
+	slack         time.Duration // see clientClock
 	sentAgo       time.Duration // the best estimate of the delay, however short
 	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
 }
@@ -180,6 +181,7 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 		if facts.clockMeasured {
 			facts.sentAgo = state.clock.delay(sent.Time(), now)
 		}
+		facts.slack = state.clock.slack
 		if possible := facts.sentAgo + state.clock.slack; possible > transitJitter {
 			facts.possibleDelay = possible
 		}

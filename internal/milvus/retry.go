@@ -246,6 +246,11 @@ func (c *writeCall) verified() snapshot.Retry {
 	retry := c.Retry
 	// A part that has applied must not apply again over a later change.
 	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
+	if slack := c.client.slack; c.sdk == nodeSDK && slack > transitJitter && slack <= protocol.SendTimeLife {
+		// Node's attempts measure no round trip, so requests that have become late may have been held
+		// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
+		retry.Earliest = retry.Earliest.Add(-slack)
+	}
 	if c.sdk != pythonSDK && c.sdk != goSDK {
 		return retry
 	}

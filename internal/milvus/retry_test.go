@@ -283,3 +283,26 @@ func TestAClearedCallMayRepeatAnotherUnlessPartOfItHasApplied(t *testing.T) {
 		})
 	}
 }
+
+// A proxy holds up two requests for equally long, which looks like a clock that was set back.
+func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
+	for delay, counts := range map[time.Duration]bool{350 * time.Millisecond: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			attempt := sdkCall(t, s, nodeSDK)
+			s.insert(attempt(delay), validInsert(nil))
+			time.Sleep(2 * stepAfter)
+			var age time.Duration
+			g.onWrite = func(m gateway.Mutation) error {
+				age = time.Since(m.Retry.Earliest)
+				return conflicting(m)
+			}
+			for range 2 { // The first attempt is challenged.
+				s.insert(attempt(delay), validInsert(nil))
+			}
+			if (age >= delay) != counts {
+				t.Errorf("a request that is %v late is guarded for %v", delay, age)
+			}
+		})
+	}
+}
