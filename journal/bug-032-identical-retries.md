@@ -1,6 +1,6 @@
 # Bug 32: two threads' identical retries passed each other's test
 
-State: partly fixed
+State: partly fixed; the rest is [bug 127](bug-127-twins-that-never-applied.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 33: a retry after five minutes undid a takedown
 
-State: fixed
+State: partly fixed
 
 ## How it showed
 

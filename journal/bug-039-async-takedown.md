@@ -12,7 +12,7 @@ The delete was challenged as a possible retry. That client never resends a delet
 
 ## Fix
 
-Its deletes are no longer taken for retries, and the driver now makes them itself. Only the user agent tells the two clients apart. Behind a proxy that replaces it, this delete equals a synchronous retry to the byte, and is still challenged and fails.
+Its deletes are no longer taken for retries, and the driver now makes them itself. Only the user agent tells the two clients apart. Behind a proxy that replaces it, this delete equals a synchronous retry to the byte, and is still challenged and fails ([bug 128](bug-128-async-takedown-behind-a-proxy.md)).
 
 ## Tests
 

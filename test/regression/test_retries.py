@@ -1064,3 +1064,48 @@ def test_resent_insert_into_a_collection_that_was_made_anew(up):
 
     balancer.lose_reply(lambda: seller.insert("c", [row(2)], timeout=30), meanwhile)
     assert not ids(moderator), "the resent insert brought back a row that was taken down"
+
+
+class LosingProxy(CallProxy):
+    """Fails an upsert that has a fate without forwarding it."""
+
+    def service(self, details):
+        fate = details.method.endswith("Upsert") and attempt(self.fates.get_nowait)
+        if not fate:
+            return super().service(details)
+        return grpc.unary_unary_rpc_method_handler(lambda _, context: context.abort(fate(), "no upstream"))
+
+
+@bug(127)
+def test_identical_upserts_that_two_threads_lost(up):
+    """Two threads of one client upsert the same row, and a proxy holds both calls while the row is taken down. It then fails them
+    10 to 30 ms apart, and pymilvus resends both. The row stays deleted."""
+    k = up()
+    moderator, p, back = k.client(1), LosingProxy(k.gateways), []
+    create(moderator)
+    for key, gap in enumerate([0.016, 0.020, 0.024]):
+        moderator.insert("c", [row(key, edition=0)])
+        seller, fail = Collection("c", using=orm(p.address)), threading.Event()
+        for wait in 0, gap:
+            p.fates.put(lambda wait=wait: (fail.wait(20), time.sleep(wait), grpc.StatusCode.UNAVAILABLE)[2])
+        pending = [background(seller.upsert, [row(key)], timeout=20) for _ in range(2)]
+        time.sleep(1)
+        take_down(moderator, key)
+        fail.set()
+        [call.result() for call in pending]
+        back += ids(moderator, among=[key])
+    p.server.stop(0)
+    assert not back, f"{len(back)} of 3 rows that were taken down came back"
+
+
+@bug(128)
+def test_async_takedown_behind_a_proxy_that_replaces_the_user_agent(up, proxy):
+    """With no fault, a script takes a row down with AsyncMilvusClient, the seller lists it again, and the script is run again. It succeeds."""
+    k = up()
+    seller, p = k.client(1), proxy(k)
+    create(seller)
+    for edition in 1, 2:
+        seller.insert("c", [row(1, edition=edition)])
+        done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, p.url], capture_output=True, text=True, timeout=60)
+        assert "confirmed" in done.stdout or edition == 2, f"set-up: {done.stderr}"
+        assert not ids(seller), "the second takedown failed"

@@ -1,0 +1,26 @@
+# Bug 128: a repeated asynchronous takedown fails behind a proxy that replaces the user agent
+
+State: shown impossible
+
+## How it showed
+
+Behind a proxy that is itself a gRPC client, `AsyncMilvusClient` took a relisted row down again. The call was challenged, failed with code 8, and left the row.
+
+## Cause
+
+This is what is left of [bug 39](bug-039-async-takedown.md). In one history a delete applies, the row is listed again, and the asynchronous client deletes it again.
+In the other the first reply is lost, and the synchronous client resends its delete. Without the user agent the gateway receives the same bytes at the same times.
+The first must apply at this attempt, since there will be no other. The second must not ([bug 26](bug-026-retries-behind-a-proxy.md)).
+At 624ed7e the first succeeded on a connection over 10 s old, and the second erased the row.
+
+## Fix
+
+None. Have the proxy pass `user-agent` on, or give the delete a retry ID. pymilvus 3.0.2 does not raise the error, so its caller must check the count.
+
+## Tests
+
+`test_async_takedown_behind_a_proxy_that_replaces_the_user_agent` is expected to fail.
+
+## Cost
+
+None.
