@@ -49,9 +49,33 @@ every attempt takes its record even if it applies at once. The same runs then ha
 
 ## What it costs
 
+`test_ordinary_work_with_threads_of_one_client` makes 3,000 honest calls with pymilvus 3.0.5 on a connection over 10 s old, and most conflict on purpose. It ran once on each
+version, with the whole cluster and its client on three cores and the logs in memory. The proxy sends each attempt to the next gateway.
+
+| | 624ed7e, direct | Now, direct | 624ed7e, proxy | Now, proxy |
+|---|--:|--:|--:|--:|
+| Calls that failed | 0 | 0 | 11 | 0 |
+| Attempts that were sent back | 0 | 1,807 | 294 | 1,832 |
+| Median of one thread's updates with new values | 2.4 ms | 5.8 ms | 5.9 ms | 8.2 ms |
+| Median of one thread's relistings and takedowns | 4.4 ms | 17.8 ms | 6.6 ms | 22.0 ms |
+| Longest call | 18 ms | 131 ms | 3,678 ms | 145 ms |
+
+The asynchronous client's repeated takedowns failed at 624ed7e, and now succeed. We have no such comparison for Node, Go or REST.
+
 - A pymilvus write that spans shards asks them all before any applies its part, which takes one more round of the log. So does a pymilvus delete by filter.
 - Each pymilvus write makes one small call to another gateway, and waits for it only after a conflict or a failure.
 - A replica has two more tables, of at most about 25 and 8 MB, and keeps all three for a day instead of 10 minutes. It records every inserted key. We did not measure what that does to throughput.
 - On a shard that takes over 600,000 calls or deleted keys an hour, every pymilvus write with no timeout is challenged, and a Go retry may fail where it need not.
   The same holds for an hour after a restore, a bulk delete, or a restart of a shard that had over 4,096 of either.
 - A Raft snapshot has a second list, of up to 60 KB, under a new format byte. Those of 624ed7e are read, and 624ed7e cannot read the new ones. Messages between nodes changed too.
+
+## Runs of the promise check
+
+Each ran once, for 50 to 70 s on three cores.
+
+| Profile | Seed | Result |
+|---|--:|---|
+| `late` | 7201 | Failed. Every write that it named was a REST insert whose proxy stayed connected for 0.2 s, which is [bug 40](bug-040-held-request-without-a-send-time.md) |
+| `late`, without its held REST inserts | 7203 | Passed |
+| `balancer` | 7201 | Passed |
+| `retries` | 7202 | No wrong answer, but it could not judge times: its probes had a p99 of 1.55 s outside faults. The slow probes that we looked at, reads too, had been sent to a gateway whose packets were being dropped |
