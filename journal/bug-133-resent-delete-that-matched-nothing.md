@@ -1,6 +1,6 @@
 # Bug 133: a resent delete by filter that had matched nothing erased a later insert
 
-State: open
+State: fixed, though the scenario has not been run again
 
 ## How it showed
 
@@ -9,15 +9,16 @@ so probably at its second attempt, and matched no row. The key was inserted and 
 
 ## Cause
 
-Not found. The first place to look is whether a retry that matches no row leaves its fingerprint in the log (`milvus/delete_filter.go`).
+A retry that arrived late, and whose filter matched no row, was acknowledged without leaving its fingerprint in the log. The next resend then found no sign that the call had ended.
+We found that by reading, and it fits the failure. The run's own record does not prove that it took this path.
 
 ## Fix
 
-None has been tried.
+That acknowledgement now records the fingerprint, as every other end of a delete by filter does.
 
 ## Tests
 
-Only `proxy-retries` shows it, in one run of eight. That scenario is therefore not in the quick suite. A deterministic test is still owed.
+`TestALateDeleteByFilterThatMatchesNothingIsRecorded` fails without the fix. `proxy-retries` showed the bug in one run of eight, and is not in the quick suite.
 
 ## Cost
 

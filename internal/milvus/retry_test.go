@@ -306,3 +306,13 @@ func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
 		})
 	}
 }
+
+// Bug 133. The reply to this attempt can be lost too, and the next must find that the call has ended.
+func TestALateDeleteByFilterThatMatchesNothingIsRecorded(t *testing.T) {
+	g, s := newStub(t)
+	ctx := sdkCall(t, s, goSDK)(time.Second, "x-retry-attempty", "1")
+	_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
+	if err != nil || g.mutation.Retry.Fingerprint == 0 {
+		t.Errorf("the delete ended with %v, and last wrote %+v", err, g.mutation)
+	}
+}

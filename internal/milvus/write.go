@@ -151,7 +151,13 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		}
 		return s.explainDrop(ctx, c, err)
 	})
-	if call.stopped && s.noneMatch(ctx, c, which) && write(gateway.Mutation{Confirm: true}) == nil {
+	// A delete by filter records that it has ended. One by keys must not, since its record
+	// would say that they were absent at a time after the read.
+	confirm := gateway.Mutation{Confirm: true}
+	if !sufficient {
+		confirm.Retry.Fingerprint = call.Fingerprint
+	}
+	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
 		if sufficient {
 			result.DeleteCnt = int64(len(keys))
