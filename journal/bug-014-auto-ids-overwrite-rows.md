@@ -17,13 +17,19 @@ Raising a counter on each upsert cannot protect a block that another gateway is 
 - A [gateway](../internal/gateway/autoid.go) that reserves a block reads which rows lie in it, and starts after them.
 - It then watches its mirrors for keys in the rest of the block. If it misses part of a log, it reads the block again.
 - The [insert](../internal/milvus/autoid.go) is a conditional write: the leader skips a key that has changed since the gateway last looked. That row gets another ID.
+- For that check the [leader](../internal/shard/condition.go) keeps the last 262,144 keys that clients gave, so neither seals nor other inserts with auto IDs get in its way.
 
 ## Tests
 
-`TestAutoIDsPassTheRowsThatAreWrittenIntoTheirBlock`, `TestARowWhoseAutoIDIsTakenMeanwhileGetsAnother`, `test_auto_ids_spare_upserted_rows`,
+`TestAutoIDsPassTheRowsThatAreWrittenIntoTheirBlock`, `TestARowWhoseAutoIDIsTakenMeanwhileGetsAnother`, `TestAnInsertWithAutoIDsIsCheckedOnlyAgainstUpserts`,
+`test_auto_ids_spare_upserted_rows`,
 `test_auto_ids_spare_rows_upserted_into_a_block_in_use` and `test_auto_ids_spare_upserts_that_race_them`.
 
 ## Cost
 
 A gateway's first insert with auto IDs into a collection scans for a range of keys, so it fails while that cannot be read. The leader checks each such insert against the last
-few writes; that was not measured. An insert that collides with a concurrent upsert is applied in two steps. One that the leader cannot check for 10 s is refused as overloaded.
+few upserts, whose keys take a few megabytes at most. A message between nodes has a new field. An insert that collides with a concurrent upsert is applied in two steps. One that the leader cannot check for 10 s is refused as overloaded.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -61,7 +61,7 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 func (s *server) insertNew(ctx context.Context, c *collection, rows schema.Rows, free hlc.Timestamp, retry snapshot.Retry) (hlc.Timestamp, []schema.Key, error) {
 	keys, pending := slices.Clone(rows.Keys), rows
 	for pause := firstSkipPause; ; pause *= 2 {
-		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry}, protocol.Condition{UnchangedSince: free})
+		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry}, protocol.Condition{UnchangedSince: free, AutoIDs: true})
 		if err == nil && len(skipped) == 0 {
 			return t, keys, nil
 		}

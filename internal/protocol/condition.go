@@ -20,6 +20,9 @@ type Condition struct {
 	// OrMatches, unless nil, also accepts a changed key whose newest row passes this filter.
 	// Without it, a key that is rewritten more often than once a round trip is always skipped.
 	OrMatches *filter.Expr
+	// AutoIDs says that the write inserts rows whose keys no other such write has. The shard may then
+	// check it against only the rows that clients gave keys to, so that concurrent inserts do not crowd each other out.
+	AutoIDs bool
 }
 
 // Set reports whether the write is conditional.
@@ -30,6 +33,7 @@ func (c *Condition) Encode(w *codec.Writer) {
 	w.Uint(uint64(c.UnchangedSince))
 	if c.Set() {
 		c.OrMatches.Encode(w)
+		w.Bool(c.AutoIDs)
 	}
 }
 
@@ -38,5 +42,6 @@ func (c *Condition) Decode(r *codec.Reader) {
 	*c = Condition{UnchangedSince: hlc.Timestamp(r.Uint())}
 	if c.Set() {
 		c.OrMatches = filter.Decode(r)
+		c.AutoIDs = r.Bool()
 	}
 }

@@ -48,6 +48,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				if s.Condition.Set() {
 					checked += l.applyCondition(&w, &s.Condition, e)
 				}
+				l.upserts.note(&w.Change, s.Condition.AutoIDs)
 				w.staged = s.staged && w.Rows.Len() == s.Write.Rows.Len() // The chunks hold every row.
 				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
 			}

@@ -36,6 +36,9 @@ type rowState struct {
 // applyCondition removes from w the keys that do not meet c, and records them in w.skipped.
 // The entry e is the one being built. It returns the work done, counted in keys.
 func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work int) {
+	if c.AutoIDs && l.upserts.covers(c.UnchangedSince) {
+		return l.upserts.check(w, c.UnchangedSince)
+	}
 	later, work, ok := l.changesAfter(c.UnchangedSince, e)
 	if !ok {
 		w.Write, w.skipped = partition(&w.Write, func(schema.Key) bool { return false })
@@ -65,6 +68,57 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 	w.Write, w.skipped = partition(&w.Write, meets)
 	filterWork = max(filterWork, int(meter.Work())/(maxMeteredWork/maxFilterWork))
 	return work + len(states) + filterWork/(maxFilterWork/maxCheckedKeys)
+}
+
+// upsertLog has the latest keys that a leader has stamped in rows without auto IDs. Unlike the segment, it is neither trimmed by
+// a seal nor filled by a bulk load with auto IDs. It is empty until the first insert with those, so other collections pay nothing.
+type upsertLog struct {
+	after hlc.Timestamp // it has every such key that is later; 0 until it has begun
+	keys  []upsertedKey // oldest first, and at most maxCheckedKeys
+}
+
+type upsertedKey struct {
+	time hlc.Timestamp
+	hash uint64 // A collision only gets a row another ID.
+}
+
+// note takes each write that the leader stamps.
+func (u *upsertLog) note(c *growing.Change, autoIDs bool) {
+	if autoIDs && u.after == 0 {
+		u.after = c.Time
+	}
+	if autoIDs || u.after == 0 {
+		return
+	}
+	for _, key := range c.Rows.Keys {
+		u.keys = append(u.keys, upsertedKey{c.Time, key.SeededHash()})
+	}
+	if excess := len(u.keys) - maxCheckedKeys; excess > 0 {
+		u.after, u.keys = u.keys[excess-1].time, u.keys[excess:]
+	}
+}
+
+func (u *upsertLog) covers(since hlc.Timestamp) bool { return u.after != 0 && since >= u.after }
+
+// check skips the rows of w whose keys have been upserted after a time that u covers. It returns the work done.
+func (u *upsertLog) check(w *write, since hlc.Timestamp) (work int) {
+	later := u.keys[sort.Search(len(u.keys), func(i int) bool { return u.keys[i].time > since }):]
+	if len(later) == 0 {
+		return 0
+	}
+	taken, anyTaken := make(map[uint64]bool, w.Rows.Len()), false
+	for _, key := range w.Rows.Keys {
+		taken[key.SeededHash()] = false
+	}
+	for _, key := range later {
+		if _, named := taken[key.hash]; named {
+			taken[key.hash], anyTaken = true, true
+		}
+	}
+	if anyTaken {
+		w.Write, w.skipped = partition(&w.Write, func(key schema.Key) bool { return !taken[key.SeededHash()] })
+	}
+	return len(later) + len(taken)
 }
 
 // changesAfter returns the writes after t that precede the next one in the log, oldest first,

@@ -60,3 +60,34 @@ func TestAConditionSeesEveryLaterWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInsertWithAutoIDsIsCheckedOnlyAgainstUpserts(t *testing.T) {
+	l := &leader{Replica: &Replica{state: *replay(t, nil, []entry{{time: 100}})}}
+	l.segment.Trim(100) // Seals have overtaken every insert.
+	rows := func(at hlc.Timestamp, first, n int64) *write {
+		w := &write{Change: growing.Change{Time: at}}
+		for key := range n {
+			w.Rows.Append(schema.Row{Key: schema.Key{Int: first + key}, Vector: []float32{1}})
+		}
+		return w
+	}
+	expectSkipped := func(since hlc.Timestamp, want ...int64) {
+		t.Helper()
+		w := rows(101, 1, 3)
+		l.applyCondition(w, &protocol.Condition{UnchangedSince: since, AutoIDs: true}, &entry{})
+		if !slices.EqualFunc(w.skipped, want, func(key schema.Key, n int64) bool { return key.Int == n }) || w.Rows.Len()+len(want) != 3 {
+			t.Errorf("since %d, it skipped %v and kept %v; want %v skipped", since, w.skipped, w.Rows.Keys, want)
+		}
+	}
+	expectSkipped(10, 1, 2, 3)
+	l.upserts.note(&rows(10, 100, 1).Change, true)
+	l.upserts.note(&rows(20, 1000, maxCheckedKeys+1).Change, true)
+	expectSkipped(10)
+	expectSkipped(9, 1, 2, 3)
+	l.upserts.note(&rows(30, 2, 1).Change, false)
+	expectSkipped(29, 2)
+	expectSkipped(30)
+	l.upserts.note(&rows(40, 1<<30, maxCheckedKeys).Change, false)
+	expectSkipped(29, 1, 2, 3)
+	expectSkipped(30)
+}

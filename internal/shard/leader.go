@@ -45,6 +45,8 @@ type leader struct {
 	proposedIDs map[[16]byte]hlc.Timestamp
 	// anchor is a timestamp of the log, and when this leader had it. See logClock.
 	anchor reading
+	// upserts is what inserts with auto IDs are checked against.
+	upserts upsertLog
 
 	queue         []submission // for the next rounds
 	queued        queued
