@@ -16,8 +16,12 @@ A [round](../internal/planner/store.go) tries every file, and goes on to prune v
 
 ## Tests
 
-`TestAFileThatCannotBeDeletedHoldsUpNoOther` and `test_undeletable_file_does_not_stop_erasure`. Neither checks the report.
+`TestAFileThatCannotBeDeletedHoldsUpNoOther` and `test_undeletable_file_does_not_stop_erasure`. `TestAFileThatStaysUndeletedIsReported` checks the report.
 
 ## Cost
 
 None.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

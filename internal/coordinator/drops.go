@@ -44,13 +44,20 @@ func (s *Server) Problems() []protocol.Problem {
 	}
 	s.mu.Lock()
 	for _, d := range s.drivers {
-		if u := d.undeleted.Load(); u != nil && time.Since(u.since) > undeletedGrace {
-			problems = append(problems, protocol.Problem{Kind: "erasure_stuck", Detail: fmt.Sprintf("collection %q: %v", d.collection.Name, u.err)})
-		}
+		problems = append(problems, d.erasureProblems(time.Now())...)
 	}
 	s.mu.Unlock()
 	for _, risk := range s.zoneRisks() {
 		problems = append(problems, protocol.Problem{Kind: "zone_risk", Detail: risk.Detail})
 	}
 	return problems
+}
+
+// erasureProblems reports a file that the store has kept refusing to delete.
+func (d *driver) erasureProblems(now time.Time) []protocol.Problem {
+	u := d.undeleted.Load()
+	if u == nil || now.Sub(u.since) <= undeletedGrace {
+		return nil
+	}
+	return []protocol.Problem{{Kind: "erasure_stuck", Detail: fmt.Sprintf("collection %q: %v", d.collection.Name, u.err)}}
 }

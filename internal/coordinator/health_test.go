@@ -25,3 +25,21 @@ func TestLongWaitsAreReportedWithTheirCauses(t *testing.T) {
 		t.Errorf("it reports %v", problems)
 	}
 }
+
+func TestAFileThatStaysUndeletedIsReported(t *testing.T) {
+	d := &driver{collection: &catalog.Collection{Name: "c"}}
+	d.noteCollected(planner.ErrUndeleted)
+	began := d.undeleted.Load().since
+	d.noteCollected(errors.Join(planner.ErrOrphans, planner.ErrUndeleted))
+	if problems := d.erasureProblems(began.Add(time.Second)); len(problems) > 0 {
+		t.Errorf("a passing failure is reported: %v", problems)
+	}
+	late := began.Add(undeletedGrace + time.Nanosecond)
+	if problems := d.erasureProblems(late); len(problems) != 1 || problems[0].Kind != "erasure_stuck" {
+		t.Errorf("it reports %v", problems)
+	}
+	d.noteCollected(nil)
+	if problems := d.erasureProblems(late); len(problems) > 0 {
+		t.Errorf("the report outlasts the file: %v", problems)
+	}
+}
