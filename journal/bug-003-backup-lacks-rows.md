@@ -24,3 +24,7 @@ A backup also reads back each of its files, and checks it, before it writes its 
 ## Cost
 
 A backup reads everything that it writes once more. The time was not measured.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -25,3 +25,7 @@ fails with the times after which deletes must be repeated.
 ## Cost
 
 Each batch of 512 deletes during a restore takes a barrier and a read of the catalog. The time was not measured.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -22,3 +22,7 @@ records its root, and a restore passes over those that are not related to its ow
 ## Cost
 
 A manifest has one more field for each relative. In an older manifest it is worked out.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

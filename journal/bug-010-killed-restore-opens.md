@@ -24,8 +24,12 @@ have them. If they do not and the command was killed, the copy is as it would ha
 
 ## Tests
 
-`TestAKilledRestoreDoesNotOpen` and `test_killed_restore_does_not_open_with_a_deleted_row`. Neither stalls a gateway between the check and the write.
+`TestAKilledRestoreDoesNotOpen` and `test_killed_restore_does_not_open_with_a_deleted_row`. `test_killed_restore_whose_opening_write_stalls` stalls the gateway between the check and the write.
 
 ## Cost
 
 A restore whose last step always takes over 5 s cannot finish while clients keep calling the copy. It usually takes tens of milliseconds.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -24,3 +24,7 @@ namesakes that did have deletes. A gap that the operator has accepted is not rep
 
 The catalog has a new optional field. A restore needs consent once when the record of a namesake with deletes expires, and no backup has a copy. After an upgrade, so does the first
 restore to a name whose earlier holders' records have expired.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

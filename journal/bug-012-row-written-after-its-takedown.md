@@ -1,6 +1,6 @@
 # Bug 12: a restore left out a row that was written anew after its takedown
 
-State: partly fixed
+State: fixed
 
 ## How it showed
 
@@ -16,23 +16,27 @@ each row was written, so the delete also won over a later write.
 Once a restore links a collection to another, each [seal](../internal/stream/calls.go) also records the digests and times of the keys that were written. A [restore](../internal/backup/plan.go) keeps a
 row that was written after the namesake's delete, in the collection that was backed up or in those that it was [restored from](../internal/admin/rewrites.go).
 
-Only clocks can order two collections' logs, so every doubt goes to the takedown:
-
-- The write must be later by more than 250 ms, and by more again if the namesake's log was behind when it was restored.
-- A log that is ahead of the clock records nothing, which leaves a gap.
-- If the record has a gap since the delete, the row is left out and the restore prints a warning with the number of such rows.
-
-The record lasts 7 days and backups do not copy it. So a delete that is older than that, and known only from a backup's copy, still wins, now with that warning.
-Backups could copy the record of writes as they do that of deletes, which has not been tried.
+The times in two logs cannot be compared, so they are ordered by [checkpoints](../internal/takedown/checkpoint.go). After a delete or a drop, the
+[gateway](../internal/gateway/checkpoint.go) notes how far that log has got, then takes a strong snapshot of each related collection, and stores the pair.
+A write that is later than such a snapshot certainly followed the delete. In any other case the delete wins, with a warning if the clocks put
+the write later or the record has a gap. Backups copy the record and the checkpoints ([bug 126](bug-126-record-of-writes-expires.md)).
 
 ## Tests
 
-`TestARestoreKeepsARowThatWasWrittenAfterItsTakedown` and `test_restore_keeps_a_row_written_after_its_takedown`.
+`TestARestoreKeepsARowThatWasWrittenAfterItsTakedown`, `TestARowThatIsWrittenBetweenATakedownAndADropIsKept`, `test_restore_keeps_a_row_written_after_its_takedown`
+and `test_restore_keeps_a_takedown_though_the_originals_clock_gains`.
 
 The fuzzer uses its copies' names again. Its model now follows the deletes that an original takes too late for its copy: when the name is used again, such a row must be missing
 unless it has been written since, and must be there if it has.
 
 ## Cost
 
-A collection that was restored, or that a copy was restored from, writes one more file for each shard in each seal, of 17 bytes a row, kept for 7 days. The time was not measured.
-The catalog has three new optional fields.
+A collection that was restored, or that a copy was restored from, writes one more file for each shard in each seal, of 17 bytes a row, kept for 7 days. While it takes deletes,
+each gateway also writes up to one empty file a second for each live relative. Its drop waits for those, for up to 5 s if a relative is stalled. The time was not measured.
+The catalog has four new optional fields.
+
+A write that comes before the delete's checkpoint still loses, with the warning. That is within about a second of the delete, or longer if the store is down or the gateway dies just then.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

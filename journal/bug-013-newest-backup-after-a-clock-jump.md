@@ -25,3 +25,7 @@ when it saw each frontier, and goes by that. A new coordinator starts those note
 ## Cost
 
 A manifest has a new field. Names are still times, so the folders may sort differently from the backups.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -25,3 +25,7 @@ Nothing can know what another cluster gave out after a backup. A collection that
 ## Cost
 
 The catalog has a new optional field.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

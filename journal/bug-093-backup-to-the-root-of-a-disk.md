@@ -21,3 +21,7 @@ A [directory store](../internal/blob/dir.go) does not list `lost+found` at its r
 ## Cost
 
 None.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -22,3 +22,7 @@ collection's own position can be checked, against the backup's time and its fold
 ## Cost
 
 A manifest has a new field, and can no longer be edited or reformatted by hand. Its version is still 2.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

@@ -21,3 +21,7 @@ Each [export](../cmd/tidewater/parquet.go) creates a draft with a random name. I
 ## Cost
 
 The draft of an export that is killed is no longer overwritten by the next, and must be deleted by hand.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

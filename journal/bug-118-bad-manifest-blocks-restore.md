@@ -22,3 +22,7 @@ the unreadable one may be the newest, and lists the others. New backups can be m
 ## Cost
 
 None.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

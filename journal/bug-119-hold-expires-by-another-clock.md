@@ -21,3 +21,7 @@ A [hold](../internal/view/hold.go) now states how long it lasts, and the coordin
 ## Cost
 
 A hold's name has a new suffix, and one without it expires as before. A hold can outlast its term by a round of deletions, and a new coordinator counts it afresh.
+
+## Review
+
+See the [independent review](review-of-restores-and-auto-ids.md).

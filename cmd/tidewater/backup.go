@@ -125,7 +125,7 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	}
 	if p.Undecided > 0 {
 		say(cmd, "WARNING: %d rows are left out because an earlier collection of this name deleted their keys, but they may have been written "+
-			"afterwards: the record of writes has a gap, or has expired. A restore under a new name has them.", p.Undecided)
+			"afterwards: the two came too close together, or the record of writes has a gap or has expired. A restore under a new name has them.", p.Undecided)
 	}
 	if p.Until != hlc.Max {
 		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))

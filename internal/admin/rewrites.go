@@ -9,55 +9,75 @@ import (
 	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
-type writesRequest struct {
-	Backup Snapshot
-	After  hlc.Timestamp
+// WritesQuery asks for the clients' writes in one collection that may follow some deletes in another.
+type WritesQuery struct {
+	In catalog.GlobalID
+	// No write later than Through is wanted. With 0, only the checkpoints are.
+	Through hlc.Timestamp
+	// DeletedIn is the other collection, and Deleted the time there of the earliest delete.
+	// With no such collection, the query is for all the writes later than Deleted.
+	DeletedIn catalog.ID
+	Deleted   hlc.Timestamp
 }
 
-// Writes passes to visit the clients' writes later than after that a backup reflects: those made in its
-// collection, and in the collections that that one was restored from. It returns a time after which none is missing.
-func (c Client) Writes(ctx context.Context, backup Snapshot, after hlc.Timestamp, visit func([]takedown.Entry)) (completeAfter hlc.Timestamp, err error) {
-	err = c.call(ctx, "writes", writesRequest{backup, after}, &completeAfter, func(next chunk) error {
+// WritesAnswer says how to interpret the writes that a WritesQuery found.
+type WritesAnswer struct {
+	// Checkpoints order them with the deletes.
+	Checkpoints takedown.Checkpoints
+	// No write later than CompleteAfter is missing.
+	CompleteAfter hlc.Timestamp
+	// Parent, unless empty, is the collection whose writes up to BackupTime this one was restored with.
+	Parent     catalog.GlobalID
+	BackupTime hlc.Timestamp
+}
+
+// Writes passes to visit the writes that q asks for.
+func (c Client) Writes(ctx context.Context, q WritesQuery, visit func([]takedown.Entry) error) (answer WritesAnswer, err error) {
+	err = c.call(ctx, "writes", q, &answer, func(next chunk) error {
 		entries, err := takedown.Unmarshal(next.Data)
-		if err == nil {
-			visit(entries)
+		if err != nil {
+			return err
 		}
-		return err
+		return visit(entries)
 	})
-	return completeAfter, err
+	return answer, err
 }
 
-func (s *Server) writes(ctx context.Context, r writesRequest, out reply) error {
+func (s *Server) writes(ctx context.Context, q WritesQuery, out reply) error {
 	_, all, err := s.allCollections(ctx)
 	if err != nil {
 		return err
 	}
-	id, through := r.Backup.Collection.ID.In(r.Backup.Cluster), r.Backup.Time
-	for {
-		i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID.In(s.ClusterID) == id })
-		if i < 0 || len(all[i].Shards) == 0 {
-			return out.answer(through)
-		}
-		def, wanted := all[i], takedown.Interval{After: r.After, Through: through}
-		if def.Origin != nil {
-			wanted.After = max(wanted.After, def.Origin.Opened) // Earlier writes were the restore's.
-		}
-		gaps, err := takedown.NewWriteRecord(s.Store, uint64(def.ID)).Scan(ctx, wanted, len(def.Shards), func(entries []takedown.Entry) error {
-			entries = slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time > wanted.Through })
-			return out.data(takedown.Marshal(entries), 0)
-		})
-		switch {
-		case err != nil:
-			return err
-		case len(gaps) > 0:
-			return out.answer(gaps[len(gaps)-1].Through)
-		case def.Origin == nil:
-			return out.answer(r.After)
-		case def.Origin.Parent == "":
-			return out.answer(def.Origin.Opened)
-		case def.Origin.BackupTime <= r.After:
-			return out.answer(r.After)
-		}
-		id, through = def.Origin.Parent, def.Origin.BackupTime
+	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID.In(s.ClusterID) == q.In })
+	if i < 0 || len(all[i].Shards) == 0 {
+		return out.answer(WritesAnswer{CompleteAfter: q.Through})
 	}
+	def, answer := all[i], WritesAnswer{}
+	answer.Checkpoints, err = takedown.ReadCheckpoints(ctx, s.Store, uint64(q.DeletedIn), uint64(def.ID))
+	if err != nil {
+		return err
+	}
+	var opened hlc.Timestamp // Earlier writes were the restore's.
+	if origin := def.Origin; origin != nil {
+		opened, answer.Parent, answer.BackupTime = origin.Opened, origin.Parent, origin.BackupTime
+		answer.Checkpoints = takedown.NewCheckpoints(append(answer.Checkpoints, takedown.Checkpoint{Deletes: origin.Follows[q.DeletedIn], Writes: opened})...)
+		if origin.Parent == "" {
+			answer.CompleteAfter = opened
+		}
+	}
+	wanted := takedown.Interval{After: max(opened, min(q.Deleted, answer.Checkpoints.WritesAfter(q.Deleted))), Through: q.Through}
+	if wanted.After >= wanted.Through {
+		return out.answer(answer)
+	}
+	gaps, err := takedown.NewWriteRecord(s.Store, uint64(def.ID)).Scan(ctx, wanted, len(def.Shards), func(entries []takedown.Entry) error {
+		entries = slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time > wanted.Through })
+		return out.data(takedown.Marshal(entries), 0)
+	})
+	if err != nil {
+		return err
+	}
+	if len(gaps) > 0 {
+		answer.CompleteAfter = gaps[len(gaps)-1].Through
+	}
+	return out.answer(answer)
 }

@@ -29,8 +29,6 @@ type Relative struct {
 	Dropped  bool          `json:",omitempty"`
 	// Root is the collection that its rows were first written to. Older manifests lack it.
 	Root catalog.GlobalID `json:",omitempty"`
-	// Lag is how far its log was behind that of the collection asked about, when its restore finished.
-	Lag hlc.Timestamp `json:",omitempty"`
 	// Namesakes is that of its catalog.Origin.
 	Namesakes *catalog.Namesakes `json:",omitempty"`
 }
@@ -83,9 +81,6 @@ func (s *Server) findRelatives(ctx context.Context, of Snapshot) (relatives []Re
 		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
-			if then := def.Origin.Replayed[of.Collection.ID.In(of.Cluster)]; then > r.Since && then != hlc.Max {
-				r.Lag = then - r.Since
-			}
 		}
 		if of.RelatedTo(r) {
 			relatives = append(relatives, r)

@@ -41,6 +41,8 @@ type Manifest struct {
 	Parts []Part
 	// Related lists the collections that share this one's rows, itself included.
 	Related []Related
+	// Writes is set only if a restore links the collection to another.
+	Writes *Writes `json:",omitempty"`
 }
 
 // Related is what a backup knows of one related collection in its cluster.
@@ -251,6 +253,9 @@ func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 			return nil, err
 		}
 	}
+	if err := j.copyWrites(ctx, store, m, earlier); err != nil {
+		return nil, err
+	}
 	return m, m.commit(ctx, store)
 }
 
@@ -260,6 +265,9 @@ func (m *Manifest) commit(ctx context.Context, store blob.Store) error {
 	parts := slices.Clone(m.Parts)
 	for _, r := range m.Related {
 		parts = append(parts, r.Takedowns...)
+	}
+	if m.Writes != nil {
+		parts = slices.Concat(parts, m.Writes.Keys, m.Writes.Checkpoints)
 	}
 	for _, part := range parts {
 		if _, err := m.get(ctx, store, part); err != nil {

@@ -44,14 +44,13 @@ type Plan struct {
 	ReplayedThrough map[string]hlc.Timestamp
 
 	store   blob.Store
+	backups []*Manifest // the related ones in store, oldest first
 	target  string
 	cluster string // that the target will be in
 	sources map[catalog.GlobalID]*source
 	// kept has the keys that are to be restored. It grows with the backup, where a set of
 	// the deletes would grow with the churn since.
 	kept map[takedown.Digest]schema.Key
-	// contested has the keys in kept that were deleted before the backup, and the latest such delete of each.
-	contested map[takedown.Digest]earlierDelete
 	// Once the rows are loaded, a key that leaves kept must be deleted from the target too.
 	loaded           bool
 	deletedSinceLoad []schema.Key
@@ -81,12 +80,8 @@ type source struct {
 	hasDeletes bool
 	// excused means that an earlier restore found no delete in it, so its record need not be complete.
 	excused bool
-}
-
-// earlierDelete is a delete from before the backup, in a collection that had the target's name.
-type earlierDelete struct {
-	time hlc.Timestamp // by the clock of the collection that was backed up
-	in   string
+	// contested has the keys in kept that it deleted before the backup, with the time of the last such delete.
+	contested map[takedown.Digest]hlc.Timestamp
 }
 
 // Kept returns how many of the backup's rows are not known to have been deleted.
@@ -106,7 +101,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	}
 	p := &Plan{
 		Manifest: backup, Options: options, TakenDown: map[string]int64{}, store: store, target: j.Collection,
-		sources: map[catalog.GlobalID]*source{}, kept: map[takedown.Digest]schema.Key{}, contested: map[takedown.Digest]earlierDelete{},
+		sources: map[catalog.GlobalID]*source{}, kept: map[takedown.Digest]schema.Key{},
 	}
 	if err := p.readKeys(ctx); err != nil {
 		return nil, err
@@ -184,7 +179,7 @@ func (p *Plan) source(r admin.Relative) *source {
 		return s
 	}
 	atBackup, known := p.position(r.GlobalID())
-	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r))}
+	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r)), contested: map[takedown.Digest]hlc.Timestamp{}}
 	if !known && r.Cluster != p.Cluster && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
 		s.start = max(r.Since, p.Time) // It merely has the same name, in another cluster, so only clocks can order the two.
 	}
@@ -235,9 +230,7 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 			continue
 		}
 		if e.Time <= s.atBackup && !p.loaded {
-			if at := e.Time + s.Lag; at > p.contested[e.Key].time {
-				p.contested[e.Key] = earlierDelete{at, s.Name}
-			}
+			s.contested[e.Key] = max(s.contested[e.Key], e.Time)
 			continue
 		}
 		delete(p.kept, e.Key)
@@ -248,45 +241,72 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 	}
 }
 
-// settleContested leaves out each contested row, unless it was written after its delete. Only clocks can order
-// two collections' logs, so a write that is within takedown.MaxSkew of the delete loses, as one that raced it may.
+// settleContested leaves out each contested row, unless it is known to have been written after all its deletes.
 func (j Job) settleContested(ctx context.Context, p *Plan) error {
-	earliest := hlc.Max
-	for _, d := range p.contested {
-		earliest = min(earliest, d.time)
-	}
-	if earliest == hlc.Max {
-		return nil
-	}
-	newer := map[takedown.Digest]bool{}
-	completeAfter, err := j.Gateway.Writes(ctx, p.Snapshot, earliest, func(writes []takedown.Entry) {
-		for _, w := range writes {
-			if d, ok := p.contested[w.Key]; ok && w.Time > d.time.Add(takedown.MaxSkew) {
-				newer[w.Key] = true
+	rewritten, undecided := map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
+	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
+		s := p.sources[id]
+		newer, doubtful, err := j.findRewrites(ctx, p, s)
+		if err != nil {
+			return err
+		}
+		for key := range s.contested {
+			_, kept := p.kept[key]
+			switch {
+			case newer[key]:
+				rewritten[key] = true
+			case kept:
+				delete(p.kept, key)
+				p.TakenDown[s.Name]++
+				undecided[key] = doubtful[key]
+			case !doubtful[key]:
+				undecided[key] = false
 			}
 		}
-	})
-	if err != nil {
-		return err
+		s.contested = nil
 	}
-	for key, d := range p.contested {
-		if _, kept := p.kept[key]; !kept {
-			continue
-		}
-		// A gap may hide a write. It may also mean that the log was ahead of the clock, so that an old write looks new.
-		known := completeAfter <= d.time
-		if known && newer[key] {
+	for key := range rewritten {
+		if _, kept := p.kept[key]; kept {
 			p.Rewritten++
-			continue
 		}
-		if !known {
+	}
+	for _, doubtful := range undecided {
+		if doubtful {
 			p.Undecided++
 		}
-		delete(p.kept, key)
-		p.TakenDown[d.in]++
 	}
-	p.contested = nil
 	return nil
+}
+
+// findRewrites returns those of a source's contested keys that were certainly written after their deletes, in the collection
+// that was backed up or in one that it descends from. It also returns those that may have been. Clocks decide only the latter.
+func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubtful map[takedown.Digest]bool, err error) {
+	if len(s.contested) == 0 {
+		return nil, nil, nil
+	}
+	newer, doubtful = map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
+	q := admin.WritesQuery{In: p.subject().GlobalID(), Through: p.Time, DeletedIn: s.ID, Deleted: slices.Min(slices.Collect(maps.Values(s.contested)))}
+	for q.In != "" {
+		written := map[takedown.Digest]hlc.Timestamp{}
+		answer, err := j.readWrites(ctx, p, q, func(writes []takedown.Entry) error {
+			for _, w := range writes {
+				if _, ok := s.contested[w.Key]; ok {
+					written[w.Key] = max(written[w.Key], w.Time)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		for key, deleted := range s.contested {
+			after := answer.Checkpoints.WritesAfter(deleted)
+			newer[key] = newer[key] || written[key] > after
+			doubtful[key] = doubtful[key] || max(written[key], answer.CompleteAfter) > min(deleted, after)
+		}
+		q.In, q.Through = answer.Parent, answer.BackupTime
+	}
+	return newer, doubtful, nil
 }
 
 // replayBackups replays the deletes that related backups have copied.
@@ -295,6 +315,7 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.backups = backups
 	for _, m := range backups {
 		if m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster {
 			continue // The rows had left that cluster before this backup was made.
@@ -403,6 +424,17 @@ func (p *Plan) gapsElsewhere() (gaps []Gap) {
 		}
 	}
 	return gaps
+}
+
+// followedByTarget returns the positions of the related collections that replayedByTarget leaves out.
+func (p *Plan) followedByTarget() map[catalog.ID]hlc.Timestamp {
+	followed := map[catalog.ID]hlc.Timestamp{}
+	for _, s := range p.sources {
+		if s.start > p.reflected(s.Relative) && s.Cluster == p.cluster && s.Root == p.subject().Root {
+			followed[s.ID] = s.position
+		}
+	}
+	return followed
 }
 
 // replayedByTarget returns, for each related collection, up to when the target reflects its deletes.

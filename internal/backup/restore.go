@@ -28,7 +28,7 @@ const (
 func (j Job) Restore(ctx context.Context, p *Plan) error {
 	origin := &catalog.Origin{
 		Root: p.Collection.Root(p.Cluster), Parent: p.Collection.ID.In(p.Cluster), BackupTime: p.Time,
-		Phase: catalog.RestoreLoading, Namesakes: p.namesakesForTarget(),
+		Phase: catalog.RestoreLoading, Follows: p.followedByTarget(), Namesakes: p.namesakesForTarget(),
 	}
 	like := *p.Collection
 	if p.Cluster != p.cluster {

@@ -22,6 +22,14 @@ const (
 // ReserveAutoIDs takes the IDs from first to before end for one of the catalog's collections. No other
 // collection of the cluster is given them, so an auto ID names the same row in every copy of a collection.
 func (c *Catalog) ReserveAutoIDs(def *Collection) (first, end int64) {
+	first, end = c.ReserveSpareAutoIDs(def)
+	def.noteAutoIDs(fmt.Sprint((end-1)>>noteShift, " ", end))
+	return first, end
+}
+
+// ReserveSpareAutoIDs is ReserveAutoIDs for a block that may never be used. It leaves
+// the collection's notes alone, since an import takes a change in those for a sign of use.
+func (c *Catalog) ReserveSpareAutoIDs(def *Collection) (first, end int64) {
 	first = c.NextAutoID
 	if first == 0 {
 		// Older programs counted from 1 in each collection, and used up a version of the catalog for each step.
@@ -31,7 +39,6 @@ func (c *Catalog) ReserveAutoIDs(def *Collection) (first, end int64) {
 		first = (noted + 1) << noteShift
 	}
 	c.NextAutoID = first + autoIDBlock
-	def.noteAutoIDs(fmt.Sprint((c.NextAutoID-1)>>noteShift, " ", c.NextAutoID))
 	return first, c.NextAutoID
 }
 

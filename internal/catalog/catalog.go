@@ -81,6 +81,9 @@ type Origin struct {
 	Opened hlc.Timestamp `json:",omitempty"`
 	// Replayed says, for each related collection, up to when its deletes are reflected here.
 	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	// Follows says how far some related collections' logs had got before this one was created.
+	// It lists only those whose deletes until then are not all reflected here.
+	Follows map[ID]hlc.Timestamp `json:",omitempty"`
 	// Namesakes is what the restore found out about the earlier collections of this name.
 	// It is nil if an older program made the restore.
 	Namesakes *Namesakes `json:",omitempty"`

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/filter"
@@ -14,10 +16,17 @@ import (
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// autoIDPage is how many keys one read of a block's rows returns.
-const autoIDPage = 1024
+const (
+	// autoIDPage is how many keys one read of a block's rows returns.
+	autoIDPage = 1024
+	// spareAfter is how long an insert waits for the store before it turns to the spare block.
+	spareAfter = 2 * time.Second
+	// sparePause separates two attempts to reserve spare blocks.
+	sparePause = time.Second
+)
 
 // autoIDs is the block from which this gateway gives out a collection's auto IDs.
 //
@@ -31,6 +40,8 @@ type autoIDs struct {
 	mu        sync.Mutex // guards the fields below
 	next, end int64
 	checked   []hlc.Timestamp
+	// The spare block serves if the store is down when the first block is needed.
+	spareFirst, spareEnd int64
 }
 
 // TakeAutoIDs returns the first of n consecutive IDs that nobody else will be given, and a time at which no
@@ -132,7 +143,12 @@ func (c *collection) refillAutoIDs(ctx context.Context, n int64) error {
 }
 
 func (c *collection) reserveAutoIDs(ctx context.Context) (first, end int64, err error) {
-	id := c.def.Load().ID
+	id, a := c.def.Load().ID, &c.autoIDs
+	if a.hasSpare() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, spareAfter)
+		defer cancel()
+	}
 	err = c.g.State.Update(ctx, func(next *catalog.Catalog) error {
 		if next.Closed(id) || next.Get(id) == nil {
 			return ErrDropped
@@ -140,6 +156,10 @@ func (c *collection) reserveAutoIDs(ctx context.Context) (first, end int64, err 
 		first, end = next.ReserveAutoIDs(next.Get(id))
 		return nil
 	})
+	if err != nil && !errors.Is(err, ErrDropped) && a.hasSpare() {
+		first, end = a.swapSpare(0, 0)
+		err = nil
+	}
 	// As strings, the IDs are a range of keys only if they all have the same number of digits.
 	for power := int64(10); power < end && power < 1e18; power *= 10 {
 		if power > first {
@@ -147,6 +167,72 @@ func (c *collection) reserveAutoIDs(ctx context.Context) (first, end int64, err 
 		}
 	}
 	return first, end, err
+}
+
+func (a *autoIDs) hasSpare() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.spareEnd != 0
+}
+
+func (a *autoIDs) hasAnyBlock() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.end != 0 || a.spareEnd != 0
+}
+
+func (a *autoIDs) swapSpare(first, end int64) (oldFirst, oldEnd int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	oldFirst, oldEnd = a.spareFirst, a.spareEnd
+	a.spareFirst, a.spareEnd = first, end
+	return oldFirst, oldEnd
+}
+
+// keepSpareAutoIDs reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
+func (g *Gateway) keepSpareAutoIDs(ctx context.Context) {
+	for {
+		select {
+		case <-g.newCollections:
+		case <-ctx.Done():
+			return
+		}
+		for g.reserveSpareAutoIDs(ctx) != nil {
+			if wait.Sleep(ctx, sparePause) != nil {
+				return
+			}
+		}
+	}
+}
+
+// reserveSpareAutoIDs serves all the collections that have no block with one change of the catalog.
+func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
+	type block struct{ first, end int64 }
+	blocks := map[*collection]block{}
+	for _, c := range *g.open.Load() {
+		if c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
+			blocks[c] = block{}
+		}
+	}
+	if len(blocks) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
+	defer cancel()
+	err := g.State.Update(ctx, func(next *catalog.Catalog) error {
+		for c := range blocks {
+			first, end := next.ReserveSpareAutoIDs(c.def.Load())
+			blocks[c] = block{first, end}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for c, b := range blocks {
+		c.autoIDs.swapSpare(b.first, b.end)
+	}
+	return nil
 }
 
 // skipRows returns the ID after the last row's among those from next to before end, and the time

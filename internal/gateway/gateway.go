@@ -56,7 +56,10 @@ type Gateway struct {
 	hedges      hedgeBudget
 	metrics     *metrics
 	readiness   readiness
+	checkpoints checkpointQueue
 	following   sync.Mutex // serialises follow
+	// newCollections says that open may have gained some.
+	newCollections wait.Signal
 	// open is replaced, never modified, and only by follow.
 	open atomic.Pointer[map[catalog.ID]*collection]
 }
@@ -70,6 +73,8 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
+	g.checkpoints.wake, g.checkpoints.due = wait.NewSignal(), map[catalog.ID]*catalog.Collection{}
+	g.newCollections = wait.NewSignal()
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
@@ -94,6 +99,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	helpers.Go(func() { g.keepViews(ctx) })
+	helpers.Go(func() { g.keepSpareAutoIDs(ctx) })
+	helpers.Go(func() { g.keepCheckpointing(ctx) })
 	helpers.Go(func() { g.watchOutages(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
@@ -165,6 +172,7 @@ func (g *Gateway) follow(context.Context) {
 		}
 	}
 	g.open.Store(&open)
+	g.newCollections.Raise()
 	g.wake.Raise()
 }
 

@@ -64,6 +64,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		parts[i].Tags = newest.tag(&parts[i].Rows)
 	}
 	at, skipped, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
+	if len(m.Deletes) > 0 && !m.Restore {
+		g.checkpoints.add(c.def.Load())
+	}
 	return at, skipped, g.explain(id, err)
 }
 

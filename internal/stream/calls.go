@@ -99,9 +99,8 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	}
 	var writes panics.Group
 	sealed := takedown.Interval{After: seal.After, Through: seal.Through}
-	// The times of writes are compared with another log's, so a log that is ahead of the clock leaves a gap instead.
 	def := s.State.Catalog().Get(r.id.Collection)
-	if def != nil && def.HasRelatives() && seal.Through <= hlc.At(failpoint.Wall().Add(takedown.MaxSkew)) {
+	if def != nil && def.HasRelatives() {
 		writes.Go(func() error {
 			return takedown.NewWriteRecord(s.Store, uint64(def.ID)).AddSealed(ctx, r.id.Index, sealed, writtenKeys(changes))
 		})

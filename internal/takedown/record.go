@@ -20,9 +20,6 @@ const (
 	// so it need only exceed the time between two backups.
 	Retention = 7 * 24 * time.Hour
 
-	// MaxSkew is how far apart the clocks of two collections' logs are taken to be at most.
-	MaxSkew = 250 * time.Millisecond
-
 	root = "takedowns/"
 	// nameFormat lists the fields of a file, in order.
 	nameFormat = "%d-%d-%d-%d-%t-%x"

@@ -9,9 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 // command runs the program against the cluster, as an operator would.
@@ -113,8 +110,6 @@ func (c *caller) noteLateDeletes(source *model, restored *outcome) {
 			}
 		}
 	}
-	// A restore orders two collections by their clocks. After this pause every write to the copy is clearly later.
-	time.Sleep(takedown.MaxSkew + 50*time.Millisecond)
 }
 
 // applyLateDeletes marks the rows of a backup that must not return under a name: those that have a

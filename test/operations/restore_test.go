@@ -17,7 +17,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 func (s *site) open(name string) *client.Collection[int64] {
@@ -412,10 +411,8 @@ func TestARestoreKeepsARowThatWasWrittenAfterItsTakedown(t *testing.T) {
 	s.run("backup", "a", place)
 	s.restoreAs("a", place, "b", all)
 	write("a", 1)
-	deleted, err := s.open("b").Delete(t.Context(), 1, 2, 3, 4)
-	s.check(err)
+	s.delete("b", 1, 2, 3, 4)
 	s.drop("b")
-	time.Sleep(time.Until(hlc.Timestamp(deleted).Time().Add(2 * takedown.MaxSkew)))
 	write("a", 2)
 	s.run("backup", "a", place)
 	s.restoreAs("a", place, "b", all.less(1, 3, 4))
@@ -429,14 +426,45 @@ func TestARestoreKeepsARowThatWasWrittenAfterItsTakedown(t *testing.T) {
 	s.restoreAs("c", place, "b", all.less(1, 4))
 	s.drop("b")
 
-	// Without the record, the takedowns win and the operator is told.
-	records, err := filepath.Glob(filepath.Join(s.Dir, "store", "takedowns", "*-writes"))
-	s.check(err)
-	for _, record := range records {
-		s.check(os.Rename(record, filepath.Join(t.TempDir(), "lost")))
+	lose := func(pattern ...string) {
+		t.Helper()
+		records, err := filepath.Glob(filepath.Join(pattern...))
+		s.check(err)
+		for _, record := range records {
+			s.check(os.Rename(record, filepath.Join(t.TempDir(), "lost")))
+		}
 	}
+	// The backups have copied the cluster's records, which expire.
+	lose(s.Dir, "store", "takedowns", "*-writes")
+	lose(s.Dir, "store", "takedowns", "*-before-*")
+	s.restoreAs("c", place, "b", all.less(1, 4))
+	s.drop("b")
+
+	// Without either, the takedowns win and the operator is told.
+	lose(place, "*", "*", "writes-*")
 	if out := s.run("restore", "c", place, "--as", "b"); !strings.Contains(out, "WARNING: 4 rows are left out") {
 		t.Fatal("the restore should warn")
 	}
 	s.expect("b", all.less(1, 2, 3, 4))
+}
+
+func TestARowThatIsWrittenBetweenATakedownAndADropIsKept(t *testing.T) {
+	t.Parallel()
+	s, place := start(t, small), t.TempDir()
+	all := s.fill(s.create("a"), 100)
+	s.run("backup", "a", place)
+	s.restoreAs("a", place, "b", all)
+	s.delete("b", 1, 2)
+	s.until(patience, func() []string {
+		if found, _ := filepath.Glob(filepath.Join(s.Dir, "store", "takedowns", "*-before-*", "*", "*")); len(found) > 0 {
+			return nil
+		}
+		return []string{"a checkpoint"}
+	})
+	_, err := s.open("a").Insert(t.Context(), row(1, 2))
+	s.check(err)
+	all[1] = 2
+	s.run("backup", "a", place)
+	s.drop("b")
+	s.restoreAs("a", place, "b", all.less(2))
 }

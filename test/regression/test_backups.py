@@ -75,6 +75,7 @@ def test_damaged_or_missing_takedown_record(up):
     client.flush("c")
     assert restore(k, "healthy") == survivors
     files = [file for file in (k.dir / "store/takedowns").rglob("*") if file.is_file()]
+    client.insert("c", [row(10)])
     assert files
     for i, file in enumerate(files):
         good = file.read_bytes()
@@ -272,6 +273,28 @@ def test_killed_restore_does_not_open_with_a_deleted_row(up):
     assert keys is None or 7 not in keys, "the copy opened after its restore was killed, with a row deleted 10 s before that"
 
 
+@bug(10)
+@pytest.mark.parametrize("called", [False, True])
+def test_killed_restore_whose_opening_write_stalls(up, called):
+    """The write to the catalog that opens the copy takes 10 s. Meanwhile a row is taken down in the original, and the command is killed.
+    The copy stays closed, or soon lacks the row. If a client was told meanwhile that it is being restored, it never shows the row."""
+    k = up()
+    job, client = restore_in_its_last_step(k), k.client(1)
+    k.failpoint(["gateway-1"], "blob/write", "sleep 10s")
+    k.failpoint(["gateway-1"], "restore/replay", "")
+    time.sleep(3)
+    client.delete("c", ids=[7])
+    assert job.poll() is None and opening(k), "set-up: the restore was not held up"
+    job.kill()
+    k.failpoint(["gateway-1"], "blob/write", "")
+    if called:
+        assert live(k, "copy", gateway=1) is None, "set-up: the copy opened"
+        assert not eventually(lambda: 7 in live(k, "copy", gateway=1), 10, every=0), "the copy opened with a deleted row after it had refused a call"
+    else:
+        time.sleep(12)
+        assert 7 not in (live(k, "copy", gateway=1) or []), "the copy opened with a deleted row, and kept it"
+
+
 @bug(8)
 def test_restore_that_repeats_its_last_step_keeps_writes_to_the_opened_copy(up):
     """The same stall, but the command is left to finish. The key that was deleted in the original 10 s earlier is written to the
@@ -355,3 +378,51 @@ def test_backup_behind_a_proxy_that_answers_404(s3_behind_a_proxy, lone, tmp_pat
     backups = [k.cli("backup", "c", tmp_path / f"place{i}", node="node", check=False) for i in range(40)]
     short = [done.stdout.splitlines()[-1] for done in backups if done.returncode == 0 and "has 500 rows" not in done.stdout]
     assert not short, f"{len(short)} of 40 backups of 500 rows succeeded with fewer, such as: {short[0]}"
+
+
+@bug(12)
+def test_restore_keeps_a_takedown_though_the_originals_clock_gains(up):
+    """After c is copied, the stream nodes that lead c's log and the copy's go wrong by 0.4 s, in opposite directions. A row is written to c,
+    and then taken down in the copy. A backup of c, restored under the copy's name, lacks it."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(10)])
+    k.cli("backup", "c", place)
+    for _ in range(5):
+        k.cli("restore", "c", place, "--as", "copy")
+        if k.replicas("copy/0")[0] != k.replicas()[0]:
+            break
+        client.drop_collection("copy")
+    k.failpoint(k.replicas("copy/0")[:1], "clock", "shift -400ms")
+    k.failpoint(k.replicas()[:1], "clock", "shift 400ms")
+    time.sleep(2)
+    client.upsert("c", [row(7)])
+    client.delete("copy", ids=[7])
+    client.drop_collection("copy")
+    k.cli("backup", "c", place)
+    done = k.cli("restore", "c", place, "--as", "copy")
+    assert 7 not in ids(client, "copy"), f"the takedown was undone: {done.stdout}"
+
+
+@bug(126)
+def test_restore_keeps_a_rewritten_row_after_the_records_expire(up):
+    """A key is deleted in a copy named c2, which is dropped, and is then written anew in c. Backups of c go to one place throughout.
+    The cluster's records expire, as they do after 7 days. The last backup, restored as c2, still has the new row."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(10)])
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "c2")
+    client.delete("c2", ids=[7, 8])
+    client.drop_collection("c2")
+    client.upsert("c", [row(7, edition=2)])
+    k.cli("backup", "c", place)
+    expired = [file for file in (k.dir / "store/takedowns").rglob("*") if file.is_file()]
+    k.cli("backup", "c", place)
+    for file in expired:
+        file.unlink()
+    done = k.cli("restore", "c", place, "--as", "c2", "--accept-missing-takedowns")
+    assert 8 not in ids(client, "c2"), f"a takedown was undone: {done.stdout}"
+    assert 7 in ids(client, "c2"), f"the new row is left out: {done.stdout}"

@@ -1,0 +1,36 @@
+# Review of the fixes to restores, backups and auto IDs
+
+An independent review of the fixes for bugs 3, 8 to 15, 93, 99, 100 and 117 to 119.
+
+## Found and fixed
+
+**The first fix for bug 12 could undo a takedown.** It compared times in two logs, with a margin of 250 ms. With two leaders' clocks wrong by 0.4 s in opposite
+directions, a row that was written in the original and then taken down in the copy came back under the copy's name. No clock decides this now:
+see `test_restore_keeps_a_takedown_though_the_originals_clock_gains`. The fuzzer had paused for 300 ms after each such restore, which kept it from seeing
+rows that were lost within the margin. The pause is gone.
+
+**That fix lasted only a week**, which is [bug 126](bug-126-record-of-writes-expires.md).
+
+**The fix for bug 14 made large inserts crowd each other out.** A leader gave up its check if a seal, or 262,144 other keys, had come since the insert chose
+its IDs, and the insert was sent again. Twelve clients each sent up to five inserts of 100,000 rows to one shard, starting none after 10 s. These are single runs on 4 cores:
+
+| Build | Inserts | Median | Slowest |
+|---|---|---|---|
+| 624ed7e | 60 | 1.0 s | 1.3 s |
+| The first fix | 34 | 3.1 s | 14.9 s |
+| Now | 60 | 1.4 s | 4.9 s |
+
+## What held
+
+- 32 clients inserted with auto IDs while the leader and both query nodes were killed. No call failed, no ID repeated, and the count was exact.
+- A restore was killed while the write that opens its copy was stalled for 10 s. The deleted row was gone afterwards, and a client that had been refused never saw it.
+- With one file that the store would not delete, `status` failed with `erasure_stuck` after 65 s, and recovered once the file could be deleted.
+- The record of writes holds only digests and times. It expires with the record of deletes, and is among the listed exceptions to erasure.
+- The Go tests of bugs 3, 8 to 14, 99, 100, 117 and 119 fail when their fixes are taken out.
+
+## What remains
+
+- If nobody calls a copy whose opening was stalled, it can show a row that was deleted during the stall until the replay that follows the opening. See bug 10.
+- Across clusters, auto IDs avoid those of the original only with high probability. They never overwrite a row.
+- A gateway's first insert with auto IDs needs the query nodes. An insert that collides with an upsert is applied in two steps.
+- A backup that begins just as another of the same idle collection ends can get the same name. It fails with "object already exists".
