@@ -80,7 +80,7 @@ func isBusy(err error) bool {
 // isDelayed reports whether a write was stopped because it may have been sent before a
 // delete that it would undo. That can happen to any write on a machine that is slow enough.
 func isDelayed(err error) bool {
-	return codeOf(err) != 0 && strings.Contains(err.Error(), "must not undo a delete")
+	return codeOf(err) != 0 && strings.Contains(err.Error(), "must not undo a later one")
 }
 
 // send makes a call through a random gateway and protocol. Like a stock client, it
