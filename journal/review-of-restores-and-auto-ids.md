@@ -26,7 +26,8 @@ its IDs, and the insert was sent again. Twelve clients each sent up to five inse
 - A restore was killed while the write that opens its copy was stalled for 10 s. The deleted row was gone afterwards, and a client that had been refused never saw it.
 - With one file that the store would not delete, `status` failed with `erasure_stuck` after 65 s, and recovered once the file could be deleted.
 - The record of writes holds only digests and times. It expires with the record of deletes, and is among the listed exceptions to erasure.
-- The Go tests of bugs 3, 8 to 14, 99, 100, 117 and 119 fail when their fixes are taken out.
+- The Go tests of bugs 8 to 14, 99, 100, 117 and 119 fail when their fixes are taken out. That of bug 3 fails at 624ed7e, but its tests pass without
+  the snapshot's check of the frontier, since the fixes to the store now stop those cases first.
 
 ## What remains
 
