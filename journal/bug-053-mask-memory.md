@@ -38,3 +38,7 @@ Charging the map to a budget was the other choice. It would have refused those s
 The protocol between nodes changed (version 29): a read may name changes, and query nodes now call gateways. A read with a
 large mask takes one more round trip whenever the shard has changed since the last. A query node keeps eight bytes for each
 unsealed change of one of its rows, for each gateway that has asked.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

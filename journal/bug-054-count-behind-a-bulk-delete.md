@@ -26,3 +26,7 @@ deletes; that is bug 55.
 ## Cost
 
 As for bug 53.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -33,3 +33,7 @@ limit only between reads; 300 connections with a read token then took the gatewa
 
 Each gRPC call takes four more uncontended locks and two map operations, which was not measured by itself. A client with a wrong
 token gets its refusals one at a time.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -24,3 +24,7 @@ Its accept loop outlasts a lack of file descriptors. The port also checks `Host`
 ## Cost
 
 None known. The port and the protocol on it are the same.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -27,3 +27,4 @@ A batch whose filter has megabytes of values is slower. Not measured. One vector
 ## Review
 
 See [the review of values and filters](review-of-values-and-filters.md).
+[Another review](review-of-masks-and-callers.md) timed an honest client during new cases of it.

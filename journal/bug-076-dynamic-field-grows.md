@@ -26,3 +26,4 @@ The members come back in the order in which they were written, and no longer sor
 ## Review
 
 See [the review of values and filters](review-of-values-and-filters.md).
+[Another review](review-of-masks-and-callers.md) timed an honest client during new cases of it.

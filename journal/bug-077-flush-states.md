@@ -14,7 +14,7 @@ repeated.
 
 ## Fix
 
-A call now asks once for each collection that it names, about its latest ticket. Flush passes over a name that it has seen. The work is so
+A call now asks once for each collection that it names, about its latest ticket. Flush passes over a name that it has seen. The work is thus
 bounded by the number of collections, and not by the size of the request.
 
 ## Tests
@@ -24,3 +24,7 @@ bounded by the number of collections, and not by the size of the request.
 ## Cost
 
 None.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

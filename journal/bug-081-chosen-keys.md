@@ -26,3 +26,7 @@ chosen keys can only make gets slower.
 ## Cost
 
 A slightly dearer hash for integer keys, which was not measured by itself.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -23,3 +23,7 @@ assertion with a message, which checks the same handshake.
 ## Cost
 
 None.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -22,3 +22,7 @@ A node shows the public certificate to whoever asks for one of its names, and it
 ## Cost
 
 A client that connects by name without sending that name (SNI) is shown `node.pem`.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -21,3 +21,7 @@ It starts again until its caller leaves or its deadline passes. The limit remain
 ## Cost
 
 None.
+
+## Review
+
+See [the review of masks, ports and callers](review-of-masks-and-callers.md).

@@ -42,6 +42,7 @@ type Budget struct {
 
 	mu             sync.Mutex // guards the fields below, and those of its holds
 	bytes          int64
+	largeBytes     int64 // the part of bytes that is in holds over smallCall
 	oldest, newest *Hold // of those that wait for a client, by their last progress
 	refusals       int64
 	evictions      int64
@@ -90,13 +91,14 @@ func (h *Hold) Expect(limit int) { h.bulky = limit > bulkyRequest }
 // budget is charged nearly all of it, so that it can still run, with no other large call.
 func (h *Hold) Grow(total int64) error {
 	b := h.budget
-	limit := b.maxBytes
-	if total > smallCall {
-		limit -= reserveBytes
-		total = min(total, limit-reserveBytes)
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	// Large replies can overfill the budget, since they cannot be refused. The reserve then lies beyond them.
+	limit := max(b.maxBytes, b.largeBytes+reserveBytes)
+	if total > smallCall {
+		limit = b.maxBytes - reserveBytes
+		total = min(total, limit-reserveBytes)
+	}
 	switch {
 	case h.evicted:
 		return errEvicted
@@ -106,8 +108,7 @@ func (h *Hold) Grow(total int64) error {
 		b.refusals++
 		return failure.Overloaded.Errorf("this gateway has %d MiB of %s in flight; retry later", b.bytes>>20, b.name)
 	}
-	b.bytes += total - h.bytes
-	h.bytes = total
+	b.resize(h, total)
 	return nil
 }
 
@@ -118,6 +119,17 @@ func (h *Hold) force(total int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.makeRoom(h, total, b.maxBytes)
+	b.resize(h, total)
+}
+
+// resize records that h holds total bytes. The caller holds mu.
+func (b *Budget) resize(h *Hold, total int64) {
+	if h.bytes > smallCall {
+		b.largeBytes -= h.bytes
+	}
+	if total > smallCall {
+		b.largeBytes += total
+	}
 	b.bytes += total - h.bytes
 	h.bytes = total
 }
@@ -156,8 +168,7 @@ func (b *Budget) evict(h *Hold) {
 
 func (b *Budget) drop(h *Hold) {
 	b.unlink(h)
-	b.bytes -= h.bytes
-	h.bytes = 0
+	b.resize(h, 0)
 }
 
 // Release gives back all that h holds. It may be called more than once.

@@ -49,6 +49,29 @@ func TestLargeCallsLeaveTheReserve(t *testing.T) {
 	}
 }
 
+// Bug 78: large replies that were read slowly, but never stalled, left no room for a small result.
+func TestLargeRepliesLeaveTheReserve(t *testing.T) {
+	budgets := NewBudgets()
+	b, replies := &budgets.Results, make([]Hold, 20)
+	for i := range replies {
+		budgets.HoldReply(&replies[i], 60<<20, false, &fakeTransfer{})
+		replies[i].progress = time.Now().Add(time.Hour) // so that it does not stall, however slow the test is
+	}
+	small := 0
+	for (&Hold{budget: b}).Grow(smallCall) == nil {
+		small++
+	}
+	if small != reserveBytes/smallCall {
+		t.Errorf("%d small results fitted beside the large replies", small)
+	}
+	for i := range replies {
+		replies[i].Release()
+	}
+	if b.largeBytes != 0 {
+		t.Errorf("%d bytes are still counted as large", b.largeBytes)
+	}
+}
+
 func TestTheUploadThatIsFurthestAlongWins(t *testing.T) {
 	const active = -time.Hour // so that it does not stall, however slow the test is
 	b := &NewBudgets().Inserts

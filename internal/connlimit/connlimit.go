@@ -35,6 +35,7 @@ type Listener struct {
 	limits Limits
 	start  time.Time
 
+	throttled    atomic.Int64 // requests that are waiting in Throttling
 	evictions    atomic.Int64
 	lastEviction atomic.Int64 // since start
 
@@ -49,6 +50,7 @@ type Conn struct {
 	listener      *Listener
 	socket        net.Conn
 	authenticated atomic.Bool
+	requests      atomic.Int64 // that it has made while anonymous
 	lastUsed      atomic.Int64 // since the listener's start
 }
 
@@ -153,6 +155,26 @@ func FromRequest(r *http.Request) *Conn {
 func Authenticating(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		FromRequest(r).Authenticated()
+		next.ServeHTTP(w, r)
+	})
+}
+
+const (
+	// freeRequests lets a client be refused, and try again with its credentials, without waiting.
+	freeRequests = 2
+	// requestTime gives a port's anonymous connections about 2,000 further requests a second between them.
+	requestTime = 500 * time.Microsecond
+)
+
+// Throttling returns a handler that delays the requests of a connection which goes on without
+// authenticating, and then calls next. Otherwise a few hundred such connections would take all the
+// processor time. It belongs in front of whatever checks the client's credentials.
+func Throttling(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := FromRequest(r); c != nil && !c.authenticated.Load() && c.requests.Add(1) > freeRequests {
+			time.Sleep(requestTime * time.Duration(c.listener.throttled.Add(1)))
+			c.listener.throttled.Add(-1)
+		}
 		next.ServeHTTP(w, r)
 	})
 }

@@ -1,8 +1,13 @@
 package connlimit
 
 import (
+	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestTheOldestOfItsOwnKindMakesRoomForAConnection(t *testing.T) {
@@ -44,4 +49,23 @@ func TestTheOldestOfItsOwnKindMakesRoomForAConnection(t *testing.T) {
 	if busy.Closed() || !idle.Closed() || l.Evictions() != 2 {
 		t.Error("an authenticated connection did not displace just the least recently used one")
 	}
+}
+
+// Bug 134: a stranger's requests were served as fast as they came.
+func TestOnlyAConnectionThatStaysAnonymousIsThrottled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Conn{listener: Listen(nil, Limits{Anonymous: 1, Authenticated: 1})}
+		c.listener.throttled.Store(999)
+		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), contextKey{}, c), "GET", "/", nil)
+		delay := func() time.Duration {
+			start := time.Now()
+			Throttling(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), request)
+			return time.Since(start)
+		}
+		first, second, third := delay(), delay(), delay()
+		c.Authenticated()
+		if last := delay(); first != 0 || second != 0 || third != 1000*requestTime || last != 0 {
+			t.Errorf("the requests waited %v, %v and %v, and %v once authenticated", first, second, third, last)
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -90,5 +91,28 @@ func TestALargeMaskIsNamedAndSentInPages(t *testing.T) {
 				t.Errorf("after the read had ended: got %v", err)
 			}
 		})
+	}
+}
+
+// A delete after the snapshot is counted on the sealed side, so it must be on the growing side too, and no later one.
+func TestBothSidesOfACountHonourTheSameDeletes(t *testing.T) {
+	mirror, written := growing.New(10), &growing.Change{Time: 11}
+	for i := range int64(3) {
+		written.Rows.Append(schema.Row{Key: schema.Key{Int: i}})
+	}
+	mirror.Append(written)
+	remove := func(at hlc.Timestamp, key int64) {
+		c := &growing.Change{Time: at}
+		c.Deletes = []schema.Key{{Int: key}}
+		mirror.Append(c)
+	}
+	remove(13, 0)
+	s := search{mask: mask{shards: []*growing.Segment{mirror}, frontier: 10, snapshot: 12}}
+	hidden := s.mask.exclusion(new(sharedMirrors))
+	defer hidden.release()
+	remove(14, 1)
+	results, err := s.askGrowing(t.Context(), &read.Request{Mode: read.Count}, hidden, nil, 0, quick)
+	if err != nil || results[0].Count != 2 {
+		t.Errorf("got %+v and %v, want a count of 2", results, err)
 	}
 }

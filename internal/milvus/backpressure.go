@@ -37,6 +37,7 @@ var errRepliesUnread = errors.New("the client does not read its replies")
 type meteredConn struct {
 	net.Conn
 	unchargedInAll *atomic.Int64
+	throttled      *throttledConns
 	authenticated  atomic.Bool
 	room           wait.Signal // raised when a read that is waiting may be able to go on
 
@@ -50,13 +51,15 @@ type meteredConn struct {
 	charged   int
 	uncharged int // its share of unchargedInAll
 	closed    bool
+	debt      frameDebt
 }
 
-func newMeteredConn(conn net.Conn, unchargedInAll *atomic.Int64) *meteredConn {
+func newMeteredConn(conn net.Conn, unchargedInAll *atomic.Int64, throttled *throttledConns) *meteredConn {
 	const clientPreface = 24
 	return &meteredConn{
 		Conn: conn, unchargedInAll: unchargedInAll, room: wait.NewSignal(),
 		open: map[uint32]struct{}{}, in: frameScanner{payload: clientPreface},
+		debt: frameDebt{drained: time.Now()}, throttled: throttled,
 	}
 }
 
@@ -82,7 +85,13 @@ func (c *meteredConn) update(change func()) {
 }
 
 // charge and discharge enclose the time from the start of a call's handler until its reply has been sent.
-func (c *meteredConn) charge()    { c.update(func() { c.charged++ }) }
+func (c *meteredConn) charge() {
+	c.update(func() {
+		c.charged++
+		c.repay(callUnits)
+	})
+}
+
 func (c *meteredConn) discharge() { c.update(func() { c.charged-- }) }
 
 // full reports whether the connection may not open another stream. The caller holds mu.
@@ -93,16 +102,19 @@ func (c *meteredConn) full() bool {
 	return c.uncharged >= maxUncharged || c.uncharged > 0 && c.unchargedInAll.Load() >= maxUnchargedInAll
 }
 
-// awaitRoom waits until the connection is not full.
+// awaitRoom waits until the connection is neither full nor throttled.
 func (c *meteredConn) awaitRoom() error {
 	var timeout <-chan time.Time
 	for {
 		c.mu.Lock()
-		full, closed := c.full(), c.closed
+		full, closed, pause := c.full(), c.closed, c.pause(time.Now)
 		c.mu.Unlock()
 		switch {
 		case closed:
 			return net.ErrClosed
+		case pause > 0:
+			c.sleep(pause)
+			continue
 		case !full:
 			return nil
 		case timeout == nil:
@@ -144,13 +156,14 @@ func (c *meteredConn) admit(p []byte) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.in.scan(p, func(f frameHeader) (more bool) {
+		c.debt.units += c.cost(f)
 		if f.kind == frameReset {
 			delete(c.open, f.stream)
 		} else if (f.kind == frameHeaders || f.kind == frameContinuation) && f.flags&flagEndHeaders != 0 {
 			c.open[f.stream] = struct{}{}
 		}
 		c.recount()
-		return !c.full()
+		return !c.full() && c.debt.units <= c.allowance()
 	})
 }
 
@@ -162,6 +175,8 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 		c.out.scan(p[:n], func(f frameHeader) (more bool) {
 			if f.kind == frameReset || f.kind == frameHeaders && f.flags&flagEndStream != 0 {
 				delete(c.open, f.stream)
+			} else if f.kind == frameData {
+				c.repay(replyUnits)
 			}
 			return true
 		})
@@ -175,15 +190,16 @@ func (c *meteredConn) Close() error {
 	return c.Conn.Close()
 }
 
-// The kinds of frame that open and close streams, and their flags (RFC 9113, section 6).
+// The kinds of frame that make up a stream, and their flags (RFC 9113, section 6).
 const (
-	frameHeaders, frameReset, frameContinuation = 1, 3, 9
-	flagEndStream, flagEndHeaders               = 1, 4
+	frameData, frameHeaders, frameReset, frameContinuation = 0, 1, 3, 9
+	flagEndStream, flagEndHeaders                          = 1, 4
 )
 
 type frameHeader struct {
 	kind, flags byte
 	stream      uint32
+	size        int
 }
 
 // frameScanner finds the frames in one direction of an HTTP/2 connection.
@@ -192,6 +208,9 @@ type frameScanner struct {
 	filled  int // bytes of header
 	payload int // bytes still to pass, of the current frame or of the preface
 }
+
+// size returns the length of the current frame's payload.
+func (s *frameScanner) size() int { return int(binary.BigEndian.Uint32(s.header[:]) >> 8) }
 
 // scan takes the next bytes, and calls ended for each frame whose last byte is among them.
 // It stops after a frame for which that returns false, and returns how many bytes it took.
@@ -204,12 +223,12 @@ func (s *frameScanner) scan(p []byte, ended func(frameHeader) (more bool)) (take
 			n := copy(s.header[s.filled:], p[taken:])
 			s.filled, taken = s.filled+n, taken+n
 			if s.filled == len(s.header) {
-				s.payload = int(binary.BigEndian.Uint32(s.header[:]) >> 8)
+				s.payload = s.size()
 			}
 		}
 		if s.filled == len(s.header) && s.payload == 0 {
 			s.filled = 0
-			if !ended(frameHeader{s.header[3], s.header[4], binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31)}) {
+			if !ended(frameHeader{s.header[3], s.header[4], binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31), s.size()}) {
 				break
 			}
 		}

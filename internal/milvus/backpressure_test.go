@@ -55,7 +55,7 @@ func TestReadingStopsWhileRepliesAreUnsent(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			var inAll atomic.Int64
 			inAll.Store(c.elsewhere)
-			conn := newMeteredConn(&endlessCalls{unread: make([]byte, 24)}, &inAll)
+			conn := newMeteredConn(&endlessCalls{unread: make([]byte, 24)}, &inAll, new(throttledConns))
 			conn.authenticated.Store(c.authenticated)
 			mayRead := func() bool { return !conn.full() }
 			for i := 0; mayRead() && i < 1000; i++ {

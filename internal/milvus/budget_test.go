@@ -89,6 +89,33 @@ func TestRepliesAreChargedUntilTheyAreRead(t *testing.T) {
 	}
 }
 
+// Bug 78: a reply repeats the names of its fields, and they were charged only once it could no longer be refused.
+func TestFieldNamesAreChargedBeforeTheRead(t *testing.T) {
+	g, _ := newStub(t)
+	s, call := startAPI(t, g)
+	for filler := new(admission.Hold); ; filler = new(admission.Hold) {
+		filler.Use(&s.budgets.Results)
+		if filler.Grow(2<<20) != nil {
+			break
+		}
+	}
+	for _, nameBytes := range []int{100, 4 << 20} {
+		fields := []string{strings.Repeat("x", nameBytes)}
+		for name, request := range map[string]proto.Message{
+			"Search": validSearch(func(r *milvuspb.SearchRequest) { r.OutputFields = fields }),
+			"Query":  &milvuspb.QueryRequest{CollectionName: "items", Expr: "id == 1", OutputFields: fields},
+		} {
+			response := call(name, marshal(request))
+			reply, err := io.ReadAll(response.Body)
+			response.Body.Close()
+			refused, wanted := bytes.Contains(reply, []byte("of results in flight")), nameBytes > 1<<20
+			if err != nil || refused != wanted {
+				t.Errorf("%s with a name of %d bytes gave %.100q: %v", name, nameBytes, reply, err)
+			}
+		}
+	}
+}
+
 func TestDeletesByFilterLeaveTheBudgetOfDeletes(t *testing.T) {
 	g, _ := newStub(t)
 	s, call := startAPI(t, g)

@@ -30,6 +30,7 @@ type call struct {
 	request admission.Hold // for the request, and what is decoded or built from it
 	charged int64          // to request, before any cap that the budget applies
 	result  admission.Hold // for the rows of a read
+	names   int64          // bytes of the request's field names that the reply will repeat
 	pooled  *[]byte        // the request's first buffer, or nil
 }
 
@@ -133,6 +134,16 @@ func (c *call) reserve(bytes int64) error {
 	return c.request.Grow(c.charged)
 }
 
+// checkpoint returns a function that takes the call's account back to this point, so that a
+// request which is parsed again uses the memory that it has, and is not charged for it twice.
+func (c *call) checkpoint() (restore func()) {
+	if c == nil {
+		return func() {}
+	}
+	charged := c.charged
+	return func() { c.charged = charged }
+}
+
 // moveTo charges the call to another budget, and frees its place in the one that it had.
 func (c *call) moveTo(b *admission.Budget) error {
 	if c == nil || c.request.Budget() == b {
@@ -145,10 +156,22 @@ func (c *call) moveTo(b *admission.Budget) error {
 
 // reserveResult charges the call for total bytes of results. It is safe for concurrent use.
 func (c *call) reserveResult(total int64) error {
-	if c == nil || total <= admission.CallBytes {
+	if c == nil || c.names+total <= admission.CallBytes {
 		return nil
 	}
-	return c.result.Grow(total)
+	return c.result.Grow(c.names + total)
+}
+
+// reserveNames charges the call's results for the names of its output fields, before any row is read.
+func (c *call) reserveNames(names []string) error {
+	if c == nil {
+		return nil
+	}
+	c.names = 0
+	for _, name := range names {
+		c.names += int64(len(name))
+	}
+	return c.reserveResult(0)
 }
 
 // release gives back the memory of the request and of its results.

@@ -144,7 +144,8 @@ const maxDrops = 4
 // and perhaps created anew. The gateway has been told of the change by then, so the next lookup finds it.
 // A read that is overtaken by one change after another goes on until its caller's deadline.
 func withCurrentDefinition[Reply any](ctx context.Context, read func() (Reply, error)) (Reply, error) {
-	for drops := 0; ; {
+	forgetAttempt := callOf(ctx).checkpoint()
+	for drops := 0; ; forgetAttempt() {
 		reply, err := read()
 		dropped := errors.Is(err, snapshot.ErrDropped) || errors.Is(err, gateway.ErrDropped)
 		if dropped && drops < maxDrops {

@@ -32,6 +32,7 @@ type port struct {
 	rpc, rest *protocolListener
 	readPause func() time.Duration // see Config
 	uncharged atomic.Int64         // streams, on all gRPC connections; see meteredConn
+	throttled throttledConns
 
 	open context.Context
 	shut context.CancelFunc
@@ -96,7 +97,7 @@ func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, e
 	if p.tls == nil && p.readPause != nil { // TLS returns one record at a time, so a small read proves nothing.
 		conn = socket.Paced(conn, p.readPause)
 	}
-	info.meter = newMeteredConn(conn, &p.uncharged)
+	info.meter = newMeteredConn(conn, &p.uncharged, &p.throttled)
 	return info.meter, info, nil
 }
 

@@ -80,6 +80,9 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 	if err != nil {
 		return nil, err
 	}
+	if err := callOf(ctx).reserveNames(out.members); err != nil {
+		return nil, err
+	}
 	out.add(c.key)
 	request.WantAttrs, request.WantVector = out.wantAttrs, out.wantVector
 	var whole bool

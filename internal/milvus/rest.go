@@ -138,7 +138,7 @@ func done(_ any, err error) (restReply, error) { return restReply{Data: record{}
 // serveREST serves until the listener is closed, and then lets calls finish.
 func (s *server) serveREST(listener *port) {
 	web := &http.Server{
-		Handler: s.restHandler(), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		Handler: connlimit.Throttling(s.restHandler()), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: connlimit.MaxHeaderBytes,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return withConn(listener.listener.ConnContext(ctx, conn), conn)

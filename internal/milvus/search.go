@@ -39,6 +39,9 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if err != nil {
 		return nil, err
 	}
+	if err := callOf(ctx).reserveNames(out.members); err != nil {
+		return nil, err
+	}
 	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
 		out.add(c.key) // that SDK reads only columns, and would show scores with no keys
 	}

@@ -46,7 +46,7 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 		handler = access.RequireLoopbackHost(handler)
 	}
 	server := &http.Server{
-		Handler: handler, ConnContext: l.ConnContext, MaxHeaderBytes: connlimit.MaxHeaderBytes, IdleTimeout: 2 * time.Minute,
+		Handler: connlimit.Throttling(handler), ConnContext: l.ConnContext, MaxHeaderBytes: connlimit.MaxHeaderBytes, IdleTimeout: 2 * time.Minute,
 		ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()

@@ -395,3 +395,72 @@ def test_many_callers_who_read_no_replies(k, level, connections):
     for wire in unsent:
         wire.close()
     assert peak < 1000 and served == [1], f"the gateway reached {peak} MB, and an honest query gave {served}"
+
+
+def flood_beside_takedowns(k, connections, opening, data, protocol="h2", reads=False):
+    """For 10 s each connection sends the data as fast as it is taken, while an honest client deletes rows and searches.
+    Returns that client's slowest round in seconds, or infinity if a call failed."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    tls, client, unsent = ssl.create_default_context(cafile=k.ca), k.client(level="write"), {}
+    tls.set_alpn_protocols([protocol])
+    for _ in range(connections):
+        wire = tls.wrap_socket(socket.create_connection(("127.0.0.1", int(k.gateways[0].split(":")[1]))), server_hostname="localhost")
+        wire.sendall(opening)
+        wire.setblocking(False)
+        unsent[wire] = memoryview(data)
+    end = time.monotonic() + 10
+
+    def honest():
+        slowest = 0
+        while (began := time.monotonic()) < end:
+            if attempt(client.delete, "c", ids=[1], timeout=8) is None or attempt(client.search, "c", [[1, 2, 3, 4]], timeout=8) is None:
+                return float("inf")
+            slowest = max(slowest, time.monotonic() - began)
+            time.sleep(0.02)
+        return slowest
+
+    with ThreadPoolExecutor() as pool:
+        slowest = pool.submit(honest)
+        while time.monotonic() < end and peak_mb(k, "gateway-1") < 3000:
+            for wire, rest in unsent.items():
+                unsent[wire] = rest[int(attempt(wire.send, rest[:16384]) or 0):]
+                while reads and attempt(wire.recv, 65536):
+                    pass
+            time.sleep(0.001)
+    for wire in unsent:
+        wire.close()
+    return slowest.result()
+
+
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+
+@bug(134)
+@pytest.mark.parametrize("what", ["settings", "requests"])
+def test_strangers_who_flood_the_api(k, what):
+    """With no token, 900 connections send HTTP/2 settings, or REST requests, without a pause. A takedown and a search take under 2 s."""
+    if what == "settings":
+        slowest = flood_beside_takedowns(k, 900, PREFACE + frame(4, 0, 0), frame(4, 0, 0, struct.pack(">HI", 99, 1) * 2730) * 1000)
+    else:
+        request = b"POST /v2/vectordb/collections/list HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n"
+        slowest = flood_beside_takedowns(k, 900, request, request * 200_000, "http/1.1", reads=True)
+    assert slowest < 2, f"a takedown and a search took {slowest:.1f} s"
+
+
+@bug(135)
+@pytest.mark.parametrize("what", ["reset", "unread"])
+def test_read_token_that_floods_the_api(k, what):
+    """With a read token, 100 connections send short calls without a pause. They reset each at once, or give it 400 headers
+    and no window for its reply. A takedown and a search take under 2 s, and the gateway's memory peaks under 1 GB."""
+    headers = [(":method", "POST"), (":scheme", "https"), (":authority", "x"), (":path", SERVICE + "GetVersion"),
+               ("content-type", "application/grpc"), ("authorization", base64.b64encode(k.tokens["read"].encode()).decode())]
+    if what == "unread":
+        headers += [(f"a{i % 60}", "b") for i in range(400)]
+    encoder = hpack.Encoder()
+    first, short = encoder.encode(headers, huffman=False), encoder.encode(headers, huffman=False)
+    ending = lambda stream: frame(3, 0, stream, struct.pack(">I", 8)) if what == "reset" else b""
+    calls = b"".join(frame(1, 5, stream, short if stream > 1 else first) + ending(stream) for stream in range(1, 200_000, 2))
+    slowest = flood_beside_takedowns(k, 100, PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 0)), calls)
+    peak = peak_mb(k, "gateway-1")
+    assert slowest < 2 and peak < 1000, f"a takedown and a search took {slowest:.1f} s, and the gateway reached {peak} MB"

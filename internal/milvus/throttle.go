@@ -1,0 +1,107 @@
+package milvus
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A client can keep its connection's reader busy with frames that no budget or limiter ever sees:
+// settings, window updates, or calls that it resets at once. A few hundred such readers leave no
+// processor time for anything else. So each frame adds to its connection's debt, and the calls that
+// are served for a token pay that off. Any other debt drains at a rate that the connections share,
+// and a connection is not read while it owes more than its allowance.
+
+const (
+	// A frame costs one unit, and one more for each unitBytes. Opening a stream costs callUnits.
+	unitBytes = 1 << 10
+	callUnits = 8
+	// replyUnits is what each frame of a reply pays off. It covers the short frames that come with a call.
+	replyUnits = 8
+	// A frame of a request is free from this length, if its connection has shown a token.
+	freeDataBytes = 256
+
+	// strangerAllowance is several times what a client sends up to the end of its first call's headers.
+	strangerAllowance = 64
+	tokenAllowance    = 2 * maxUncharged * callUnits
+
+	// unitTime is how long a unit takes to drain, for each connection that is throttled.
+	unitTime = 50 * time.Microsecond
+	// A throttled connection waits until it can afford resumeUnits, so that it wakes seldom.
+	resumeUnits = 32
+)
+
+// throttledConns counts a port's connections that are waiting. Strangers share a rate of their own,
+// so that they cannot slow a connection that has shown a token.
+type throttledConns struct{ anonymous, authenticated atomic.Int64 }
+
+// frameDebt is what a connection owes for its frames.
+type frameDebt struct {
+	units   int
+	drained time.Time // when units was last lowered for the time that had passed
+}
+
+// pause returns how long to wait before reading on. It reads the clock only if the debt is over the allowance.
+// The caller holds mu.
+func (c *meteredConn) pause(now func() time.Time) time.Duration {
+	d, allowance := &c.debt, c.allowance()
+	if d.units <= allowance {
+		return 0
+	}
+	each := unitTime * time.Duration(1+c.waiting().Load())
+	paid := now().Sub(d.drained) / each
+	d.units, d.drained = max(0, d.units-int(paid)), d.drained.Add(paid*each)
+	if d.units <= allowance {
+		return 0
+	}
+	return time.Duration(d.units-allowance+resumeUnits) * each
+}
+
+// sleep waits for a pause to end, or for a change that may have paid the debt.
+func (c *meteredConn) sleep(pause time.Duration) {
+	waiting := c.waiting()
+	waiting.Add(1)
+	defer waiting.Add(-1)
+	select {
+	case <-c.room:
+	case <-time.After(pause):
+	}
+}
+
+// waiting returns the count of throttled connections with which this one shares a rate.
+func (c *meteredConn) waiting() *atomic.Int64 {
+	if c.authenticated.Load() {
+		return &c.throttled.authenticated
+	}
+	return &c.throttled.anonymous
+}
+
+// allowance returns how much the connection may owe and still be read.
+func (c *meteredConn) allowance() int {
+	if c.authenticated.Load() {
+		return tokenAllowance
+	}
+	return strangerAllowance
+}
+
+// cost returns what a frame from the client adds to the debt. The caller holds mu.
+func (c *meteredConn) cost(f frameHeader) int {
+	if f.kind == frameHeaders {
+		return callUnits
+	}
+	if f.kind == frameData && f.size >= freeDataBytes && c.authenticated.Load() {
+		return 0
+	}
+	if f.kind == frameReset {
+		if _, open := c.open[f.stream]; open {
+			return 0 // An honest client may cancel thousands of calls at once.
+		}
+	}
+	return 1 + f.size/unitBytes
+}
+
+// repay lowers the debt for work that was done for a token. The caller holds mu.
+func (c *meteredConn) repay(units int) {
+	if c.authenticated.Load() {
+		c.debt.units = max(0, c.debt.units-units)
+	}
+}
