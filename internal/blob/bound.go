@@ -28,7 +28,14 @@ type Bound struct {
 }
 
 // Bind returns store, for the use of one cluster.
-func Bind(store Store, cluster string) *Bound { return &Bound{store: store, cluster: cluster} }
+func Bind(store Store, cluster string) *Bound {
+	if s3, ok := store.(*s3Store); ok && len(s3.endpoints) > 1 {
+		checked := *s3
+		checked.cluster = cluster
+		store = &checked
+	}
+	return &Bound{store: store, cluster: cluster}
+}
 
 // Check reads the store's ID, and fails with ErrWrongStore if it is not the cluster's.
 func (b *Bound) Check(ctx context.Context) error {
@@ -36,6 +43,7 @@ func (b *Bound) Check(ctx context.Context) error {
 	switch {
 	case errors.Is(err, ErrNotFound):
 		err = fmt.Errorf("%w: it has no object %s, which must hold %s; mount the store or put it back", ErrWrongStore, ClusterIDObject, b.cluster)
+	case errors.Is(err, ErrWrongStore): // Every endpoint that was tried is wrong.
 	case err != nil:
 		return err
 	case string(id) != b.cluster:
@@ -52,6 +60,18 @@ func (b *Bound) Check(ctx context.Context) error {
 func (b *Bound) Wrong() error {
 	if err := b.wrong.Load(); err != nil {
 		return *err
+	}
+	return nil
+}
+
+// WrongEndpoint returns the ErrWrongStore of an endpoint that is being passed over, or nil. It does not block.
+func (b *Bound) WrongEndpoint() error {
+	if s3, ok := b.store.(*s3Store); ok {
+		for _, e := range s3.endpoints {
+			if err := e.wrong.Load(); err != nil {
+				return *err
+			}
+		}
 	}
 	return nil
 }

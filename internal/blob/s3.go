@@ -33,6 +33,7 @@ type s3Store struct {
 	timeouts  timeouts
 	bucket    string
 	prefix    string // empty, or ends in a slash
+	cluster   string // the ID that each endpoint must show, or empty if they are not checked one by one
 }
 
 func openS3(location string) (Store, error) {
@@ -76,13 +77,17 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 }
 
 // s3Request is one attempt, at one endpoint.
-type s3Request func(context.Context, minio.Core) error
+type s3Request func(context.Context, *endpoint) error
 
 // do makes a request, and repeats it while the failure may be the endpoint's.
 func (s *s3Store) do(ctx context.Context, name string, request s3Request) (err error) {
 	endpoints, delivered := s.inOrder(), false
 	for attempt := range s3Attempts {
-		if err = request(context.WithValue(ctx, attemptKey{}, attempt), endpoints[attempt%len(endpoints)].Core); err == nil {
+		ctx, e := context.WithValue(ctx, attemptKey{}, attempt), endpoints[attempt%len(endpoints)]
+		if err = s.identifyUnlessRecent(ctx, e); err != nil {
+			continue // The request has not been sent.
+		}
+		if err = request(ctx, e); err == nil {
 			return nil
 		}
 		switch reply := minio.ToErrorResponse(err); {
@@ -139,15 +144,17 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	if len(data) > 2*partBytes {
 		return s.putInParts(ctx, name, data, options)
 	}
-	return s.do(ctx, name, s.withBucket(func(ctx context.Context, c minio.Core) error {
-		_, err := c.PutObject(ctx, s.bucket, s.prefix+name, requestBody(ctx, data), int64(len(data)), contentMD5(data), "", options)
-		return err
+	return s.do(ctx, name, s.withBucket(func(ctx context.Context, c *endpoint) error {
+		if _, err := c.PutObject(ctx, s.bucket, s.prefix+name, requestBody(ctx, data), int64(len(data)), contentMD5(data), "", options); err != nil {
+			return err
+		}
+		return s.identify(ctx, c)
 	}))
 }
 
 // withBucket has a request make the bucket, if it finds none.
 func (s *s3Store) withBucket(request s3Request) s3Request {
-	return func(ctx context.Context, c minio.Core) error {
+	return func(ctx context.Context, c *endpoint) error {
 		err := request(ctx, c)
 		if saysMissing(err, minio.NoSuchBucket) {
 			made := c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{})
@@ -164,7 +171,7 @@ func (s *s3Store) read(ctx context.Context, name string, options minio.GetObject
 	if err := checkName(name); err != nil {
 		return err
 	}
-	return s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
+	return s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
 		body, info, _, err := c.GetObject(ctx, s.bucket, s.prefix+name, options)
 		if err != nil {
 			return err
@@ -211,7 +218,7 @@ func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, er
 	if err := checkFolder(folder); err != nil {
 		return nil, err
 	}
-	err = s.do(ctx, folder, func(ctx context.Context, c minio.Core) error {
+	err = s.do(ctx, folder, func(ctx context.Context, c *endpoint) error {
 		objects = nil
 		for o := range c.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder, Recursive: true}) {
 			if o.Err != nil {
@@ -234,7 +241,7 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	err := s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
+	err := s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
 		return c.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	})
 	if errors.Is(err, ErrNotFound) {

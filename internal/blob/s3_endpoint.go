@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -36,13 +37,16 @@ type endpoint struct {
 	timeouts  *timeouts
 	slow      atomic.Bool // its last request failed, or fell silent
 	probing   atomic.Bool
+
+	identified atomic.Pointer[time.Time] // when it last showed the cluster's ID, or nil
+	wrong      atomic.Pointer[error]     // what it has shown instead since, or nil
 }
 
-// inOrder returns the endpoints in the order to try them: at random, but with the slow ones last.
+// inOrder returns the endpoints in the order to try them: at random, but with the slow and the wrong ones last.
 func (s *s3Store) inOrder() []*endpoint {
 	var prompt, slow []*endpoint
 	for _, i := range rand.Perm(len(s.endpoints)) {
-		if e := s.endpoints[i]; e.slow.Load() {
+		if e := s.endpoints[i]; e.slow.Load() || e.wrong.Load() != nil {
 			slow = append(slow, e)
 		} else {
 			prompt = append(prompt, e)
@@ -60,10 +64,49 @@ func (s *s3Store) inOrder() []*endpoint {
 func (s *s3Store) probe(e *endpoint) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.timeouts.read)
 	defer cancel()
-	if body, _, _, err := e.GetObject(ctx, s.bucket, s.prefix+ClusterIDObject, minio.GetObjectOptions{}); err == nil {
+	if s.cluster != "" {
+		_ = s.identify(ctx, e) // The endpoint keeps the result.
+	} else if body, _, _, err := e.GetObject(ctx, s.bucket, s.prefix+ClusterIDObject, minio.GetObjectOptions{}); err == nil {
 		body.Close()
 	}
 	time.AfterFunc(s.timeouts.probeEvery, func() { e.probing.Store(false) })
+}
+
+// identifyEvery is how long an endpoint that has shown the cluster's ID is sent requests without being asked again.
+const identifyEvery = time.Second
+
+// identify fails unless e serves the cluster's store. With several endpoints, a Bound store's own
+// check may reach another one than the request did, and so miss one that is empty or foreign.
+func (s *s3Store) identify(ctx context.Context, e *endpoint) error {
+	if s.cluster == "" {
+		return nil
+	}
+	var id []byte
+	body, _, _, err := e.GetObject(ctx, s.bucket, s.prefix+ClusterIDObject, minio.GetObjectOptions{})
+	if err == nil {
+		defer body.Close()
+		id, err = io.ReadAll(io.LimitReader(body, int64(len(s.cluster))+1))
+	}
+	if err != nil && !saysMissing(err, minio.NoSuchKey) && !saysMissing(err, minio.NoSuchBucket) {
+		return fmt.Errorf("reading %s: %w", ClusterIDObject, err)
+	}
+	if string(id) != s.cluster {
+		err = fmt.Errorf("%w: the endpoint %s has no object %s that holds %s; mend it, or take it out of --store",
+			ErrWrongStore, e.EndpointURL().Host, ClusterIDObject, s.cluster)
+		e.identified.Store(nil)
+		e.wrong.Store(&err)
+		return err
+	}
+	e.identified.Store(new(time.Now()))
+	e.wrong.Store(nil)
+	return nil
+}
+
+func (s *s3Store) identifyUnlessRecent(ctx context.Context, e *endpoint) error {
+	if last := e.identified.Load(); last != nil && time.Since(*last) < identifyEvery {
+		return nil
+	}
+	return s.identify(ctx, e)
 }
 
 // attemptKey is the context key of an attempt's number, from 0.

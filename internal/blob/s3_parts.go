@@ -33,7 +33,7 @@ func inParts(ctx context.Context, data []byte, transfer func(ctx context.Context
 // all, at the last step, which is the one that is conditional.
 func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAbsent minio.PutObjectOptions) (err error) {
 	key, upload := s.prefix+name, ""
-	if err := s.do(ctx, name, s.withBucket(func(ctx context.Context, c minio.Core) (err error) {
+	if err := s.do(ctx, name, s.withBucket(func(ctx context.Context, c *endpoint) (err error) {
 		upload, err = c.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 		return err
 	})); err != nil {
@@ -44,14 +44,14 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAb
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortPatience)
 			defer cancel()
 			// Parts that stay behind cost only space.
-			_ = s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
+			_ = s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
 				return c.AbortMultipartUpload(ctx, s.bucket, key, upload)
 			})
 		}
 	}()
 	parts := make([]minio.CompletePart, (len(data)+partBytes-1)/partBytes)
 	if err := inParts(ctx, data, func(ctx context.Context, i int, part []byte) error {
-		return s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
+		return s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
 			options := minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: contentMD5(part)}
 			stored, err := c.PutObjectPart(ctx, s.bucket, key, upload, i+1, bytes.NewReader(part), int64(len(part)), options)
 			parts[i] = minio.CompletePart{PartNumber: i + 1, ETag: stored.ETag}
@@ -60,8 +60,10 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAb
 	}); err != nil {
 		return err
 	}
-	return s.do(ctx, name, func(ctx context.Context, c minio.Core) error {
-		_, err := c.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, ifAbsent)
-		return err
+	return s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
+		if _, err := c.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, ifAbsent); err != nil {
+			return err
+		}
+		return s.identify(ctx, c)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,4 +117,50 @@ func TestS3AvoidsASilentEndpointUntilItRecovers(t *testing.T) {
 	}
 	recovered.Store(true)
 	waittest.Until(t, "the endpoint to be used again", func() bool { return store.inOrder()[0] == silent })
+}
+
+func TestBoundS3PassesOverAnEndpointOfAnotherStore(t *testing.T) {
+	// An endpoint shows the ID that it is given, and counts the puts that it takes.
+	serve := func(id *atomic.Value, puts *atomic.Int32) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			switch id := id.Load().(string); {
+			case r.Method == http.MethodPut:
+				puts.Add(1)
+			case id == "":
+				refuse(w, http.StatusNotFound, "NoSuchKey")
+			default:
+				http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader(id))
+			}
+		}
+	}
+	for _, wrong := range []string{"", "theirs"} {
+		var firstID, secondID atomic.Value
+		var firstPuts, secondPuts atomic.Int32
+		firstID.Store("ours")
+		secondID.Store("ours")
+		s3 := openFakeS3(t, serve(&firstID, &firstPuts), serve(&secondID, &secondPuts))
+		s3.timeouts.probeEvery = time.Millisecond
+		store := Bind(s3, "ours")
+		usesSecond := func() bool {
+			secondPuts.Store(0)
+			return store.Put(t.Context(), "a", nil) == nil && secondPuts.Load() > 0
+		}
+		waittest.Until(t, "the second endpoint to be used", usesSecond)
+
+		secondID.Store(wrong)
+		waittest.Until(t, "the second endpoint to be reported", func() bool {
+			before := firstPuts.Load()
+			if err := store.Put(t.Context(), "a", nil); err == nil && firstPuts.Load() == before {
+				t.Fatalf("a put was acknowledged that reached only the store with the ID %q", wrong)
+			}
+			return errors.Is(store.WrongEndpoint(), ErrWrongStore)
+		})
+		for range 20 {
+			must(t, store.Put(t.Context(), "a", nil))
+		}
+
+		secondID.Store("ours")
+		waittest.Until(t, "the second endpoint to be used again", usesSecond)
+		must(t, store.WrongEndpoint())
+	}
 }
