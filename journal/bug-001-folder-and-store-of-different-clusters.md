@@ -24,8 +24,8 @@ A folder with no identity (new, damaged, or written by 624ed7e) is judged by its
 - A meta node that has run before must find a generation of etcd that one of its `--meta` founded.
 - The identity is written only once the catalog places a log on a node of this cluster. A first start on the wrong store ties nothing to it.
 
-Two limits remain. Without an identity, two clusters with the very same addresses can look alike. And a gateway with an unused folder
-cannot know that the store it was given is the wrong one.
+Two limits remain. Without an identity, two clusters with the very same addresses can look alike. And a node with an unused folder
+knows that its store is the wrong one only if a meta node is running to tell it.
 
 ## Tests
 
@@ -38,3 +38,7 @@ By hand, a cluster written by 624ed7e was started on an empty store, a foreign o
 
 Every node now has a folder, with one small file that is rewritten at each change of the catalog. Two nodes can no longer share a `--dir`.
 Adoption reads the logs once more. A folder without an identity whose only logs are of dropped collections is refused, and must be emptied. Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

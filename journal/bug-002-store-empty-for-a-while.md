@@ -25,3 +25,7 @@ A ledger also looks for a record's predecessor in the store at every publication
 
 A put takes three round trips instead of one. A delete, a listing and a read that finds nothing take two. A poll of an unchanged ledger takes three instead of two,
 and a publication five. A read that finds its file costs nothing more. The checks are not counted in `tidewater_blob_requests_total`. Throughput was not measured.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

@@ -13,7 +13,7 @@ Only files that their writer kept in memory for other nodes were sent with a che
 ## Fix
 
 Every put to S3, and every part of a large one, carries a `Content-MD5`, and the option to leave it out is gone. A put that the store refuses as damaged is repeated.
-It relies on the store to check the digest, as Amazon's and SeaweedFS do. A store that is a folder has no upload to check.
+It relies on the store to check the digest, as Amazon's and SeaweedFS do. A store that is a folder is trusted to keep what it has synced.
 
 ## Tests
 
@@ -22,3 +22,7 @@ It relies on the store to check the digest, as Amazon's and SeaweedFS do. A stor
 ## Cost
 
 MD5 of every uploaded byte, about 2 ms a megabyte by an earlier measurement. The effect on loads was not measured. No format changes.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

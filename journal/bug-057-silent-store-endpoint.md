@@ -23,3 +23,7 @@ An endpoint that fails, or is silent for 0.5 s, is tried last. A probe in the ba
 ## Cost
 
 A put that the store takes over 12 s to answer now ends with an unknown outcome, and a read fails if the store is silent for that long three times. Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

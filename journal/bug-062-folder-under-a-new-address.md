@@ -23,3 +23,7 @@ A folder records its node's address, as part of [bug 1](bug-001-folder-and-store
 ## Cost
 
 Such a node exits until an operator acts.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

@@ -12,8 +12,8 @@ The stray node founded a generation of etcd in the store. The restarted member t
 
 ## Fix
 
-Only a generation that [one of the members founded](../internal/meta/generations.go) supersedes another. Each record already named its founder. The stray node itself is not refused,
-since it looks the same as a cluster that is being rebuilt on new machines.
+Only a generation that [one of the members founded](../internal/meta/generations.go) supersedes another. Each record already named its founder. The stray node itself is refused
+while the last founder is running. Otherwise it looks the same as a cluster that is being rebuilt on new machines.
 
 ## Tests
 
@@ -22,3 +22,7 @@ since it looks the same as a cluster that is being rebuilt on new machines.
 ## Cost
 
 A seeking member reads one more record for each stray generation at the ledger's end. No format changes.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

@@ -26,3 +26,7 @@ If the newest catalog record and its spare are both gone, the nodes that had see
 
 Two listings when a ledger is first read, in place of a search by probes. Three more small reads, side by side, for each publication and every eighth poll.
 If the newest record is lost before it has a spare, its publisher stops until it is put back or the nodes are restarted. Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

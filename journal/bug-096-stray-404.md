@@ -22,3 +22,7 @@ A node also confirms each absence by reading the store's ID: see [bug 2](bug-002
 ## Cost
 
 A proxy that replaces the bodies of the store's own 404 replies can no longer be used.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

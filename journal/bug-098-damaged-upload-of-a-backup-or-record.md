@@ -22,3 +22,7 @@ That of [bug 4](bug-004-upload-without-a-checksum.md), which covers every put.
 ## Cost
 
 See [bug 4](bug-004-upload-without-a-checksum.md). Ledger records keep their format.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

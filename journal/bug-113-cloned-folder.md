@@ -21,3 +21,7 @@ That of bug 62. The node refuses to start, and names the address that the logs b
 ## Cost
 
 Such a node exits until its folder is emptied.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

@@ -29,3 +29,7 @@ A rollback that both begins and ends between the writing of a file and the next 
 
 None in a healthy cluster but the comparison. Inserts can be acknowledged in the moment between a start and the first comparison; they are safe in the log.
 A refused insert says that the shard's backlog is full, and only the status names the cause.
+
+## Review
+
+See the [independent review](review-of-the-store.md) for what it tried, found and changed.

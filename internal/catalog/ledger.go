@@ -43,6 +43,20 @@ func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
 	return decode(version, data)
 }
 
+// Nonce returns the random number of a version, which tells it from the same version in another history
+// of the catalog. It returns 0 if that record is missing, damaged or pruned.
+func (l *Ledger) Nonce(ctx context.Context, version uint64) (uint64, error) {
+	data, err := l.records.Get(ctx, version)
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	var r record
+	err = json.Unmarshal(data, &r)
+	return r.Nonce, err
+}
+
 func decode(version uint64, data []byte) (*Catalog, error) {
 	var r record
 	if err := json.Unmarshal(data, &r); err != nil {

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -30,13 +32,14 @@ const (
 // standing is what members tell each other about themselves.
 type standing struct {
 	Addr       string `json:"addr"`
+	Cluster    string `json:"cluster"`    // empty from a version that did not say
 	Generation uint64 `json:"generation"` // 0 while seeking
 	Leads      bool   `json:"leads"`
 }
 
 func (s *Server) serveStanding(w http.ResponseWriter, _ *http.Request) {
 	generation, voter := s.state()
-	own := standing{Addr: s.Addr, Generation: generation}
+	own := standing{Addr: s.Addr, Cluster: s.Cluster, Generation: generation}
 	if voter != nil {
 		own.Leads = voter.leads()
 	}
@@ -61,6 +64,34 @@ func (s *Server) survey(ctx context.Context) []standing {
 	}
 	asking.Wait()
 	return slices.DeleteFunc(others, func(other standing) bool { return other.Addr == "" })
+}
+
+func peerClient(guard *access.Guard) *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: guard.Peer()}}
+}
+
+// AskCluster asks embedded etcd members for the ID of their cluster. It returns expected as soon as
+// one of them names that. Otherwise it returns what another has named, or "" if none answers.
+func AskCluster(ctx context.Context, guard *access.Guard, members []string, expected string) (cluster string) {
+	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	defer cancel()
+	asker := &Server{ServerConfig: ServerConfig{Guard: guard}, peers: peerClient(guard)}
+	answers := make(chan string, len(members))
+	for _, addr := range members {
+		go func() {
+			var other standing
+			if reply, err := asker.ask(ctx, http.MethodGet, addr, standingPath, &other); err == nil {
+				reply.Close()
+			}
+			answers <- other.Cluster
+		}()
+	}
+	for range members {
+		if cluster = cmp.Or(<-answers, cluster); cluster != "" && cluster == expected {
+			break
+		}
+	}
+	return cluster
 }
 
 // ask decodes the first JSON value of a member's reply, and leaves the reply open.

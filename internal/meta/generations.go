@@ -19,6 +19,14 @@ func newToken(generation uint64, founder string) string {
 	return fmt.Sprintf(tokenFormat, generation, founder, time.Now().UTC().Format(time.RFC3339Nano))
 }
 
+// founderIn returns the founder that a generation's record names, or "".
+func founderIn(record []byte) (founder string) {
+	if _, err := fmt.Sscanf(string(record), tokenFormat, new(uint64), &founder, new(string)); err != nil {
+		return ""
+	}
+	return founder
+}
+
 // newestOwn returns the ledger's last generation, and the newest that one of members founded, or 0.
 // They differ after a node with other members has used the store, as one does that lacks --meta.
 // Its generation is no reason to leave a working one.
@@ -34,9 +42,7 @@ func newestOwn(ctx context.Context, generations *blob.Ledger, members []string) 
 		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrDamaged) {
 			return 0, 0, err
 		}
-		var founder, when string
-		_, unreadable := fmt.Sscanf(string(record), tokenFormat, new(uint64), &founder, &when)
-		if unreadable != nil || slices.Contains(members, founder) {
+		if founder := founderIn(record); founder == "" || slices.Contains(members, founder) {
 			break // A record that does not name its founder may be ours.
 		}
 	}
@@ -47,4 +53,15 @@ func newestOwn(ctx context.Context, generations *blob.Ledger, members []string) 
 func HasFounded(ctx context.Context, store blob.Store, members []string) (bool, error) {
 	_, own, err := newestOwn(ctx, blob.NewLedger(store, generationsFolder), members)
 	return own > 0, err
+}
+
+// OtherFounder returns the founder of store's last generation, if none of members has ever founded one. Otherwise it returns "".
+func OtherFounder(ctx context.Context, store blob.Store, members []string) (string, error) {
+	generations := blob.NewLedger(store, generationsFolder)
+	last, own, err := newestOwn(ctx, generations, members)
+	if err != nil || last == 0 || own > 0 {
+		return "", err
+	}
+	record, err := generations.Get(ctx, last)
+	return founderIn(record), err
 }

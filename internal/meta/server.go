@@ -35,6 +35,7 @@ type ServerConfig struct {
 	PeerPort int      // for Raft between members; 0 picks a free one at each start
 	Dir      string   // scratch: its subfolder "etcd" is erased at each start
 	Store    blob.Store
+	Cluster  string        // the ID in Store
 	Guard    *access.Guard // nil for no TLS
 	Log      *slog.Logger
 
@@ -78,7 +79,7 @@ func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
 	s := &Server{
 		ServerConfig: cfg,
 		generations:  blob.NewLedger(cfg.Store, generationsFolder),
-		peers:        &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: cfg.Guard.Peer()}},
+		peers:        peerClient(cfg.Guard),
 		admitting:    make(chan struct{}, 1),
 	}
 	// With TLS, only a client that has shown a node's certificate gets as far as a request.

@@ -58,6 +58,8 @@ type identity struct {
 	Addr    string
 	// Catalog is the highest version of the catalog that the node has seen.
 	Catalog uint64
+	// Nonce is that version's random number, or 0. Only a stream node records it.
+	Nonce uint64 `json:",omitempty"`
 }
 
 // readIdentity returns nil if dir has no identity, or one that cannot be used. Only the latter is an error.

@@ -124,7 +124,7 @@ func (n *node) run(ctx context.Context) error {
 	if n.embedsEtcd() {
 		p.etcd, err = meta.StartServer(ctx, meta.ServerConfig{
 			Addr: offset(n.Addr, etcdClientPort), Members: n.etcdEndpoints(), Bind: n.Bind, PeerPort: n.port(etcdPeerPort),
-			Dir: n.roleDir(meta.MetaRole), Store: store, Guard: n.guard, Log: n.log,
+			Dir: n.roleDir(meta.MetaRole), Store: store, Cluster: network.Cluster(), Guard: n.guard, Log: n.log,
 			LoopbackOnly: n.loopbackOnly(),
 			Limit:        func(l net.Listener) *connlimit.Listener { return n.listeners.limit("etcd", l, etcdLimits) },
 		})
@@ -205,6 +205,11 @@ func (n *node) connect(ctx context.Context, saved *identity) (*blob.Bound, *tran
 	bound := blob.Bind(store, config.Cluster)
 	if err = n.persist(ctx, func(ctx context.Context) error { return n.checkFolder(ctx, bound, saved) }); err != nil {
 		return nil, nil, err
+	}
+	if saved == nil {
+		if err = n.persist(ctx, func(ctx context.Context) error { return n.checkMetaNodes(ctx, bound, config.Cluster) }); err != nil {
+			return nil, nil, err
+		}
 	}
 	if config.Listener, err = n.listen(peerPort); err != nil {
 		return nil, nil, err

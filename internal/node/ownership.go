@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -87,6 +88,7 @@ func (n *node) identify(ctx context.Context, store blob.Store, saved *identity) 
 }
 
 // foundCluster gives an empty store its ID. Only a meta node does so, since its folder shows whether it has run before.
+// It does not if another meta node is running, because that one has a store already.
 func (n *node) foundCluster(ctx context.Context, store blob.Store) (string, error) {
 	if !n.has(meta.MetaRole) {
 		return "", errNoCluster
@@ -95,7 +97,8 @@ func (n *node) foundCluster(ctx context.Context, store blob.Store) (string, erro
 	if err != nil {
 		return "", err
 	}
-	if len(records) == 0 {
+	running := n.askMetaNodes(ctx, "")
+	if len(records) == 0 && running == "" {
 		if err := store.Put(ctx, blob.ClusterIDObject, []byte(rand.Text())); err != nil && !errors.Is(err, blob.ErrExists) {
 			return "", err
 		}
@@ -105,7 +108,39 @@ func (n *node) foundCluster(ctx context.Context, store blob.Store) (string, erro
 		return "", fmt.Errorf("%w: the store has a catalog but no object %s. Put it back: the file %s in another node's folder has the cluster's ID",
 			errRefused, blob.ClusterIDObject, identityFile)
 	}
+	if errors.Is(err, blob.ErrNotFound) && running != "" {
+		return "", fmt.Errorf("%w: the nodes in --meta belong to cluster %.64q, and the store has no object %s, so it is empty or not mounted. Check --store",
+			errRefused, running, blob.ClusterIDObject)
+	}
 	return string(id), err
+}
+
+// askMetaNodes returns the cluster that the other meta nodes belong to, as meta.AskCluster does. An external etcd cannot say.
+func (n *node) askMetaNodes(ctx context.Context, expected string) string {
+	if len(n.Etcd) > 0 {
+		return ""
+	}
+	others := slices.DeleteFunc(n.etcdEndpoints(), func(addr string) bool { return addr == offset(n.Addr, etcdClientPort) })
+	return meta.AskCluster(ctx, n.guard, others, expected)
+}
+
+// checkMetaNodes fails if --meta and --store name different clusters. It is for a folder
+// without an identity, which may hold nothing to compare. A meta node that is down proves nothing.
+func (n *node) checkMetaNodes(ctx context.Context, store blob.Store, cluster string) error {
+	switch running := n.askMetaNodes(ctx, cluster); {
+	case running != "" && running != cluster:
+		return fmt.Errorf("%w: the nodes in --meta belong to cluster %.64q, and the store to %.64q. Check --store and --meta, here and on those nodes",
+			errRefused, running, cluster)
+	case running != "" || !n.embedsEtcd():
+		return nil
+	}
+	// This node may be about to start an etcd of its own, and so a second coordinator.
+	founder, err := meta.OtherFounder(ctx, store, n.etcdEndpoints())
+	if founder != "" && meta.AskCluster(ctx, n.guard, []string{founder}, cluster) == cluster {
+		return fmt.Errorf("%w: the store is in use by a running cluster, whose meta node %s is not in --meta. "+
+			"To join that cluster, use the same --meta as its nodes", errRefused, offset(founder, -etcdClientPort))
+	}
+	return err
 }
 
 // checkFolder fails if the folder is ahead of the store's catalog. If the folder has no identity,
@@ -127,7 +162,7 @@ func (n *node) checkFolder(ctx context.Context, store blob.Store, saved *identit
 			saved.Catalog, c.Version)
 	}
 	if saved != nil {
-		return nil
+		return n.checkHistory(ctx, store, saved)
 	}
 	err = stream.CheckLogs(logs, transport.Addr(n.Addr), c)
 	if other, ok := errors.AsType[stream.OtherOwnerError](err); ok {
@@ -145,6 +180,29 @@ func (n *node) checkFolder(ctx context.Context, store blob.Store, saved *identit
 	return err
 }
 
+// checkHistory fails if the store was rolled back and has since used the folder's version
+// of the catalog again. The IDs of the folder's logs may then be those of other collections.
+func (n *node) checkHistory(ctx context.Context, store blob.Store, saved *identity) error {
+	if saved.Nonce == 0 {
+		return nil
+	}
+	nonce, err := catalog.NewLedger(store).Nonce(ctx, saved.Catalog)
+	if err == nil && nonce != 0 && nonce != saved.Nonce {
+		return n.refuseStore("its version %d of the catalog is not the one that this node has seen, so it was rolled back and then used", saved.Catalog)
+	}
+	return err
+}
+
+// writeIdentity completes id, and makes it the folder's.
+func (n *node) writeIdentity(ctx context.Context, store blob.Store, id identity) (err error) {
+	if n.has(meta.StreamRole) {
+		if id.Nonce, err = catalog.NewLedger(store).Nonce(ctx, id.Catalog); err != nil {
+			return err
+		}
+	}
+	return id.write(n.Dir)
+}
+
 // keepIdentity writes the folder's identity, and keeps it up to date until ctx ends. A folder without one
 // gets it only once the store has proved to be this cluster's, lest a first start on the wrong store tie the folder to that.
 func (n *node) keepIdentity(ctx context.Context, p *parts, saved *identity) {
@@ -155,8 +213,9 @@ func (n *node) keepIdentity(ctx context.Context, p *parts, saved *identity) {
 	for warned := false; ; {
 		c := p.state.Catalog()
 		current := identity{Cluster: p.network.Cluster(), Addr: n.Addr, Catalog: c.Version}
-		if saved != nil && *saved != current || saved == nil && n.takesPart(ctx, p, c) {
-			if err := current.write(n.Dir); err == nil {
+		outdated := saved != nil && (saved.Addr != current.Addr || saved.Catalog != current.Catalog)
+		if outdated || saved == nil && n.takesPart(ctx, p, c) {
+			if err := n.writeIdentity(ctx, p.store, current); err == nil {
 				saved, warned = &current, false
 			} else if !warned {
 				warned = true
@@ -196,7 +255,7 @@ func watchStore(ctx context.Context, store *blob.Bound) {
 }
 
 func storeProblems(store *blob.Bound) []protocol.Problem {
-	if err := store.Wrong(); err != nil {
+	if err := cmp.Or(store.Wrong(), store.WrongEndpoint()); err != nil {
 		return []protocol.Problem{{Kind: "wrong_store", Detail: err.Error()}}
 	}
 	return nil

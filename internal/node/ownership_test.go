@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/ports"
+	"github.com/parcelbright/tidewater/internal/ports/portstest"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
@@ -67,6 +70,11 @@ func TestAFolderStartsOnlyWithItsOwnStoreAndAddress(t *testing.T) {
 		must(t, os.Truncate(filepath.Join(dir, identityFile), 20))
 	}
 	own, foreign, empty := newStore(t, "ours", "a:10", ours, nil), newStore(t, "theirs", "x:10", theirs, nil), blob.NewMemory()
+	seenOwn := func(t *testing.T, dir string) {
+		log(t, dir)
+		n := &node{Config: Config{Dir: dir, Roles: AllRoles}}
+		must(t, n.writeIdentity(t.Context(), own, identity{Cluster: "ours", Addr: "a:10", Catalog: 2}))
+	}
 	nameless := newStore(t, "ours", "a:10", ours)
 	must(t, nameless.Delete(t.Context(), blob.ClusterIDObject))
 
@@ -84,6 +92,8 @@ func TestAFolderStartsOnlyWithItsOwnStoreAndAddress(t *testing.T) {
 		{"an empty store", identified(fresh), empty, "a:10", "belongs to cluster ours"},
 		{"a foreign store", identified(fresh), foreign, "a:10", `the store to "theirs"`},
 		{"an old catalog", identified(log), newStore(t, "ours", "a:10", ours), "a:10", "rolled back"},
+		{"the catalog that it has seen", seenOwn, own, "a:10", ""},
+		{"another history of the catalog", seenOwn, newStore(t, "ours", "a:10", ours, nil, nil), "a:10", "rolled back and then used"},
 		{"a store that has lost its ID", fresh, nameless, "a:10", "Put it back"},
 		{"logs under a new address", identified(log), own, "d:10", "start it with --addr a:10"},
 		{"a new address without logs", identified(etcd), own, "d:10", ""},
@@ -138,4 +148,43 @@ func TestAFolderHasOneUserAtATime(t *testing.T) {
 	second, err := lockFolder(t.Context(), dir)
 	must(t, err)
 	must(t, second.Close())
+}
+
+func TestANewFolderIsComparedWithTheRunningMetaNodes(t *testing.T) {
+	ctx := t.Context()
+	running, self := ports.Loopback(portstest.Take(t, ports.PerNode)), ports.Loopback(portstest.Take(t, ports.PerNode))
+	own, foreign, empty := newStore(t, "ours", running), newStore(t, "theirs", "x:10"), blob.NewMemory()
+	// Its only fellow member never starts, so it answers without running etcd.
+	etcd := offset(running, etcdClientPort)
+	server, err := meta.StartServer(ctx, meta.ServerConfig{
+		Addr: etcd, Members: []string{etcd, offset(self, etcdClientPort)}, Dir: t.TempDir(),
+		Store: own, Cluster: "ours", Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	defer server.Close()
+	start := func(store blob.Store, role string, metas ...string) error {
+		n := &node{Config: Config{Dir: t.TempDir(), Addr: self, Meta: metas, Roles: []string{role}}}
+		cluster, err := n.identify(ctx, store, nil)
+		if err != nil {
+			return err
+		}
+		return n.checkMetaNodes(ctx, store, cluster)
+	}
+	must(t, start(own, meta.MetaRole, running, self))
+	must(t, start(own, meta.GatewayRole, running))
+	for refusal, err := range map[string]error{
+		"empty or not mounted":        start(empty, meta.MetaRole, running, self),
+		`the store to "theirs"`:       start(foreign, meta.GatewayRole, running),
+		running + " is not in --meta": start(own, meta.MetaRole, self),
+	} {
+		if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), refusal) {
+			t.Errorf("got %v, want a refusal with %q", err, refusal)
+		}
+	}
+	if left, _ := empty.List(ctx, ""); len(left) > 0 {
+		t.Errorf("a node that refused to start has written %v", left)
+	}
+	// A cluster whose meta nodes are gone may be rebuilt on other machines.
+	server.Close()
+	must(t, start(own, meta.MetaRole, self))
 }
