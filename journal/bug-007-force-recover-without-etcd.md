@@ -33,4 +33,4 @@ cannot be consulted now holds it up. A gateway that is paused, or has lost the s
 The command then still says truly from what time on writes may be lost.
 
 The command restores the logs, and not etcd. On three machines with every role, writes worked 6 s after it was run on the last one. Reads of a region
-whose copies were both lost were refused until the other two had been replaced, since only a coordinator places regions.
+whose copies were both lost were refused until the other two had been replaced, since only a coordinator places regions. That is [bug 130](bug-130-reads-without-a-coordinator.md).

@@ -21,20 +21,22 @@ type liveness struct {
 	present atomic.Pointer[[]meta.Member] // at the last roll call
 
 	mu     sync.Mutex // held during a roll call, which all the shards share
-	called time.Time  // when the last one ended
+	began  time.Time  // when the last one began
+	called time.Time  // when it ended
 }
 
-// callRoll holds a roll call, unless there has just been one.
-func (l *liveness) callRoll(ctx context.Context) error {
+// callRoll holds a roll call, unless there has just been one that began after some time.
+func (l *liveness) callRoll(ctx context.Context, after time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.called) < rollCallLife {
+	if time.Since(l.called) < rollCallLife && l.began.After(after) {
 		return nil
 	}
+	began := time.Now()
 	present, err := cluster.CallRoll(ctx, l.Store)
 	if err == nil {
 		l.present.Store(&present)
-		l.called = time.Now()
+		l.began, l.called = began, time.Now()
 	}
 	return err
 }

@@ -26,8 +26,8 @@ import (
 
 const (
 	// recoverTimeout bounds the work on one shard. It outlasts etcd's noticing that a node
-	// has died, two roll calls, an election, and the replay of a full log.
-	recoverTimeout = 45 * time.Second
+	// has died, four roll calls, an election, and the replay of a full log.
+	recoverTimeout = 52 * time.Second
 	// inspectTimeout is how long a replica gets to answer.
 	inspectTimeout = 2 * time.Second
 	// mirrorTimeout is how long a gateway gets. Its answer may list millions of deleted keys.
@@ -142,6 +142,7 @@ type shardRecovery struct {
 type assessment struct {
 	shardlog.Plan
 	replicas []transport.Addr // those that answered
+	stopped  []transport.Addr // the missing ones whose nodes are not running
 	force    protocol.Force   // the order to send, if the plan is to force
 	summary  Recovery
 }
@@ -161,6 +162,10 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		a, err := j.assess(ctx, done.Outcome == Untouched)
 		if ordered != nil && a.Best.Epoch == ordered.force.LogEpoch {
 			done = ordered.summary.as(Forced)
+		}
+		if ordered != nil && a.Best.Record.Epoch == ordered.force.LogEpoch && a.summary.Loss != nil {
+			// This command recorded that epoch itself, and it never began.
+			a.summary.Loss.EarlierForce = ordered.summary.Loss != nil && ordered.summary.Loss.EarlierForce
 		}
 		previous := candidate
 		candidate = nil
@@ -214,8 +219,28 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 	if err := shardlog.RecordForce(ctx, j.Store, j.id.LogName(), a.force.LogEpoch, a.Best.Member); err != nil {
 		return fmt.Errorf("cannot record the recovery in the object store: %w", err)
 	}
+	if !a.Complete && len(a.stopped) > 0 {
+		if err := j.confirmStopped(ctx, a.stopped); err != nil {
+			return err
+		}
+	}
 	_, err := protocol.Ask[struct{}](ctx, j.Net, a.Best.Addr, protocol.KindForce, a.force)
 	return err
+}
+
+// confirmStopped fails if any of the nodes, which may be a majority, has come back. One that wakes or starts from now
+// on reads the new record first. One that did so a moment ago has not seen it, and may be acknowledging writes.
+func (j *shardRecovery) confirmStopped(ctx context.Context, nodes []transport.Addr) error {
+	if err := j.nodes.callRoll(ctx, time.Now()); err != nil {
+		return fmt.Errorf("cannot find out which nodes are running: %w", err)
+	}
+	members := j.nodes.members(ctx)
+	for _, node := range nodes {
+		if isAlive(members, node) {
+			return fmt.Errorf("%s has come back", nameOf(members, node))
+		}
+	}
+	return nil
 }
 
 func (r Recovery) as(outcome Outcome) Recovery {
@@ -246,7 +271,7 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 		return a, nil
 	}
 	if callRoll {
-		if err := j.nodes.callRoll(ctx); err != nil {
+		if err := j.nodes.callRoll(ctx, time.Time{}); err != nil {
 			return a, fmt.Errorf("cannot find out which nodes are running: %w", err)
 		}
 		return j.assess(ctx, false)
@@ -261,6 +286,9 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 	a.summary.Best = nameOf(members, a.Best.Addr)
 	for _, node := range a.Missing {
 		a.summary.Missing = append(a.summary.Missing, nameOf(members, node))
+		if !isAlive(members, node) {
+			a.stopped = append(a.stopped, node)
+		}
 	}
 	suspects := slices.Concat(a.Missing, j.placed)
 	if a.Action == shardlog.ActionForce { // The best log may be too old to name every node that holds a better one.

@@ -84,7 +84,7 @@ func (r *Replica) awaitVotes() {
 func (r *Replica) opensTheShard() bool { return r.id == 1 && r.log.hard.term == origin.term }
 
 func (r *Replica) fitToLead() bool {
-	return r.disk.err == nil && !r.disk.broken() && !r.log.last().behind(r.recovery.floor)
+	return r.barredFor == 0 && r.disk.err == nil && !r.disk.broken() && !r.log.last().behind(r.recovery.floor)
 }
 
 // voted gives a candidate, which may be this replica, time to win.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -27,6 +28,9 @@ const (
 	recordVersion = 1
 	// spareSuffix names a second copy of each record. No replica starts without the latest, so one damaged object must not lose it.
 	spareSuffix = ".spare"
+	// PauseCheckTimeout is how long a replica that has been paused waits for the record, or for word from a later epoch,
+	// before it may lead again. It cannot wait for ever, because writes must go on without the object store.
+	PauseCheckTimeout = 5 * time.Second
 )
 
 // Record is a committed list of members. If Index is zero, it is instead the decision to force its
@@ -136,6 +140,21 @@ func (r *Replica) NoteRecord(rec Record) {
 	if rec.roster().supersedes(r.record) {
 		r.record = rec.roster()
 		r.obeyRecord()
+	}
+}
+
+// NotePause tells the replica that its process has not been running, for so long that the shard may have been forced to go
+// on without it. The owner should pass a record that it reads afterwards to the function returned. Until it has, or until
+// PauseCheckTimeout has passed, the replica follows and votes, but gives up the lead at the next Ready and does not campaign.
+func (r *Replica) NotePause() (note func(Record)) {
+	r.pauses++
+	r.barredFor = PauseCheckTimeout
+	pause := r.pauses
+	return func(rec Record) {
+		r.NoteRecord(rec)
+		if pause == r.pauses {
+			r.barredFor = 0
+		}
 	}
 }
 

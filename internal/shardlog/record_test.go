@@ -284,3 +284,53 @@ func TestDamagedRecordIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestPausedMajorityCommitsNothingAfterAForce(t *testing.T) {
+	for _, toldBy := range []string{"the store", "the survivor"} {
+		c := running(t, 0, 3, 0)
+		leader, follower, survivor := c.roles()
+		c.isolate(survivor)
+		leader.paused, follower.paused, leader.storeless, follower.storeless = true, true, true, true
+		c.run(3 * time.Second)
+		c.forceWithLoss(Plan{Best: survivor.Report()})
+		notes := []func(Record){leader.NotePause(), follower.NotePause()}
+		c.resume(leader)
+		c.resume(follower)
+		c.run(TickEvery)
+		if c.within(PauseCheckTimeout/2, func() bool { return leader.Status().Leading || follower.Status().Leading }) {
+			c.fail("a replica of the old epoch leads")
+		}
+		if toldBy == "the survivor" {
+			clear(c.cut)
+		} else {
+			for _, note := range notes {
+				note(c.config(survivor).Record)
+			}
+		}
+		c.run(2 * PauseCheckTimeout)
+		if c.leader() != survivor || leader.Status().Leading || follower.Status().Leading {
+			c.fail("%s did not fence the old epoch", toldBy)
+		}
+	}
+}
+
+func TestPausedReplicasLeadAgain(t *testing.T) {
+	c := running(t, 0, 3, 0)
+	leader, _, _ := c.roles()
+	term := leader.Status().Term
+	leader.NotePause()(Record{})
+	if c.commit(1); leader.Status().Term != term {
+		c.fail("a record that was read at once cost an election")
+	}
+
+	for _, n := range c.nodes {
+		early := n.NotePause()
+		n.NotePause()
+		early(Record{})
+	}
+	if c.run(PauseCheckTimeout / 2); c.leader() != nil {
+		c.fail("a record from before the last pause was trusted")
+	}
+	c.run(PauseCheckTimeout / 2)
+	c.commit(1) // The store never answered.
+}

@@ -47,6 +47,9 @@ type Replica struct {
 	wanted    []transport.Addr
 	seen      map[transport.Addr]uint64 // who last spoke from each address
 
+	pauses    int           // calls of NotePause
+	barredFor time.Duration // how much longer it may not lead, since the last of them
+
 	out, handed Ready // the one being filled, and the one that the owner holds
 	status      Status
 }
@@ -102,6 +105,7 @@ func (r *Replica) startRaft() {
 func (r *Replica) Tick(elapsed time.Duration) {
 	// Time in which this process did not run says nothing about its peers.
 	elapsed = min(elapsed, 2*TickEvery)
+	r.barredFor = max(r.barredFor-elapsed, 0)
 	r.disk.tick(elapsed, r.log)
 	r.tickRecovery(elapsed)
 	switch {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -15,6 +16,11 @@ const (
 	firstRecordCheck, lastRecordCheck = time.Second, 8 * time.Second
 	// recordTimeout bounds one visit to the object store.
 	recordTimeout = 10 * time.Second
+	// longPause is the shortest pause in which a node can miss a roll call, and so be taken for lost by force-recover.
+	longPause = 2 * time.Second
+	// pauseCheckWait is how long a replica stands still for the record after such a pause. It is too short to start an
+	// election, so a step of the wall clock costs none while the store is prompt.
+	pauseCheckWait = 200 * time.Millisecond
 )
 
 // readRecord reads the shard's record, once in the life of the runner. A replica that is
@@ -66,5 +72,31 @@ func (r *runner) keepRecord(ctx context.Context) {
 			r.log.Warn("cannot read or write the record of the shard's members; no member is removed until that works", "error", err)
 		}
 		failing = err != nil
+	}
+}
+
+// pausedBetween reports whether there was a long pause. Only the wall clock shows that the machine was suspended.
+func pausedBetween(from, to shard.Now) bool {
+	return max(to.Elapsed-from.Elapsed, to.Wall.Sub(from.Wall)) >= longPause
+}
+
+// checkAfterPause keeps the replica from leading until it has read the record again. It runs on the replica's goroutine.
+func (r *runner) checkAfterPause(ctx context.Context, log *shardlog.Replica) {
+	note, read := log.NotePause(), make(chan shardlog.Record, 1)
+	go func() { // Nothing waits for this, since a folder that hangs ignores the context.
+		ctx, cancel := context.WithTimeout(ctx, shardlog.PauseCheckTimeout)
+		defer cancel()
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reopenEvery) {
+			if latest, err := shardlog.ReadRecord(ctx, r.server.Store, r.id.LogName()); err == nil {
+				read <- latest
+				r.offer(0, func(*shard.Replica, shard.Now) { note(latest) })
+				return
+			}
+		}
+	}()
+	select {
+	case latest := <-read:
+		note(latest)
+	case <-time.After(pauseCheckWait):
 	}
 }

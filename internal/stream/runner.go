@@ -227,7 +227,8 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var events []event
-	reread := r.now().Elapsed + rereadAfter
+	before := r.now()
+	reread := before.Elapsed + rereadAfter
 	for due := time.Duration(-1); ; {
 		select {
 		case <-r.wake:
@@ -238,6 +239,10 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 		}
 		events = r.collect(events)
 		now := r.now() // Only now: leases count from after their messages arrived.
+		if pausedBetween(before, now) {
+			r.checkAfterPause(ctx, log)
+		}
+		before = now
 		for _, e := range events {
 			e(replica, now)
 		}

@@ -8,7 +8,7 @@ import pytest
 from pymilvus import DataType
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import SECRET, comes_back, one_sealed_row, put_disk, reconnect, rows_within
+from scenarios import SECRET, background, comes_back, live, one_sealed_row, put_disk, reconnect, rest, rows_within
 
 
 def test_force_recover_on_lagging_replica(up):
@@ -374,3 +374,110 @@ def test_force_recover_on_logs_that_an_earlier_one_left_behind(up):
     k.start(forced)
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "the shard did not recover"
     assert rows_within(client, 20) == [2, 3], "the first forced log took over again"
+
+
+@bug(7)
+def test_force_recover_when_the_lost_machines_are_silent(up):
+    """Two machines are lost, each with a stream node and a gateway. Unlike killed processes, they do not refuse connections, but
+    never answer. force-recover --accept-data-loss brings the shard back."""
+    k = up(gateways=3)
+    client, (*lost, _) = one_sealed_row(k)
+    for node in *lost, "gateway-2", "gateway-3":
+        k.signal(node, SIGSTOP)
+    time.sleep(3)
+    forced = k.cli("force-recover", "--accept-data-loss", node="meta-1", check=False)
+    for node in *lost, "gateway-2", "gateway-3":
+        k.kill(node)
+    assert forced.returncode == 0, forced.stdout
+    assert eventually(lambda: client.insert("c", [row(2)], timeout=8), 15) and ids(client) == [1, 2]
+
+
+def set_links(k, nodes, peers, action):
+    """Gives an action to the links between some nodes and some peers, in both directions and with no way round."""
+    k.failpoint(nodes, "detour", action and "fail")
+    for argv in (k.nodes[peer]["argv"] for peer in peers):
+        for direction in "to", "from":
+            k.failpoint(nodes, f"link/{direction}/{argv[argv.index('--addr') + 1]}", action)
+
+
+@bug(129)
+@pytest.mark.parametrize("store", ["slow", "down"])
+def test_paused_majority_wakes_after_a_force(up, store):
+    """Two replicas and a gateway are paused, and taken for lost. force-recover goes on from the third, and row 1 is taken down.
+    They wake, with calls waiting at the gateway. Either they reach the store in 0.3 s and the third replica not at all,
+    or the third replica in 0.05 s and the store not at all. They acknowledge no write that is then lost, and do not show row 1."""
+    k = up()
+    client, (*paused, survivor) = one_sealed_row(k)
+    client.insert("c", [row(2)])
+    assert live(k, gateway=1) == [1, 2]
+    paused.append("gateway-2")
+    k.failpoint(paused[:2], "blob/read", {"slow": "sleep 300ms", "down": "fail"}[store])
+    set_links(k, paused, [survivor], {"slow": "fail", "down": "sleep 50ms"}[store])
+    for node in paused:
+        k.signal(node, SIGSTOP)
+    time.sleep(3)
+    k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    assert eventually(lambda: client.delete("c", ids=[1], timeout=8)), "set-up: the forced shard does not work"
+
+    calls = [background(rest, k, 1, "entities/delete", collectionName="c", filter="id in [2]"), background(live, k, gateway=1)]
+    time.sleep(0.2)
+    for node in paused:
+        k.signal(node, SIGCONT)
+    time.sleep(3)
+    k.failpoint(paused, "blob/read", "")
+    set_links(k, paused, [survivor], "")
+    deleted, shown = (call.result() for call in calls)
+    assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "the shard did not recover"
+    final = rows_within(client, 20)
+    acknowledged = deleted and deleted["code"] == 0
+    assert (shown is True or 1 not in (shown or [])) and not (acknowledged and final), \
+        f"a strong query showed {shown}; the delete of row 2 was answered with {deleted}, and the rows are {final}"
+
+
+@pytest.mark.parametrize("store", [pytest.param("returns", marks=bug(129)), pytest.param("stays away", marks=bug(131))])
+def test_force_recover_beside_a_majority_that_is_cut_off(up, store):
+    """Two replicas and a gateway are cut off from the other nodes, from etcd and from the store, and go on working. force-recover
+    takes them for lost. The store returns to them just as the command records its decision, or stays away. The command does not
+    report success while they still acknowledge takedowns."""
+    k = up()
+    client, (*far, _) = one_sealed_row(k)
+    assert live(k, gateway=1) == [1]
+    far.append("gateway-2")
+    near = k.nodes.keys() - far
+    meta = k.nodes["meta-1"]["argv"]
+    host, port = meta[meta.index("--addr") + 1].split(":")
+    etcd = f"link/to/{host}:{int(port) + 2}"
+    set_links(k, far, near, "fail")
+    for name in "blob/read", etcd:
+        k.failpoint(far, name, "fail")
+    time.sleep(4)
+    command = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
+    forced_epoch = lambda: any(int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/*"))
+    assert eventually(forced_epoch, 30, every=0.01), "set-up: the command recorded nothing"
+    if store == "returns":
+        k.failpoint(far, "blob/read", "")
+    succeeded = eventually(lambda: command.done() and command.result().returncode == 0, 10)
+    deleted = succeeded and (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
+    for name in "blob/read", etcd:
+        k.failpoint(far, name, "")
+    set_links(k, far, near, "")
+    assert command.result().returncode == 0, f"set-up: {command.result().stdout}"
+    assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "the shard did not recover"
+    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
+
+
+@bug(130)
+def test_reads_after_two_of_three_machines_are_lost(up):
+    """Two machines of three are lost for good, each with its stream, meta and query node. They held both copies of a region.
+    Once force-recover has brought the shard back on the third, whose query node is idle, the rows can be read."""
+    k = up(meta=3, query=3)
+    k.kill("query-3")
+    time.sleep(4)  # so that it is given no region
+    client, (*lost, survivor) = one_sealed_row(k)
+    k.start("query-3")
+    for node in "meta-1", "meta-2", "query-1", "query-2", *lost:
+        k.kill(node)
+    time.sleep(5)
+    k.cli("force-recover", "--accept-data-loss", node=survivor)
+    assert eventually(lambda: client.insert("c", [row(2)], timeout=8), 15), "set-up: the forced shard does not work"
+    assert comes_back(k, [1, 2], 15), "reads are still refused 15 s after the shard came back"
