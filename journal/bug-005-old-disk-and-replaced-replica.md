@@ -32,3 +32,7 @@ A replica lists one folder of the store when it starts, and every 1 to 8 s while
 already needed the store to start. Each change of members writes one small object and a spare copy, under `logs/`, which stay until the collection
 is dropped. A leader that cannot reach the store adds members but removes none. The time was not measured. Logs of 624ed7e have no
 record until they next have a leader, and are not protected before then.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

@@ -29,3 +29,7 @@ that can reach only such logs needs `--accept-data-loss`, says that an earlier o
 
 If the command is interrupted between the record and the order, the shard waits until it is run again with `--accept-data-loss`, even if the missing
 nodes return. The request to inspect a replica and its reply carry the record (protocol version 29). Speed was not measured.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

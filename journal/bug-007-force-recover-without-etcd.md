@@ -34,3 +34,7 @@ The command then still says truly from what time on writes may be lost.
 
 The command restores the logs, and not etcd. On three machines with every role, writes worked 6 s after it was run on the last one. Reads of a region
 whose copies were both lost were refused until the other two had been replaced, since only a coordinator places regions. That is [bug 130](bug-130-reads-without-a-coordinator.md).
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

@@ -22,3 +22,7 @@ Such an error may pass, and may strike a majority at once. So a replica that has
 ## Cost
 
 A passing error on one replica now costs a copy of the log. While the error lasts, force-recover counts that replica as empty, as it does any damaged one.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

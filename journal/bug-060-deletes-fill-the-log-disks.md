@@ -25,3 +25,7 @@ While its disk fails, a replica also trims the last 16 entries, which it otherwi
 
 Up to 64 MiB of log is written again, and only on a full disk. The checkpoint itself must still fit in the free and reserved space, which is at least
 a 64th of the disk or 16 MiB, whichever is less.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

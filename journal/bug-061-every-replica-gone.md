@@ -24,3 +24,7 @@ The lost machines are [fenced](bug-006-second-force-recover.md) if they return.
 ## Cost
 
 None in ordinary running.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

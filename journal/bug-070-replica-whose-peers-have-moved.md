@@ -24,3 +24,7 @@ has no leader, so one that was only paused or cut off finds out too.
 ## Cost
 
 None beyond that of bug 5.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

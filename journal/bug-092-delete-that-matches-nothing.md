@@ -23,3 +23,7 @@ Every write counts as at least one change (`shard/backlog.go`), so it is sealed 
 ## Cost
 
 An idle collection makes one empty seal after such a write. This was not measured.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

@@ -35,3 +35,7 @@ node in the simulator. On real processes: `test_suspended_gateway_serves_no_dele
 
 A query reads both clocks instead of one; this was not measured. After a true step of a gateway's wall clock, its queries wait for one barrier, and for a
 second its writes are checked as after a pause.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

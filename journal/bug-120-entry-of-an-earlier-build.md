@@ -25,3 +25,7 @@ refused with no panic, and one of 624ed7e opened with its row.
 ## Cost
 
 A snapshot and two entries are decoded once more at each start. This was not measured. No format changed.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).

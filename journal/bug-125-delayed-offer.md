@@ -23,3 +23,7 @@ The leader's polls carry a nonce that rises with each tick. It takes an offer on
 ## Cost
 
 An offer may wait up to 100 ms for the next poll. No format changed.
+
+## Review
+
+See the [review of the log](review-of-the-log.md).
