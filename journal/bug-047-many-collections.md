@@ -33,3 +33,7 @@ list always met an expired deadline. A gateway likewise opened views one collect
 
 One goroutine for each collection on each node, and up to 128 reads of views at once. A node now really polls every collection, which
 is two requests for each every 1.5 s, up to about 1,000 requests a second at 30 ms. Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

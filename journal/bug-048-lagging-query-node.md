@@ -20,7 +20,7 @@ See [lag.go](../internal/planner/lag.go).
   has been behind for 1 s, or 5 s if it answers during a bulk load. Otherwise the floor passes it after 30 s.
 - A view is still published only when every region has a loaded copy, so the logs are never trimmed for a view that nobody serves.
 - A node that for 10 s reports a failure to load, or serves none of its regions, is emptied as a drained one is. It gets no regions for
-  a minute, doubling up to 16. This does not apply if over a third of the nodes struggle, or if too few others are left.
+  a minute, doubling up to 16. This does not apply if over a third of the nodes struggle, if a third are already treated so, or if too few others are left.
 - A compacted region counts as progress only if the node has loaded something meanwhile.
 - The coordinator reports `query_node_behind` after 10 s, with the node's own error.
 
@@ -35,3 +35,7 @@ See [lag.go](../internal/planner/lag.go).
 
 While an owner is passed over, its regions have one servable copy. If that is lost too, reads fail until a node has loaded them, where
 before they could fall back on an older view. `Backlog` and `Prepared` each gain a field (protocol version 29). Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -24,3 +24,7 @@ The value always comes from a published view. A slow seal is hedged on another r
 ## Cost
 
 Eight bytes in each Raft message (protocol version 29). Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

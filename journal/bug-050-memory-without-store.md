@@ -16,6 +16,8 @@ bound was 1 GiB for each shard, and readiness did not notice when that made the 
 A gateway that has been [stuck](../internal/gateway/stuck.go) on a view for 5 s keeps at most 192 MiB, over all collections, of writes that the
 shards have trimmed. Beyond that it trims to the shards' floors, and counts the collection as unreadable until it opens a newer view. It is then
 unready if another gateway can read it, and reports `collection_unavailable` with the cause. It still takes writes.
+While no other gateway is up to date the bound is 1 GiB, and a stuck gateway tests twice a second whether the query nodes still serve its view.
+Both came from a [review](review-of-progress.md).
 
 ## Tests
 
@@ -24,4 +26,9 @@ unready if another gateway can read it, and reports `collection_unavailable` wit
 
 ## Cost
 
-Such a gateway stops answering reads after 192 MiB of writes, where it used to go on for 1 GiB a shard. Speed was not measured.
+Such a gateway stops answering reads after 192 MiB of writes, or 1 GiB if no other is up to date, where it used to go on for 1 GiB a shard.
+One new call between gateways (protocol version 29). Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -25,3 +25,7 @@ as in an outage of the store, it stays, and reports `sealing_stalled`.
 
 Two new calls (protocol version 29), and a few small requests a second while a seal is late. The change of coordinator takes about 5 to 10 s
 by these timers, so a heavy load can still fill the backlog meanwhile. Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -24,3 +24,7 @@ coordinator in turn would resign when most query nodes really are unreachable, a
 ## Cost
 
 A few pings a second while a query node is silent. With fewer than three meta nodes there is no majority to go by, and the rule does not apply.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -24,3 +24,7 @@ as in [bug 50](bug-050-memory-without-store.md).
 
 Query nodes keep the old view, within their existing bounds, for as long as nothing is published. In a collection that is seldom written,
 a gateway with no store can so keep old files until the next view after those five minutes.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -23,3 +23,7 @@ become unready for that reason again. The wait ends if the node is drained, or h
 ## Cost
 
 A rolling restart takes as long as the reloads do, and a gateway in the same process is unready meanwhile. `Share` gains a field (protocol version 29).
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -27,3 +27,7 @@ twice as long each time, up to 40 s.
 ## Cost
 
 Under heavy writes an idle node may repeat a job that was merely large. Speed was not measured.
+
+## Review
+
+See the [independent review](review-of-progress.md) of these fixes.

@@ -52,6 +52,7 @@ two, with the nodes' folders in memory. The last two runs were made to try out `
 - **`store` 164797, P66.** A read of the store by gateway-1 was still hanging when the query nodes restarted on empty folders. They did not
   have that gateway's old view, so it failed its reads with "the collection has no view here", while gateway-2 answered. It said that it was
   ready throughout, because readiness asks only whether the gateway has a view, and not whether any query node serves it.
+  That has since been [fixed](review-of-progress.md).
 - **`bulk` 934386, P66.** While a stream node's packets were dropped, one client's connection to gateway-1 stalled, and ten other clients
   were served by the same gateway. The check drops packets by local port number, and two connections can share an ephemeral port, which is the
   likely cause. The check has not been changed.

@@ -68,6 +68,9 @@ type heldView struct {
 	replaced                atomic.Int64 // when the next was adopted, or 0
 	lease                   viewLease    // keepViews' own
 	givenUp                 atomic.Bool  // the mirrors or the query nodes no longer keep what it needs
+	outdated                atomic.Bool  // the gateway has for some time been unable to adopt a newer one
+	unserved                atomic.Bool  // the last test read of it failed
+	dispensable             atomic.Bool  // it is outdated, and another gateway is up to date
 }
 
 // views returns the views that a read may use, newest first.

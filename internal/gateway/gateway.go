@@ -84,6 +84,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	protocol.Answer(node.Net, protocol.KindPinSnapshot, maxPinCalls, g.servePin)
 	protocol.Answer(node.Net, protocol.KindChallenge, maxChallengeCalls, g.serveChallenge)
 	protocol.Answer(node.Net, protocol.KindAvailable, maxAvailableCalls, g.serveAvailable)
+	protocol.Answer(node.Net, protocol.KindUpToDate, maxAvailableCalls, g.serveUpToDate)
 	node.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, g.shared.serve)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
 	node.State.Subscribe(g.follow)
@@ -102,6 +103,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.keepSpareAutoIDs(ctx) })
 	helpers.Go(func() { g.keepCheckpointing(ctx) })
 	helpers.Go(func() { g.watchOutages(ctx) })
+	helpers.Go(func() { g.watchStuckViews(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -115,7 +117,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			return nil
 		}
 		failpoint.Panic("gateway/run", "")
-		budget := memoryBudget{longReads: maxLongReadBytes, stuck: maxStuckBytes}
+		budget := memoryBudget{longReads: maxLongReadBytes, stuck: maxStuckBytes, lastResort: maxLastResortBytes}
 		for id, c := range *g.open.Load() {
 			if c.dueForRestart() {
 				g.follow(ctx)

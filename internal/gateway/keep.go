@@ -113,6 +113,9 @@ func (g *Gateway) viewsToKeep(now time.Time) map[*collection][]*view.View {
 		}
 		newest := held[0]
 		stuck := newest.lease.wanted(newest.Number, announced(id), now) && !newest.givenUp.Load()
+		if stuck {
+			newest.outdated.Store(true)
+		}
 		if newest.lease.ended(now) {
 			newest.givenUp.Store(true)
 		}

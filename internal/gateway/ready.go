@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -130,7 +131,7 @@ func (g *Gateway) watchOutages(ctx context.Context) {
 		for i, def := range down {
 			ids[i] = def.ID
 		}
-		g.readiness.record(ids, g.availableElsewhere(ctx, ids))
+		g.readiness.record(ids, g.askOtherGateways(ctx, protocol.KindAvailable, ids))
 	}
 }
 
@@ -151,8 +152,8 @@ func (r *readiness) record(down, elsewhere []catalog.ID) {
 	}
 }
 
-// availableElsewhere returns those of some collections that another gateway says that it can read.
-func (g *Gateway) availableElsewhere(ctx context.Context, ids []catalog.ID) []catalog.ID {
+// askOtherGateways returns those of some collections that another gateway names in its answer to a kind of call.
+func (g *Gateway) askOtherGateways(ctx context.Context, kind transport.Kind, ids []catalog.ID) []catalog.ID {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -163,7 +164,7 @@ func (g *Gateway) availableElsewhere(ctx context.Context, ids []catalog.ID) []ca
 	var calls sync.WaitGroup
 	for i, addr := range others {
 		// A gateway that does not answer is no better a choice than this one.
-		calls.Go(func() { replies[i], _ = protocol.Ask[[]catalog.ID](ctx, g.Net, addr, protocol.KindAvailable, ids) })
+		calls.Go(func() { replies[i], _ = protocol.Ask[[]catalog.ID](ctx, g.Net, addr, kind, ids) })
 	}
 	calls.Wait()
 	return slices.Concat(replies...)

@@ -72,8 +72,9 @@ func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarte
 	return c
 }
 
-// memoryBudget is how many more bytes of changes the mirrors may keep for long reads, and for views that are stuck.
-type memoryBudget struct{ longReads, stuck int }
+// memoryBudget is how many more bytes of changes the mirrors may keep for long reads, for views
+// that are stuck, and for those that are stuck while no other gateway is up to date.
+type memoryBudget struct{ longReads, stuck, lastResort int }
 
 // maintain starts to bring the collection to its newest view, and lets go of old ones.
 func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memoryBudget, adoptions *sync.WaitGroup) {
@@ -85,7 +86,7 @@ func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memory
 	}
 	c.checkDefinition()
 	budget.longReads -= c.release(budget.longReads)
-	budget.stuck -= c.limitBacklog(budget.stuck)
+	c.limitBacklog(budget)
 }
 
 // adoptNewest runs on a goroutine of its own, so that no collection waits for another's reads of the store.

@@ -1,11 +1,20 @@
 package gateway
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A gateway that cannot use the object store is stuck on an old view. It goes on answering from that
@@ -14,6 +23,10 @@ import (
 const (
 	// maxStuckBytes is how much the mirrors of all stuck collections may hold that the shards have trimmed.
 	maxStuckBytes = 192 << 20
+	// maxLastResortBytes takes its place while no other gateway is up to date, so that clients have nowhere else to go.
+	maxLastResortBytes = 1 << 30
+	// stuckCheckEvery is the pause between checks of the views that are stuck.
+	stuckCheckEvery = 500 * time.Millisecond
 	// stuckAfter is far longer than it takes to open a view, even in a bulk load.
 	stuckAfter = 5 * time.Second
 	// recoveryGrace is how long a gateway gets to open a view once a long outage of the store has ended.
@@ -82,24 +95,79 @@ func (w *backlogWatch) limit(frontier hlc.Timestamp, mirrors []*growing.Segment,
 	return 0
 }
 
-// limitBacklog bounds what the mirrors keep for a view that is stuck, and returns how many bytes that is.
-func (c *collection) limitBacklog(budget int) int {
-	mirrors, floors := c.logs.Mirrors(), c.logs.Floors()
+// limitBacklog bounds what the mirrors keep for a view that is stuck, and takes that from the budget.
+func (c *collection) limitBacklog(budget *memoryBudget) {
+	mirrors, floors, now := c.logs.Mirrors(), c.logs.Floors(), time.Now()
 	held := c.views()
 	if len(held) == 0 {
-		return c.backlog.limit(0, mirrors, floors, budget, time.Now())
+		budget.stuck -= c.backlog.limit(0, mirrors, floors, budget.stuck, now)
+		return
 	}
-	bytes := c.backlog.limit(held[0].Frontier, mirrors, floors, budget, time.Now())
+	newest, left := held[0], &budget.lastResort
+	if newest.dispensable.Load() {
+		left = &budget.stuck
+	}
+	*left -= c.backlog.limit(newest.Frontier, mirrors, floors, *left, now)
+	// The shards' floors show a newer view even to a gateway that hears no announcements.
+	if !c.backlog.since.IsZero() && now.Sub(c.backlog.since) > longReadAfter {
+		newest.outdated.Store(true)
+	}
 	for _, mirror := range mirrors {
-		if floor, _ := mirror.Bounds(); floor > held[0].Frontier {
-			held[0].givenUp.Store(true)
+		if floor, _ := mirror.Bounds(); floor > newest.Frontier {
+			newest.givenUp.Store(true)
 		}
 	}
-	return bytes
 }
 
 // stuck reports whether the newest view that the gateway holds is too old to be read.
 func (c *collection) stuck() bool {
 	held := c.views()
-	return len(held) > 0 && held[0].givenUp.Load()
+	return len(held) > 0 && (held[0].givenUp.Load() || held[0].unserved.Load())
+}
+
+// watchStuckViews finds out, until ctx ends, whether each outdated view can still be read, and whether
+// another gateway has a better one. It sends nothing while all is well.
+func (g *Gateway) watchStuckViews(ctx context.Context) {
+	for wait.Sleep(ctx, stuckCheckEvery) == nil {
+		open := *g.open.Load()
+		var ids []catalog.ID
+		var views []*heldView
+		for id, c := range open {
+			if held := c.views(); len(held) > 0 && held[0].outdated.Load() && !held[0].givenUp.Load() {
+				ids, views = append(ids, id), append(views, held[0])
+			}
+		}
+		elsewhere := g.askOtherGateways(ctx, protocol.KindUpToDate, ids)
+		for i, v := range views {
+			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
+		}
+		_ = each(ctx, len(views), adoptionsAtOnce, func(ctx context.Context, i int) error {
+			// A node that refuses a view has dropped it or restarted. One that does not answer may be
+			// down for every gateway, and then is no reason to turn clients away from this one.
+			err := open[ids[i]].testRead(ctx)
+			views[i].unserved.Store(errors.Is(err, failure.NotServed) || passing(err) && views[i].dispensable.Load())
+			return nil
+		})
+	}
+}
+
+// testRead looks for one key in every region, of each held view in turn until one is served.
+func (c *collection) testRead(ctx context.Context) (err error) {
+	defer c.recoverPanic("a test of an old view", &err)
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for _, v := range c.views() {
+		request := read.Request{Mode: read.Scan, Limit: 1}
+		request.Filter = request.Filter.Among(v.schema, []schema.Key{{}})
+		if _, err = c.g.scatter(v, request, quick).ask(ctx, v.regions); !passing(err) {
+			break
+		}
+	}
+	return err
+}
+
+// serveUpToDate handles protocol.KindUpToDate.
+func (g *Gateway) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *g.open.Load()
+	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].available() || open[id].views()[0].outdated.Load() }), nil
 }

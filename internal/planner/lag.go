@@ -74,9 +74,19 @@ func (p *Planner) watchLag() {
 	}
 }
 
-// impair begins a node's probation, or renews it.
+// impair begins a node's probation, or renews it. At most a third of the nodes are on probation. The regions
+// of one may be what fills the next one's disk or memory, and so they could all end up on the last two.
 func (p *Planner) impair(h *host) {
 	if h.impaired.IsZero() {
+		others := 0
+		for _, other := range p.hosts.all {
+			if !other.impaired.IsZero() {
+				others++
+			}
+		}
+		if others >= max(1, len(p.hosts.all)/3) {
+			return
+		}
 		h.probation = min(max(firstProbation, 2*h.probation), longestProbation)
 		p.log.Warn("query node cannot keep up, so its regions will move", "node", h.addr, "error", h.failure, "probation", h.probation.String())
 		p.moving.review()

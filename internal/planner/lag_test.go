@@ -83,6 +83,18 @@ func TestANodeThatCannotLoadGivesUpItsRegionsAndIsTriedAgainLater(t *testing.T) 
 	w.until("it has regions again", 2*firstProbation, func() bool { return w.loads()[n.addr] > 0 })
 }
 
+func TestNodesThatFailOneAfterAnotherDoNotAllGiveUpTheirRegions(t *testing.T) {
+	w := newWorld(t, 1, "index-1", "query-1", "query-2", "query-3", "query-4", "query-5", "query-6")
+	w.fill(4000)
+	w.crowded = true
+	for _, name := range []transport.Addr{"query-1", "query-2", "query-3"} {
+		w.node(name).failure = "no space left on device"
+		w.trickle(int(impairedAfter/time.Second)+5, 4*time.Second)
+	}
+	holders := len(w.view().Owners())
+	w.expect(holders >= 4, "%d nodes of six hold every region", holders)
+}
+
 func TestASlowSealIsHedgedBeforeTheLogsFill(t *testing.T) {
 	for kind, node := range map[transport.Kind]transport.Addr{protocol.KindSeal: "stream-1", protocol.KindSealJob: "index-1"} {
 		w := newWorld(t, 1)

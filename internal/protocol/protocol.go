@@ -93,6 +93,8 @@ const (
 	KindMembers transport.Kind = 62
 	// KindAvailable is a call between gateways: []catalog.ID, and those of them that the receiver can read.
 	KindAvailable transport.Kind = 68
+	// KindUpToDate is like KindAvailable, but leaves out the collections in which the receiver is stuck on an old view.
+	KindUpToDate transport.Kind = 95
 	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
 	KindGreeting transport.Kind = 63
 

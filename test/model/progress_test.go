@@ -125,3 +125,30 @@ func TestACoordinatorThatIsCutOffResignsBeforeItMovesRegions(t *testing.T) {
 	waittest.Until(t, "another node to coordinate", func() bool { return coordinatorOf(t, nodes) != first })
 	insertAndAwaitTrim(t, nodes, a, 3)
 }
+
+// A query node that restarts loads only the newest view, which a gateway without a store cannot open.
+func TestAGatewayWhoseOldViewNoQueryNodeServesIsNotReady(t *testing.T) {
+	t.Parallel()
+	nodes, fresh, stale := startWithRow(t, 1)
+	gateways, query := nodes.WithRole(meta.GatewayRole), nodes.WithRole(meta.QueryRole)[0]
+	insertAndAwaitTrim(t, nodes, fresh, 1)
+	// The answer comes from a view that has a region once the gateway has let go of the rows.
+	waittest.Until(t, "a search to ask the query node", func() bool {
+		stale.awaitScores("c", 1)
+		return metric(t, "tidewater_read_calls_total", gateways[1]) > 0
+	})
+	loseStore(t, gateways[1])
+	insertAndAwaitTrim(t, nodes, fresh, 1)
+	insertAndAwaitTrim(t, nodes, fresh, 1)
+	query.Kill()
+	must(t, nodes.Launch(query))
+	fresh.awaitScores("c", 1)
+	waittest.Until(t, "the gateway to be unready", func() bool { return !saysReady(t, gateways[1]) })
+	awaitProblem(t, gateways[1], "collection_unavailable", true)
+	if !saysReady(t, gateways[0]) {
+		t.Error("the gateway that has the store is not ready")
+	}
+	setFailpoint(t, gateways[1], "blob/read", "")
+	waittest.Until(t, "it to be ready again", func() bool { return saysReady(t, gateways[1]) })
+	stale.awaitScores("c", 1)
+}

@@ -655,3 +655,24 @@ def test_collection_that_fits_the_vector_cache_needs_no_store(up):
         client.search("c", [vectors[0].tolist()], limit=50, search_params={"params": {"exact": True}}, timeout=8)
     except MilvusException as error:
         pytest.fail(f"4.9 MiB of vectors, in a cache of 8 MiB, cannot be read without the store: {error}")
+
+
+@bug(50)
+def test_reads_go_on_when_every_gateway_loses_the_store(up):
+    """P58. Both gateways lose the object store, while the other nodes seal 300 MB of upserts as usual. Clients have no better
+    gateway to turn to, so both stay ready, and answer with the last of those upserts."""
+    k = up()
+    client, vectors = k.client(0), np.random.default_rng(0).normal(size=(1000, 1024))
+    create(client, dimension=1024)
+    client.insert("c", data := rows(0, vectors), timeout=20)
+    client.flush("c", timeout=30)
+    k.failpoint(gateways := ["gateway-1", "gateway-2"], "blob/read", "fail")
+    for _ in range(75):
+        assert eventually(lambda: client.upsert("c", data, timeout=30), 30), "set-up: upserts are refused"
+    client.upsert("c", rows(1000, vectors[:1]), timeout=30)
+    assert eventually(lambda: metric(k, k.replicas()[0], "tidewater_stream_backlog_bytes") == 0), "set-up: the log is not trimmed"
+    time.sleep(7)  # A gateway looks at what a view costs once it has been stuck for 5 s.
+    for i, name in enumerate(gateways):
+        found = attempt(k.client(i).query, "c", "", ["count(*)"], consistency_level="Strong", timeout=8)
+        assert found and found[0]["count(*)"] == 1001, f"{name} counted {found}: {k.status(name).get('problems')}"
+        assert k.status(name)["ready"], f"{name} answers, but is not ready"
