@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -18,19 +19,20 @@ func asJSON(v *View) []byte {
 // meter counts the bytes read from a store, and can spoil those of long ranges.
 type meter struct {
 	blob.Store
-	bytes int
+	bytes atomic.Int64 // a ledger makes some reads at once
 	spoil bool
 }
 
 func (m *meter) Get(ctx context.Context, name string) ([]byte, error) {
 	data, err := m.Store.Get(ctx, name)
-	m.bytes += len(data)
+	m.bytes.Add(int64(len(data)))
 	return data, err
 }
 
 func (m *meter) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	err := m.Store.ReadAt(ctx, name, p, offset)
-	if m.bytes += len(p); m.spoil && len(p) > headBytes {
+	m.bytes.Add(int64(len(p)))
+	if m.spoil && len(p) > headBytes {
 		p[100] ^= 1
 	}
 	return err
@@ -54,10 +56,10 @@ func TestAFollowerReadsOnlyWhatHasChangedIfItCan(t *testing.T) {
 	}
 	expect := func(story string, whole bool) {
 		t.Helper()
-		store.bytes = 0
+		store.bytes.Store(0)
 		got, err := follower.Latest(ctx)
-		if must(err); !reflect.DeepEqual(got, v) || whole != (store.bytes > 200<<10) {
-			t.Fatalf("%s: it read %d bytes, and has view %d for %d", story, store.bytes, got.Number, v.Number)
+		if must(err); !reflect.DeepEqual(got, v) || whole != (store.bytes.Load() > 200<<10) {
+			t.Fatalf("%s: it read %d bytes, and has view %d for %d", story, store.bytes.Load(), got.Number, v.Number)
 		}
 	}
 	must(writer.records.Publish(ctx, 1, asJSON(v)))
