@@ -42,7 +42,7 @@ regions hold a few stray rows without reading them all.
 
 Three limits remain. "Nearest" means as nearly as the table finds it, which looks in the ten or so regions with the nearest middles. A
 route grows to about twice its length at most. And rows that 624ed7e had already hidden stay hidden until their region is compacted,
-because its files have no lineage: compact such a collection once after the upgrade.
+because its files have no lineage. So the planner compacts each such region once, by itself, after the upgrade.
 
 ## Tests
 
@@ -73,3 +73,7 @@ The rest are from `go test ./internal/planner -run '^$' -bench Churn -benchtime 
 | The same at the end of the churn | 25,000, 0.965 | 27,200, 0.969 |
 
 The cells are the gateway's mean over recent searches. Nothing was measured in a large cluster.
+
+## Review
+
+See the [independent review](review-of-the-fixes-to-recall.md).

@@ -15,11 +15,12 @@ the exact score of the growing row that equalled the query.
 ## Fix
 
 A node cannot know where the cut will fall in its own list, since the gateway merges several. So it settles ties anywhere in the list
-([markTies](../internal/cell/rerank.go)). For a limit of up to 5 it settles every pair whose intervals overlap. For a larger one it settles those
+([markTies](../internal/cell/rerank.go)). For a limit of up to 5 it settles every row, since its rival may be on another node or still growing. For a larger one it settles those
 that look like near-duplicates: rows of one cell with equally long residuals. Under IP it also settles any row whose interval includes the
 query's product with itself.
 
-Near-duplicates that are on different nodes, or of which one is still growing, can still be misordered by a query that equals neither.
+For a limit over 5, near-duplicates that are on different nodes, or of which one is still growing, can still be misordered by a query that
+equals neither. That costs recall only if the cut falls between them.
 
 ## Tests
 
@@ -28,4 +29,8 @@ Near-duplicates that are on different nodes, or of which one is still growing, c
 
 ## Cost
 
-One read from the node's disk for each tied row. Not measured apart from the figures for [bug 41](bug-041-new-market.md).
+One read from the node's disk for each tied row, and for each row of a result with a limit of up to 5. Not measured apart from the figures for [bug 41](bug-041-new-market.md).
+
+## Review
+
+See the [independent review](review-of-the-fixes-to-recall.md).

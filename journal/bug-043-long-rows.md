@@ -17,7 +17,7 @@ Under IP each region's index lists its 128 longest rows, including those that de
 probes any cell of the region also scores those that are over 14% longer than is usual there. Long rows in other regions are found as
 the search widens. The samples that decide how far it widens no longer depend on the routing ([bug 41](bug-041-new-market.md)).
 
-A long row that is still growing is found only if its cell is probed.
+Each shard's 128 longest growing rows are [considered](../internal/growing/long.go) by every search under IP.
 
 ## Tests
 
@@ -27,3 +27,7 @@ A long row that is still growing is found only if its cell is probed.
 
 Up to 128 more rows are scored in each region searched. Such a collection still probes most of its cells: 930 to 1,350 of about 1,500 in the
 gateway's test, against 1,270 to 1,520 without the list. A request to a query node has one more byte, in version 29 of the protocol.
+
+## Review
+
+See the [independent review](review-of-the-fixes-to-recall.md).

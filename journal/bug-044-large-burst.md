@@ -22,4 +22,8 @@ afar, where the rows' distances hardly differ.
 ## Cost
 
 A search from inside a burst reads every row of it that the codes cannot rule out, in the queue for slow reads. Its time and memory grow with
-the burst until compaction has divided it. Under IP that also goes for exact copies of the query, which compaction cannot divide. Not measured.
+the burst until compaction has divided it. The old limit still applies to fetches from the object store, and to exact copies of the query.
+
+## Review
+
+See the [independent review](review-of-the-fixes-to-recall.md).

@@ -25,3 +25,7 @@ every copy of a common vector.
 
 Beyond the cache, a row takes 8 more bytes on a query node's disk, and a SHA-256 when it is loaded or fetched. The time was not measured.
 Pages between nodes carry the longer hash, in version 29 of the protocol. No file in the store has it.
+
+## Review
+
+See the [independent review](review-of-the-fixes-to-recall.md).

@@ -25,3 +25,7 @@ keeps a region's centroids as float32 too, if any two are so close together that
 
 Such a region takes about five times the usual memory in the table. So does one with a burst of near-duplicates. The last pass is included in
 the figures for [bug 41](bug-041-new-market.md).
+
+## Review
+
+See the [independent review](review-of-the-fixes-to-recall.md).

@@ -69,6 +69,26 @@ func TestNearDuplicatesAreRankedRightAtTheClientsCut(t *testing.T) {
 	}
 }
 
+// Each row's near-duplicate is still growing, so the gateway compares its exact distance with the one given here.
+func TestASealedRowIsRankedRightAgainstAGrowingNearDuplicate(t *testing.T) {
+	for _, metric := range metrics {
+		r := rand.New(rand.NewPCG(7, 8))
+		rows := unitRows(r, 200, make([]float32, 64), 1)
+		search, wrong := searchOneCell(t, metric, rows), 0
+		for _, row := range rows {
+			query := unitRows(r, 1, row, 0.2)[0]
+			hit := search(query, 3)[0]
+			twin := metric.Distance(query, unitRows(r, 1, rows[hit.Row], 1e-4)[0])
+			if (hit.Distance < twin) != (metric.Distance(query, rows[hit.Row]) < twin) {
+				wrong++
+			}
+		}
+		if wrong > 2 {
+			t.Errorf("%v: %d of %d pairs were put in the wrong order", metric, wrong, len(rows))
+		}
+	}
+}
+
 // The row that equals the query is elsewhere, so this one must not be scored above it.
 func TestANearDuplicateOfTheQueryScoresBelowItUnderIP(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
@@ -79,6 +99,29 @@ func TestANearDuplicateOfTheQueryScoresBelowItUnderIP(t *testing.T) {
 		if got, own := search(query, 3)[0].Distance, vector.IP.Distance(query, query); got <= own {
 			t.Fatalf("a near-duplicate is at %v, and the query itself at %v", got, own)
 		}
+	}
+}
+
+// Compaction cannot divide exact copies, so a search for their vector must not read them all.
+func TestASearchForAVectorWithManyCopiesReadsALimitedNumber(t *testing.T) {
+	vec := unitRows(rand.New(rand.NewPCG(9, 10)), 1, make([]float32, 16), 1)[0]
+	x := New(vector.IP, len(vec), make([]float32, len(vec)))
+	defer x.Close()
+	for row := range uint32(2 * maxTies) {
+		x.Add(0, row, vec)
+	}
+	const k = 13
+	var s Searcher
+	s.Reset(vec, vector.IP, k)
+	s.Scan(x, []uint32{0}, nil)
+	reads := 0
+	hits, err := s.Finish(func(_ int, _ uint32, dst []float32) error {
+		reads++
+		copy(dst, vec)
+		return nil
+	})
+	if err != nil || len(hits) != k || reads > k+maxTies {
+		t.Errorf("%d hits after %d reads: %v", len(hits), reads, err)
 	}
 }
 
@@ -95,5 +138,37 @@ func TestARowInAVeryLargeBurstIsFoundByItsOwnVector(t *testing.T) {
 				t.Errorf("%v: the best match for row %d is at %v, and the row itself at %v", metric, row, got, own)
 			}
 		}
+	}
+}
+
+// onlyRefinements is the local disk of a collection whose vectors are in the store.
+type onlyRefinements []Refinement
+
+func (o onlyRefinements) Refinement(_ int, row uint32) (Refinement, error) { return o[row], nil }
+
+func (onlyRefinements) ExpectOriginal(int, uint32) {}
+
+func TestASearchWithinABurstFetchesALimitedNumberFromTheStore(t *testing.T) {
+	r := rand.New(rand.NewPCG(11, 12))
+	rows := unitRows(r, 2*maxTies, unitRows(r, 1, make([]float32, 16), 1)[0], 1e-6)
+	x := New(vector.L2, 16, make([]float32, 16))
+	defer x.Close()
+	var disk onlyRefinements
+	for i, row := range rows {
+		disk = append(disk, make(Refinement, x.refinementLen()))
+		x.Refine(disk[i], 0, row)
+		x.Add(0, uint32(i), row)
+	}
+	const k = 13
+	s, own, fetches := Searcher{Stored: disk}, len(rows)-1, 0
+	s.Reset(rows[own], vector.L2, k)
+	s.Scan(x, []uint32{0}, nil)
+	hits, err := s.Finish(func(_ int, row uint32, dst []float32) error {
+		fetches++
+		copy(dst, rows[row])
+		return nil
+	})
+	if err != nil || hits[0].Row != uint32(own) || fetches > k+maxTies {
+		t.Errorf("found %v after %d fetches: %v", hits, fetches, err)
 	}
 }

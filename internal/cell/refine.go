@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"unsafe"
@@ -179,6 +180,11 @@ func (s *Searcher) doubtCrowded() {
 // They are announced first, because each may take a request to the object store.
 func (s *Searcher) settleFromOriginals(read ReadOriginal) error {
 	s.doubtCrowded()
+	// A row that equals the query has been settled by its hash, so the usual limit applies to these.
+	if most := s.best.k + maxTies; len(s.doubtful) > most {
+		slices.SortFunc(s.doubtful, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
+		s.doubtful = s.doubtful[:most]
+	}
 	for _, c := range s.doubtful {
 		if s.mayPlace(c) {
 			s.Stored.ExpectOriginal(int(c.source), c.row)

@@ -106,6 +106,9 @@ func (s *Searcher) settle(read ReadOriginal) error {
 	s.markTies(contenders)
 	s.foretold, s.doubtful = 0, s.doubtful[:0]
 	for i, c := range contenders {
+		if i >= s.best.k+maxTies && s.best.limit <= s.best.own {
+			break // The rest were kept in case one equals the query, and k rows are already as good as that.
+		}
 		if !s.mayPlace(c) {
 			continue
 		}
@@ -147,9 +150,8 @@ func (s *Searcher) markTies(contenders []candidate) {
 			if b.distance-a.distance >= rankSigmas*sqrt(a.sigma*a.sigma+b.sigma*b.sigma) {
 				break
 			}
-			twins := a.source == b.source && a.centroidDistance == b.centroidDistance &&
-				max(a.residual, b.residual) <= (1+twinResidual)*min(a.residual, b.residual)
-			if twins || s.best.k <= shortResult {
+			if a.source == b.source && a.centroidDistance == b.centroidDistance &&
+				max(a.residual, b.residual) <= (1+twinResidual)*min(a.residual, b.residual) {
 				a.tied, b.tied = true, true
 			}
 		}
@@ -193,7 +195,8 @@ func (s *Searcher) readExact(c *candidate, read ReadOriginal) error {
 // closeCall returns the distance from which a contender's place in the result
 // is in enough doubt to be settled by its original.
 func (s *Searcher) closeCall(contenders []candidate) float32 {
-	if s.wide || s.precise {
+	// In a short result any row may tie with one that another node or the growing side has.
+	if s.wide || s.precise || s.best.k <= shortResult {
 		return -infinity
 	}
 	k := s.best.k

@@ -121,7 +121,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.best.reset(k, infinity)
 	s.best.own = 0
 	if metric == vector.IP {
-		s.best.own = -s.length * s.length
+		s.best.own = metric.Distance(query, query)
 	}
 }
 

@@ -34,6 +34,7 @@ type Cells struct {
 	extents extentAllocator
 	changes []*Change // those with rows
 	rows    []filed
+	longest []longRow // longest first; replaced, never modified
 	padded  []float32 // for encoding a vector
 }
 
@@ -79,6 +80,7 @@ type filedRows struct {
 	chunks  chunks
 	changes []*Change
 	rows    []filed
+	longest []longRow
 }
 
 // NewCells returns an index of the rows of s above frontier.
@@ -110,7 +112,7 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32
 		return read.Result{}, err
 	}
 	x.readLockAt(through)
-	held := filedRows{x.extents.chunks, x.changes, x.rows}
+	held := filedRows{x.extents.chunks, x.changes, x.rows, x.longest}
 	x.mu.RUnlock()
 	r := ranking{reading: x.segment.newReading(through, q), filedRows: held, query: newCodeQuery(q), bound: bound}
 	if q.Filter != nil {
@@ -120,6 +122,7 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32
 	for some := range slices.Chunk(cells, chainsAbreast) {
 		x.walk(&r, some, nil)
 	}
+	r.addLongRows(cells)
 	return r.finish(x.frontier)
 }
 
@@ -258,6 +261,7 @@ func (x *Cells) file(cell schema.Tag, row int32, vec []float32) {
 	c.set(vec)
 	c.row = int32(len(x.rows))
 	e.sizes.Add(1)
+	x.noteLength(longRow{c.row, cell, kernel.Dot(vec, vec)})
 	x.rows = append(x.rows, filed{change: int32(len(x.changes) - 1), row: row, extent: id, place: int32(count)})
 }
 

@@ -73,4 +73,5 @@ func (x *Cells) walkFiltered(r *ranking, cells []schema.Tag) {
 	for some := range slices.Chunk(cells, chainsAbreast) {
 		x.walk(r, some, admits)
 	}
+	r.addLongRows(cells)
 }

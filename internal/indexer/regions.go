@@ -2,7 +2,6 @@ package indexer
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
@@ -84,7 +83,7 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 	writes.SetLimit(basesAtOnce)
 	for i, part := range parts {
 		r := view.Region{
-			File: fmt.Sprintf("%s-%d.base", job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
+			File: view.BaseFile(job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
 			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(atlas.Middle(part.Centres, job.Dim)),
 		}
 		writes.Go(func() error {

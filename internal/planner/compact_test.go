@@ -62,6 +62,17 @@ func TestRegionsAreRedrawnWhenTheMetricBecomesCosine(t *testing.T) {
 	})
 }
 
+func TestARegionThatPredatesLineageIsDueForCompaction(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(500)
+	w.run(time.Minute)
+	p, r := w.planner(), w.view().Regions[0]
+	known := p.regions.of(r)
+	w.expect(p.urgency(&r, known, 0, time.Minute) < 1, "a region that was just written is due")
+	r.File = view.FilePrefix(1, 0, 7) + "-0.base"
+	w.expect(p.urgency(&r, known, 0, time.Minute) >= 1, "a region of an earlier version is not due")
+}
+
 func TestACompactionThatMiscountsIsRefused(t *testing.T) {
 	w := newWorld(t, 1)
 	w.fill(60)

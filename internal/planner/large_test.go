@@ -55,7 +55,9 @@ type largeCluster struct {
 	lastSettle    *Settle
 }
 
-func largeFile(born view.Number, n uint64) string { return view.FilePrefix(1, born, n) + "-0.base" }
+func largeFile(born view.Number, n uint64) string {
+	return view.BaseFile(view.FilePrefix(1, born, n), 0)
+}
 
 // largeView returns a view whose regions are evenly spread between new and due for compaction.
 func largeView(now time.Time, regionCount, deltas int) *view.View {
@@ -171,7 +173,7 @@ func (c *largeCluster) answer(call Call) any {
 		rows := input.Rows + input.Added
 		output := view.Region{Base: request.View.Frontier, Rows: rows / 2, Bytes: rows / 2 * largeRowBytes, Sketch: input.Sketch}
 		result := protocol.Compacted{Regions: []view.Region{output, output}, Remnant: view.Region{ID: input.ID, Base: output.Base, Rows: rows % 2}}
-		result.Regions[0].File, result.Regions[1].File = request.Prefix+"-0.base", request.Prefix+"-1.base"
+		result.Regions[0].File, result.Regions[1].File = view.BaseFile(request.Prefix, 0), view.BaseFile(request.Prefix, 1)
 		return result
 	case protocol.MergeJob:
 		first, last := request.Deltas[0], request.Deltas[len(request.Deltas)-1]

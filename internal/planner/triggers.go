@@ -113,7 +113,7 @@ func (p *Planner) urgency(r *view.Region, known *region, oldestBase hlc.Timestam
 		float64(r.Added)/max(added*float64(r.Rows), float64(p.policy.cellRows())),
 		float64(r.AddedBytes)/max(added*float64(r.Bytes), minAddedShare*float64(p.regionBytes())),
 	)
-	if r.Base < oldestBase || known.damaged {
+	if r.Base < oldestBase || known.damaged || r.PredatesLineage() {
 		return max(urgency, 1)
 	}
 	return urgency

@@ -141,6 +141,10 @@ func (r *Reader) fetch(s *source, first, last uint32) error {
 	if !r.Patient && r.fetches > quickFetches+min(r.readAhead.expected, quickExpectedRows) {
 		return ErrSlow
 	}
+	// A search within a burst of near-duplicates may fetch any number of rows in one piece of work.
+	if err := r.checkEvery(r.fetches); err != nil {
+		return err
+	}
 	r.step()
 	n := s.region.originals.length(first, last+1)
 	r.floats = slices.Grow(r.floats[:0], n)[:n]

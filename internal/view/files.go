@@ -21,6 +21,18 @@ func FilePrefix(id catalog.ID, born Number, attempt uint64) string {
 	return fmt.Sprintf("%s%d-%016x", FileFolder(id), born, attempt)
 }
 
+// baseSuffix ends the name of a base file that records its region's lineage. Earlier ones end in ".base" alone.
+const baseSuffix = ".v2.base"
+
+// BaseFile returns the name of the base file of a job's i-th region.
+func BaseFile(prefix string, i int) string { return fmt.Sprintf("%s-%d%s", prefix, i, baseSuffix) }
+
+// PredatesLineage reports whether the region was written before base files recorded how their centroids
+// had moved. Some of its rows may then lie where no route leads, until it is compacted.
+func (r *Region) PredatesLineage() bool {
+	return strings.HasSuffix(r.File, ".base") && !strings.HasSuffix(r.File, baseSuffix)
+}
+
 // Born returns the birth of a file named by FilePrefix.
 func Born(id catalog.ID, file string) (born Number, ok bool) {
 	name, ok := strings.CutPrefix(file, FileFolder(id))

@@ -104,6 +104,27 @@ def test_recall_under_ip_with_tiny_rows(up):
     assert recalls["tiny"] > 0.9, f"recall@10 is {recalls}"
 
 
+@bug(136)
+def test_recall_of_tiny_rows_after_a_change_to_ip(up):
+    """Rows with a norm of 1e-25 are written under COSINE, which serves them, and the index is then changed to IP.
+    The default recall@10 stays near 0.95."""
+    client, rng = up(gateways=1).client(), np.random.default_rng(0)
+    rows, queries = np.split(unit(rng.normal(size=(8050, 8)) @ rng.normal(size=(8, 64))), [8000])
+    client.create_collection("c", dimension=64, metric_type="COSINE", num_shards=1, timeout=30)
+    insert(client, 0, (1e-25 * rows).astype("f4"))
+    settle(client)
+    client.release_collection("c")
+    client.drop_index("c", "vector")
+    index = client.prepare_index_params()
+    index.add_index("vector", index_type="AUTOINDEX", metric_type="IP")
+    client.create_index("c", index)
+    client.load_collection("c")
+    time.sleep(3)  # for the regions to be redrawn
+    settle(client)
+    got = recall(search(client, queries, 10), -queries @ rows.T, 10)
+    assert got > 0.9, f"recall@10 is {got:.3f}"
+
+
 @bug(108)
 def test_rows_in_distant_clumps_are_found_by_their_own_vectors(up):
     """120,000 rows lie in three clumps, which are 1,400 times as far apart as they are wide, as when one feature has not been scaled.
