@@ -16,13 +16,18 @@ did the same. Nothing bounded their number.
 Every replica keeps the index as it applies the log, and a leader indexes only what it has proposed. An election builds nothing.
 
 A shard holds about a million IDs at most. It answers "busy" to an ID that would live for over two minutes when half full, and to one that would live for over ten seconds when
-full. A write with no ID of its client's is never refused for this. Forgetting IDs early was rejected, since their low-water mark would refuse every new ID.
+full. Deletes that find no room are taken at a steady pace, which adds half as many IDs again at most. A write with no ID of its client's is never refused for this. Forgetting IDs early was rejected, since their low-water mark would refuse every new ID.
 
 ## Tests
 
-`TestElectionAfterManyRetryIDs` and `TestRetryIDsAreBoundedAndLongLivedOnesGoFirst`.
+`TestElectionAfterManyRetryIDs`, `TestRetryIDsAreBoundedAndLongLivedOnesGoFirst` and `TestAFloodOfRetryIDsSlowsDeletesButDoesNotStopThem`.
 
 ## Cost
 
-Followers hold the index too, and add to it for every write; that was not measured. Past about 15,000 calls a second to one shard, sustained for a minute, calls from Node or
-with a retry ID wait for room or are refused as overload, deletes among them. No format changed.
+Followers hold the index too, and add to it for every write; that was not measured. Past about 15,000 calls a second to one shard, sustained for a minute, inserts from Node or
+with a retry ID wait for room or are refused as overload. A client whose IDs live longer gets there at about 6,000. Such deletes then share a pace of 8,000 a second if their IDs live for a minute,
+and one that waits 5 s for its turn is refused. No format changed.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

@@ -17,6 +17,9 @@ const (
 	maxRetryIDs, usualRetryLife = 1 << 20, 2 * time.Minute
 	// briefRetryLife covers the IDs that gateways give to all other writes. Those are never refused.
 	briefRetryLife = 10 * time.Second
+	// Deletes are slowed and never stopped, or one client could block everybody's takedowns. Those that find no
+	// room are taken at a pace that adds about pacedRetryIDs, and up to pacedBurst's worth at once.
+	pacedRetryIDs, pacedBurst = maxRetryIDs / 2, 100 * time.Millisecond
 )
 
 // full reports whether gateways should refuse inserts.
@@ -103,11 +106,25 @@ func (l *leader) expired(a *protocol.Attempt, t hlc.Timestamp) bool {
 // canRemember reports whether there is room for an attempt's ID. None can be forgotten
 // early to make room, since the low-water mark would then refuse the new ones.
 func (l *leader) canRemember(a *protocol.Attempt, t hlc.Timestamp) bool {
+	from := t
 	if a.ClientExpiry {
-		t = hlc.At(l.clock.median)
+		from = hlc.At(l.clock.median)
 	}
-	held := len(l.retries) + len(l.proposedIDs)
-	return held < maxRetryIDs/2 || a.Expiry <= t.Add(briefRetryLife) || held < maxRetryIDs && a.Expiry <= t.Add(usualRetryLife)
+	held, life := len(l.retries)+len(l.proposedIDs), a.Expiry.Time().Sub(from.Time())
+	hasRoom := held < maxRetryIDs/2 || life <= briefRetryLife || held < maxRetryIDs && life <= usualRetryLife
+	return hasRoom || a.Takedown && l.paceDelete(t.Time(), life)
+}
+
+// paceDelete is a token bucket, in which an ID costs in proportion to its life. It reports whether one may be added now.
+func (l *leader) paceDelete(now time.Time, life time.Duration) bool {
+	if l.deletesPacedTo.After(now) {
+		return false
+	}
+	if full := now.Add(-pacedBurst); l.deletesPacedTo.Before(full) {
+		l.deletesPacedTo = full
+	}
+	l.deletesPacedTo = l.deletesPacedTo.Add(life / pacedRetryIDs)
+	return true
 }
 
 // timeOf returns the time of the committed or proposed write that has an ID, or 0.

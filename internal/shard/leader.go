@@ -43,6 +43,8 @@ type leader struct {
 
 	// proposedIDs is to the entries in proposals what state.ids is to the committed ones.
 	proposedIDs map[[16]byte]hlc.Timestamp
+	// deletesPacedTo is the log's time from which paceDelete has a token.
+	deletesPacedTo time.Time
 	// anchor is a timestamp of the log, and when this leader had it. See logClock.
 	anchor reading
 	// upserts is what inserts with auto IDs are checked against.

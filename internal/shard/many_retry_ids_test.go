@@ -72,6 +72,31 @@ func TestRetryIDsAreBoundedAndLongLivedOnesGoFirst(t *testing.T) {
 	}
 }
 
+// One client has filled a shard's table of IDs, and none of them will expire soon.
+func TestAFloodOfRetryIDsSlowsDeletesButDoesNotStopThem(t *testing.T) {
+	const flood = 2 * time.Second
+	s := newSoloShard(t)
+	s.retries = make([]retry, maxRetryIDs)
+	now := hlc.At(s.now.Wall)
+	for _, life := range []time.Duration{protocol.SendTimeLife, maxRetryLife} {
+		taken := 0
+		for end := now.Add(flood); now < end; now = now.Add(roundEvery) {
+			before, attempt := taken, protocol.Attempt{Write: oneDelete(1), Takedown: true, Expiry: now.Add(life)}
+			for range 200 {
+				if s.leader.judge(&attempt, now, false, &lateCheck{leader: s.leader, entry: &entry{}}) == protocol.Applied {
+					taken++
+				}
+			}
+			if taken == before {
+				t.Fatalf("a round took no delete whose ID lives for %v", life)
+			}
+		}
+		if added := time.Duration(taken) * life / flood; added > maxRetryIDs*2/3 {
+			t.Errorf("in the end, deletes whose IDs live for %v would add %d of them", life, added)
+		}
+	}
+}
+
 func threadTime(t *testing.T) time.Duration {
 	const thisThread = 1 // RUSAGE_THREAD
 	var usage syscall.Rusage
