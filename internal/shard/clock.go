@@ -33,6 +33,7 @@ type clock struct {
 	trusted      reading       // the last median that was believed
 	agreed       bool          // a majority's clocks have shown trusted; until then it yields to the first time that they show
 	steppedAt    time.Duration // since when the median has disagreed with trusted; 0 if it agrees
+	outvoted     reading       // this node's clock, if the first majority's were behind it
 }
 
 // reading is what some clock read at an elapsed time.
@@ -58,14 +59,19 @@ type peerClock struct {
 //
 // A message that was held up makes its sender's clock look slow. So the log cannot confirm a
 // step back, since its newest entry is just as old after a pause. Nor is such a step used
-// while this node's own clock has kept to the time on which a majority agreed.
+// while this node's own clock has kept to the time on which a majority agreed. Before any has,
+// the step is taken, but it is undone at once if the majority soon comes round to this node's time.
 func (c *clock) update(now Now, members []shardlog.Member, newest hlc.Timestamp) {
 	median, agreed := c.read(now, members)
 	step := median.Sub(c.trusted.read(now))
+	if agreed && !c.agreed && median.Before(now.Wall) {
+		c.outvoted = reading{now.Wall, now.Elapsed}
+	}
+	cameRound := agreed && now.Elapsed < c.outvoted.at+stepTimeout && median.Sub(c.outvoted.read(now)).Abs() <= maxSkew
 	switch {
 	case step.Abs() <= maxSkew:
 		c.trust(now, median, agreed || c.agreed)
-	case c.trusted.wall.IsZero(), agreed && !c.agreed, step > 0 && median.Sub(newest.Time()).Abs() <= nearLog, c.stepHasLasted(now):
+	case c.trusted.wall.IsZero(), agreed && !c.agreed, cameRound, step > 0 && median.Sub(newest.Time()).Abs() <= nearLog, c.stepHasLasted(now):
 		c.trust(now, median, agreed)
 	case c.steppedAt == 0:
 		c.steppedAt = now.Elapsed

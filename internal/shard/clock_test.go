@@ -55,6 +55,16 @@ func TestMessagesThatWereHeldUpDoNotSetTheClockBack(t *testing.T) {
 	}
 }
 
+// The first messages that a new replica reads may have been held up too, and then outvote its own clock.
+func TestFirstMessagesThatWereHeldUpDoNotKeepTheClockBack(t *testing.T) {
+	var s clockStory
+	s.after(time.Second, 0)
+	s.after(5*time.Second, 0, -4*time.Second, -4*time.Second)
+	if off := s.after(time.Second, 0, 0, 0); off != 0 {
+		t.Errorf("with fresh samples, the clock is off by %v", off)
+	}
+}
+
 func TestAReplicaThatStartsWithAWrongClockFollowsTheMajorityAtOnce(t *testing.T) {
 	for _, wrong := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
 		var s clockStory
