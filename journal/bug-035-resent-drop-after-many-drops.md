@@ -21,5 +21,10 @@ been dropped, so it must show that it is new. Drops no longer expire by time. Se
 
 ## Cost
 
-A new pymilvus drop that may be older than the mark is challenged, and succeeds at its second attempt. The catalog has one more field, and keeps its last 256 drops
+A new pymilvus drop that may be older than the mark is challenged, and succeeds at its second attempt. With no timeout, that is every one after the 256th drop,
+and a Go retry of a drop then ends with an unknown outcome. The catalog has one more field, and keeps its last 256 drops
 indefinitely. Speed was not measured.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

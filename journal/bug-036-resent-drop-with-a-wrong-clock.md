@@ -22,5 +22,9 @@ versions may be later than a call. It sees a version late, if anything, so it er
 ## Cost
 
 A gateway that has been up for less than a call's possible age challenges a pymilvus drop of any name that was dropped before. A call that cannot answer a challenge fails
-meanwhile: for its timeout plus 15 s, or an hour if it has none. The catalog's `Created`, `Changed` and drop times give way to versions. An older catalog still opens, and its
+meanwhile: for its timeout plus 15 s, or until it is given one. The catalog's `Created`, `Changed` and drop times give way to versions. An older catalog still opens, and its
 drops count as older than any gateway's start. Speed was not measured.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

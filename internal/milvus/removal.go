@@ -59,21 +59,22 @@ func (r removal) check(made uint64, earlier []catalog.Drop) error {
 	if !r.mayPrecede(made, earlier) {
 		return nil
 	}
+	advice := "make a new call"
+	if r.sdk == pythonSDK && r.retry.AnyAge {
+		advice += ", with a timeout" // Otherwise one that cannot answer a challenge would fail again.
+	}
 	return failure.Invalid.Errorf("%w: the collection was created or changed after this call may first have been sent; "+
-		"if it is still wanted, make a new call", snapshot.ErrSuperseded)
+		"if it is still wanted, %s", snapshot.ErrSuperseded, advice)
 }
 
 // mayPrecede compares versions of the catalog, so it does not matter whether the gateways' clocks agree.
 func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 	firstAfter := r.server.gateway.FirstVersionAfter
 	if !r.retry.ResentSince.IsZero() {
-		// Its first attempt may be minutes old. That would cover the making of every young collection,
-		// so it is stopped only if that attempt may have applied.
+		// Its first attempt may be minutes old, or of any age if nothing dates it. That would cover the
+		// making of every young collection, so it is stopped only if that attempt may have applied.
 		since := firstAfter(r.retry.ResentSince)
-		// Only a marked retry is stopped by a listed drop of any age. A new call that
-		// cannot answer a challenge would otherwise be refused for good.
-		marked := r.retries > 0
-		if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Version >= since || marked && d.Name != "" }) {
+		if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return r.retry.AnyAge || d.Version >= since }) {
 			return true
 		}
 	}

@@ -1,9 +1,11 @@
 package milvus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -25,7 +27,7 @@ func TestAMarkedRetryDropsOnlyWhatIsOlderThanItsCall(t *testing.T) {
 		"a retry, however old the drop":                {2 * unknownAge, []string{"items"}, true, true},
 		"a retry, if the name was never dropped":       {time.Second, []string{"other"}, true, false},
 		"a retry, if its drop may have been forgotten": {time.Second, manyNames(), true, true},
-		"a retry, if the forgotten drops are old":      {2 * unknownAge, manyNames(), true, false},
+		"a retry, however old the forgotten drops":     {2 * unknownAge, manyNames(), true, true},
 	} {
 		g, s := newStub(t)
 		ctx := t.Context()
@@ -40,6 +42,49 @@ func TestAMarkedRetryDropsOnlyWhatIsOlderThanItsCall(t *testing.T) {
 		if c.stopped && !errors.Is(err, failure.Unknown) || !c.stopped && err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// With no timeout, pymilvus resends a call however long its machine was suspended or its connection hung.
+func TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge(t *testing.T) {
+	for name, c := range map[string]struct {
+		dropped []string
+		timeout time.Duration
+		lost    int // attempts
+		applied bool
+	}{
+		"a retry":                             {[]string{"items"}, 0, 1, false},
+		"a retry whose drop is forgotten":     {manyNames(), 0, 1, false},
+		"a retry, if nothing was dropped":     {nil, 0, 1, true},
+		"a retry that is newer than the drop": {[]string{"items"}, time.Minute, 1, true},
+		"a new call":                          {[]string{"items"}, 0, 0, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			g.seen = time.Now().Add(-2 * unknownAge)
+			for _, name := range c.dropped {
+				g.catalog.RecordDrop(name, 0)
+			}
+			attempt := sdkCall(t, s, pythonSDK)
+			drop := func() error {
+				ctx := attempt(0)
+				if c.timeout > 0 {
+					limited, cancel := context.WithTimeout(ctx, c.timeout)
+					defer cancel()
+					ctx = limited
+				}
+				_, err := s.dropCollection(ctx, &milvuspb.DropCollectionRequest{CollectionName: "items"})
+				return err
+			}
+			err := drop()
+			for failures := c.lost + 1; err != nil && statusOf(err, true).Code == milvusCodes[failure.Overloaded].code; failures++ {
+				time.Sleep(pythonBackoff(failures))
+				err = drop()
+			}
+			if (err == nil) != c.applied {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
 	}
 }
 
