@@ -32,3 +32,7 @@ that the gateway has not measured is still dated too late.
 After a real outage, a gateway that has started since holds the last deletes before it against any call that may be older than its end. A gateway whose
 clock is up to 65 s fast takes an insert from an unmeasured client for that much older. Both can fail an insert of a key that was just deleted, and neither a takedown.
 A guard has one more timestamp, and a Raft snapshot has the gaps. Speed was not measured.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

@@ -31,3 +31,7 @@ it from a new ID then, and refusing both would refuse takedowns for as long as t
 ## Cost
 
 A write with a retry ID takes a place in the table of calls, as other writes do. Speed was not measured. No format changed.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

@@ -21,3 +21,7 @@ The idempotency key of a drop or a release includes a hash of the request, as th
 ## Cost
 
 None.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

@@ -28,4 +28,8 @@ no bound, so just after an outage they can still report a timestamp from before 
 ## Cost
 
 After an outage of about 3 s or more, bounded queries wait for one commit. While a shard's commits take that long, they wait or fail instead of
-reporting an old timestamp. Speed was not measured. No format or message changed.
+reporting an old timestamp. With two replicas taking 2 s to sync, their longest gap rose from 0.05 s to 1.3 s. Speed was not measured. No format or message changed.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

@@ -27,3 +27,7 @@ A sample is only a lower bound on its sender's clock. In `shard/clock.go`:
 ## Cost
 
 None is expected; speed was not measured. No format or message changed.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).

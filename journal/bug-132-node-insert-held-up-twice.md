@@ -25,3 +25,7 @@ A link that has been slow from the start still looks like a slow clock, and so d
 
 A Node client whose clock is set back by up to 65 s cannot insert a key for that long after its delete, until it connects again. Its takedowns are not affected.
 Speed was not measured. No format changed.
+
+## Review
+
+See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).
