@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -91,18 +93,28 @@ func (c *Cluster) Launch(n *Node) error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), c.env...), log, log, dieWithParent()
-	if err := cmd.Start(); err != nil {
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		defer log.Close()
+		// Linux kills the node when the thread that started it ends, so that thread must outlive it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		started <- err
+		if err != nil || cmd.Wait() == nil {
+			return
+		}
+		if cmd.ProcessState.ExitCode() < 0 { // A node that a signal ends cannot log why.
+			slog.New(slog.NewJSONHandler(log, nil)).Info("a signal ended the process", "node", n.Name, "pid", cmd.Process.Pid, "status", cmd.ProcessState.String())
+		}
+	}()
+	if err := <-started; err != nil {
 		return err
 	}
-	exited := make(chan struct{})
 	n.PID, n.exited = cmd.Process.Pid, exited
-	go func() {
-		_ = cmd.Wait() // why it ended is in its log
-		close(exited)
-	}()
 	return nil
 }
 
