@@ -21,3 +21,7 @@ The log records a hash of every call that has no ID, and when each key was last 
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

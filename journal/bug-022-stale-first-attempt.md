@@ -21,3 +21,7 @@ An attempt that may be late is checked against every change to its keys. After a
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

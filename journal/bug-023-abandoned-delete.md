@@ -21,3 +21,7 @@ A delete that may be late is stopped if one of its keys has been inserted since,
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

@@ -21,3 +21,7 @@ Calls have a table of their own, which a bulk delete does not clear. Its low-wat
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

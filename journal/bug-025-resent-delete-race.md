@@ -21,3 +21,7 @@ The leader decides whether a repeated delete by keys is harmless in the step tha
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

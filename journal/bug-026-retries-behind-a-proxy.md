@@ -21,3 +21,7 @@ Every pymilvus call may be a retry. The record of a challenge is kept by one gat
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

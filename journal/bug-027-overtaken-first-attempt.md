@@ -21,3 +21,7 @@ However young a write is, it is stopped if the same call has applied since it wa
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

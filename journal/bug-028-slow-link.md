@@ -23,3 +23,7 @@ Node keeps its send time on every attempt, so there is no round trip to measure.
 ## Cost
 
 A client whose clock is slow by 0.2 to 65 s, or has been set back, is challenged when it writes a key that changed within that error. See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

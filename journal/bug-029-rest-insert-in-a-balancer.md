@@ -21,3 +21,7 @@ The first write on a connection may be of any age, unless it has a send time. If
 ## Cost
 
 Such a write takes 25 ms longer. See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

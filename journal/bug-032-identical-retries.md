@@ -23,3 +23,7 @@ The rest cannot be closed. In one history a new call is challenged at 0 ms and r
 ## Cost
 
 A pymilvus write that was made twice in a row, undone and then made again takes about 120 ms.
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

@@ -1,6 +1,6 @@
 # Bug 33: a retry after five minutes undid a takedown
 
-State: partly fixed
+State: partly fixed; the rest is [bug 138](bug-138-retry-older-than-assumed.md)
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A retry was checked only against a fixed window.
 
 A call that nothing dates is checked against all that the shard remembers, and the shard forgets only for lack of room or after a day. What it has forgotten counts against the call for an hour.
 
-That hour is still a limit: a retry that comes over an hour after a takedown which the shard has forgotten applies. Without it, every pymilvus write with no timeout would be challenged for ever after one restart, and those that cannot answer would always fail. A timeout or a retry ID removes the limit.
+That hour is still a limit: a retry that comes over an hour after a takedown which the shard has forgotten applies. Without it, every pymilvus write with no timeout would be challenged for ever after one restart, and those that cannot answer would always fail. A retry ID removes the limit, and so does a timeout unless the client stalls.
 
 ## Tests
 
@@ -23,3 +23,7 @@ That hour is still a limit: a retry that comes over an hour after a takedown whi
 ## Cost
 
 See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

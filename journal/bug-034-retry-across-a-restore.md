@@ -21,3 +21,7 @@ A log records when it began. In a restored collection that is the low-water mark
 ## Cost
 
 For an hour after a restore, every pymilvus write with no timeout is challenged. See [the guard's costs](what-clients-send.md#what-it-costs).
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

@@ -21,3 +21,7 @@ A failure that depends on timing is a refusal only if the call had no other atte
 ## Cost
 
 A pymilvus refusal comes about 12 ms later, and some writes that did not apply now say `outcome unknown`.
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

@@ -21,3 +21,7 @@ Its deletes are no longer taken for retries, and the driver now makes them itsel
 ## Cost
 
 None.
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

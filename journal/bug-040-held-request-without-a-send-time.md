@@ -34,3 +34,8 @@ A REST client gets the full promise by setting `client-request-unixmsec`. [Compa
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees. The request has no date, the proxy ends TCP itself, and no reply obliges a stock HTTP client to speak again.
+Refusing every undated insert of a deleted key would close it, and would stop every relisting over REST.

@@ -21,3 +21,7 @@ The gateway mixes a hash of the request into the ID, so only the same write coun
 ## Cost
 
 A hash of each such request; not measured. An application that resends a write must send the same rows, in the same order.
+
+## Review
+
+See [the review of the guard](review-of-the-retry-guard.md).

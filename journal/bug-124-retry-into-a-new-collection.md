@@ -22,3 +22,8 @@ times, and the largest batches would fail. Carrying the old log's tables over to
 ## Cost
 
 None.
+
+## Review
+
+An independent review found no simple fix. The mark would widen [bug 137](bug-137-honest-calls-fail-the-challenge.md) to every load into a name that was dropped.
+`MilvusClient` does send the old schema's timestamp, but it sends the rows again at once when that is refused, and the ORM's column inserts send none.

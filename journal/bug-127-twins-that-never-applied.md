@@ -21,3 +21,11 @@ None. Holding every relisting for 110 ms, as twins are held, would pass the test
 ## Cost
 
 None.
+
+## Review
+
+An independent review agrees that no complete fix exists, and adds that more rounds of the challenge cannot help. Thread B has lost one attempt, so once it
+has been taken for the new call's second attempt, each of its sleeps equals the new call's next one. Only A's return shows the difference, and A may never return.
+
+The test plays an easier history than the proof does: its thread A returns after 30 ms. That one can be told apart, by holding every challenged write for 110 ms.
+So this part is a choice of cost and not an impossibility. The hold would fall on every write to a shard that has forgotten something ([bug 137](bug-137-honest-calls-fail-the-challenge.md)).

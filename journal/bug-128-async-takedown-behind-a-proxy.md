@@ -24,3 +24,11 @@ None. Have the proxy pass `user-agent` on, or give the delete a retry ID. pymilv
 ## Cost
 
 None.
+
+## Review
+
+An independent review recorded both clients of 3.0.2 and 3.0.5 with a stub server. Their `Connect` and `Delete` calls have the same fields, headers and order of
+headers, apart from `user-agent`, and the asynchronous delete has no retry loop. So no server can satisfy both this test and that of bug 26.
+
+Which of the two fails is a choice, and this one is a regression: a takedown fails where 624ed7e erased a relisting. It needs no fault, and 3.0.2 raises no error.
+It also strikes a key's first takedown, if the shard has forgotten both calls and inserts of the last hour ([bug 137](bug-137-honest-calls-fail-the-challenge.md)).

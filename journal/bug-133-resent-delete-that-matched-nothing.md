@@ -1,6 +1,6 @@
 # Bug 133: a resent delete by filter that had matched nothing erased a later insert
 
-State: fixed, though the scenario has not been run again
+State: fixed
 
 ## How it showed
 
@@ -23,3 +23,7 @@ That acknowledgement now records the fingerprint, as every other end of a delete
 ## Cost
 
 None.
+
+## Review
+
+An independent review ran `proxy-retries` twice with that seed, and it passed both times. A seed does not fix the timing, so that is weak evidence.

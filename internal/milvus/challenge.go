@@ -136,7 +136,8 @@ func (c *writeCall) challengeAgain(ctx context.Context) error {
 	if c.sdk != pythonSDK {
 		return errResend
 	}
-	err := failure.Unknown.Errorf("this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is: %s", c.challenge.Reason)
+	err := failure.Unknown.Errorf("this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is; "+
+		"a call with _async=True or retry_on_rate_limit=False needs a retry ID instead: %s", c.challenge.Reason)
 	return coded{err, milvusCodes[failure.Overloaded]}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
@@ -35,20 +36,29 @@ type filterDelete struct {
 	which      *filter.Expr
 	retry      snapshot.Retry
 	deleted    int64
+	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
+	others snapshot.Retry
 }
 
-// deleteMatching finds rows by Strong scans, and deletes them a page at a time.
-func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry) (*milvuspb.MutationResult, error) {
+// deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's
+// SDK resends deletes, another attempt at the same call may run beside this one.
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry, resends bool) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: snapshot.Retry{Sent: retry.Sent}}
+	if resends {
+		d.others = snapshot.Retry{
+			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,
+			GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true},
+		}
+	}
 	err := d.checkAge(ctx, retry)
-	switch {
-	case err == nil:
+	if err == nil {
 		err = d.deletePages(ctx)
-	case errors.Is(err, snapshot.ErrSuperseded) && !retry.Late && s.noneMatch(ctx, c, which):
+	}
+	if errors.Is(err, snapshot.ErrSuperseded) && !retry.Late && s.noneMatch(ctx, c, which) {
 		err = nil // Its rows are gone, so there is nothing to repeat.
 	}
 	result := &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: d.deleted}
@@ -80,6 +90,18 @@ func (d *filterDelete) checkAge(ctx context.Context, retry snapshot.Retry) error
 	return err
 }
 
+// checkOthers returns snapshot.ErrSuperseded if another attempt at the call may have ended while this one was
+// running. The caller has then moved on, and the rows that this one has just found may be its later writes.
+func (d *filterDelete) checkOthers(ctx context.Context) error {
+	now := time.Now()
+	if d.others.Fingerprint == 0 || !now.After(d.others.Earliest) {
+		return nil
+	}
+	_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: d.others})
+	d.others.Earliest = now // A long delete must not need the shards to remember back to its start.
+	return err
+}
+
 // deletePages deletes the matching rows in the order of their keys.
 func (d *filterDelete) deletePages(ctx context.Context) error {
 	limit, whole := firstLimit(d.which)
@@ -100,6 +122,9 @@ func (d *filterDelete) deletePages(ctx context.Context) error {
 func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
 	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
 	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}})
+	if err == nil && len(answer.Results[0].Hits) > 0 {
+		err = d.checkOthers(ctx)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -316,3 +316,33 @@ func TestALateDeleteByFilterThatMatchesNothingIsRecorded(t *testing.T) {
 		t.Errorf("the delete ended with %v, and last wrote %+v", err, g.mutation)
 	}
 }
+
+// slowScans is a gateway whose reads take a second.
+type slowScans struct{ *stub }
+
+func (g slowScans) Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error) {
+	time.Sleep(time.Second)
+	return g.stub.Read(ctx, id, q)
+}
+
+// Bug 146. Once a retry has ended, its caller may insert rows that match, and the first attempt's scan may find them.
+func TestADeleteByFilterStopsOnceItsRetryHasEnded(t *testing.T) {
+	for _, retryEnded := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			s.gateway, g.hits = slowScans{g}, oneHit("{}")
+			ended, deleted := time.Now().Add(time.Second/2), false
+			g.onWrite = func(m gateway.Mutation) error {
+				if retryEnded && m.Retry.DryRun && m.Retry.Unkeyed && m.Retry.Fingerprint != 0 && m.Retry.Earliest.Before(ended) {
+					return failure.Invalid.Errorf("%w", snapshot.ErrSuperseded)
+				}
+				deleted = deleted || len(m.Deletes) > 0
+				return nil
+			}
+			_, err := s.delete(sdkCall(t, s, goSDK)(0), &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
+			if deleted == retryEnded || (err != nil) != retryEnded {
+				t.Errorf("its retry had ended: %v; the row was deleted: %v; the error is %v", retryEnded, deleted, err)
+			}
+		})
+	}
+}

@@ -147,7 +147,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		if sufficient {
 			err = write(gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
 		} else {
-			result, err = s.deleteMatching(ctx, c, which, retry)
+			result, err = s.deleteMatching(ctx, c, which, retry, call.sdk != otherSDK)
 		}
 		return s.explainDrop(ctx, c, err)
 	})

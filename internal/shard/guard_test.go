@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func TestAnInsertThatWaitedForALeaderMayRaceADelete(t *testing.T) {
@@ -122,5 +123,22 @@ func TestAnOlderSnapshotHasForgottenItsCalls(t *testing.T) {
 	s := replay(t, encoded, nil)
 	if _, found := s.tombstones.find(schema.Key{Int: 1}.Hash(), 0); !found || s.calls.forgotten != 60 {
 		t.Errorf("the tombstone is found: %v; calls are forgotten up to %v", found, s.calls.forgotten)
+	}
+}
+
+// The guard is the one that a gateway gives a call that nothing dates.
+func TestARetryOverAnHourAfterAForgottenTakedown(t *testing.T) {
+	s := newSoloShard(t)
+	for i, write := range []schema.Write{oneDelete(1), deleteRange(0, 1000, maxKeysPerWrite+1).Write} {
+		s.submit(uint64(i+1), write)
+		s.until(func() bool { return len(s.answered) == i+1 })
+	}
+	s.stepAfter(time.Hour + time.Minute)
+	s.runFor(time.Second)
+	guard := protocol.Guard{ResentSince: hlc.At(s.now.Wall.Add(-time.Hour)), GuardFlags: protocol.GuardFlags{AnyAge: true}}
+	s.submitAttempt(protocol.Attempt{Number: 3, Write: wideRow(1, 1), Guard: guard})
+	s.until(func() bool { return len(s.answered) == 3 })
+	if s.verdicts[3] == protocol.Applied {
+		regression.Fatalf(t, 138, "the retry brought back a row that was taken down")
 	}
 }

@@ -3,10 +3,10 @@ import asyncio, itertools, random, re, statistics, time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from pymilvus import AsyncMilvusClient
+from pymilvus import AsyncMilvusClient, Collection, connections
 
-from conftest import create, ids, row
-from test_retries import CallProxy
+from conftest import attempt, bug, create, ids, row
+from test_retries import CallProxy, orm
 
 
 class RoundRobin(CallProxy):
@@ -91,3 +91,45 @@ def test_ordinary_work_with_the_asynchronous_client(up):
         await client.close()
 
     asyncio.run(main())
+
+
+@bug(137)
+def test_first_writes_of_a_caller_that_cannot_be_challenged(up):
+    """Another job deletes 230,000 other keys. pymilvus then inserts a fresh key with `_async=True`, which
+    sends no call twice. The insert succeeds."""
+    k = up()
+    create(other := k.client(1))
+    collection = Collection("c", using=(alias := orm(k.gateways[0])))
+    insert = lambda key: collection.insert([[key], [row(key)["vector"]]], _async=True).result()
+    insert(1)
+    time.sleep(11)  # 624ed7e treated a connection's first 10 s differently.
+    other.delete("c", ids=list(range(1000, 231_000)))
+    attempt(insert, 2)
+    connections.disconnect(alias)
+    assert ids(other) == [1, 2], "the insert of a fresh key failed"
+
+
+@bug(137)
+@pytest.mark.cores(2)
+def test_identical_calls_from_threads_that_are_short_of_processor_time(up):
+    """Six threads of one client list and take down one row, while two more keep Python's interpreter busy. No takedown fails."""
+    client, failures, end = up().client(), [], time.monotonic() + 35
+    create(client)
+    time.sleep(11)  # 624ed7e treated a connection's first 10 s differently.
+
+    def compute():
+        while time.monotonic() < end and not failures:
+            sum(range(1000))
+
+    def work(thread):
+        for n in itertools.takewhile(lambda _: time.monotonic() < end and not failures, itertools.count(thread)):
+            attempt(client.upsert, "c", [row(1, price=n % 2)])
+            try:
+                client.delete("c", ids=[1])
+            except Exception as error:
+                failures.append(error)
+
+    with ThreadPoolExecutor(8) as pool:
+        jobs = [pool.submit(compute) for _ in range(2)] + [pool.submit(work, thread) for thread in range(6)]
+    [job.result() for job in jobs]
+    assert not failures, f"a new takedown failed: {failures[0]}"

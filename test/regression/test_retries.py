@@ -1,5 +1,5 @@
 """A resent or late call never undoes a later one."""
-import json, os, queue, select, socket, subprocess, sys, threading, time, uuid
+import json, os, queue, select, socket, subprocess, sys, threading, time, types, uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from signal import SIGCONT, SIGSTOP
@@ -1109,3 +1109,65 @@ def test_async_takedown_behind_a_proxy_that_replaces_the_user_agent(up, proxy):
         done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, p.url], capture_output=True, text=True, timeout=60)
         assert "confirmed" in done.stdout or edition == 2, f"set-up: {done.stderr}"
         assert not ids(seller), "the second takedown failed"
+
+
+class ImpatientProxy(CallProxy):
+    """Fails the first delete when told to, and turns to the second gateway. The first never hears of that."""
+
+    def __init__(self, gateways):
+        self.give_up, self.first = threading.Event(), None
+        super().__init__(gateways)
+
+    def service(self, details):
+        if self.first or not details.method.endswith("Delete"):
+            return super().service(details)
+
+        def forward(request, context):
+            headers = [h for h in details.invocation_metadata if h[0] != "user-agent"]
+            self.first = self.channels[0].unary_unary(details.method).future(request, metadata=headers)
+            self.give_up.wait(20)
+            self.turn = 1
+            context.abort(grpc.StatusCode.INTERNAL, "upstream timed out")
+        return grpc.unary_unary_rpc_method_handler(forward)
+
+
+@bug(146)
+def test_delete_by_filter_that_outlives_its_retry(up):
+    """A gateway is paused while the scan of a delete by filter keeps failing. pymilvus resends the delete through the other gateway,
+    and then lists a row that matches. The first gateway wakes. The new row stays."""
+    k = up()
+    seller, p = k.client(1), ImpatientProxy(k.gateways)
+    create(seller)
+    seller.insert("c", [row(1, shop=7)])
+    seller.flush("c", timeout=30)  # so that the scan needs a query node
+    moderator = k.client(url=p.url)
+    assert ids(moderator) == [1]
+    k.failpoint(["query-1", "query-2"], "query/read", "fail")
+    pending = background(moderator.delete, "c", filter="shop == 7")
+    time.sleep(0.3)
+    k.signal("gateway-1", SIGSTOP)
+    assert not p.first.done(), "set-up: the first attempt did not wait for its scan"
+    k.failpoint(["query-1", "query-2"], "query/read", "")
+    p.give_up.set()
+    assert pending.result() is not None and not ids(seller), "set-up: the retry did not apply"
+    seller.insert("c", [row(1, shop=7, edition=2)])
+    k.signal("gateway-1", SIGCONT)
+    assert eventually(p.first.done), "set-up: the first attempt did not end"
+    p.server.stop(0)
+    assert ids(seller) == [1], "the delete's first attempt erased a row that was listed after the call had returned"
+
+
+@bug(138)
+def test_retry_by_a_client_that_stalled(up, proxy, monkeypatch):
+    """An insert with a timeout applies, its row is taken down, and its reply is lost. The client's process stalls for 20 s
+    in the sleep before its retry. The row stays deleted."""
+    k = up()
+    moderator, p = k.client(1), proxy(k)
+    create(moderator)
+    seller, stalls = k.client(url=p.url), [20]
+    seller.insert("c", [row(1)])
+    clock = types.SimpleNamespace(**{**vars(time), "sleep": lambda seconds: time.sleep(stalls.pop() if stalls else seconds)})
+    monkeypatch.setattr("pymilvus.decorators.time", clock)
+    p.lose_reply(lambda: seller.insert("c", [row(2)], timeout=3), lambda: take_down(moderator, 2), grpc.StatusCode.INTERNAL)
+    assert not stalls, "set-up: the client did not stall"
+    assert ids(moderator) == [1], "the resent insert brought back a row that was taken down"
