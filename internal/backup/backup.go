@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/archive"
@@ -19,6 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 const (
@@ -26,6 +28,9 @@ const (
 	manifestFile = "manifest.json"
 	// takedownsPerPart makes files of about 17 MB.
 	takedownsPerPart = 1 << 20
+	// A backup whose name is taken begins again after namePause, at most nameAttempts times in all.
+	namePause    = 250 * time.Millisecond
+	nameAttempts = 10
 )
 
 // Manifest describes one backup. It is written last, so a folder without one is not a backup.
@@ -207,7 +212,22 @@ func listRelated(ctx context.Context, store blob.Store, to admin.Snapshot) (back
 }
 
 // Backup adds a backup to those in store.
+//
+// A backup is named after its time, and an idle log's time moves only at its ticks. So another backup
+// may have the name already. Its files cannot be overwritten, and this one then takes a later snapshot.
 func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
+	for attempt := 1; ; attempt++ {
+		m, err := j.backupOnce(ctx, store)
+		if !errors.Is(err, blob.ErrExists) || attempt == nameAttempts {
+			return m, err
+		}
+		if err := wait.Sleep(ctx, namePause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (j Job) backupOnce(ctx context.Context, store blob.Store) (*Manifest, error) {
 	def, err := j.Gateway.Describe(ctx, j.Collection)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/backup"
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/local"
 )
@@ -213,4 +216,22 @@ func TestAnExportLeavesAnothersDraftAlone(t *testing.T) {
 	s.check(err)
 	s.run("import", "copy", file)
 	s.expect("copy", want)
+}
+
+// An idle log ticks every 200 ms, so several of these backups begin at the time of the one before.
+func TestBackupsOfAnIdleCollectionCanFollowEachOther(t *testing.T) {
+	t.Parallel()
+	s, store := start(t, small), blob.NewMemory()
+	s.fill(s.create("a"), 100)
+	job := backup.Job{Gateway: admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller), Collection: "a", Progress: func(int64, float64) {}}
+	const made = 10
+	for range made {
+		_, err := job.Backup(t.Context(), store)
+		s.check(err)
+	}
+	backups, unreadable, err := backup.List(t.Context(), store, "a")
+	s.check(err)
+	if len(backups) != made || len(unreadable) > 0 {
+		t.Fatalf("%d of %d backups are listed, and these cannot be read: %v", len(backups), made, unreadable)
+	}
 }
