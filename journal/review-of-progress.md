@@ -27,5 +27,5 @@ Each test fails without its fix.
 
 ## Limits that remain
 
-- If every gateway lacks the store while the other nodes have it, reads stop after 1 GiB of writes, or after five and a half minutes of them.
+- If every gateway lacks the store while the other nodes have it, reads stop after 1 GiB of writes, or after five and a half minutes of them. See [bug 145](bug-145-every-gateway-without-the-store.md).
 - Under heavy writes the floor passes a copy that is only a second behind. If the other copy is lost just then, reads wait for the first to catch up.

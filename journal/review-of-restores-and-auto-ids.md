@@ -31,7 +31,24 @@ its IDs, and the insert was sent again. Twelve clients each sent up to five inse
 
 ## What remains
 
-- If nobody calls a copy whose opening was stalled, it can show a row that was deleted during the stall until the replay that follows the opening. See bug 10.
+- If nobody calls a copy whose opening was stalled, it can show a row that was deleted during the stall until the replay that follows the opening. See [bug 140](bug-140-stalled-opening.md).
+- A write within about a second of a live namesake's delete is left out of a restore. See [bug 141](bug-141-write-just-after-a-takedown.md).
 - Across clusters, auto IDs avoid those of the original only with high probability. They never overwrite a row.
-- A gateway's first insert with auto IDs needs the query nodes. An insert that collides with an upsert is applied in two steps.
-- A backup that begins just as another of the same idle collection ends can get the same name. It fails with "object already exists".
+- A gateway's first insert with auto IDs needs the query nodes ([bug 144](bug-144-auto-ids-without-query-nodes.md)). An insert that collides with an upsert is applied in two steps.
+
+A backup that began just as another of the same idle collection ended could get the same name. That is [bug 139](bug-139-backups-with-one-name.md), which has been fixed since.
+
+## The checks that this review changed
+
+A second reviewer, who wrote neither change, read both against 624ed7e.
+
+**The fuzzer's `isDelayed` is as strict as it was.** At 624ed7e it matched the text of `snapshot.ErrSuperseded`, and it matches the same error now.
+No other error has either text. The fuzzer never asked what had caused such a refusal: it excused one for any insert, upsert or delete. So it accepts the same histories, apart from the wording.
+It still requires that a refused write changed nothing, and still fails a round in which more than 20 prompt calls are refused so.
+What has changed is the server, which now also returns this error for a held-up write that would undo a later upsert. The fuzzer cannot tell a needless refusal of a slow write from
+a right one, and could not before. Its code is left as it is, and one comment is corrected.
+
+**`TestARestoreKeepsARowThatWasWrittenAfterItsTakedown` is stricter.** The sleep kept the write clear of the old margin for clocks. Without it the row must survive although it is written straight after the drop.
+The warning case keeps both of its assertions. It must now remove the backups' copies too, since the record is not lost while they exist, and it would fail if its pattern matched none.
+Its old set-up, in which only the cluster's records are lost, is still played, and must now give the right rows with no warning.
+The test writes only after the drop, which waits for its checkpoint, so it does not cover [bug 141](bug-141-write-just-after-a-takedown.md).

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // platter is what would be left of a dirStore after a power cut: each file's bytes
@@ -117,5 +119,26 @@ func TestListPassesOverLostAndFound(t *testing.T) {
 	}
 	if objects, err := store.List(t.Context(), ""); err != nil || len(objects) > 0 {
 		t.Fatalf("the store lists %v: %v", objects, err)
+	}
+}
+
+func TestDirDoesNotAcknowledgeAPutThatWasDamagedOnItsWay(t *testing.T) {
+	opened, err := openDir(t.TempDir())
+	must(t, err)
+	store, flipped := opened.(dirStore), false
+	store.sync = func(f *os.File) error {
+		if !flipped { // The first file to be synced is the draft.
+			flipped = true
+			_, err := f.WriteAt([]byte{'r' ^ 1}, 0)
+			must(t, err)
+		}
+		return f.Sync()
+	}
+	if store.Put(t.Context(), "delta", []byte("rows")) != nil {
+		return // The caller still has the rows.
+	}
+	data, err := store.Get(t.Context(), "delta")
+	if err != nil || string(data) != "rows" {
+		regression.Fatalf(t, 142, "the put succeeded, but the object reads as %q: %v", data, err)
 	}
 }

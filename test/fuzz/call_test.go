@@ -78,7 +78,7 @@ func isBusy(err error) bool {
 }
 
 // isDelayed reports whether a write was stopped because it may have been sent before a
-// delete that it would undo. That can happen to any write on a machine that is slow enough.
+// write that it would undo. That can happen to any write on a machine that is slow enough.
 func isDelayed(err error) bool {
 	return codeOf(err) != 0 && strings.Contains(err.Error(), "must not undo a later one")
 }

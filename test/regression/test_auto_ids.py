@@ -139,3 +139,20 @@ def test_auto_ids_spare_upserts_that_race_them(up):
     assert len(set(given)) == len(given), "an auto ID was given out twice"
     assert titled(k, "upserted") == len(upserted), "an insert with auto IDs replaced acknowledged rows"
     assert titled(k, "fresh") == len(set(given) - upserted), "an acknowledged insert is missing"
+
+
+@bug(144)
+def test_auto_id_inserts_go_on_without_the_query_nodes(up):
+    """A collection with auto IDs has taken inserts through one gateway, and they are sealed. Both query nodes then die.
+    Inserts go on through that gateway, and through the other one too."""
+    k = up()
+    first, second = k.client(0), k.client(1)
+    first.create_collection("c", dimension=4, metric_type="L2", auto_id=True, num_shards=1, timeout=30)
+    insert = lambda client: client.insert("c", [{"vector": [1.0, 0, 0, 0]}], timeout=10)
+    insert(first)
+    first.flush("c", timeout=30)
+    assert len(ids(second)) == 1, "set-up: the second gateway does not serve the collection"
+    for node in "query-1", "query-2":
+        k.kill(node)
+    insert(first)
+    assert attempt(insert, second) is not None, "a gateway's first insert with auto IDs failed while the query nodes were down"

@@ -9,7 +9,7 @@ from pymilvus import DataType, MilvusException
 from pymilvus.grpc_gen import milvus_pb2, milvus_pb2_grpc, schema_pb2
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import background, bare_schema, last_warning, metric, restart, rows, s3
+from scenarios import background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
 
 pytestmark = pytest.mark.cores(4)
 
@@ -676,3 +676,25 @@ def test_reads_go_on_when_every_gateway_loses_the_store(up):
         found = attempt(k.client(i).query, "c", "", ["count(*)"], consistency_level="Strong", timeout=8)
         assert found and found[0]["count(*)"] == 1001, f"{name} counted {found}: {k.status(name).get('problems')}"
         assert k.status(name)["ready"], f"{name} answers, but is not ready"
+
+
+@bug(145)
+def test_reads_go_on_through_a_gibibyte_of_writes_when_every_gateway_loses_the_store(up):
+    """P58. The only gateway loses the object store, while the other nodes seal 1.2 GB of upserts as usual. It goes on answering."""
+    k = up(gateways=1, query=1)
+    client, vectors = k.client(), np.random.default_rng(0).normal(size=(1000, 1024))
+    create(client, dimension=1024)
+    client.insert("c", rows(0, vectors), timeout=20)
+    client.flush("c", timeout=30)
+    k.failpoint(["gateway-1"], "blob/read", "fail")
+    request, stub = milvus_pb2.UpsertRequest(collection_name="c", num_rows=len(vectors)), stub_of(k)
+    request.fields_data.add(field_name="id", type=schema_pb2.Int64).scalars.long_data.data.extend(range(len(vectors)))
+    column = request.fields_data.add(field_name="vector", type=schema_pb2.FloatVector).vectors
+    column.dim = 1024
+    column.float_vector.data.extend(vectors.ravel())
+    for version in range(300):
+        column.float_vector.data[0] = version  # so that no upsert is taken for a retry
+        if not eventually(lambda: stub.Upsert(request, timeout=30).status.code == 0):
+            break
+    stopped = eventually(lambda: attempt(count, client) != 1000, 8, every=0.5)
+    assert not stopped, f"reads stopped after {version + 1} upserts of 4 MB: {k.status('gateway-1').get('problems')}"

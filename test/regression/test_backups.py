@@ -426,3 +426,40 @@ def test_restore_keeps_a_rewritten_row_after_the_records_expire(up):
     done = k.cli("restore", "c", place, "--as", "c2", "--accept-missing-takedowns")
     assert 8 not in ids(client, "c2"), f"a takedown was undone: {done.stdout}"
     assert 7 in ids(client, "c2"), f"the new row is left out: {done.stdout}"
+
+
+@bug(140)
+def test_copy_whose_opening_stalled_never_shows_a_deleted_row(up):
+    """The write to the catalog that opens the copy takes 8 s, and no client calls the copy. Meanwhile a row is taken down in the original.
+    The gateway's next replay of deletes is slow too. The copy stays closed, or its first answer lacks the row."""
+    k = up()
+    job, client = restore_in_its_last_step(k), k.client(1)
+    k.failpoint(["gateway-1"], "blob/write", "sleep 8s")
+    k.failpoint(["gateway-1"], "restore/replay", "")
+    time.sleep(3)
+    client.delete("c", ids=[7])
+    assert job.poll() is None and opening(k), "set-up: the restore was not held up"
+    k.failpoint(["gateway-1"], "restore/replay", "sleep 10s")
+    k.failpoint(["gateway-1"], "blob/write", "")
+    eventually(lambda: not opening(k), 10)
+    assert 7 not in (live(k, "copy", gateway=1) or []), "the copy opened with a row that was taken down seconds before"
+
+
+@bug(141)
+def test_restore_keeps_a_row_written_just_after_its_takedown(up):
+    """Ten keys are each deleted in a copy, and written to the original as soon as that is acknowledged. A new backup of the original
+    is restored under the copy's name. It has the ten new rows."""
+    k = up()
+    client, place = k.client(), k.dir / "backups"
+    create(client)
+    client.insert("c", [row(key) for key in range(20)])
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "copy")
+    for key in range(10):
+        client.delete("copy", ids=[key])
+        client.upsert("c", [row(key, title="listed again")])
+    k.cli("backup", "c", place)
+    client.drop_collection("copy")
+    k.cli("restore", "c", place, "--as", "copy")
+    lost = set(range(20)) - set(ids(client, "copy"))
+    assert not lost, f"the restore left out {len(lost)} of 10 rows, each written after its key's delete was acknowledged"

@@ -569,3 +569,28 @@ def test_store_that_is_rolled_back_under_a_running_cluster(up):
     stop_all(k)
     start_all(k)
     assert eventually(lambda: set(acknowledged) <= set(live(k)), 20), f"a strong query returns {live(k)}"
+
+
+@bug(143)
+def test_store_that_is_rolled_back_only_while_a_seal_is_uploaded(up):
+    """A snapshot of the store takes its place while one seal's files are written, and the current store is back before their view
+    is published. After a restart every acknowledged write is there."""
+    k = up()
+    client, store = k.client(), k.dir / "store"
+    create(client)
+    client.insert("c", [row(key) for key in range(100)])
+    client.flush("c", timeout=30)
+    time.sleep(6)  # for the last view of that flush, which would otherwise be the one that is held up
+    assert eventually(lambda: shutil.copytree(store, k.dir / "snapshot", dirs_exist_ok=True)), "set-up: the store could not be copied"
+    k.failpoint(["meta-1"], "publish/before", "fail")
+    store.rename(k.dir / "current")
+    (k.dir / "snapshot").rename(store)
+    client.insert("c", [row(key) for key in range(100, 200)])
+    assert eventually(lambda: "cannot publish" in last_warning(k, "meta-1")), "set-up: no view was held up"
+    store.rename(k.dir / "snapshot")
+    (k.dir / "current").rename(store)
+    k.failpoint(["meta-1"], "publish/before", "")
+    eventually(lambda: all(metric(k, node, "tidewater_stream_backlog_bytes") == 0 for node in k.streams), 10)
+    stop_all(k)
+    start_all(k)
+    assert comes_back(k, list(range(200)), 8), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
