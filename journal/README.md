@@ -3,6 +3,8 @@
 One file for each key decision: the problem and how we knew, what we tried with its numbers, what
 failed, and why we chose as we did. Figures are from the commit and machine that each entry names.
 
+[The list of known bugs](bugs.md) has a file for each, and its state.
+
 ## The log, and what a query may see
 
 - [The log](log.md)

@@ -1,0 +1,174 @@
+# Known bugs
+
+An independent review of 624ed7e reproduced bugs 1 to 121. Later numbers were found while those were being fixed. Each has a file that says
+how it showed, what caused it, how it was fixed, which tests show it and what the fix cost. `make regression ONLY=N` runs its tests on a real cluster.
+
+## Saved data is lost, or a takedown undone
+
+| # | What happens | State |
+|---|---|---|
+| [1](bug-001-folder-and-store-of-different-clusters.md) | A start on an empty or foreign store deleted the logs | fixed |
+| [2](bug-002-store-empty-for-a-while.md) | Views were written to a store that was empty for a while | fixed |
+| [3](bug-003-backup-lacks-rows.md) | A backup or an export succeeded and lacked rows | fixed |
+| [4](bug-004-upload-without-a-checksum.md) | One flipped bit in a merged delta lost its rows | fixed |
+| [5](bug-005-old-disk-and-replaced-replica.md) | An old disk and a replaced replica elected a leader | fixed |
+| [6](bug-006-second-force-recover.md) | A second force-recover said that nothing was lost, and lost writes | fixed |
+| [7](bug-007-force-recover-without-etcd.md) | Force-recover refused, or forgot takedowns, when etcd had no majority | fixed |
+| [8](bug-008-restore-erases-new-writes.md) | A restore erased rows that were written to the copy after it opened | fixed |
+| [9](bug-009-restored-namesake.md) | A rollback undid a takedown made in a namesake that was itself restored | fixed |
+| [10](bug-010-killed-restore-opens.md) | A killed restore opened with a deleted row | fixed |
+| [11](bug-011-gap-in-an-earlier-namesake.md) | A gap in an earlier namesake's record went unreported | fixed |
+| [12](bug-012-row-written-after-its-takedown.md) | A restore left out a row that was written anew after its takedown | fixed |
+| [13](bug-013-newest-backup-after-a-clock-jump.md) | After a clock jump, restore took an older backup for the newest | fixed |
+| [14](bug-014-auto-ids-overwrite-rows.md) | Auto IDs overwrote rows that were upserted with their keys | fixed |
+| [15](bug-015-restored-collection-repeats-auto-ids.md) | A restored collection gave out IDs again | fixed |
+| [16](bug-016-minus-before-a-power.md) | `-10**6` was read as plus a million | fixed |
+| [17](bug-017-power-of-integers.md) | A power of integers was a float, so a delete hit the wrong large keys | fixed |
+| [18](bug-018-null-json-field.md) | A negated comparison passed a null JSON field | fixed |
+| [19](bug-019-rest-list-rounds-a-key.md) | A REST list with a large integer and a float deleted the wrong key | fixed |
+| [20](bug-020-import-mangles-columns.md) | Import mangled UUID, binary and float16 columns | fixed |
+| [95](bug-095-missing-ledger-record.md) | A missing record was taken for the end of its ledger | fixed |
+| [96](bug-096-stray-404.md) | A drop behind a proxy that answered 404 was acknowledged and dropped nothing | fixed |
+| [97](bug-097-retry-id-used-twice.md) | A second write with the same retry ID was acknowledged and not applied | fixed |
+| [98](bug-098-damaged-upload-of-a-backup-or-record.md) | A backup, a record of takedowns or a view could be damaged on its way to the store | fixed |
+| [99](bug-099-manifest-has-no-checksum.md) | A flipped bit in a manifest made a restore undo a takedown | fixed |
+| [100](bug-100-two-exports-to-one-file.md) | Two exports to one path left a file that could not be read | fixed |
+| [101](bug-101-suspended-gateway.md) | A gateway that woke from a suspend served a deleted row | fixed |
+| [102](bug-102-division-of-a-json-number.md) | `price / 100 < 0.5` deleted rows priced 75 | fixed |
+| [103](bug-103-large-numbers-rounded.md) | Integers were rounded beside a Float field, and under `% 1e3` | fixed |
+| [104](bug-104-json-member-twice.md) | Filters saw the first of two JSON members with one name, and reads the last | fixed |
+| [105](bug-105-half-an-emoji.md) | Two REST keys that ended in half an emoji became one | fixed |
+| [106](bug-106-nil-pointer-as-zero.md) | The Go client stored a nil pointer as 0 | fixed |
+| [121](bug-121-field-named-like-a-literal.md) | A field could be named `False`, and a delete by it removed every row | fixed |
+
+## A resent or late call undoes a later one
+
+| # | What happens | State |
+|---|---|---|
+| [21](bug-021-resent-upsert.md) | A resent upsert overwrote a later one | fixed |
+| [22](bug-022-stale-first-attempt.md) | A stuck first attempt overwrote the next upsert | fixed |
+| [23](bug-023-abandoned-delete.md) | Deletes that timed out at a paused gateway erased newer rows | fixed |
+| [24](bug-024-forgotten-delete.md) | A resent delete applied twice after a bulk delete | fixed |
+| [25](bug-025-resent-delete-race.md) | A resent delete erased a row inserted while it was being judged | fixed |
+| [26](bug-026-retries-behind-a-proxy.md) | Behind an HTTP/2 proxy, resent calls undid later ones | fixed |
+| [27](bug-027-overtaken-first-attempt.md) | A first attempt arrived after its own retry and a takedown | fixed |
+| [28](bug-028-slow-link.md) | A slow link was taken for a slow clock | fixed |
+| [29](bug-029-rest-insert-in-a-balancer.md) | A REST insert that waited in a load balancer undid a takedown | fixed |
+| [30](bug-030-retry-across-a-change-of-the-clocks.md) | A retry got through when the log's clocks were set back or corrected | fixed |
+| [31](bug-031-expired-retry-id.md) | An expired retry ID applied again after a start with a slow clock | fixed |
+| [32](bug-032-identical-retries.md) | Two threads' identical retries passed each other's test | partly fixed |
+| [33](bug-033-slow-retry.md) | A retry after five minutes undid a takedown | partly fixed |
+| [34](bug-034-retry-across-a-restore.md) | A retry undid a takedown across a drop and a restore | fixed |
+| [35](bug-035-resent-drop-after-many-drops.md) | A resent drop destroyed a new collection after 256 other drops | fixed |
+| [36](bug-036-resent-drop-with-a-wrong-clock.md) | A resent drop destroyed a new collection when a gateway's clock was fast | fixed |
+| [37](bug-037-applied-but-refused.md) | A write that had applied was reported as refused | fixed |
+| [38](bug-038-two-node-index-drops.md) | Two Node `dropIndex` calls at once both succeeded, and one index stayed | fixed |
+| [39](bug-039-async-takedown.md) | A repeated takedown by the asynchronous pymilvus client failed | fixed |
+| [40](bug-040-held-request-without-a-send-time.md) | A proxy holds an insert that has no send time | shown impossible |
+| [107](bug-107-clock-behind-after-a-pause.md) | A shard's timestamps stayed 4 s behind after a pause of its majority | fixed |
+
+## Wrong answers from searches
+
+| # | What happens | State |
+|---|---|---|
+| [41](bug-041-new-market.md) | The rows of a new category were not found, and the recall metric did not show it | fixed |
+| [42](bug-042-near-duplicates.md) | Near-duplicates were ranked by quantisation noise | fixed |
+| [43](bug-043-long-rows.md) | Recall was low under IP when a few rows were much longer than the rest | fixed |
+| [44](bug-044-large-burst.md) | Rows in a very large burst were not found by their own vectors | fixed |
+| [45](bug-045-vector-hash.md) | A vector made to share another's hash was returned and scored in its place | fixed |
+| [46](bug-046-old-snapshot-after-an-outage.md) | Bounded queries reported an old snapshot after an outage | fixed |
+| [108](bug-108-distant-clumps.md) | Rows in tight, distant clumps were not found by their own vectors | fixed |
+| [109](bug-109-tiny-rows.md) | Rows with a norm of 1e-25 were accepted, and searches did not find them | fixed |
+
+## Crashes, hangs and outages, from one fault or none
+
+| # | What happens | State |
+|---|---|---|
+| [47](bug-047-many-collections.md) | Most collections never saw another view on a store with ordinary latency | fixed |
+| [48](bug-048-lagging-query-node.md) | One query node that lagged stopped all inserts | fixed |
+| [49](bug-049-leader-without-store.md) | A leader that could not read the store never trimmed its log | fixed |
+| [50](bug-050-memory-without-store.md) | A gateway or follower with no store kept every write in memory | fixed |
+| [51](bug-051-unfit-coordinator.md) | A coordinator that could not do its job kept office | fixed |
+| [52](bug-052-cut-off-coordinator.md) | Without zones, a coordinator that was cut off took its peers' regions | fixed |
+| [53](bug-053-mask-memory.md) | A large takedown under searches took a gateway to 15 GB | fixed |
+| [54](bug-054-count-behind-a-bulk-delete.md) | Counts took 3 to 7 s behind a bulk delete | fixed |
+| [55](bug-055-flood-of-large-deletes.md) | Large deletes have no backpressure: 3 GB on each stream node in 45 s | not reached |
+| [56](bug-056-long-store-outage.md) | Searches failed five minutes into an outage of the store | fixed |
+| [57](bug-057-silent-store-endpoint.md) | One silent S3 endpoint stopped sealing, and one stalled reply hung a starting node | fixed |
+| [58](bug-058-full-disk-ends-a-meta-node.md) | A full disk ends any process that has the meta role, with all its other roles | not reached |
+| [59](bug-059-log-file-with-a-bad-sector.md) | A log file that gave an I/O error was never mended | fixed |
+| [60](bug-060-deletes-fill-the-log-disks.md) | Deletes that filled the log disks wedged the shard for good | fixed |
+| [61](bug-061-every-replica-gone.md) | Force-recover could not bring back a shard whose machines were all gone | fixed |
+| [62](bug-062-folder-under-a-new-address.md) | A folder that was restarted under a new address never rejoined | fixed |
+| [63](bug-063-stray-meta-node.md) | A meta node never rejoined after a stray node had used the store | fixed |
+| [64](bug-064-damage-found-by-a-gateway.md) | Damage that a gateway or an index node finds first is never mended, and stops reads or seals | not reached |
+| [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | not reached |
+| [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
+| [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
+| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | not reached |
+| [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards block deletes and drops | not reached |
+| [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
+| [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |
+| [111](bug-111-two-damaged-files.md) | Two damaged files block each other's mending, and sealing stops | not reached |
+| [112](bug-112-full-store.md) | A full store never drains, though every row has been deleted | not reached |
+| [113](bug-113-cloned-folder.md) | A stream node on a copy of another's folder never caught up | fixed |
+| [114](bug-114-long-keys.md) | Deletes of very long keys unseat leaders, and a delete by filter of rows with 8 KB keys fails | not reached |
+| [115](bug-115-every-query-node-down.md) | With every query node down, searches that retry get inserts refused | not reached |
+| [116](bug-116-store-rolled-back.md) | On a store that was rolled back, inserts were acknowledged though no read worked | fixed |
+
+## One caller can stop the others, or do what it may not
+
+| # | What happens | State |
+|---|---|---|
+| [71](bug-071-unread-replies.md) | A stranger who read no replies took a gateway to 4.4 GB | fixed |
+| [72](bug-072-etcd-peer-port.md) | A brief flood disabled etcd's peer port for good | fixed |
+| [73](bug-073-costly-remainders.md) | A read token stopped sealing with `1e308 % tiny` | fixed |
+| [74](bug-074-nested-key-lists.md) | Nested key lists ran for 94 s after their caller left | fixed |
+| [75](bug-075-repeated-template.md) | A search of 79 KB that repeated a template took 2 GB | fixed |
+| [76](bug-076-dynamic-field-grows.md) | A dynamic field full of `<` grew sixfold after it was charged | fixed |
+| [77](bug-077-flush-states.md) | About a hundred GetFlushState calls shut out new clients and drops | fixed |
+| [78](bug-078-slow-readers.md) | Slow readers used up the reserve for small results | fixed |
+| [79](bug-079-reply-for-nobody.md) | A reply was built for 10 s after its caller had left | fixed |
+| [80](bug-080-read-token-compacts.md) | A read token could start a compaction | fixed |
+| [81](bug-081-chosen-keys.md) | 7 MB of chosen keys stopped sealing | fixed |
+| [82](bug-082-deep-json.md) | One row of deep JSON failed every REST read that included it | fixed |
+| [83](bug-083-renewed-certificate.md) | Renewing a certificate dropped its host names | fixed |
+| [84](bug-084-public-certificate.md) | Adding api.pem broke the operators' commands | fixed |
+
+## Other broken promises
+
+| # | What happens | State |
+|---|---|---|
+| [85](bug-085-large-collection-without-the-store.md) | Beyond 512 MiB, gets, exact searches and near-duplicate searches fail while the store is down | not reached |
+| [86](bug-086-vector-cache-does-not-refill.md) | So do those of a collection that fits the cache | not reached |
+| [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout fails if the store takes 3 s | not reached |
+| [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | not reached |
+| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | not reached |
+| [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | not reached |
+| [91](bug-091-brief-zone-partition.md) | After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100 | not reached |
+| [92](bug-092-delete-that-matches-nothing.md) | A delete that matched nothing kept deleted bytes in the logs | fixed |
+| [93](bug-093-backup-to-the-root-of-a-disk.md) | Backup and restore failed at the root of a disk | fixed |
+| [94](bug-094-redefinitions.md) | A search that was overtaken by many index changes failed | fixed |
+| [117](bug-117-undeletable-file-stops-erasure.md) | One file that could not be deleted stopped the erasure of others | fixed |
+| [118](bug-118-bad-manifest-blocks-restore.md) | One bad manifest blocked the restore of a good backup | fixed |
+| [119](bug-119-hold-expires-by-another-clock.md) | An iterator failed when the coordinator's clock was a minute ahead | fixed |
+| [120](bug-120-entry-of-an-earlier-build.md) | A log of an earlier build caused panics, and no error about its version | fixed |
+
+## Found since the review
+
+| # | What happens | State |
+|---|---|---|
+| [122](bug-122-auto-ids-without-the-store.md) | Inserts with auto IDs are refused while the object store is down | fixed |
+| [123](bug-123-long-outage-of-meta-nodes.md) | Counts, queries and deletes by filter time out after minutes without the meta nodes | open |
+| [124](bug-124-retry-into-a-new-collection.md) | A resent insert brings a row into a collection that was created anew | open |
+| [125](bug-125-delayed-offer.md) | A delayed offer of a new identity cost a sound voter its log | fixed |
+| [126](bug-126-record-of-writes-expires.md) | A restore left out a rewritten row once the record of its write had expired | fixed |
+| [127](bug-127-twins-that-never-applied.md) | Two threads' identical retries, of which neither had applied, pass for a new call | shown impossible |
+| [128](bug-128-async-takedown-behind-a-proxy.md) | A repeated asynchronous takedown fails behind a proxy that replaces the user agent | shown impossible |
+| [129](bug-129-paused-majority-after-a-force.md) | A paused majority woke after force-recover, and lost a takedown | fixed |
+| [130](bug-130-reads-without-a-coordinator.md) | Reads stay refused after force-recover when etcd's majority is gone too | open |
+| [131](bug-131-majority-cut-off-from-everything.md) | A majority that is cut off from everything goes on after force-recover | shown impossible |
+| [132](bug-132-node-insert-held-up-twice.md) | A Node insert undid a takedown after two requests were held up equally | fixed |
+| [133](bug-133-resent-delete-that-matched-nothing.md) | A resent delete by filter that had matched nothing erased a later insert | fixed |
+| [134](bug-134-flood-from-a-stranger.md) | A stranger's flood stalled a gateway for 8 s | fixed |
+| [135](bug-135-flood-with-a-token.md) | A read token's flood of calls stalls a gateway for seconds | partly fixed |
