@@ -11,7 +11,7 @@ from pymilvus.grpc_gen import milvus_pb2, milvus_pb2_grpc, schema_pb2
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
 
-pytestmark = pytest.mark.cores(4)
+pytestmark = pytest.mark.cores(6)
 
 
 @pytest.mark.parametrize("change", ["new_metric", "first_index", "delete_all"])
@@ -304,6 +304,7 @@ def test_inserts_go_on_while_one_index_node_is_slow(up, fault):
 
 
 @bug(115)
+@pytest.mark.cores(10)
 def test_inserts_go_on_while_every_query_node_is_down(up):
     """One gateway carries the benchmark at 4,000 searches a second, and another client's 40 inserts a second. Both query nodes then
     die for 12 s. The searches fail, but inserts need no query node and their backlog is far from full, so none is refused.

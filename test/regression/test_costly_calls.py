@@ -16,7 +16,7 @@ from pymilvus.grpc_gen import common_pb2 as common, milvus_pb2 as milvus, milvus
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import SERVICE, peak_mb
 
-pytestmark = pytest.mark.cores(4)
+pytestmark = pytest.mark.cores(6)
 
 
 @pytest.fixture

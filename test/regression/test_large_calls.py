@@ -13,7 +13,7 @@ from pymilvus.grpc_gen import common_pb2, milvus_pb2, milvus_pb2_grpc
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import bare_schema, metric
 
-pytestmark = pytest.mark.cores(5)
+pytestmark = pytest.mark.cores(6)
 
 
 @bug(69)
