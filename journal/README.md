@@ -112,3 +112,14 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of the search path](review-of-the-search-path.md)
 - [A review of the reads that need the object store](review-of-reads-from-the-store.md)
 - [A review of what a busy node does differently](review-of-busy-nodes.md)
+- [Runs of the promise check](promise-checks.md)
+- [Review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md)
+- [An independent review of masks, ports and callers](review-of-masks-and-callers.md)
+- [Review of the fixes for bugs 47 to 52, 56, 66 and 110](review-of-progress.md)
+- [Review of the fixes to restores, backups and auto IDs](review-of-restores-and-auto-ids.md)
+- [An independent review of the fixes for bugs 41 to 45, 108 and 109](review-of-the-fixes-to-recall.md)
+- [Review of the fixes to the log and to force-recover](review-of-the-log.md)
+- [An independent review of the retry guard](review-of-the-retry-guard.md)
+- [Review of the fixes for the object store and node folders](review-of-the-store.md)
+- [Review of the fixes for values and filters](review-of-values-and-filters.md)
+- [What clients send, and the guard that is built on it](what-clients-send.md)
