@@ -8,19 +8,26 @@ In the [promise check](promise-checks.md), `long-no-meta` 615708 at 624ed7e, on 
 count took 0.01 s at first, 0.18 s after two minutes, and over 8 s after 220 s. In all, 534 calls timed out or waited, nearly all of them
 counts, queries and deletes by filter. The whole run wrote only 56,000 rows and deleted 41,000 keys. P58 says that queries and writes go on.
 
+It still shows at 62e392d, after bugs 53 and 54 were fixed. In `long-no-meta` 977761, also on two cores, the median count took 0.04 s after
+two minutes and over 8 s after 200 s, and 1,340 calls failed or waited. No answer was wrong.
+
 ## Cause
 
-Not confirmed. Nothing is sealed without a coordinator, and a count lists every unsealed key, so this may share the cause of bugs 53
-and 54. With one client and no meta nodes, a count went from 11 ms to 36 ms as the unsealed rows went from 8,000 to 58,000, three quarters
-of them deleted. Several such calls at a time may be enough to saturate two cores. The review's run of this profile, on five cores, held.
+Nothing is sealed without a coordinator, and a count or a scan visits every unsealed row, including those that have been overwritten or
+deleted. `reading.scan` in [growing/read.go](../internal/growing/read.go) looks each one up in the history of its key. So the cost of a
+call grows with the length of the outage, and not with the number of live rows, until a steady rate of calls saturates the gateway.
+
+With 10,000 live rows that had each been upserted a hundred times, one count took 121 ms, and the gateway used 109 ms of processor time for it.
+In the promise check, searches slowed too, from 0.01 s to 0.6 s. That run was not profiled. The review's run, on five cores, held.
 
 ## Fix
 
-None has been tried. Run the profile again once bugs 53 and 54 are fixed.
+None has been tried. A mirror could keep a running count of live rows, and mark overwritten rows so that a scan skips them.
 
 ## Tests
 
-`taskset -c 0,1 make promises PROFILE=long-no-meta SEED=615708`, which takes seven minutes. The failure was seen once. There is no shorter test.
+`test_counts_go_on_after_many_upserts_without_the_meta_nodes` is expected to fail. All of its 1,000 counts are answered with the meta node up,
+and none with it down. The original case is `taskset -c 0,1 make promises PROFILE=long-no-meta SEED=615708`, which takes seven minutes.
 
 ## Cost
 

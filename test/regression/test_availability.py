@@ -6,7 +6,7 @@ import grpc
 import numpy as np
 import pytest
 from pymilvus import DataType, MilvusException
-from pymilvus.grpc_gen import milvus_pb2, milvus_pb2_grpc, schema_pb2
+from pymilvus.grpc_gen import common_pb2, milvus_pb2, milvus_pb2_grpc, schema_pb2
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
@@ -699,3 +699,38 @@ def test_reads_go_on_through_a_gibibyte_of_writes_when_every_gateway_loses_the_s
             break
     stopped = eventually(lambda: attempt(count, client) != 1000, 8, every=0.5)
     assert not stopped, f"reads stopped after {version + 1} upserts of 4 MB: {k.status('gateway-1').get('problems')}"
+
+
+@bug(123)
+@pytest.mark.cores(2)
+def test_counts_go_on_after_many_upserts_without_the_meta_nodes(up):
+    """P58. The same 10,000 rows are upserted a hundred times, which is under 20 s of the brief's writes, and then 100 counts
+    a second are sent for 10 s. With the meta node up, all are answered. So must they be with it down, when nothing is sealed."""
+    k = up(gateways=1)
+    create(client := k.client(), shards=2)
+    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    count = milvus_pb2.QueryRequest(collection_name="c", output_fields=["count(*)"], consistency_level=common_pb2.Bounded)
+    upsert = milvus_pb2.UpsertRequest(collection_name="c", num_rows=10_000)
+    upsert.fields_data.add(field_name="id", type=schema_pb2.Int64).scalars.long_data.data.extend(range(10_000))
+    vectors = upsert.fields_data.add(field_name="vector", type=schema_pb2.FloatVector).vectors
+    vectors.dim = 4
+    vectors.float_vector.data.extend(np.random.default_rng(0).normal(size=40_000))
+
+    def upsert_often():
+        for _ in range(100):
+            assert eventually(lambda: stub.Upsert(upsert, timeout=20).status.code == 0), "set-up: upserts are refused"
+
+    def failed_counts():
+        calls, start = [], time.monotonic()
+        for n in range(1000):
+            time.sleep(max(0, start + n / 100 - time.monotonic()))
+            calls.append(stub.Query.future(count, timeout=8))
+        return sum(bool(call.exception() or call.result().status.code) for call in calls)
+    upsert_often()
+    client.flush("c", timeout=60)
+    assert eventually(lambda: not any(metric(k, node, "tidewater_stream_backlog_bytes") for node in k.streams), 60), "set-up: the log is not trimmed"
+    assert failed_counts() == 0, "set-up: counts fail with the meta node up"
+    k.kill("meta-1")
+    upsert_often()
+    failed = failed_counts()
+    assert failed == 0, f"{failed} of 1,000 counts of 10,000 rows failed or took over 8 s"
