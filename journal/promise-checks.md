@@ -62,3 +62,64 @@ two, with the nodes' folders in memory. The last two runs were made to try out `
 - **A lead.** In `bulk` 934386, meta-3 took 23 s to rejoin after a kill, and logged "etcd did not become a voter" nine times. That is within the
   90 s that the check allows.
 - `long-outage` and `clocks` held on these seeds, though bugs 56 and 30 were open. One run that holds does not show that a bug is gone.
+
+## After the first round of fixes
+
+Every profile ran at least once, for 90 s, on a random seed, with the newest commit at the time. `timing`, `zones`, `slow`, `slow-bulk`, `bulk`, `s3` and
+`busy` had three cores, and the others two. The machine's other cores were busy. Of 40 runs, 27 kept every promise. The only wrong answers
+were those of bug 40, and no new bug was found. `late-dated` is new: it holds up REST requests that carry a send time, under faults.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| d4809fd | `auto` | 216226 | 19,787 | 16 | held |
+| e415456 | `auto-strings` | 661627 | 17,396 | 14 | held |
+| 02caadb | `back-to-back` | 410485 | 16,357 | 18 | held |
+| 99b00ae | `balancer` | 569617 | 17,617 | 17 | held |
+| fc8c621 | `balancer` | 912286 | 16,593 | 21 | held |
+| a4f0354 | `balancer` | 107367 | 15,648 | 16 | **Times not judged** for one slow node: p99 of 0.11 s between faults. No promise was broken |
+| 150cc7c | `balancer-auto` | 686455 | 17,641 | 16 | **P56.** Beside a lossy query node, 5 of 32 queries with a limit and 3 of 17 deletes by filter were over their limits. Bug 88 |
+| 273545b | `balancer-auto` | 937907 | 16,928 | 17 | **Times not judged** for one slow node: p99 of 0.08 s between faults. No promise was broken |
+| a4f0354 | `balancer-auto` | 600194 | 16,040 | 19 | held |
+| fc8c621 | `bulk` | 361872 | 17,491 | 17 | held |
+| 273545b | `busy` | 184551 | 20,403 | 16 | **P56.** 6 of 16 deletes by filter were over 150 ms beside a slow meta node, as they were without it; see below |
+| 02caadb | `calm` | 950960 | 17,636 | 1 | held |
+| 62e392d | `catalog` | 938565 | 18,897 | 20 | held |
+| d4809fd | `clocks` | 321336 | 17,025 | 4 | held |
+| 273545b | `clocks` | 352650 | 15,873 | 7 | held |
+| a4f0354 | `clocks` | 713383 | 15,442 | 7 | held |
+| 99b00ae | `late` | 886917 | 16,149 | 1 | **P42**, 789 times, from 29 held REST inserts with no send time. Bug 40. **P21, P29 and P31** follow from those rows |
+| 273545b | `late` | 219652 | 16,053 | 1 | **P42**, 899 times, from 28 such inserts. Bug 40. **P21, P29 and P31** follow |
+| a4f0354 | `late` | 804757 | 16,101 | 1 | **P42**, 395 times, from 22 such inserts. Bug 40. **P21 and P31** follow |
+| 62e392d | `late-dated` | 197067 | 15,058 | 17 | held |
+| a4f0354 | `late-dated` | 322155 | 14,466 | 21 | held |
+| 62e392d | `long-no-meta` | 977761 | 43,931 | 2 | **P58.** 1,340 calls timed out or waited, from 200 s into the outage. [Bug 123](bug-123-long-outage-of-meta-nodes.md) |
+| 02caadb | `long-outage` | 570048 | 43,138 | 2 | **P58.** 1,777 calls timed out or waited, from 195 s into the outage. Bug 123; see below |
+| 63944a0 | `machines` | 652612 | 27,862 | 10 | held |
+| e415456 | `metrics` | 309568 | 19,028 | 22 | **Times not judged**: p99 of 0.47 s between faults. No promise was broken |
+| 76bc885 | `network` | 762222 | 19,083 | 17 | held |
+| d4809fd | `operations` | 267421 | 18,182 | 12 | held |
+| 99b00ae | `retries` | 704906 | 15,957 | 17 | held |
+| fc8c621 | `retries` | 963317 | 17,253 | 20 | held |
+| a4f0354 | `retries` | 295095 | 16,690 | 20 | held |
+| fc8c621 | `s3` | 637133 | 19,539 | 16 | **P58.** 337 reads that need vectors failed or waited. Bugs 85 and 87. Nine other calls failed in the client; see below |
+| fc8c621 | `slow` | 514392 | 13,565 | 7 | **P56.** Beside a query node with slow reads, 5 of 33 counts were over 80 ms. Bug 88 |
+| 273545b | `slow-bulk` | 239875 | 13,393 | 8 | held |
+| 76bc885 | `store` | 548714 | 16,963 | 15 | **P58.** 561 reads that need vectors failed or waited. Bugs 85 and 87. **Times not judged**: p99 of 0.37 s between faults |
+| 63944a0 | `storms` | 208513 | 18,814 | 41 | held |
+| 76bc885 | `strings` | 609269 | 20,683 | 18 | held |
+| fc8c621 | `timing` | 161333 | 13,613 | 13 | held |
+| e415456 | `twins` | 597694 | 17,195 | 23 | held |
+| 02caadb | `wide` | 910426 | 13,957 | 19 | held |
+| fc8c621 | `zones` | 438641 | 22,672 | 18 | held |
+
+- **`late`.** Every broken promise follows from REST inserts with no send time that a proxy held, delivered, and then stayed connected for 0.2 s.
+  When each record was judged again with only those inserts counted as concurrent with their takedowns, nothing else was broken.
+  Overtaken upserts (bug 22) no longer show.
+- **`long-outage` 570048** failed where 730027 had held at 624ed7e. Its latencies grow just as those of `long-no-meta` do. A direct comparison
+  found counts and queries no costlier than at 624ed7e; [bug 123](bug-123-long-outage-of-meta-nodes.md) has the figures.
+- **`s3` 637133.** Two pymilvus clients could not connect to a gateway that had been restarted 3 s earlier, while other clients were served by it.
+  That looks like gRPC's backoff between attempts to connect. The check charges it to the store's outage, which had just begun.
+- **`busy` 184551.** Deletes by filter took 0.1 to 0.3 s at the median before and after the slow node too: 18 nodes saturate three cores. The check should have said that
+  it could not judge times. But this profile leaves no probes between faults, and the check takes their p99 to be zero. The check has not been changed.
+- **Times not judged.** In `metrics` 309568, searches took up to 0.7 s for one second after a change of metric. In `store` 548714, queries with a limit took 0.2 to 1 s from
+  the end of one outage of the store until after the next. Neither cause was confirmed.
