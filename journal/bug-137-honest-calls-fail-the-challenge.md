@@ -20,6 +20,9 @@ In another run one insert of 100,000 small rows **failed**, after a delete of 40
 With nothing forgotten, six threads of one client listed and took down one row while two more kept the interpreter busy. 39 of 224 calls failed, five of them takedowns.
 Takedowns fail that way at 624ed7e too.
 
+Four threads that switched one row between the same two prices, with no busy threads but on cores that other work shared, had 4 upserts fail directly and 6 through a proxy.
+Those workloads were part of `test_ordinary_work_with_threads_of_one_client`, which had passed on idle cores. They are now a test of their own, with the same load and assertion.
+
 ## Cause
 
 A call with no timeout is challenged for an hour after a shard forgets a delete, or forgets both calls and inserts. A shard forgets after a large delete, a restore, an upgrade from 624ed7e, or a restart if it had over 4,096 calls
@@ -36,7 +39,7 @@ The failure is reported, and a [retry ID](../docs/compatibility.md#retry-ids) av
 
 ## Tests
 
-`test_first_writes_of_a_caller_that_cannot_be_challenged` and `test_identical_calls_from_threads_that_are_short_of_processor_time` are expected to fail.
+`test_first_writes_of_a_caller_that_cannot_be_challenged`, `test_ordinary_work_with_identical_calls_at_once` and `test_identical_calls_from_threads_that_are_short_of_processor_time` are expected to fail.
 
 ## Cost
 

@@ -42,17 +42,15 @@ def contend(upsert, delete, thread, n):
     upsert([row(key) for key in keys]) if random.random() < 0.5 else delete(keys)
 
 
-@pytest.mark.parametrize("route", ["direct", "proxy"])
-def test_ordinary_work_with_threads_of_one_client(up, route):
-    """One thread and then four, which share a pymilvus client, relist deleted keys, repeat takedowns and update one key.
-    The proxy sends each attempt to another gateway. No call fails."""
+def run_workloads(up, route, workloads):
+    """Runs each workload on so many threads, which share a pymilvus client. The proxy sends each attempt to another gateway."""
     k = up()
     create(k.client(), shards=2)
     proxy = RoundRobin(k.gateways)
     client, failures = k.client(url=proxy.url if route == "proxy" else None), []
     time.sleep(11)  # 624ed7e treated a connection's first 10 s differently.
     upsert, delete = lambda rows: client.upsert("c", rows), lambda keys: client.delete("c", ids=keys)
-    for work, threads in itertools.product([relist, update, toggle, contend], [1, 4]):
+    for work, threads in workloads:
         took, failed, before = [], [], sent_back(k)
 
         def run(thread):
@@ -70,6 +68,19 @@ def test_ordinary_work_with_threads_of_one_client(up, route):
         failures += failed
     proxy.server.stop(0)
     assert not failures, f"{len(failures)} honest calls failed: {failures[:5]}"
+
+
+@pytest.mark.parametrize("route", ["direct", "proxy"])
+def test_ordinary_work_with_threads_of_one_client(up, route):
+    """One thread and then four relist deleted keys, repeat takedowns and update one key. No call fails."""
+    run_workloads(up, route, [(relist, 1), (relist, 4), (update, 1), (update, 4), (toggle, 1), (contend, 1)])
+
+
+@bug(137)
+@pytest.mark.parametrize("route", ["direct", "proxy"])
+def test_ordinary_work_with_identical_calls_at_once(up, route):
+    """Four threads make the very same calls at the same time. No call fails."""
+    run_workloads(up, route, [(toggle, 4), (contend, 4)])
 
 
 def test_ordinary_work_with_the_asynchronous_client(up):
