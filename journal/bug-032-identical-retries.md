@@ -1,6 +1,9 @@
 # Bug 32: two threads' identical retries passed each other's test
 
-State: partly fixed; the rest is [bug 127](bug-127-twins-that-never-applied.md)
+State: partly fixed, and still open
+
+The fix below rests on timing. Its test passed at first, and later failed on cores that other work shared: one row of five came back. So the test is
+expected to fail again. [Bug 127](bug-127-twins-that-never-applied.md) is the case in which neither attempt had applied.
 
 ## How it showed
 
