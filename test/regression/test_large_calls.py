@@ -65,6 +65,7 @@ def test_failover_after_bulk_delete(up):
     assert max(stalls) <= 1.5, f"inserts stopped for {stalls} s"
 
 
+@bug(147)
 def test_largest_insert(up):
     """A healthy shard gets five inserts of 60 MB, one at a time. The documented limit is 64 MiB.
     Each succeeds, and none causes an election."""
