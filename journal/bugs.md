@@ -141,7 +141,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 |---|---|---|
 | [85](bug-085-large-collection-without-the-store.md) | Beyond 512 MiB, gets, exact searches and near-duplicate searches fail while the store is down | not reached |
 | [86](bug-086-vector-cache-does-not-refill.md) | So do those of a collection that fits the cache | not reached |
-| [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout fails if the store takes 3 s | not reached |
+| [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout failed if the store took 3 s | fixed |
 | [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | not reached |
 | [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | not reached |
 | [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | not reached |

@@ -87,6 +87,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	protocol.Answer(node.Net, protocol.KindUpToDate, maxAvailableCalls, g.serveUpToDate)
 	node.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, g.shared.serve)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
+	node.Net.Handle(protocol.KindAwaitingStore, g.peers.noteStoreWait)
 	node.State.Subscribe(g.follow)
 	return g
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -49,11 +50,25 @@ func (f *flight) chase(ctx context.Context, left int) error {
 		if f.stranded(l, now) {
 			return l.refusal
 		}
-		if l.waiting == 1 && silence > f.pace.patience {
+		if l.peer.awaitsStore(now, quick.patience) && f.nearDeadline(ctx, age) {
+			return failure.Unavailable.Errorf("%w: %s is still waiting for vectors from it after %v", errStoreTooSlow, l.peer.addr, age.Round(time.Millisecond))
+		}
+		if l.waiting == 1 && silence > f.pace.patience && !l.peer.awaitsStore(now, f.pace.patience) {
 			return failure.Unavailable.Errorf("%s has not answered for %v", l.peer.addr, silence.Round(time.Millisecond))
 		}
 	}
 	return nil
+}
+
+// errStoreTooSlow ends a read just before its deadline, so that the caller learns why. No other view would be quicker.
+var errStoreTooSlow = errors.New("the object store is too slow for this call's timeout")
+
+// nearDeadline reports whether a flight has run for a second, and this is about the last look at it from
+// which an error can still reach the caller.
+func (f *flight) nearDeadline(ctx context.Context, age time.Duration) bool {
+	const replyTime = 100 * time.Millisecond
+	deadline, ok := ctx.Deadline()
+	return ok && age > time.Second && time.Until(deadline) < f.pace.hedge+replyTime
 }
 
 // restartWithin is how long a slow read may have run and still be given up for an older view.

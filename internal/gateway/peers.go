@@ -28,6 +28,7 @@ type peer struct {
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
+	storeNotice  atomic.Int64 // when it last said that it was waiting for the object store, or 0
 
 	small    atomic.Bool   // it has one core; the rest are kept only if so
 	work     atomic.Int64  // asked of it since it was last weighed; see callWork
@@ -82,6 +83,15 @@ func (ps *peers) ended(p *peer, err error) {
 	case !askersFault(err):
 		p.suspect()
 	}
+}
+
+// noteStoreWait handles protocol.KindAwaitingStore.
+func (ps *peers) noteStoreWait(r transport.Request) { ps.of(r.From).storeNotice.Store(elapsed()) }
+
+// awaitsStore reports whether the node has said, within some time, that it is waiting for the object store.
+func (p *peer) awaitsStore(now int64, within time.Duration) bool {
+	notice := p.storeNotice.Load()
+	return notice != 0 && time.Duration(now-notice) <= within
 }
 
 func (ps *peers) resolve(addrs []transport.Addr) []*peer {

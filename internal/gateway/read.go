@@ -117,7 +117,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 
 // passing reports whether another view or a later try could do better.
 func passing(err error) bool {
-	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable)
+	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable) && !errors.Is(err, errStoreTooSlow)
 }
 
 // failure explains why a query's last attempt failed, after the query had run for some time.

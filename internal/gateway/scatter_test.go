@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -216,5 +217,27 @@ func TestASlowReadGivesUpAViewWhoseOnlyLoadedCopyHasStopped(t *testing.T) {
 		if _, err := s.call(t.Context(), []share{{owners[first], []part{{owners: owners}}}}, nil); !errors.Is(err, failure.NotServed) {
 			t.Errorf("asking owner %d first gave %v", first, err)
 		}
+	}
+}
+
+func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
+	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	network := listen(t)
+	network.Handle(protocol.KindReadSealed, func(transport.Request) {})
+	parts := []part{{owners: g.peers.resolve([]transport.Addr{network.Self()})}}
+	parts[0].owners[0].storeNotice.Store(elapsed() + int64(time.Hour))
+	f := flight{scatter: g.scatter(&heldView{View: &view.View{}}, read.Request{}, quick), start: elapsed() - int64(time.Minute)}
+	f.legs = []leg{{share: share{peer: parts[0].owners[0], parts: parts}, waiting: 1, hedged: true}}
+	f.legs[0].peer.lastReply.Store(f.start)
+	must(t, f.chase(t.Context(), 1))
+
+	ending, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if err := f.chase(ending, 1); !errors.Is(err, errStoreTooSlow) || passing(err) {
+		t.Errorf("just before its deadline, the read got %v", err)
+	}
+	f.legs[0].peer.storeNotice.Store(f.start)
+	if err := f.chase(t.Context(), 1); !passing(err) {
+		t.Errorf("a minute after the node's last notice, the read got %v", err)
 	}
 }

@@ -2,7 +2,14 @@
 // imports another.
 package protocol
 
-import "github.com/parcelbright/tidewater/internal/transport"
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/transport"
+)
+
+// StoreNoticeEvery is a quarter of the time after which a gateway gives up on a silent query node.
+const StoreNoticeEvery = 100 * time.Millisecond
 
 // The kinds of message. The numbers are part of the wire format.
 const (
@@ -43,6 +50,9 @@ const (
 	KindChallenge transport.Kind = 77
 	// KindKeepViews is a message from a gateway to a query node: KeepViews.
 	KindKeepViews transport.Kind = 29
+	// KindAwaitingStore is a message from a query node to a gateway, with no body. It is sent every
+	// StoreNoticeEvery while one of that gateway's reads waits for the object store.
+	KindAwaitingStore transport.Kind = 111
 
 	// KindBacklog is a call from the coordinator to a stream node: AskBacklog, Backlog.
 	KindBacklog transport.Kind = 30

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +12,17 @@ import (
 	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // runTimeout ends a read whose gateway has neither cancelled it nor disconnected.
 const runTimeout = 10 * time.Minute
+
+// slowStoreAfter is how long a read waits for vectors before the node reports a problem. The read goes on waiting.
+const slowStoreAfter = 5 * time.Second
+
+var errSlowStore = fmt.Errorf("%w: it has not answered for %v", sealed.ErrBadStore, slowStoreAfter)
 
 // errBecameLong stops a slow read that has run too long, if no long slot is free.
 var errBecameLong = errors.New("the read must wait for a long slot")
@@ -44,6 +52,9 @@ func (r *reads) serveSlowly(t task, c *admission.Queue) {
 	defer cancel()
 	held := slots{queues: &r.queues, class: c, requestBytes: len(t.request.Body)}
 	defer held.releaseStore()
+	if c == r.queues.Store {
+		defer r.sendStoreNotices(t.request.From)()
+	}
 	err := r.attempt(ctx, &t, &held)
 	// Each of these errors comes at most once, because the next attempt begins with what this one lacked.
 	for {
@@ -88,13 +99,32 @@ func (r *reads) attempt(ctx context.Context, t *task, held *slots) error {
 		}
 		return held.moveIfLong()
 	}
-	w.reader.WaitForStore = func(fetch func() error) error { return held.waitForStore(ctx, fetch) }
+	w.reader.WaitForStore = func(fetch func() error) error {
+		if held.class != r.queues.Store {
+			defer r.sendStoreNotices(t.request.From)()
+		}
+		f := r.follower(w.message.Collection)
+		defer time.AfterFunc(slowStoreAfter, func() { f.noteFailure(errSlowStore) }).Stop()
+		return held.waitForStore(ctx, fetch)
+	}
 	err := cpu.Run(cpu.LongRead, func() error { return w.answer(ctx, t, start) })
 	if err != nil {
 		return err
 	}
 	w.send(t, r.metrics.meter(held.class.Name()), start)
 	return nil
+}
+
+// sendStoreNotices keeps telling a gateway that its read is waiting for the object store, until stop
+// is called. Otherwise the gateway could not tell this node from one that has stopped.
+func (r *reads) sendStoreNotices(gateway transport.Addr) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for wait.Sleep(ctx, protocol.StoreNoticeEvery) == nil {
+			r.net.Send(gateway, transport.Fast, protocol.KindAwaitingStore, nil)
+		}
+	}()
+	return stop
 }
 
 // slots tracks what one slow read holds in the queues. A read that needs a slot which is not free

@@ -43,7 +43,7 @@ type Host struct {
 // that it did not write itself.
 func NewHost(store blob.Store, dir string) *Host {
 	h := &Host{
-		VectorCache: view.DefaultVectorCache, fetcher: segment.NewFetcher(store),
+		VectorCache: view.DefaultVectorCache, fetcher: segment.NewReadFetcher(store),
 		store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2)),
 	}
 	h.lastSearch.Store(-quietAfter)

@@ -68,6 +68,8 @@ const (
 	requestsPerFetcher = 128
 	// requestTimeout includes the wait for a turn.
 	requestTimeout = 5 * time.Second
+	// readRequestTimeout takes its place for a client's read, which is cancelled when the client stops waiting.
+	readRequestTimeout = time.Minute
 	// maxCachedParts bounds the directories kept to 150 MB. That covers 750 deltas of 8,000 regions.
 	maxCachedParts = 6 << 20
 	// maxCachedFiles bounds them when they are small, since nothing removes those of deleted files.
@@ -88,17 +90,25 @@ type Fetcher struct {
 
 // NewFetcher returns a Fetcher with an empty cache of directories.
 func NewFetcher(store blob.Store) *Fetcher {
-	return &Fetcher{store: limitedStore{store, make(chan struct{}, requestsPerFetcher)}, deltas: map[string]*file{}}
+	return &Fetcher{store: limitedStore{store, make(chan struct{}, requestsPerFetcher), requestTimeout}, deltas: map[string]*file{}}
+}
+
+// NewReadFetcher is NewFetcher for clients' reads, whose own deadlines say how long the store may take.
+func NewReadFetcher(store blob.Store) *Fetcher {
+	f := NewFetcher(store)
+	f.store.timeout = readRequestTimeout
+	return f
 }
 
 // limitedStore bounds the number and the duration of ranged reads.
 type limitedStore struct {
 	blob.Store
 	requests chan struct{}
+	timeout  time.Duration
 }
 
 func (s limitedStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	select {
 	case s.requests <- struct{}{}:
@@ -317,19 +327,35 @@ func (f *Fetcher) openDelta(ctx context.Context, name string, files *Files) (*fi
 		return delta, nil
 	}
 	opened, err, _ := f.opening.Do(name, func() (any, error) {
-		// The first caller's leaving must not fail the others. The reads have their own timeout.
-		delta, err := open(context.WithoutCancel(ctx), f.store, name, deltaFile)
-		if err != nil {
-			return nil, err
+		// The first caller's leaving must not fail the others, and no caller can leave while it waits here.
+		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*requestTimeout)
+		defer cancel()
+		delta, err := f.readDirectory(shared, name, files)
+		if err != nil && shared.Err() != nil {
+			return nil, errSharedReadTimedOut
 		}
-		slices.SortFunc(delta.parts, func(a, b part) int { return cmp.Compare(a.label, b.label) })
-		f.remember(delta, files)
-		return delta, nil
+		return delta, err
 	})
+	if errors.Is(err, errSharedReadTimedOut) && f.store.timeout > requestTimeout {
+		return f.readDirectory(ctx, name, files)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return opened.(*file), nil
+}
+
+var errSharedReadTimedOut = fmt.Errorf("reading the directory of a delta: %w", context.DeadlineExceeded)
+
+// readDirectory reads a delta's directory from the store, and caches it.
+func (f *Fetcher) readDirectory(ctx context.Context, name string, files *Files) (*file, error) {
+	delta, err := open(ctx, f.store, name, deltaFile)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(delta.parts, func(a, b part) int { return cmp.Compare(a.label, b.label) })
+	f.remember(delta, files)
+	return delta, nil
 }
 
 // remember caches the directory of a delta that files lists. If there is no room, it first evicts

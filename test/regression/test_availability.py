@@ -234,6 +234,28 @@ def test_get_with_a_slow_store(up):
         pytest.fail(f"a get with a timeout of 60 s failed: {error}", pytrace=False)
 
 
+@bug(87)
+def test_the_callers_timeout_decides_how_long_a_get_waits_for_the_store(up):
+    """As above, but each read of the store takes 6 s. A get with a short timeout fails, and one with a long one is answered."""
+    up.__self__.env["TIDEWATER_VECTOR_CACHE_MB"] = "0"
+    k = up()
+    client = k.client()
+    create(client, dimension=16)
+    k.load("c", np.random.rand(5000, 16))
+    assert client.get("c", [7])[0]["id"] == 7
+    k.failpoint(["query-1", "query-2"], "blob/read", "sleep 6s")
+    get = milvus_pb2.QueryRequest(collection_name="c", expr="id in [8]", output_fields=["vector"])
+
+    def outcome(timeout):
+        try:
+            return stub_of(k).Query(get, timeout=timeout).status.reason or "answered"
+        except grpc.RpcError as error:
+            return error.details()
+    short, long = outcome(3), outcome(60)
+    assert long == "answered", f"a get with a timeout of 60 s failed: {long}"
+    assert "object store" in short or "Deadline" in short, f"a get with a timeout of 3 s got: {short}"
+
+
 class Writer(threading.Thread):
     """Upserts random rows at a fixed rate, over a fixed set of keys, and notes when each call was acknowledged."""
 
