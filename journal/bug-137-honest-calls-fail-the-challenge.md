@@ -17,11 +17,7 @@ State: open
 
 In another run one insert of 100,000 small rows **failed**, after a delete of 40,000 other keys and a restart of the log's replicas.
 
-With nothing forgotten, six threads of one client listed and took down one row while two more kept the interpreter busy. 39 of 224 calls failed, five of them takedowns.
-Takedowns fail that way at 624ed7e too.
-
-Four threads that switched one row between the same two prices, with no busy threads but on cores that other work shared, had 4 upserts fail directly and 6 through a proxy.
-Those workloads were part of `test_ordinary_work_with_threads_of_one_client`, which had passed on idle cores. They are now a test of their own, with the same load and assertion.
+Identical calls from several threads fail for another reason, which is [bug 148](bug-148-identical-calls-from-several-threads.md).
 
 ## Cause
 
@@ -39,7 +35,7 @@ The failure is reported, and a [retry ID](../docs/compatibility.md#retry-ids) av
 
 ## Tests
 
-`test_first_writes_of_a_caller_that_cannot_be_challenged`, `test_ordinary_work_with_identical_calls_at_once` and `test_identical_calls_from_threads_that_are_short_of_processor_time` are expected to fail.
+`test_first_writes_of_a_caller_that_cannot_be_challenged` is expected to fail.
 
 ## Cost
 

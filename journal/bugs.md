@@ -184,3 +184,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stop after 1 GiB or five and a half minutes of writes when every gateway lacks the store | open |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then causes an election | open |
+| [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | open |

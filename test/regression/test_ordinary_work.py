@@ -76,7 +76,7 @@ def test_ordinary_work_with_threads_of_one_client(up, route):
     run_workloads(up, route, [(relist, 1), (relist, 4), (update, 1), (update, 4), (toggle, 1), (contend, 1)])
 
 
-@bug(137)
+@bug(148)
 @pytest.mark.parametrize("route", ["direct", "proxy"])
 def test_ordinary_work_with_identical_calls_at_once(up, route):
     """Four threads make the very same calls at the same time. No call fails."""
@@ -120,7 +120,7 @@ def test_first_writes_of_a_caller_that_cannot_be_challenged(up):
     assert ids(other) == [1, 2], "the insert of a fresh key failed"
 
 
-@bug(137)
+@bug(148)
 @pytest.mark.cores(2)
 def test_identical_calls_from_threads_that_are_short_of_processor_time(up):
     """Six threads of one client list and take down one row, while two more keep Python's interpreter busy. No takedown fails."""
