@@ -164,12 +164,21 @@ func (w *world) checkHits(t *testing.T, hits []Hit, query []float32, k int, acce
 		if math.Abs(float64(h.Distance-exact)) > 0.01*math.Abs(float64(exact)) {
 			t.Fatalf("row %d scored %g, truly %g", h.Row, h.Distance, exact)
 		}
-		// A float32 similarity has no more digits than this.
-		if seen[h.Row] = true; exact <= truth[k-1] || w.metric != vector.L2 && exact <= truth[k-1]*(1-5e-7) {
+		seen[h.Row] = true
+		if exact <= truth[k-1]+rounding(w.metric, truth[k-1]) {
 			found++
 		}
 	}
 	return float64(found) / float64(max(k, 1))
+}
+
+// rounding returns how far a distance may be off because a float32 similarity has no more digits.
+// Small cosine distances are summed in float64, so near-duplicates get no allowance.
+func rounding(metric vector.Metric, distance float32) float32 {
+	if metric == vector.L2 || metric == vector.Cosine && distance < 1e-3 {
+		return 0
+	}
+	return 5e-7 * max(metric.Score(distance), 0)
 }
 
 func TestRecallAndScores(t *testing.T) {
