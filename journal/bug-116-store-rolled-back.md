@@ -18,7 +18,7 @@ see [bug 1](bug-001-folder-and-store-of-different-clusters.md). The writes that 
 
 If the store is rolled back under a running cluster, the coordinator publishes no view and collects no files there, since it first looks for the newest view that it knows.
 It also gives up its work in progress, whose files may be in the old store, and starts none until the current one is back.
-A rollback that both begins and ends between the writing of a file and the next publication goes unnoticed.
+A rollback that both begins and ends between the writing of a file and the next publication was bug 143.
 
 ## Tests
 

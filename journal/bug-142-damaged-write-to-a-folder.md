@@ -1,6 +1,6 @@
 # Bug 142: a write to a folder store succeeds although a bit has flipped
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -9,16 +9,17 @@ A file's own checksums catch this when it is used, but a merged delta's inputs m
 
 ## Cause
 
-An S3 store checks each upload against its digest. A folder has no such check, and nothing reads a merged delta back before its inputs go.
+An S3 store checks each upload against its digest. A folder had no such check, and nothing read a merged delta back before its inputs go.
 
 ## Fix
 
-There is none yet. The put could read its draft back after the sync. That read must bypass the page cache to catch damage on the way to the disk.
+The [put](../internal/blob/dir.go) reads its draft back after the sync, and compares every byte before the object gets its name. A put that differs fails, and its caller still has the data.
+On Linux the kernel is first asked to drop its copy of the file, so that the read comes from the disk. Elsewhere it may come from memory.
 
 ## Tests
 
-`TestDirDoesNotAcknowledgeAPutThatWasDamagedOnItsWay`, which is expected to fail.
+`TestDirDoesNotAcknowledgeAPutThatWasDamagedOnItsWay` and `TestDirChecksAllOfALargePut`. Neither can show that the read bypasses the page cache.
 
 ## Cost
 
-None, since nothing has changed.
+A folder store reads every object once as it is written. The time was not measured.

@@ -1,6 +1,6 @@
 # Bug 143: rows are lost if the store is rolled back only while their seal is uploaded
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -9,16 +9,19 @@ The view named files that only the snapshot had, and the logs were trimmed up to
 
 ## Cause
 
-This is what remains of [bug 116](bug-116-store-rolled-back.md). The snapshot has the cluster's ID, so the uploads pass their check. The publication looks for the previous view in the store, but not for the new files.
+This is what remains of [bug 116](bug-116-store-rolled-back.md). The snapshot has the cluster's ID, so the uploads pass their check. The publication looked for the previous view in the store, but not for the new files.
 
 ## Fix
 
-There is none yet. The coordinator could look for each new file in the store just before it publishes a view.
+Just before it [publishes](../internal/planner/store.go) a view, the coordinator looks in the store for each file that the view is the first to name. If one is missing it
+gives up its work in progress, as after any rollback, and seals those rows again from the logs. Those are trimmed only for a published view.
+
+A store that is replaced between that check and the put of the view, a few requests later, has lost files that a view names. No check can exclude that, since the store has no transactions.
 
 ## Tests
 
-`test_store_that_is_rolled_back_only_while_a_seal_is_uploaded`, which is expected to fail.
+`TestAViewIsNotPublishedWithoutItsNewFiles` and `test_store_that_is_rolled_back_only_while_a_seal_is_uploaded`.
 
 ## Cost
 
-None, since nothing has changed.
+Each publication makes one more small read for each new file, side by side. The time was not measured.

@@ -178,8 +178,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [139](bug-139-backups-with-one-name.md) | A backup of an idle collection failed if it followed another closely | fixed |
 | [140](bug-140-stalled-opening.md) | A copy whose opening was stalled shows a deleted row until the next replay | open |
 | [141](bug-141-write-just-after-a-takedown.md) | A restore leaves out a row that was written just after a namesake's takedown | open |
-| [142](bug-142-damaged-write-to-a-folder.md) | A write to a folder store succeeds although a bit has flipped | open |
-| [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | open |
+| [142](bug-142-damaged-write-to-a-folder.md) | A write to a folder store succeeds although a bit has flipped | fixed |
+| [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | fixed |
 | [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | open |
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stop after 1 GiB or five and a half minutes of writes when every gateway lacks the store | open |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |

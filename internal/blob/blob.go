@@ -1,7 +1,8 @@
 // Package blob is the object store: a directory, or an S3 bucket.
 //
 // Invariant: an object is written once, appears whole or not at all, and is
-// durable when Put returns. S3 checks every upload against its digest.
+// durable when Put returns. S3 checks every upload against its digest, and a
+// directory reads every file back.
 package blob
 
 import (

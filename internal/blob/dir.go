@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -28,11 +29,13 @@ const (
 	draftLifetime = 10 * time.Minute
 	// linkAttempts is far more races than a Put will lose in a row.
 	linkAttempts = 100
+	// readBackStep bounds the memory that checking a draft takes.
+	readBackStep = 256 << 10
 )
 
 // dirStore keeps each object in a file.
 //
-// Put writes and syncs a draft, hard-links it to its name, syncs the folders
+// Put writes, syncs and reads back a draft, hard-links it to its name, syncs the folders
 // and only then removes the draft. Unlike a rename, a link fails if the name
 // is taken, which excludes other processes with no lock to be left behind.
 type dirStore struct {
@@ -206,7 +209,7 @@ func (d dirStore) sweepDrafts() {
 }
 
 func (d dirStore) writeSynced(file string, data []byte) error {
-	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	f, err := os.OpenFile(file, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
@@ -215,7 +218,28 @@ func (d dirStore) writeSynced(file string, data []byte) error {
 		// A sync alone would queue the whole object at once, ahead of any log on the same disk.
 		err = disk.WriteBack(f, 0, int64(len(data)))
 	}
-	return cmp.Or(err, d.sync(f), f.Close())
+	err = cmp.Or(err, d.sync(f))
+	if err == nil {
+		err = readBack(f, data)
+	}
+	return cmp.Or(err, f.Close())
+}
+
+// readBack fails unless the disk returns data for a file that has been synced. It takes the place of S3's check of a digest.
+func readBack(f *os.File, data []byte) error {
+	disk.DropCache(f)
+	buffer := make([]byte, min(len(data), readBackStep))
+	for offset := 0; offset < len(data); offset += readBackStep {
+		written := data[offset:min(offset+readBackStep, len(data))]
+		stored := buffer[:len(written)]
+		if _, err := f.ReadAt(stored, int64(offset)); err != nil {
+			return fmt.Errorf("read back %s: %w", f.Name(), err)
+		}
+		if !bytes.Equal(stored, written) {
+			return fmt.Errorf("%s does not read back as it was written; check the disk and the memory", f.Name())
+		}
+	}
+	return nil
 }
 
 func (d dirStore) syncFolder(folder string) error {

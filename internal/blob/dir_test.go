@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // platter is what would be left of a dirStore after a power cut: each file's bytes
@@ -139,6 +137,28 @@ func TestDirDoesNotAcknowledgeAPutThatWasDamagedOnItsWay(t *testing.T) {
 	}
 	data, err := store.Get(t.Context(), "delta")
 	if err != nil || string(data) != "rows" {
-		regression.Fatalf(t, 142, "the put succeeded, but the object reads as %q: %v", data, err)
+		t.Fatalf("the put succeeded, but the object reads as %q: %v", data, err)
+	}
+}
+
+func TestDirChecksAllOfALargePut(t *testing.T) {
+	opened, err := openDir(t.TempDir())
+	must(t, err)
+	store, data := opened.(dirStore), make([]byte, 2*readBackStep+1)
+	must(t, store.Put(t.Context(), "whole", data))
+	for name, damage := range map[string]func(*os.File) error{
+		"cut":     func(f *os.File) error { return f.Truncate(int64(len(data) - 1)) },
+		"flipped": func(f *os.File) error { _, err := f.WriteAt([]byte{1}, int64(len(data)-1)); return err },
+	} {
+		store.sync = func(f *os.File) error {
+			_ = damage(f) // It fails for a folder.
+			return nil
+		}
+		if store.Put(t.Context(), name, data) == nil {
+			t.Errorf("a put whose last byte was %s succeeded", name)
+		}
+		if _, err := store.Get(t.Context(), name); !errors.Is(err, ErrNotFound) {
+			t.Errorf("an object whose last byte was %s took its name: %v", name, err)
+		}
 	}
 }

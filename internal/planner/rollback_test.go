@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -24,6 +25,32 @@ func TestNothingIsCollectedFromAStoreThatWasRolledBack(t *testing.T) {
 		t.Errorf("got %v, want %v", err, blob.ErrRolledBack)
 	}
 	if _, err := mount.Get(ctx, file); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAViewIsNotPublishedWithoutItsNewFiles(t *testing.T) {
+	ctx, store, file := t.Context(), blob.NewMemory(), view.FilePrefix(1, 0, 7)+".delta"
+	views := view.NewLedger(store, 1)
+	publish := Publish{
+		Prev: &view.View{Collection: 1},
+		Next: &view.View{Collection: 1, Number: 1, Frontier: 5, LastRegion: 1,
+			Regions: []view.Region{{ID: 1, File: view.BaseFile(view.FilePrefix(1, 0, 8), 0), Owners: []transport.Addr{"query"}}},
+			Deltas:  []view.Delta{{File: file, Through: 5}},
+		},
+	}
+	for _, missing := range []string{publish.Next.Regions[0].File, file} {
+		if err := publish.Do(ctx, store, views); !errors.Is(err, blob.ErrRolledBack) {
+			t.Fatalf("without %s: got %v, want %v", missing, err, blob.ErrRolledBack)
+		}
+		if _, err := views.Get(ctx, 1); !errors.Is(err, blob.ErrNotFound) {
+			t.Fatalf("without %s the view was published: %v", missing, err)
+		}
+		if err := store.Put(ctx, missing, []byte("rows")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := publish.Do(ctx, store, views); err != nil {
 		t.Error(err)
 	}
 }

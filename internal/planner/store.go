@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -25,14 +26,37 @@ type StoreWork interface {
 type Publish struct{ Prev, Next *view.View }
 
 // Do implements StoreWork.
-func (w Publish) Do(ctx context.Context, _ blob.Store, views *view.Ledger) error {
+func (w Publish) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
 	if err := failpoint.Hit("publish/before"); err != nil {
+		return err
+	}
+	if err := w.checkNewFiles(ctx, store); err != nil {
 		return err
 	}
 	if err := views.Publish(ctx, w.Prev, w.Next); err != nil {
 		return err
 	}
 	return failpoint.Hit("publish/after")
+}
+
+// checksAtOnce hides the store's latency when a view has many new files.
+const checksAtOnce = 32
+
+// checkNewFiles fails with blob.ErrRolledBack if the store lacks a file that Next is the first to name.
+// That query nodes have loaded it proves nothing, since the store may have been replaced since it was written.
+func (w Publish) checkNewFiles(ctx context.Context, store blob.Store) error {
+	var checks errgroup.Group
+	checks.SetLimit(checksAtOnce)
+	for _, file := range w.Next.FilesSince(w.Prev) {
+		checks.Go(func() error {
+			err := store.ReadAt(ctx, file, make([]byte, 1), 0)
+			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, io.EOF) {
+				return fmt.Errorf("%w: %s was written and is now missing or empty, so it will be made again", blob.ErrRolledBack, file)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
 }
 
 // Collect deletes the files that view Keep condemns, and the views before it.

@@ -53,6 +53,21 @@ func (v *View) Files() map[string]bool {
 	return files
 }
 
+// FilesSince returns the files that v names and prev does not.
+func (v *View) FilesSince(prev *View) (files []string) {
+	for before, after := range v.Pairs(prev) {
+		if after != nil && (before == nil || before.File != after.File) {
+			files = append(files, after.File)
+		}
+	}
+	for before, after := range pairs(prev.Deltas, v.Deltas) {
+		if after != nil && (before == nil || before.File != after.File) {
+			files = append(files, after.File)
+		}
+	}
+	return files
+}
+
 // Condemns returns those of files that neither v nor any later view can name.
 // They may be deleted once no view before v is being served.
 func (v *View) Condemns(files []string) (condemned []string) {
