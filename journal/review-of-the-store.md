@@ -35,5 +35,5 @@ An independent review attacked the fixes for bugs 1, 2, 4, 57, 62, 63, 95, 96, 9
 
 - A node with an unused folder cannot check its store while every other meta node is down, or with `--etcd`.
 - An endpoint that turns wrong without a pause can answer reads for up to a second.
-- A store that is a folder is trusted to keep the bytes that it has synced, and an S3 store to check `Content-MD5`. Nothing reads a merged delta back. See [bug 142](bug-142-damaged-write-to-a-folder.md).
-- A rollback that begins and ends between the upload of a file and the next view goes unnoticed. See [bug 143](bug-143-brief-rollback-of-the-store.md).
+- A store that is a folder is trusted to keep the bytes that it has synced, and an S3 store to check `Content-MD5`. A folder store now reads each write back: see [bug 142](bug-142-damaged-write-to-a-folder.md).
+- A rollback that begins and ends between the upload of a file and the next view went unnoticed. That was [bug 143](bug-143-brief-rollback-of-the-store.md).
