@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sort"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -47,7 +48,13 @@ func (m *mask) exclusion(shared *sharedMirrors) exclusion {
 		e.keys = append(e.keys, keys[:n]...)
 	}
 	for i, shard := range m.shards {
-		for _, c := range shard.Since(m.frontier) {
+		changes := shard.Since(m.frontier)
+		last := sort.Search(len(changes), func(j int) bool { return changes[j].Time > m.snapshot }) - 1
+		for j := 0; j < len(changes); j++ {
+			if room < 0 { // No keys will be listed, so only the last change up to the snapshot matters.
+				j = max(j, last)
+			}
+			c := changes[j]
 			if len(c.Deletes) > 0 {
 				list(c.Deletes)
 				e.through[i], m.token = c.Time, max(m.token, c.Time)

@@ -3,7 +3,6 @@ package growing
 import (
 	"math/bits"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -23,6 +22,7 @@ type history struct {
 	buckets []uint64 // the number of each bucket's newest entry; the length is a power of two
 	entries []entry  // entries[i] has the number droppedEntries + 1 + i
 	changes []*Change
+	live    []uint64 // a bitmap of the entries that are rows, and the newest of their keys; see bit
 
 	droppedEntries uint64
 	droppedChanges uint32 // may wrap round, as entry.change does
@@ -30,10 +30,11 @@ type history struct {
 
 // entry is one write or delete of a key.
 type entry struct {
-	hash   uint64
-	prev   uint64 // the number of the next older entry in the bucket
-	change uint32 // its index in changes, plus droppedChanges
-	place  int32  // the index in Rows, or the complement of the index in Deletes
+	hash     uint64
+	prev     uint32 // how far back the next older entry in the bucket is, or 0
+	replaces uint32 // how far back the key's previous entry is, or 0
+	change   uint32 // its index in changes, plus droppedChanges
+	place    int32  // the index in Rows, or the complement of the index in Deletes
 }
 
 // version is one thing that happened to a key. The zero value says that nothing did.
@@ -79,6 +80,7 @@ func (h *history) catchUp(s *Segment) {
 	} else {
 		h.link(first)
 	}
+	h.markLive(first)
 }
 
 // link puts the entries from an index onward into their buckets.
@@ -86,8 +88,28 @@ func (h *history) link(first int) {
 	for i := first; i < len(h.entries); i++ {
 		e := &h.entries[i]
 		bucket := h.bucket(e.hash)
-		e.prev, *bucket = *bucket, h.droppedEntries+1+uint64(i)
+		number := h.droppedEntries + 1 + uint64(i)
+		e.prev = 0
+		if *bucket > h.droppedEntries {
+			e.prev = uint32(number - *bucket)
+		}
+		*bucket = number
 	}
+}
+
+// newest returns the index of the newest entry in a hash's bucket. It is negative if there is none.
+func (h *history) newest(hash uint64) int { return int(*h.bucket(hash)) - int(h.droppedEntries) - 1 }
+
+// older returns the index of the entry that precedes another in its bucket. It is negative if there is none.
+func (h *history) older(i int) int {
+	if prev := h.entries[i].prev; prev != 0 {
+		return i - int(prev)
+	}
+	return -1
+}
+
+func (h *history) version(e *entry) version {
+	return version{h.changes[h.changeIndex(e)], int(e.place)}
 }
 
 func (h *history) bucket(hash uint64) *uint64 { return &h.buckets[hash&uint64(len(h.buckets)-1)] }
@@ -105,14 +127,15 @@ const shrinkRatio = 16
 func (h *history) trim(floor hlc.Timestamp) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	changes := sort.Search(len(h.changes), func(i int) bool { return h.changes[i].Time > floor })
-	entries := sort.Search(len(h.entries), func(i int) bool { return h.changeIndex(&h.entries[i]) >= changes })
+	changes, entries := h.countThrough(floor)
+	words, _ := h.bit(entries)
+	h.live = h.live[words:]
 	clear(h.changes[:changes])
 	h.changes, h.droppedChanges = h.changes[changes:], h.droppedChanges+uint32(changes)
 	h.entries, h.droppedEntries = h.entries[entries:], h.droppedEntries+uint64(entries)
 	if len(h.entries)*bucketsPerEntry*shrinkRatio < len(h.buckets) {
 		// Give back the memory that a bulk load took.
-		h.changes, h.entries = slices.Clone(h.changes), slices.Clone(h.entries)
+		h.changes, h.entries, h.live = slices.Clone(h.changes), slices.Clone(h.entries), slices.Clone(h.live)
 		h.rehash()
 	}
 }
@@ -126,13 +149,12 @@ func (h *history) at(key schema.Key, t hlc.Timestamp) (v version, takedown hlc.T
 		return version{}, 0
 	}
 	hash := key.SeededHash()
-	for number := *h.bucket(hash); number > h.droppedEntries; {
-		e := &h.entries[number-h.droppedEntries-1]
-		number = e.prev
+	for i := h.newest(hash); i >= 0; i = h.older(i) {
+		e := &h.entries[i]
 		if e.hash != hash {
 			continue
 		}
-		v := version{h.changes[h.changeIndex(e)], int(e.place)}
+		v := h.version(e)
 		switch {
 		case v.key() != key:
 		case v.change.Time <= t:

@@ -1,8 +1,6 @@
 package growing
 
 import (
-	"slices"
-
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -19,7 +17,7 @@ func (s *Segment) Read(after, through hlc.Timestamp, q *read.Request) (read.Resu
 	if keys, limited, _ := q.Filter.Keys(); limited {
 		r.lookUp(keys, after)
 	} else {
-		r.scan(changes)
+		r.scan(s.liveRows(changes, after, through))
 	}
 	return r.finish(after)
 }
@@ -65,25 +63,48 @@ func (r *reading) lookUp(keys []schema.Key, after hlc.Timestamp) {
 // checkRows is how many rows a scan reads before it lets its meter interrupt it.
 const checkRows = 4096
 
-func (r *reading) scan(changes []*Change) {
-	var distances []float32
-	unchecked := 0
-	for _, c := range changes {
-		unchecked += c.Rows.Len()
+func (r *reading) scan(rows liveRows) {
+	r.hideTakedowns(&rows)
+	if r.q.Mode == read.Count && r.q.Filter == nil {
+		r.count = rows.count()
+		return
+	}
+	distances, unchecked := make([]float32, 64), 0
+	for first, n := range rows.runs() {
+		unchecked += n
 		if unchecked >= checkRows {
 			if r.q.Meter.Check() != nil {
 				return
 			}
 			unchecked = 0
 		}
-		distances = slices.Grow(distances[:0], c.Rows.Len())[:c.Rows.Len()]
-		if r.q.Ranked() && len(distances) > 0 {
-			r.q.Metric.Distances(distances, r.q.Vector, c.Rows.Vectors)
+		all := &first.change.Rows
+		if r.q.Ranked() {
+			dim := all.Dim()
+			r.q.Metric.Distances(distances[:n], r.q.Vector, all.Vectors[first.row*dim:][:n*dim])
 		}
-		for i, distance := range distances {
-			if r.top.Admits(distance) {
-				r.offer(c, i, distance)
+		for i, distance := range distances[:n] {
+			if !r.top.Admits(distance) || r.q.Mode == read.Scan && !r.top.AdmitsKey(all.Keys[first.row+i]) {
+				continue
 			}
+			if row := all.Row(first.row + i); r.wants(row, distance) {
+				r.take(row, distance)
+			}
+		}
+	}
+}
+
+// hideTakedowns removes the rows whose later deletes the request honours.
+func (r *reading) hideTakedowns(rows *liveRows) {
+	if r.q.DeletedThrough <= r.snapshot {
+		return
+	}
+	for n, i := range rows.replaced {
+		if n%checkRows == checkRows-1 && r.q.Meter.Check() != nil {
+			return
+		}
+		if v := rows.version(i); r.version(v.key()) != v {
+			rows.remove(i)
 		}
 	}
 }
@@ -91,12 +112,17 @@ func (r *reading) scan(changes []*Change) {
 // offer takes row i of c if it is wanted, and live at the snapshot.
 func (r *reading) offer(c *Change, i int, distance float32) {
 	row := c.Rows.Row(i)
-	if !r.q.Floor.Admits(distance) || !r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs) {
-		return
+	if r.wants(row, distance) && r.version(row.Key) == (version{c, i}) {
+		r.take(row, distance)
 	}
-	if r.version(row.Key) != (version{c, i}) {
-		return
-	}
+}
+
+func (r *reading) wants(row schema.Row, distance float32) bool {
+	return r.q.Floor.Admits(distance) && r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs)
+}
+
+// take adds a row to the answer.
+func (r *reading) take(row schema.Row, distance float32) {
 	if r.q.Mode == read.Count {
 		r.count++
 		return

@@ -26,7 +26,7 @@ const maskIdleTime = time.Minute
 
 // masks remembers which of a snapshot's rows are stale by the changes in each gateway's mirrors,
 // so that a large backlog is sent and looked up once for each view, and not once for each read.
-// It takes eight bytes for each change of a row that the snapshot has.
+// It takes eight bytes for the first write of a row that the snapshot has, and as many for its first delete.
 type masks struct {
 	mu       sync.Mutex // guards byMirror, and the fields of each mask
 	byMirror map[uint64]*mask
@@ -37,6 +37,25 @@ type mask struct {
 	used     time.Time
 	next     protocol.KeyPosition
 	runs     []staleRows // only appended to
+	// changed and deleted hold the rows that are in any run, and in any run of deletes. Only the read
+	// whose turn it is to learn uses them.
+	changed, deleted map[slot]bitmap
+}
+
+// note records a change of a row, and reports whether it can hide the row from a read that the earlier ones do not.
+func (m *mask) note(p *part, row uint32, deleted bool) (matters bool) {
+	add := func(rows map[slot]bitmap) (added bool) {
+		b := rows[p.region.slot]
+		if b == nil {
+			b = b.copyFor(p.columns.rows)
+			rows[p.region.slot] = b
+		}
+		added = !b.has(row)
+		b.add(row)
+		return added
+	}
+	matters = add(m.changed)
+	return deleted && add(m.deleted) || matters
 }
 
 // staleRows are the rows whose keys are in one protocol.KeyRun.
@@ -57,6 +76,7 @@ func (s *Snapshot) mask(mirror uint64) (*mask, mask) {
 		}
 		maps.DeleteFunc(s.masks.byMirror, func(_ uint64, m *mask) bool { return time.Since(m.used) > maskIdleTime })
 		m = &mask{learning: make(chan struct{}, 1), next: protocol.KeyPosition{Through: s.frontier}}
+		m.changed, m.deleted = map[slot]bitmap{}, map[slot]bitmap{}
 		s.masks.byMirror[mirror] = m
 	}
 	m.used = time.Now()
@@ -73,6 +93,13 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	kept := true
+	defer func() {
+		if !kept { // A panic has lost some runs, whose rows must not be taken for hidden.
+			clear(m.changed)
+			clear(m.deleted)
+		}
+	}()
 	for m.next.Through < c.Through { // Only the read whose turn it is changes m.next.
 		page, err := fetch(protocol.AskChangedKeys{Mirror: c.Mirror, From: m.next})
 		if err != nil {
@@ -82,8 +109,9 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 			return failure.NotServed.Errorf("the gateway has no change after %v, though its read named %v", m.next.Through, c.Through)
 		}
 		var runs []staleRows
+		kept = false
 		err = cpu.Run(cpu.LongRead, func() error {
-			runs = s.findStale(page.Runs)
+			runs = s.findStale(m, page.Runs)
 			return nil
 		})
 		if err != nil {
@@ -92,12 +120,14 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 		s.masks.mu.Lock()
 		m.runs, m.next, m.used = append(m.runs, runs...), page.Next, time.Now()
 		s.masks.mu.Unlock()
+		kept = true
 	}
 	return nil
 }
 
-// findStale returns the live rows that have the keys of each run. It leaves out the runs that have none.
-func (s *Snapshot) findStale(runs []protocol.KeyRun) (stale []staleRows) {
+// findStale returns the live rows that have the keys of each run, less those that m already hides
+// as well. It leaves out the runs that have none.
+func (s *Snapshot) findStale(m *mask, runs []protocol.KeyRun) (stale []staleRows) {
 	var bySlot []*part
 	for i := range s.parts {
 		bySlot = setSlot(bySlot, s.parts[i].region.slot, &s.parts[i])
@@ -110,7 +140,7 @@ func (s *Snapshot) findStale(runs []protocol.KeyRun) (stale []staleRows) {
 			for _, key := range keys {
 				places = s.shelf.keys.find(key, places[:0])
 				for _, at := range places {
-					if p := inSlot(bySlot, at.slot()); p != nil && p.holds(at.row(), key) {
+					if p := inSlot(bySlot, at.slot()); p != nil && p.holds(at.row(), key) && m.note(p, at.row(), run.Deleted) {
 						rows = append(rows, at)
 					}
 				}
