@@ -1,21 +1,25 @@
-# Bug 86: so do those of a collection that fits the cache
+# Bug 86: a collection that fitted the vector cache needed the store after a compaction
 
-State: not reached
+State: fixed
 
 ## How it showed
 
-So do those of a collection that fits the cache. It breaks P58 of [the promises](../docs/promises.md).
+A collection's vectors took 60% of the cache. After a compaction, gets and exact searches failed while the object store was down.
+That breaks P58 of [the promises](../docs/promises.md).
 
 ## Cause
 
-These are the review's notes, with paths under `internal/` at 624ed7e. "Tried" means that a crude change of that kind made the test pass.
-
-sealed/append.go:74 counts a compaction's input and output together, and never refills.
+A compaction's output is loaded while its input still serves, and both counted against the cache. A region that had once found the cache full never got its vectors.
 
 ## Fix
 
-None yet.
+If the regions that a node owns fit, a second copy of them [does not count](../internal/sealed/vectorcache.go). A region that lacks vectors for any reason
+is [reloaded](../internal/query/reload.go) once there is room, as in [bug 85](bug-085-large-collection-without-the-store.md).
 
 ## Tests
 
-`test_collection_that_fits_the_vector_cache_needs_no_store`, which is expected to fail.
+`test_collection_that_fits_the_vector_cache_needs_no_store`, `TestACompactionsInputAndOutputCountOnce` and `TestARegionGainsItsVectorsOnceThereIsRoom`.
+
+## Cost
+
+During a compaction the cache may reach twice its limit. A reload reads a region's files from the store again. Speed was not measured.

@@ -139,8 +139,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 
 | # | What happens | State |
 |---|---|---|
-| [85](bug-085-large-collection-without-the-store.md) | Beyond 512 MiB, gets, exact searches and near-duplicate searches fail while the store is down | not reached |
-| [86](bug-086-vector-cache-does-not-refill.md) | So do those of a collection that fits the cache | not reached |
+| [85](bug-085-large-collection-without-the-store.md) | Beyond 512 MiB, gets, exact searches and near-duplicate searches failed while the store was down | fixed |
+| [86](bug-086-vector-cache-does-not-refill.md) | A collection that fitted the vector cache needed the store after a compaction | fixed |
 | [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout failed if the store took 3 s | fixed |
 | [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | not reached |
 | [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | not reached |

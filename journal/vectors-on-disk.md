@@ -43,6 +43,8 @@ Without it, the iterator test failed with "no such object".
 
 ## The cache, and what is given up
 
+Since [bug 85](bug-085-large-collection-without-the-store.md), a node keeps all the vectors for which it has room. This section describes the earlier rule.
+
 Each node keeps float32 for the first 512 MiB of each collection, in the same file. A collection that fits behaves as before, whatever happens to the store. We chose this over a cache of
 recently read rows because it needs no eviction or second file, and because holding part of a collection by recency promises nothing during an outage.
 

@@ -56,7 +56,7 @@ type heldView struct {
 	metric vector.Metric
 	schema *schema.Schema
 	atlas  *atlas.Atlas
-	// usesStore says that reads of its vectors are likely to wait for the object store.
+	// usesStore says that reads of its vectors may have to wait for the object store.
 	usesStore bool
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.

@@ -40,6 +40,7 @@ type follower struct {
 	views        views
 	wake         wait.Signal
 	chores       sync.WaitGroup // loading and closing regions
+	closing      atomic.Int32   // how many of the chores are closing regions
 	metDamage    atomic.Bool    // in the store, since the coordinator last asked
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
@@ -62,7 +63,8 @@ type follower struct {
 	progress  chan struct{}             // closed and replaced after each step
 
 	discarded []*sealed.Region // to be closed when no view has them; the goroutine's own
-	hold      fileHold         // the goroutine's own too
+	reload    reload
+	hold      fileHold // the goroutine's own too
 }
 
 type preload struct {

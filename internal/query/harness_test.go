@@ -74,7 +74,7 @@ func startOn(t *testing.T, store blob.Store, seed uint64, key schema.Type, metri
 	h.node = cluster.Node{Dir: t.TempDir(), Net: network, Store: store, State: cluster.NewState(store, silence{}, log), Log: log}
 	h.server = New(h.node)
 	// The seeds take turns to keep every vector on disk, some of them, and none.
-	h.server.host.VectorCache = []int64{view.DefaultVectorCache, 8 << 10, 0}[seed/2%3]
+	h.server.host.VectorCache = []int64{view.AssuredVectorBytes, 8 << 10, 0}[seed/2%3]
 	var running sync.WaitGroup
 	running.Go(func() { _ = h.server.Run(t.Context()) })
 	t.Cleanup(func() { running.Wait(); network.Close() })

@@ -68,7 +68,7 @@ func New(node cluster.Node) *Server {
 // Run serves until ctx ends. It begins by emptying the node's folder: everything
 // there is a cache, so an old or damaged disk is as good as a new one.
 //
-// TIDEWATER_VECTOR_CACHE_MB in the environment replaces view.DefaultVectorCache.
+// TIDEWATER_VECTOR_CACHE_MB in the environment sets sealed.Host.VectorCache.
 func (s *Server) Run(ctx context.Context) error {
 	if text := os.Getenv("TIDEWATER_VECTOR_CACHE_MB"); text != "" {
 		megabytes, err := strconv.ParseUint(text, 10, 32)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/sealed"
+	"github.com/parcelbright/tidewater/internal/vector"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -61,6 +62,7 @@ func (f *follower) recoverPanic(work string) {
 
 // plan is what one step works toward.
 type plan struct {
+	metric     vector.Metric
 	published  *view.View
 	prepared   []*view.View
 	regions    map[string]*sealed.Region // loaded and wanted, by file
@@ -75,6 +77,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	f.holdFiles(ctx, time.Now())
 	applying, cancel := context.WithTimeout(ctx, applyPatience)
 	defer cancel()
+	f.finishReload(applying, p)
 	for _, v := range append([]*view.View{p.published}, p.prepared...) {
 		if err := f.serve(applying, p, v); err != nil && ctx.Err() == nil {
 			f.log.Warn("cannot apply deltas", "view", v.Number, "error", err)
@@ -99,8 +102,9 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	if f.shelf.Index(regions...) {
 		f.wake.Raise() // Searches are slower until it is done, so only a new view comes first.
 	}
+	watching := f.startReload(ctx, p)
 	f.report(p)
-	return more || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
+	return more || watching || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
 }
 
 // plan settles which regions are wanted, discards the rest and loads the missing.
@@ -108,7 +112,8 @@ func (f *follower) plan(ctx context.Context, now time.Time) plan {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.adopt(now)
-	p := plan{published: f.published, prepared: slices.Clone(f.prepared)}
+	f.shelf.SetOwned(f.owned(f.published))
+	p := plan{metric: f.metric, published: f.published, prepared: slices.Clone(f.prepared)}
 	wanted := map[string]view.Region{}
 	for _, r := range f.owned(p.published) {
 		wanted[r.File] = r
@@ -214,11 +219,13 @@ func (f *follower) closeUnused(snapshots []*sealed.Snapshot) {
 		return !inUse[r]
 	})
 	if len(unused) > 0 {
+		f.closing.Add(1)
 		f.chores.Go(func() {
 			defer f.recoverPanic("freeing the regions")
 			for _, r := range unused {
 				r.Close()
 			}
+			f.closing.Add(-1)
 			f.wake.Raise()
 		})
 	}
@@ -233,11 +240,18 @@ func (f *follower) report(p plan) {
 	for _, r := range slices.AppendSeq(slices.Clone(f.discarded), maps.Values(p.regions)) {
 		bytes += r.Bytes()
 	}
+	lacking := 0
+	for _, r := range p.regions {
+		if !r.HasAllVectors() {
+			lacking++
+		}
+	}
 	m := f.metrics
 	m.rows.WithLabelValues(f.name, "live").Set(float64(live))
 	m.rows.WithLabelValues(f.name, "dead").Set(float64(dead))
 	m.regions.WithLabelValues(f.name, "served").Set(float64(len(states)))
 	m.regions.WithLabelValues(f.name, "missing").Set(float64(len(f.owned(p.published)) - len(states)))
+	m.regions.WithLabelValues(f.name, "lacking_vectors").Set(float64(lacking))
 	m.memory.WithLabelValues(f.name).Set(float64(bytes))
 	m.view.WithLabelValues(f.name).Set(float64(p.published.Number))
 }
@@ -248,6 +262,9 @@ func (f *follower) close() {
 	f.chores.Wait()
 	for _, draining := f.views.inUse(); draining; _, draining = f.views.inUse() {
 		time.Sleep(10 * time.Millisecond)
+	}
+	if fresh, _ := f.takeReloaded(); fresh != nil {
+		f.discarded = append(f.discarded, fresh)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -70,8 +70,8 @@ func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 // collection's vector cache has room for them, and otherwise their refinements.
 func (a *appender) writeRecords(r *Region, b newRows) error {
 	o, first, codes, host := r.originals, r.columns.rows, r.codes.Load(), r.shelf.host
-	vectorBytes := 4 * int64(b.Len()*o.stride())
-	if o.hasVector(first) && (b.encoded != nil || r.shelf.cachedBytes.Load()+vectorBytes > host.VectorCache) {
+	vectorBytes := r.shelf.recordBytes(int64(b.Len()))
+	if o.hasVector(first) && (b.encoded != nil || !r.shelf.hasRoom(vectorBytes)) {
 		o.firstRefined.Store(first)
 	}
 	whole, length := o.hasVector(first), o.length(first, first+1)
@@ -106,7 +106,7 @@ func (a *appender) writeRecords(r *Region, b newRows) error {
 	}
 	if whole {
 		o.cachedBytes += vectorBytes
-		r.shelf.cachedBytes.Add(vectorBytes)
+		r.shelf.addCached(vectorBytes)
 	}
 	return nil
 }

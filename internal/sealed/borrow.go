@@ -40,8 +40,9 @@ func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, v *view.View, met
 		return nil, fmt.Errorf("borrowing region %d: %w", spec.ID, err)
 	}
 	// A collection that fits in the cache must be readable while the store is down. Its lender
-	// may still lack some vectors, for instance because the collection used to be larger.
-	fitsCache := v.VectorBytes(dim) <= s.host.VectorCache
+	// may still lack some vectors, for instance because the collection used to be larger. A large
+	// collection takes the loan as it is, and its vectors are fetched later: see ToReload.
+	fitsCache := v.VectorBytes(dim) <= min(s.host.VectorCache, view.AssuredVectorBytes)
 	r, err := s.load(ctx, spec, v.Frontier, index, func(add addRows) error {
 		for {
 			if fitsCache && len(page.Encoded) > 0 {

@@ -176,7 +176,7 @@ func (f *loanFixture) compare(lender, borrower replica) {
 func TestABorrowerThatNeedsVectorsRefusesCodes(t *testing.T) {
 	f := newLoanFixture(t, vector.L2, dim)
 	lender := f.load(4 * dim * loanRows * 3 / 4)
-	if _, err := f.borrow(lender, view.DefaultVectorCache, nil); !errors.Is(err, ErrNeedsVectors) {
+	if _, err := f.borrow(lender, view.AssuredVectorBytes, nil); !errors.Is(err, ErrNeedsVectors) {
 		t.Errorf("borrowing codes for a collection that fits in the cache: %v", err)
 	}
 	f.metric = vector.IP

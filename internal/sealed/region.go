@@ -166,5 +166,5 @@ func (r *Region) free() {
 	r.codes.Load().close()
 	r.columns.free()
 	r.originals.remove()
-	r.shelf.cachedBytes.Add(-r.originals.cachedBytes)
+	r.shelf.addCached(-r.originals.cachedBytes)
 }

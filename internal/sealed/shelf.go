@@ -17,33 +17,35 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/cpu"
+	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
-	"github.com/parcelbright/tidewater/internal/view"
 )
 
 // Host is what all the collections on a node share: a disk and some cores.
 type Host struct {
-	// VectorCache is how many bytes of each collection's float32 vectors are kept on the local
-	// disk. It may be changed before the host is used.
+	// VectorCache limits the bytes of each collection's float32 vectors that are kept on the local
+	// disk. It may be changed before the host is used, and so may MeasureDisk.
 	VectorCache int64
+	MeasureDisk func() disk.Space
 
-	fetcher    *segment.Fetcher
-	store      blob.Store
-	dir        string
-	files      atomic.Uint64 // how many have been made in dir
-	loaders    chan struct{} // holds a token for each block being encoded
-	lastSearch atomic.Int64  // in seconds since started
-	searches   atomic.Uint64 // ever begun
-	turns      turns
+	cachedBytes atomic.Int64 // the sum of the shelves'
+	fetcher     *segment.Fetcher
+	store       blob.Store
+	dir         string
+	files       atomic.Uint64 // how many have been made in dir
+	loaders     chan struct{} // holds a token for each block being encoded
+	lastSearch  atomic.Int64  // in seconds since started
+	searches    atomic.Uint64 // ever begun
+	turns       turns
 }
 
 // NewHost returns a Host that keeps its regions' files in dir. It never reads a file
 // that it did not write itself.
 func NewHost(store blob.Store, dir string) *Host {
 	h := &Host{
-		VectorCache: view.DefaultVectorCache, fetcher: segment.NewReadFetcher(store),
+		VectorCache: NoLimit, MeasureDisk: func() disk.Space { return disk.Measure(dir) }, fetcher: segment.NewReadFetcher(store),
 		store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2)),
 	}
 	h.lastSearch.Store(-quietAfter)
@@ -72,6 +74,7 @@ type Shelf struct {
 	demand demand
 	// cachedBytes is how much of Host.VectorCache the regions use.
 	cachedBytes atomic.Int64
+	ownedBytes  atomic.Int64 // what the owned regions would use; see SetOwned
 
 	mu    sync.Mutex // guards the fields below
 	taken []bool     // by slot

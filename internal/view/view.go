@@ -165,14 +165,13 @@ func (v *View) WorthBorrowing(r *Region, dim int) bool {
 	return false
 }
 
-// DefaultVectorCache is how many bytes of a collection's vectors a query node keeps on its disk.
-// It holds a million rows of 128 dimensions. A collection that fits never needs the
-// object store for a read, and for one that does not the cache is a small share of its disk.
-const DefaultVectorCache = 512 << 20
+// AssuredVectorBytes is how many bytes of a collection's vectors a query node keeps on its disk even if that is
+// short of space. It holds a million rows of 128 dimensions. The node keeps the rest too while it has room.
+const AssuredVectorBytes = 512 << 20
 
-// OutgrowsVectorCache reports whether the rows have more vectors than fit in DefaultVectorCache,
+// OutgrowsVectorCache reports whether the rows have more vectors than AssuredVectorBytes,
 // so that a query node may have to read some from the object store.
-func (v *View) OutgrowsVectorCache(dim int) bool { return v.VectorBytes(dim) > DefaultVectorCache }
+func (v *View) OutgrowsVectorCache(dim int) bool { return v.VectorBytes(dim) > AssuredVectorBytes }
 
 // VectorBytes returns the size of the float32 vectors of all the regions' rows, live or dead.
 func (v *View) VectorBytes(dim int) int64 { return v.StoredRows() * 4 * int64(dim) }
