@@ -181,7 +181,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [142](bug-142-damaged-write-to-a-folder.md) | A write to a folder store succeeds although a bit has flipped | fixed |
 | [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | fixed |
 | [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | open |
-| [145](bug-145-every-gateway-without-the-store.md) | Reads stop after 1 GiB or five and a half minutes of writes when every gateway lacks the store | open |
+| [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then causes an election | open |
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | open |

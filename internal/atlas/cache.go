@@ -67,13 +67,18 @@ func NewCache(store blob.Store) *Cache {
 // Open returns the atlas of regions, which are a view's or some of them. It reads
 // the store only for regions that are new to the cache, and is otherwise cheap.
 func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric vector.Metric) (*Atlas, error) {
+	return c.OpenFrom(ctx, c.store, regions, dim, metric)
+}
+
+// OpenFrom is Open with another way to the same store.
+func (c *Cache) OpenFrom(ctx context.Context, store blob.Store, regions []view.Region, dim int, metric vector.Metric) (*Atlas, error) {
 	folder := ""
 	if len(regions) > 0 {
 		folder = path.Dir(regions[0].File)
 	}
 	base := c.begin(folder)
 	a, previous, added := base.derive(regions, metric)
-	if err := c.readAll(ctx, a.entries, c.lookUp(a.entries, added), dim); err != nil {
+	if err := c.readAll(ctx, store, a.entries, c.lookUp(a.entries, added), dim); err != nil {
 		return nil, err
 	}
 	pieces := make([]*router.Piece, len(a.entries))
@@ -170,7 +175,7 @@ func (c *Cache) finish(folder string, a *Atlas, dropped []*entry) {
 }
 
 // readAll fills in the missing entries from the store.
-func (c *Cache) readAll(ctx context.Context, entries []*entry, missing []int, dim int) error {
+func (c *Cache) readAll(ctx context.Context, store blob.Store, entries []*entry, missing []int, dim int) error {
 	var group panics.Group
 	group.SetLimit(readers)
 	start := time.Now()
@@ -180,15 +185,15 @@ func (c *Cache) readAll(ctx context.Context, entries []*entry, missing []int, di
 			_ = wait.Sleep(ctx, pause) // the read will fail too
 		}
 		group.Go(func() (err error) {
-			entries[i], err = c.read(ctx, entries[i].file, dim)
+			entries[i], err = c.read(ctx, store, entries[i].file, dim)
 			return err
 		})
 	}
 	return group.Wait()
 }
 
-func (c *Cache) read(ctx context.Context, file string, dim int) (*entry, error) {
-	base, err := segment.OpenBase(ctx, c.store, file)
+func (c *Cache) read(ctx context.Context, store blob.Store, file string, dim int) (*entry, error) {
+	base, err := segment.OpenBase(ctx, store, file)
 	if err != nil {
 		return nil, err
 	}

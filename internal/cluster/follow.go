@@ -221,7 +221,10 @@ func (s *State) readCatalog(ctx context.Context, _ uint64) error {
 // readView learns the view that was announced, or the newest if that is 0. Reading a view by its number
 // takes a few requests, whereas on a slow store the search for the newest can chase the publisher for ever.
 func (s *State) readView(ctx context.Context, id catalog.ID, announced view.Number) error {
-	ledger := s.Views(id)
+	return s.readViewIn(ctx, s.Views(id), id, announced)
+}
+
+func (s *State) readViewIn(ctx context.Context, ledger *view.Ledger, id catalog.ID, announced view.Number) error {
 	if announced != 0 {
 		// A node's first view must be the newest, but the search for that then starts from this one.
 		if v, err := ledger.Get(ctx, announced); err == nil && s.View(id) != nil {

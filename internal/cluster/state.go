@@ -99,13 +99,7 @@ func (s *State) Subscribe(f func(context.Context)) {
 }
 
 // Refresh reads the catalog now. The subscribers have seen it when it returns.
-func (s *State) Refresh(ctx context.Context) error {
-	c, err := s.catalogs.Latest(ctx)
-	if err == nil {
-		s.learnCatalog(ctx, c)
-	}
-	return err
-}
+func (s *State) Refresh(ctx context.Context) error { return s.RefreshFrom(ctx, s.catalogs) }
 
 // Update publishes the next catalog, as catalog.Ledger.Update does, and announces it.
 func (s *State) Update(ctx context.Context, edit func(*catalog.Catalog) error) error {

@@ -46,6 +46,7 @@ type collection struct {
 
 	changing  sync.Mutex
 	adopting  atomic.Bool           // a goroutine is opening a view
+	proxied   atomic.Bool           // its views are read through other nodes; see followByProxy
 	openError atomic.Pointer[error] // of the last attempt at that, or nil
 	backlog   backlogWatch          // Gateway.Run's own
 }
@@ -105,9 +106,7 @@ func (c *collection) lacks(v *view.View) bool {
 // adopt makes v the view that reads try first. Calls must not overlap.
 func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	def := c.def.Load()
-	ctx, cancel := context.WithTimeout(ctx, atlasPatience)
-	defer cancel()
-	cells, err := c.g.atlases.Open(ctx, v.Regions, def.Schema.Dim, def.Metric)
+	cells, err := c.openAtlas(ctx, v, def)
 	if err != nil {
 		return err
 	}

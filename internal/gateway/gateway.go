@@ -40,6 +40,7 @@ type Gateway struct {
 	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
 	hub         *snapshot.Hub
 	atlases     *atlas.Cache
+	proxy       *cluster.ProxyStore
 	adoptions   chan struct{} // a semaphore
 	wake        wait.Signal   // tells Run that the catalog or a view has changed
 	samples     chan sample   // those that wait for the sampler
@@ -75,6 +76,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
 	g.checkpoints.wake, g.checkpoints.due = wait.NewSignal(), map[catalog.ID]*catalog.Collection{}
 	g.newCollections = wait.NewSignal()
+	g.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
@@ -105,6 +107,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.keepCheckpointing(ctx) })
 	helpers.Go(func() { g.watchOutages(ctx) })
 	helpers.Go(func() { g.watchStuckViews(ctx) })
+	helpers.Go(func() { g.followByProxy(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {

@@ -19,7 +19,8 @@ import (
 
 // A gateway that cannot use the object store is stuck on an old view. It goes on answering from that
 // view, for which the query nodes must keep it, and its mirrors must keep every write since. When
-// either costs too much it gives the view up, and says that it cannot read the collection.
+// either costs too much it gives the view up, and says that it cannot read the collection. If no other gateway is
+// up to date, it gets new views through other nodes instead: see followByProxy.
 const (
 	// maxStuckBytes is how much the mirrors of all stuck collections may hold that the shards have trimmed.
 	maxStuckBytes = 192 << 20
@@ -125,6 +126,9 @@ func (c *collection) stuck() bool {
 	return len(held) > 0 && (held[0].givenUp.Load() || held[0].unserved.Load())
 }
 
+// needsNewer reports whether the gateway has been unable to replace the view in good time.
+func (v *heldView) needsNewer() bool { return v.outdated.Load() || v.givenUp.Load() }
+
 // watchStuckViews finds out, until ctx ends, whether each outdated view can still be read, and whether
 // another gateway has a better one. It sends nothing while all is well.
 func (g *Gateway) watchStuckViews(ctx context.Context) {
@@ -133,15 +137,22 @@ func (g *Gateway) watchStuckViews(ctx context.Context) {
 		var ids []catalog.ID
 		var views []*heldView
 		for id, c := range open {
-			if held := c.views(); len(held) > 0 && held[0].outdated.Load() && !held[0].givenUp.Load() {
+			if held := c.views(); len(held) > 0 && held[0].needsNewer() {
 				ids, views = append(ids, id), append(views, held[0])
 			}
 		}
 		elsewhere := g.askOtherGateways(ctx, protocol.KindUpToDate, ids)
 		for i, v := range views {
 			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
+			c := open[ids[i]]
+			if !v.dispensable.Load() && (!g.State.Follows(ids[i]) || c.openError.Load() != nil) {
+				c.proxied.Store(true)
+			}
 		}
 		_ = each(ctx, len(views), adoptionsAtOnce, func(ctx context.Context, i int) error {
+			if views[i].givenUp.Load() {
+				return nil
+			}
 			// A node that refuses a view has dropped it or restarted. One that does not answer may be
 			// down for every gateway, and then is no reason to turn clients away from this one.
 			err := open[ids[i]].testRead(ctx)
@@ -169,5 +180,7 @@ func (c *collection) testRead(ctx context.Context) (err error) {
 // serveUpToDate handles protocol.KindUpToDate.
 func (g *Gateway) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
 	open := *g.open.Load()
-	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].available() || open[id].views()[0].outdated.Load() }), nil
+	return slices.DeleteFunc(ids, func(id catalog.ID) bool {
+		return !open[id].available() || open[id].views()[0].outdated.Load() || open[id].proxied.Load()
+	}), nil
 }

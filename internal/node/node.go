@@ -171,6 +171,9 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	} else if n.only(meta.QueryRole) {
 		state.AskShares(network, p.meta.Members)
 	}
+	if n.has(meta.MetaRole) || n.has(meta.IndexRole) {
+		cluster.ServeStore(network, store)
+	}
 	network.SetRelays(state.Relays)
 	p.network, p.state = network, state
 	store = recent.NewStore(store, network, p.meta.Members, n.metrics)

@@ -105,6 +105,8 @@ const (
 	KindAvailable transport.Kind = 68
 	// KindUpToDate is like KindAvailable, but leaves out the collections in which the receiver is stuck on an old view.
 	KindUpToDate transport.Kind = 95
+	// KindReadStore is a call from a gateway to a meta or an index node: ReadStore, StoreData.
+	KindReadStore transport.Kind = 112
 	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
 	KindGreeting transport.Kind = 63
 

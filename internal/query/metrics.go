@@ -14,6 +14,7 @@ type metrics struct {
 	borrowed, parcels, evictedViews         prometheus.Counter
 	storeFetches                            prometheus.Counter
 	rows, regions, memory, view, keptViews  *prometheus.GaugeVec
+	lackingVectors                          *prometheus.GaugeVec
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -30,22 +31,23 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 			Name: prefix + "read_seconds", Help: "Time taken to answer a read, after its wait.",
 			Buckets: prometheus.ExponentialBuckets(50e-6, 3, 12),
 		}, []string{"queue"}),
-		waitSeconds:  counters("read_wait_seconds_total", "Time that answered reads spent waiting.", "queue"),
-		fetches:      counters("disk_reads_total", "Reads of vectors or their refinements from the local disk.", "queue"),
-		storeFetches: counters("store_vectors_total", "Vectors that reads took from the object store.").WithLabelValues(),
-		refused:      counters("refused_total", "Reads that were not answered.", "reason"),
-		failures:     counters("failures_total", "Failures to load a region, apply a delta, or read the local disk or the store.", "at"),
-		loadedRows:   counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
-		loadSeconds:  counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
-		borrowed:     counters("borrowed_total", "Regions loaded from another owner.").WithLabelValues(),
-		parcels:      counters("parcels_total", "Deltas got from an index node, and not from the store.").WithLabelValues(),
-		applySeconds: counters("apply_seconds_total", "Time spent applying deltas.").WithLabelValues(),
-		rows:         gauges("rows", "Rows held, by their state at the newest published view.", "state"),
-		regions:      gauges("regions", "Regions that the newest published view gives this node.", "state"),
-		memory:       gauges("memory_bytes", "Memory held by codes, keys, attributes and the key index."),
-		keptViews:    gauges("kept_views", "Old views that are served only because a long read or an iterator needs them."),
-		evictedViews: counters("evicted_views_total", "Such views dropped early to bound memory.").WithLabelValues(),
-		view:         gauges("view", "Number of the newest published view that this node has acted on."),
+		waitSeconds:    counters("read_wait_seconds_total", "Time that answered reads spent waiting.", "queue"),
+		fetches:        counters("disk_reads_total", "Reads of vectors or their refinements from the local disk.", "queue"),
+		storeFetches:   counters("store_vectors_total", "Vectors that reads took from the object store.").WithLabelValues(),
+		refused:        counters("refused_total", "Reads that were not answered.", "reason"),
+		failures:       counters("failures_total", "Failures to load a region, apply a delta, or read the local disk or the store.", "at"),
+		loadedRows:     counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
+		loadSeconds:    counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
+		borrowed:       counters("borrowed_total", "Regions loaded from another owner.").WithLabelValues(),
+		parcels:        counters("parcels_total", "Deltas got from an index node, and not from the store.").WithLabelValues(),
+		applySeconds:   counters("apply_seconds_total", "Time spent applying deltas.").WithLabelValues(),
+		rows:           gauges("rows", "Rows held, by their state at the newest published view.", "state"),
+		regions:        gauges("regions", "Regions that the newest published view gives this node.", "state"),
+		lackingVectors: gauges("regions_lacking_vectors", "Regions with vectors that are only in the object store."),
+		memory:         gauges("memory_bytes", "Memory held by codes, keys, attributes and the key index."),
+		keptViews:      gauges("kept_views", "Old views that are served only because a long read or an iterator needs them."),
+		evictedViews:   counters("evicted_views_total", "Such views dropped early to bound memory.").WithLabelValues(),
+		view:           gauges("view", "Number of the newest published view that this node has acted on."),
 	}
 	// An alert on a rate would miss the first failure if the series began with it.
 	m.failures.WithLabelValues("store")
@@ -54,7 +56,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) forget(collection string) {
-	for _, g := range []*prometheus.GaugeVec{m.rows, m.regions, m.memory, m.view, m.keptViews} {
+	for _, g := range []*prometheus.GaugeVec{m.rows, m.regions, m.memory, m.view, m.keptViews, m.lackingVectors} {
 		g.DeletePartialMatch(prometheus.Labels{"collection": collection})
 	}
 }

@@ -251,7 +251,7 @@ func (f *follower) report(p plan) {
 	m.rows.WithLabelValues(f.name, "dead").Set(float64(dead))
 	m.regions.WithLabelValues(f.name, "served").Set(float64(len(states)))
 	m.regions.WithLabelValues(f.name, "missing").Set(float64(len(f.owned(p.published)) - len(states)))
-	m.regions.WithLabelValues(f.name, "lacking_vectors").Set(float64(lacking))
+	m.lackingVectors.WithLabelValues(f.name).Set(float64(lacking))
 	m.memory.WithLabelValues(f.name).Set(float64(bytes))
 	m.view.WithLabelValues(f.name).Set(float64(p.published.Number))
 }

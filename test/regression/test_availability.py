@@ -723,6 +723,25 @@ def test_reads_go_on_through_a_gibibyte_of_writes_when_every_gateway_loses_the_s
     assert not stopped, f"reads stopped after {version + 1} upserts of 4 MB: {k.status('gateway-1').get('problems')}"
 
 
+@bug(145)
+def test_the_only_gateway_gets_new_views_while_its_store_hangs(up):
+    """P58. The only gateway's reads of the store hang, while new rows are sealed into new regions. It finds them, and it stops leasing
+    its old view from the query nodes. That lease would end after five and a half minutes, and the reads with it."""
+    k = up(gateways=1, query=1)
+    client, vectors = k.client(), np.random.default_rng(0).normal(size=(6000, 16))
+    create(client, dimension=16)
+    client.insert("c", rows(0, vectors[:1000]), timeout=20)
+    client.flush("c", timeout=30)
+    k.failpoint(["gateway-1"], "blob/read", "sleep 100s")
+    client.insert("c", rows(1000, vectors[1000:]), timeout=20)
+    client.delete("c", [0], timeout=20)
+    assert eventually(lambda: metric(k, k.replicas()[0], "tidewater_stream_backlog_bytes") == 0), "set-up: the log is not trimmed"
+    time.sleep(5)  # An old view is served for 3 s without a lease.
+    assert eventually(lambda: metric(k, "query-1", "tidewater_query_kept_views") == 0, 30), "the gateway is still on its old view"
+    assert count(client) == 5999, "the count is wrong"
+    assert client.search("c", [vectors[5000].tolist()], limit=1, timeout=8)[0][0]["id"] == 5000, "a new row is not found"
+
+
 @bug(123)
 @pytest.mark.cores(2)
 def test_counts_go_on_after_many_upserts_without_the_meta_nodes(up):
