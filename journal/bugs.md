@@ -159,7 +159,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | # | What happens | State |
 |---|---|---|
 | [122](bug-122-auto-ids-without-the-store.md) | Inserts with auto IDs are refused while the object store is down | fixed |
-| [123](bug-123-long-outage-of-meta-nodes.md) | Counts, queries and deletes by filter time out after minutes without the meta nodes | open |
+| [123](bug-123-long-outage-of-meta-nodes.md) | Counts, queries and deletes by filter timed out after minutes without the meta nodes | fixed |
 | [124](bug-124-retry-into-a-new-collection.md) | A resent insert brings a row into a collection that was created anew | open |
 | [125](bug-125-delayed-offer.md) | A delayed offer of a new identity cost a sound voter its log | fixed |
 | [126](bug-126-record-of-writes-expires.md) | A restore left out a rewritten row once the record of its write had expired | fixed |
