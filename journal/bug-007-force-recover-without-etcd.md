@@ -32,8 +32,8 @@ Each stream node and gateway lists one empty folder of the store every 1.5 s. A 
 cannot be consulted now holds it up. A gateway that is paused, or has lost the store, is not known at all to a node that restarted without etcd.
 The command then still says truly from what time on writes may be lost.
 
-The command restores the logs, and not etcd. On three machines with every role, writes worked 6 s after it was run on the last one. Reads of a region
-whose copies were both lost were refused until the other two had been replaced, since only a coordinator places regions. That is [bug 130](bug-130-reads-without-a-coordinator.md).
+At first the command restored the logs, and not etcd. On three machines with every role, writes worked 6 s after it was run on the last one. Reads of a region
+whose copies were both lost were refused until the other two had been replaced, since only a coordinator places regions. That was [bug 130](bug-130-reads-without-a-coordinator.md).
 
 ## Review
 

@@ -23,7 +23,10 @@ backup or snapshot, or has dropped writes that it had synced.
 Otherwise acknowledged writes may be lost. The command then only says what is
 at stake, unless it is given --accept-data-loss. Leave the gateways running,
 because the deletes that they have seen are applied again. Make sure that the
-missing nodes are really stopped, and not merely cut off.`
+missing nodes are really stopped, and not merely cut off.
+
+If a majority of the meta nodes have stopped too, those that are left then start
+a new etcd, so that regions are placed and rows are sealed again. That loses nothing.`
 
 func forceCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -53,7 +56,13 @@ func forceCommand() *cobra.Command {
 			}
 		}
 		say(cmd, "%d of %d shards are working.", working, len(recoveries))
-		return err
+		etcd, etcdErr := node.RecoverEtcd(cmd.Context())
+		if etcd.Rebuilt {
+			say(cmd, "Only %d of %d meta nodes are running. They have started a new etcd, which the others join if they return.", etcd.Running, etcd.Members)
+		} else if etcd.Members > 0 && etcd.Running == 0 {
+			say(cmd, "No meta node is running, so nothing is sealed or moved. Start one, and run this command again.")
+		}
+		return errors.Join(err, etcdErr)
 	})
 	return cmd
 }

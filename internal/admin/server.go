@@ -33,6 +33,8 @@ type Server struct {
 	ClusterID string
 	Gateway   *gateway.Gateway // or nil
 	Replicas  func() int       // how many log replicas are here; nil without the stream role
+	// EtcdMembers lists the embedded etcd's members. It is nil with an external etcd.
+	EtcdMembers []string
 
 	history catalog.History
 }
@@ -77,6 +79,7 @@ func (s *Server) Handler() http.Handler {
 	}
 	route("drain", true, decoded(s.drain))
 	route("recover", true, decoded(s.recoverShards))
+	route("recover-etcd", true, decoded(s.recoverEtcd))
 	route("holdings", true, decoded(s.holdings))
 	route("describe", s.Gateway != nil, decoded(s.describe))
 	route("create", s.Gateway != nil, decoded(s.create))

@@ -65,3 +65,26 @@ func OtherFounder(ctx context.Context, store blob.Store, members []string) (stri
 	record, err := generations.Get(ctx, last)
 	return founderIn(record), err
 }
+
+// minorityPermit names the object that lets any member found the generation after this one.
+func minorityPermit(generation uint64) string { return fmt.Sprintf("meta/minority/%020d", generation) }
+
+// LetMinorityFound lets the embedded etcd members that are left found one generation without a majority.
+// It is for when the others are known to have stopped. They join that generation if they return.
+func LetMinorityFound(ctx context.Context, store blob.Store, members []string) error {
+	_, own, err := newestOwn(ctx, blob.NewLedger(store, generationsFolder), members)
+	if err == nil {
+		err = store.Put(ctx, minorityPermit(own), []byte(time.Now().UTC().Format(time.RFC3339)))
+	}
+	if errors.Is(err, blob.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+func (s *Server) minorityMayFound(ctx context.Context, after uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderlessLimit)
+	defer cancel()
+	_, err := s.Store.Get(ctx, minorityPermit(after))
+	return err == nil
+}

@@ -233,6 +233,45 @@ func TestEtcdIsRebuilt(t *testing.T) {
 	}
 }
 
+// Bug 130.
+func TestTheLastMemberFoundsAGenerationWhenItIsLet(t *testing.T) {
+	c := startCluster(t, 3)
+	a, founded := c.join("a"), c.generation()
+	var coordinators atomic.Int32
+	c.campaign(a, &coordinators)
+	c.servers[0].Close()
+	c.servers[1].Close()
+	c.await("the last member to seek", func() bool {
+		generation, _ := c.servers[2].state()
+		return generation == 0 && coordinators.Load() == 0
+	})
+	if err := LetMinorityFound(c.Context(), c.store, c.addrs); err != nil {
+		t.Fatal(err)
+	}
+	c.await("a coordinator", func() bool { return coordinators.Load() == 1 })
+	if c.generation() <= founded || c.servers[2].minorityMayFound(c.Context(), c.generation()) {
+		t.Error("the permit was not used, or can be used again")
+	}
+	c.start(0)
+	c.start(1)
+	c.awaitServers()
+}
+
+// The members were only cut off, and another founded a generation meanwhile.
+func TestAWholeClusterGivesWayToANewerGeneration(t *testing.T) {
+	c := startCluster(t, 3)
+	newer := c.generation() + 1
+	if err := blob.NewLedger(c.store, generationsFolder).Publish(c.Context(), newer, []byte(newToken(newer, c.addrs[0]))); err != nil {
+		t.Fatal(err)
+	}
+	c.await("every member to leave the old generation", func() bool {
+		return !slices.ContainsFunc(c.servers, func(s *Server) bool {
+			generation, _ := s.state()
+			return generation <= newer
+		})
+	})
+}
+
 func TestDecide(t *testing.T) {
 	seeking, follower, leader := standing{}, standing{Generation: 5}, standing{Generation: 5, Leads: true}
 	for name, test := range map[string]struct {

@@ -25,6 +25,8 @@ const (
 	// leaderlessLimit is how long a member waits for a leader before it gives
 	// up on its generation: time for two elections at their slowest.
 	leaderlessLimit = 4 * time.Second
+	// checkGenerationEvery is the longest time between a voter's looks for a newer generation.
+	checkGenerationEvery = 5 * time.Second
 )
 
 // ServerConfig describes an embedded etcd member.
@@ -51,7 +53,8 @@ type ServerConfig struct {
 // new member that replaces the last one, as a learner until it has caught up.
 // When no quorum is left to let it in, and a majority of the members say so,
 // one of them founds a new, empty cluster: a generation. The generations are a
-// ledger in the object store, which picks the founder.
+// ledger in the object store, which picks the founder. Fewer members can found
+// one only after LetMinorityFound.
 type Server struct {
 	ServerConfig
 	generations *blob.Ledger
@@ -171,7 +174,11 @@ func (s *Server) seek(ctx context.Context) (uint64, *etcd, error) {
 	short, cancel := context.WithTimeout(ctx, leaderlessLimit)
 	last, own, storeErr := newestOwn(short, s.generations, s.Members)
 	cancel()
-	leader, found := decide(s.survey(ctx), own, len(s.Members))
+	others := s.survey(ctx)
+	leader, found := decide(others, own, len(s.Members))
+	if leader == nil && !found && storeErr == nil && s.minorityMayFound(ctx, own) {
+		_, found = decide(others, own, 1)
+	}
 	switch {
 	case leader != nil:
 		s.setState(leader.Generation, nil)
@@ -228,6 +235,7 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 	const tick = heartbeat / 2
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
+	checked := time.Now()
 	// Counting ticks leaves out any time for which this process was paused.
 	for leaderless := time.Duration(0); leaderless < leaderlessLimit; leaderless += tick {
 		select {
@@ -241,7 +249,12 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 			leaderless = 0
 		}
 		// A cluster that lacks members can keep a quorum while a majority founds another.
-		if member.voters() < len(s.Members) && s.superseded(ctx, generation) {
+		// So can a whole one, if it was cut off from everything and taken for lost.
+		if member.voters() >= len(s.Members) && time.Since(checked) < checkGenerationEvery {
+			continue
+		}
+		checked = time.Now()
+		if s.superseded(ctx, generation) {
 			return errors.New("a newer generation was founded")
 		}
 	}

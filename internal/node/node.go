@@ -146,7 +146,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return p.state.Run(ctx) })
 	group.Go(func() error { n.keepIdentity(ctx, p, saved); return nil })
 	group.Go(func() error { watchStore(ctx, bound); return nil })
-	if n.has(meta.StreamRole) || n.has(meta.GatewayRole) {
+	if n.has(meta.StreamRole) || n.has(meta.GatewayRole) || n.embedsEtcd() {
 		group.Go(func() error { cluster.AnswerRollCalls(ctx, store, p.meta.Self()); return nil })
 	}
 	for _, m := range p.disks.all() {
@@ -183,6 +183,9 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	operator.Log = n.log
+	if len(n.Etcd) == 0 {
+		operator.EtcdMembers = n.etcdEndpoints()
+	}
 	n.addRoles(p, env, operator)
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
 	p.admin = operator.Handler()

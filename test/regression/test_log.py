@@ -481,3 +481,21 @@ def test_reads_after_two_of_three_machines_are_lost(up):
     k.cli("force-recover", "--accept-data-loss", node=survivor)
     assert eventually(lambda: client.insert("c", [row(2)], timeout=8), 15), "set-up: the forced shard does not work"
     assert comes_back(k, [1, 2], 15), "reads are still refused 15 s after the shard came back"
+
+
+@bug(130)
+def test_the_last_meta_node_goes_on_and_the_others_return(up):
+    """Two meta nodes of three are lost, and no shard is stalled. After force-recover, with no consent to any loss, rows are
+    sealed again. The two then return, and join the etcd that the third has started."""
+    k = up(meta=3)
+    client, (stream, *_) = one_sealed_row(k)
+    for node in "meta-1", "meta-2":
+        k.kill(node)
+    time.sleep(5)
+    k.cli("force-recover", node=stream)
+    client.insert("c", [row(2)])
+    assert attempt(client.flush, "c", timeout=15), "nothing is sealed after force-recover"
+    for node in "meta-1", "meta-2":
+        k.start(node)
+    assert eventually(lambda: all(k.status(node)["ready"] for node in k.nodes)), "the meta nodes did not return"
+    assert ids(client) == [1, 2]
