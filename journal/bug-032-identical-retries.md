@@ -1,32 +1,47 @@
 # Bug 32: two threads' identical retries passed each other's test
 
-State: partly fixed, and still open
+State: fixed
 
-The fix below rests on timing. Its test passed at first, and later failed on cores that other work shared: one row of five came back. So the test is
-expected to fail again. [Bug 127](bug-127-twins-that-never-applied.md) is the case in which neither attempt had applied.
+The histories that no server can tell apart are [bug 127](bug-127-twins-that-never-applied.md).
 
 ## How it showed
 
 Two threads resent the same upsert 10 to 30 ms apart. The second looked like the first returning promptly from its challenge, and undid a takedown.
 
+The first fix held such an attempt for 110 ms, if the log had seen the call apply twice. Its test later failed on busy cores. With five busy processes on
+the cluster's two cores, a traced variant of that test brought back 10 rows of 66.
+
 ## Cause
 
-No header names a thread, so attempts with the same bytes are matched by time alone.
+No header names a thread, and the gateway gave each attempt the record of some one challenged call. In seven of the ten traces both threads returned in good time,
+and both passed after the hold: one had taken the other's record, and the other then seemed to be early for its second round. Three had no hold.
+Their first attempts probably had not both applied, and only then was there one.
 
 ## Fix
 
-The log marks a call that has applied twice without having been shown to be new. An attempt at such a call that seems to pass is held until 110 ms after the challenge. If the challenged attempt was another thread's retry, it returns by then, and neither applies.
+A client's identical calls are now [tested together](../internal/gateway/challenge_backoff.go), and attempts are counted instead of matched.
 
-The rest cannot be closed. In one history a new call is challenged at 0 ms and returns at 12 ms. In the other, thread A's retry is challenged at 0 ms, thread B's retry arrives at 12 ms, and A is slow to return. The gateway sees the same bytes at the same times until A returns, which may be as late as one likes. The first must apply, and the second must not. Holding every relisting would only move the limit, so twins that had not both applied, or of which the first takes over 110 ms, stay exposed. So do three twins within 20 ms. A retry ID or a client for each thread avoids it.
+- The attempts of a round are sent back at once. Each is owed a return, and whatever arrives is held until all have returned.
+- An absence shows at most how often its call has failed. A retry has failed once more than it was sent back. If the absences add up to less than that, one of the calls is new, and all may apply.
+- An early arrival might be another thread's retry, and the call that is owed would then come as one too many. So **every** call that passes is held for that one, whatever the log knows.
+
+The hold is 120 ms in the first round, and longer in later ones. If the log has seen the insert apply twice before the takedown, it is 4 s, or half the call's timeout.
+That outlasts pymilvus's longest sleep. The same variant then brought back 0 rows of 60.
+
+Some wait is unavoidable: bug 127 shows that only the first thread's return tells the histories apart.
 
 ## Tests
 
-`test_identical_upserts_resent_by_two_threads`, `TestIdenticalRetriesDoNotPassForEachOther` and `TestATwinThatPassesForAnotherIsFoundOut`.
+`test_identical_upserts_resent_by_two_threads`, `test_identical_upserts_that_two_threads_lost`, and the case `is slow` of `test_retry_that_arrives_when_a_challenged_twin_is_due`.
+`TestIdenticalRetriesDoNotPassForEachOther`, `TestATwinThatPassesForAnotherIsFoundOut` and `TestManyIdenticalRetriesDoNotPass` play threads with many gaps and delays.
 
 ## Cost
 
-A pymilvus write that was made twice in a row, undone and then made again takes about 120 ms.
+A challenged pymilvus write takes about 130 ms, where it took about 20. That is a relisting, an update back to an earlier value, or a second takedown of a relisted row.
+One thread can therefore make about eight of those a second. A write with no conflict is not held, nor is one with a retry ID.
+
+An insert that was made twice, taken down and then made again takes 4 s. A takedown has only the shortest hold of its round. The messages between gateways changed.
 
 ## Review
 
-See [the review of the guard](review-of-the-retry-guard.md).
+[The review of the guard](review-of-the-retry-guard.md) covered the first fix.

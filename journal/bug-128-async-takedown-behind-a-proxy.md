@@ -15,20 +15,28 @@ At 624ed7e the first succeeded on a connection over 10 s old, and the second era
 
 ## Fix
 
-None. Have the proxy pass `user-agent` on, or give the delete a retry ID. pymilvus 3.0.2 does not raise the error, so its caller must check the count.
+Two things narrow it.
+
+- **The failure is no longer silent.** pymilvus 3.0.2 ignores an asynchronous delete's Status, so the takedown seemed confirmed. A delete is now challenged with the gRPC
+  status `ABORTED`. The synchronous client resends it after the same backoff, and the asynchronous one raises an error that says what to do.
+- A proxy that is itself a gRPC client cannot set `user-agent` for each call. It can now pass it on as `x-user-agent`. A retry ID also works.
+
+We looked for a challenge that the asynchronous client survives, and there is none. Its delete has no retry loop, and its channel has no retry policy. Neither client resends `Connect`, and both
+resend `DescribeCollection` in the same way, so no earlier answer tells them apart either. Letting the takedown win would let every resent delete behind such a proxy erase a relisting, and say nothing.
 
 ## Tests
 
-`test_async_takedown_behind_a_proxy_that_replaces_the_user_agent` is expected to fail.
+`test_async_takedown_behind_a_proxy_that_replaces_the_user_agent` is expected to fail. `test_async_takedown_that_is_taken_for_a_retry_raises_an_error` and
+`test_async_takedown_behind_a_proxy_that_forwards_the_user_agent` must pass.
 
 ## Cost
 
-None.
+A pymilvus delete's challenge is a gRPC error instead of code 8.
 
 ## Review
 
 An independent review recorded both clients of 3.0.2 and 3.0.5 with a stub server. Their `Connect` and `Delete` calls have the same fields, headers and order of
 headers, apart from `user-agent`, and the asynchronous delete has no retry loop. So no server can satisfy both this test and that of bug 26.
 
-Which of the two fails is a choice, and this one is a regression: a takedown fails where 624ed7e erased a relisting. It needs no fault, and 3.0.2 raises no error.
+Which of the two fails is a choice, and this one is a regression: a takedown fails where 624ed7e erased a relisting. It needs no fault.
 It also strikes a key's first takedown, if the shard has forgotten both calls and inserts of the last hour ([bug 137](bug-137-honest-calls-fail-the-challenge.md)).

@@ -56,7 +56,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [29](bug-029-rest-insert-in-a-balancer.md) | A REST insert that waited in a load balancer undid a takedown | fixed |
 | [30](bug-030-retry-across-a-change-of-the-clocks.md) | A retry got through when the log's clocks were set back or corrected | fixed |
 | [31](bug-031-expired-retry-id.md) | An expired retry ID applied again after a start with a slow clock | fixed |
-| [32](bug-032-identical-retries.md) | Two threads' identical retries passed each other's test | partly fixed |
+| [32](bug-032-identical-retries.md) | Two threads' identical retries passed each other's test | fixed |
 | [33](bug-033-slow-retry.md) | A retry after five minutes undid a takedown | partly fixed |
 | [34](bug-034-retry-across-a-restore.md) | A retry undid a takedown across a drop and a restore | fixed |
 | [35](bug-035-resent-drop-after-many-drops.md) | A resent drop destroyed a new collection after 256 other drops | fixed |
@@ -163,10 +163,10 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [124](bug-124-retry-into-a-new-collection.md) | A resent insert brings a row into a collection that was created anew | open |
 | [125](bug-125-delayed-offer.md) | A delayed offer of a new identity cost a sound voter its log | fixed |
 | [126](bug-126-record-of-writes-expires.md) | A restore left out a rewritten row once the record of its write had expired | fixed |
-| [127](bug-127-twins-that-never-applied.md) | Two threads' identical retries, of which neither had applied, pass for a new call | shown impossible |
+| [127](bug-127-twins-that-never-applied.md) | A thread's retry passes for a new call if its identical twin does not return in time | shown impossible |
 | [128](bug-128-async-takedown-behind-a-proxy.md) | A repeated asynchronous takedown fails behind a proxy that replaces the user agent | shown impossible |
 | [129](bug-129-paused-majority-after-a-force.md) | A paused majority woke after force-recover, and lost a takedown | fixed |
-| [130](bug-130-reads-without-a-coordinator.md) | Reads stay refused after force-recover when etcd's majority is gone too | open |
+| [130](bug-130-reads-without-a-coordinator.md) | Reads stay refused after force-recover when etcd's majority is gone too | fixed |
 | [131](bug-131-majority-cut-off-from-everything.md) | A majority that is cut off from everything goes on after force-recover | shown impossible |
 | [132](bug-132-node-insert-held-up-twice.md) | A Node insert undid a takedown after two requests were held up equally | fixed |
 | [133](bug-133-resent-delete-that-matched-nothing.md) | A resent delete by filter that had matched nothing erased a later insert | fixed |
@@ -184,4 +184,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then causes an election | open |
-| [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | open |
+| [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |

@@ -46,6 +46,7 @@ every call that cannot answer.
 **The first version failed ordinary work.** With four threads that switched one row between two prices, or listed and took down the same rows, 23 of 2,400 calls failed.
 One thread's first attempt took another's record, and the other then seemed to have lost an attempt. A record that has passed now serves once more, and
 every attempt takes its record even if it applies at once. The same runs then had no failure.
+On busy cores they did, so identical calls are now [counted together](bug-032-identical-retries.md). That adds about 110 ms to each challenged pymilvus call in the table below.
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,37 +17,31 @@ import (
 const (
 	// challengeCallTimeout is how long a write waits for the gateway that keeps its client's records.
 	challengeCallTimeout = 250 * time.Millisecond
+	// maxRulingWait is how long one request for a ruling is held. It is well under challengeCallTimeout.
+	maxRulingWait = 100 * time.Millisecond
 	// maxChallengeCalls bounds the calls from other gateways that are handled at once.
 	maxChallengeCalls = 1024
-	// maxChallengedRequests bounds each of a table's two maps, and maxIdenticalCalls the records
-	// of one request. A call whose record is lost cannot show that it is new, which is safe.
-	maxChallengedRequests, maxIdenticalCalls = 1 << 14, 64
-	// betweenRecords covers the moment between taking a call's record and putting it back.
-	betweenRecords = 20 * time.Millisecond
+	// maxChallengedRequests bounds each of a table's two maps, and maxIdenticalCalls the calls
+	// that are followed for one request. A call whose record is lost cannot show that it is new, which is safe.
+	maxChallengedRequests, maxIdenticalCalls = 1 << 14, 256
 )
 
 // Challenge keeps and finds the records of challenged calls. One gateway, chosen by the client's
 // hash, keeps a client's records. If it does not answer, each gateway keeps those that it made.
 func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
 	began, home := time.Now(), g.homeOf(ask.Client)
-	if home == g.Net.Self() {
-		return g.challenges.Answer(ask, began)
+	if home == g.Net.Self() || g.challenges.has(ask, began) {
+		return g.challenges.Answer(ctx, ask)
 	}
-	if ask.Put == nil {
-		if found := g.challenges.Answer(ask, began); found.Found {
-			return found
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, challengeCallTimeout)
+	short, cancel := context.WithTimeout(ctx, challengeCallTimeout)
 	defer cancel()
-	found, err := protocol.Ask[protocol.ChallengeFound](ctx, g.Net, home, protocol.KindChallenge, ask)
-	if err != nil && ask.Put != nil {
-		put := *ask.Put
-		put.Elapsed += time.Since(began)
-		ask.Put = &put
-		g.challenges.Answer(ask, time.Now())
+	found, err := protocol.Ask[protocol.ChallengeFound](short, g.Net, home, protocol.KindChallenge, ask)
+	if err == nil || ctx.Err() != nil || ask.Op != protocol.PutChallenge && ask.Op != protocol.AwaitRuling {
+		return found
 	}
-	return found
+	ask.Ago += time.Since(began)
+	ask.Challenge.Elapsed += time.Since(began)
+	return g.challenges.Answer(ctx, ask)
 }
 
 // homeOf picks a gateway by rendezvous hashing, so that few clients move when one comes or goes.
@@ -62,8 +57,8 @@ func (g *Gateway) homeOf(client uint64) transport.Addr {
 }
 
 // serveChallenge handles protocol.KindChallenge.
-func (g *Gateway) serveChallenge(_ context.Context, ask protocol.AskChallenge) (protocol.ChallengeFound, error) {
-	return g.challenges.Answer(ask, time.Now()), nil
+func (g *Gateway) serveChallenge(ctx context.Context, ask protocol.AskChallenge) (protocol.ChallengeFound, error) {
+	return g.challenges.Answer(ctx, ask), nil
 }
 
 // ChallengeTable holds the records of challenged calls. The zero value is empty.
@@ -79,11 +74,10 @@ type challengeKey struct{ client, request uint64 }
 
 // identicalCalls has the records of one request. Threads that share a client can make it at the same time.
 type identicalCalls struct {
-	records []challengeRecord
-	// passed has the records that attempts took in time. Such an attempt may have been another
-	// thread's first, so each record serves once more, for the call that was really challenged.
-	passed  []challengeRecord
-	doubted time.Time // when an attempt last failed to show that it is new
+	records []challengeRecord // of Go and Node calls, oldest first
+	test    *backoffTest      // of pymilvus calls, or nil
+	rulings []ruling          // that their attempts have yet to collect
+	changed chan struct{}     // closed when those who await a ruling should look again, or nil
 }
 
 type challengeRecord struct {
@@ -91,86 +85,88 @@ type challengeRecord struct {
 	answered time.Time
 }
 
-func (r challengeRecord) deadline() time.Time { return r.answered.Add(r.Deadline) }
-
-// sharedFor returns for how long after the answer another attempt may share a record that has passed. A retry of the
-// attempt that took it cannot come so soon. Nor can the challenged call itself, if it is a retry and a twin took the record.
-func (r challengeRecord) sharedFor() time.Duration {
-	if r.Twins {
-		return r.Deadline
+// Answer carries out an operation. Only AwaitRuling waits, and for no longer than maxRulingWait.
+func (t *ChallengeTable) Answer(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
+	began := time.Now()
+	arrived, end := began.Add(-ask.Ago), began.Add(maxRulingWait)
+	for now := began; ; now = time.Now() {
+		found, due, changed := t.answer(ask, arrived, now)
+		if changed == nil || !now.Before(end) {
+			return found
+		}
+		select {
+		case <-ctx.Done():
+			return found
+		case <-changed:
+		case <-time.After(min(due.Sub(now), end.Sub(now))):
+		}
 	}
-	return r.Soonest + r.Deadline
 }
 
-// Answer carries out an operation.
-func (t *ChallengeTable) Answer(ask protocol.AskChallenge, now time.Time) protocol.ChallengeFound {
+// answer is Answer without the wait. For an attempt that has no ruling yet, it also says when to ask again.
+func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Time) (found protocol.ChallengeFound, due time.Time, changed <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	key := challengeKey{ask.Client, ask.Request}
-	calls := t.newer[key]
-	if calls == nil {
-		calls = t.older[key]
-	}
-	if calls == nil && ask.Put == nil {
-		return protocol.ChallengeFound{}
-	}
-	if calls == nil {
-		calls = &identicalCalls{}
-	}
-	calls.records = slices.DeleteFunc(calls.records, func(r challengeRecord) bool { return now.Sub(r.answered) >= protocol.ChallengeLife })
-	then := now.Add(-ask.Ago)
-	switch {
-	case ask.Take:
-		return calls.take(then, now)
-	case ask.Pending:
-		pending := slices.ContainsFunc(calls.records, func(r challengeRecord) bool { return !r.New && r.answered.After(then) })
-		return protocol.ChallengeFound{Found: pending || now.Sub(calls.doubted) < betweenRecords}
-	case ask.Put != nil:
-		calls.records = append(calls.records[:min(len(calls.records), maxIdenticalCalls-1)], challengeRecord{*ask.Put, now})
+	calls := t.find(ask, now)
+	if ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling {
 		if t.newer == nil || len(t.newer) == maxChallengedRequests {
 			t.newer, t.older = map[challengeKey]*identicalCalls{}, t.newer
 		}
-		t.newer[key] = calls
+		t.newer[challengeKey{ask.Client, ask.Request}] = calls
 	}
-	return protocol.ChallengeFound{}
+	switch ask.Op {
+	case protocol.PutChallenge:
+		calls.records = append(calls.records[:min(len(calls.records), maxIdenticalCalls-1)], challengeRecord{ask.Challenge, now})
+	case protocol.TakeChallenge:
+		found = calls.take(arrived)
+	case protocol.NoteArrival:
+		if calls.test != nil && calls.test.count(ask.Attempt, arrived, now) != nil {
+			found = protocol.ChallengeFound{Found: true, Challenge: calls.test.Challenge}
+		}
+	case protocol.NoteDeparture:
+		calls.depart(ask.Attempt)
+	case protocol.AwaitRuling:
+		found, due = calls.await(ask, arrived, now)
+		if found.Ruling == protocol.Undecided {
+			if calls.changed == nil {
+				calls.changed = make(chan struct{})
+			}
+			changed = calls.changed
+		}
+	}
+	return found, due, changed
 }
 
-// take returns the record of the call whose next attempt has arrived. Among identical calls that is the
-// one whose deadline comes first, since a retry could otherwise pass for a call that was answered later.
-func (c *identicalCalls) take(arrived, now time.Time) protocol.ChallengeFound {
-	c.passed = slices.DeleteFunc(c.passed, func(r challengeRecord) bool { return arrived.Sub(r.answered) >= r.sharedFor() })
-	slices.SortFunc(c.records, func(a, b challengeRecord) int { return a.deadline().Compare(b.deadline()) })
+// has reports whether the table holds anything that an operation needs.
+func (t *ChallengeTable) has(ask protocol.AskChallenge, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	calls := t.find(ask, now)
+	return calls.test != nil || calls.rulingOf(ask.Attempt) >= 0 || ask.Op == protocol.TakeChallenge && len(calls.records) > 0
+}
+
+// find returns the records of a request, without those that have expired. If there are none, the result is not in the table.
+func (t *ChallengeTable) find(ask protocol.AskChallenge, now time.Time) *identicalCalls {
+	key := challengeKey{ask.Client, ask.Request}
+	calls := cmp.Or(t.newer[key], t.older[key])
+	if calls == nil {
+		return &identicalCalls{}
+	}
+	calls.records = slices.DeleteFunc(calls.records, func(r challengeRecord) bool { return now.Sub(r.answered) >= protocol.ChallengeLife })
+	calls.rulings = slices.DeleteFunc(calls.rulings, func(r ruling) bool { return now.Sub(r.made) >= protocol.ChallengeLife })
+	if calls.test != nil && calls.test.abandoned(now) {
+		calls.test = nil
+	}
+	return calls
+}
+
+// take returns the record of a Go or Node call whose next attempt has arrived.
+func (c *identicalCalls) take(arrived time.Time) protocol.ChallengeFound {
 	i := slices.IndexFunc(c.records, func(r challengeRecord) bool { return arrived.Sub(r.answered) >= r.Soonest })
 	if i < 0 {
-		if len(c.passed) > 0 {
-			r := c.passed[0]
-			c.passed = c.passed[1:]
-			return protocol.ChallengeFound{Found: true, Challenge: r.Challenge, Absence: max(arrived.Sub(r.answered), 0)}
-		}
-		// A new call may have been given the record of another that had been challenged more often.
-		i = slices.IndexFunc(c.records, func(r challengeRecord) bool {
-			return arrived.Sub(r.answered) >= protocol.FirstBackoff && arrived.Sub(r.answered) < 3*protocol.FirstBackoff
-		})
-	}
-	if i < 0 {
-		c.doubted = now
 		return protocol.ChallengeFound{}
 	}
 	r := c.records[i]
 	c.records = slices.Delete(c.records, i, i+1)
-	if arrived.Before(r.deadline()) {
-		r.New = true
-		c.passed = append(c.passed, r)
-	}
-	if !r.New {
-		c.doubted = now
-	} else if !r.Twins {
-		// Somebody wants this very write now, so the identical calls that were made with it may apply too.
-		for i := range c.records {
-			if other := &c.records[i]; other.Answers <= r.Answers+1 {
-				other.New = true
-			}
-		}
-	}
 	return protocol.ChallengeFound{Found: true, Challenge: r.Challenge, Absence: arrived.Sub(r.answered)}
 }

@@ -1,77 +1,142 @@
 package gateway
 
 import (
+	"math/rand/v2"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
-// challengeStory plays operations on one request's records, at so many milliseconds.
-type challengeStory struct {
-	table ChallengeTable
-	twins bool
+// pythonThread is a thread of one pymilvus client, whose call always conflicts.
+type pythonThread struct {
+	starts time.Duration
+	lost   int                  // attempts that no gateway saw
+	delay  func() time.Duration // added to each sleep
+	twins  bool
+	// takedown asks for no hold but the shortest.
+	takedown bool
 }
 
-func (s *challengeStory) ask(ask protocol.AskChallenge, ms time.Duration) protocol.ChallengeFound {
-	return s.table.Answer(ask, time.Unix(1e9, 0).Add(ms*time.Millisecond))
+func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+// play returns the ruling that ends the thread's call.
+func (p pythonThread) play(t *testing.T, table *ChallengeTable) protocol.Ruling {
+	time.Sleep(p.starts)
+	for failures := p.lost + 1; ; failures++ {
+		arrived := time.Now()
+		ask := protocol.AskChallenge{Op: protocol.NoteArrival, Attempt: rand.Uint64(), Challenge: protocol.Challenge{Twins: p.twins}}
+		if !p.takedown {
+			ask.MaxHold = time.Minute
+		}
+		table.Answer(t.Context(), ask)
+		var found protocol.ChallengeFound
+		for ask.Op = protocol.AwaitRuling; found.Ruling == protocol.Undecided; found = table.Answer(t.Context(), ask) {
+			ask.Ago = time.Since(arrived)
+		}
+		if found.Ruling != protocol.SendBack {
+			return found.Ruling
+		}
+		time.Sleep(protocol.Backoff(failures) + p.delay())
+	}
 }
 
-func (s *challengeStory) answer(ms time.Duration) {
-	put := protocol.Challenge{Answers: 1, Soonest: 10 * time.Millisecond, Deadline: 30 * time.Millisecond, Twins: s.twins}
-	s.ask(protocol.AskChallenge{Put: &put}, ms)
+// passes plays some threads at once, and counts the calls that pass.
+func passes(t *testing.T, threads ...pythonThread) (passed int) {
+	synctest.Test(t, func(t *testing.T) {
+		var table ChallengeTable
+		var playing sync.WaitGroup
+		rulings := make([]protocol.Ruling, len(threads))
+		for i, thread := range threads {
+			playing.Go(func() { rulings[i] = thread.play(t, &table) })
+		}
+		playing.Wait()
+		for _, r := range rulings {
+			if r == protocol.Pass {
+				passed++
+			}
+		}
+	})
+	return passed
 }
 
-func (s *challengeStory) arrive(ms time.Duration) protocol.ChallengeFound {
-	return s.ask(protocol.AskChallenge{Take: true}, ms)
-}
-
-// Two threads resend the same write. The second is answered later, which must not make the first look prompt.
+// Bug 127. Two threads resend the same write, with any gap between them.
 func TestIdenticalRetriesDoNotPassForEachOther(t *testing.T) {
-	var s challengeStory
-	s.answer(0)
-	if s.arrive(1).Found {
-		t.Error("an attempt that came before any backoff could have ended was taken for the same call")
-	}
-	s.answer(15)
-	for _, ms := range []time.Duration{31, 46} {
-		if call := s.arrive(ms); !call.Found || call.Challenge.New {
-			t.Errorf("the retry that returned at %d ms was cleared", ms)
-		}
-	}
-	// Two new calls both pass, though one of them is slow.
-	s.answer(100)
-	s.answer(101)
-	for _, ms := range []time.Duration{111, 150} {
-		if !s.arrive(ms).Challenge.New {
-			t.Errorf("the new call that returned at %d ms is still suspected", ms)
+	for gap := time.Duration(0); gap < 4*time.Second; gap += time.Millisecond + gap/20 {
+		for _, delay := range []time.Duration{0, 7 * time.Millisecond, 80 * time.Millisecond} {
+			for _, lost := range []int{1, 2} {
+				first := pythonThread{lost: lost, delay: always(delay / time.Duration(lost*lost))}
+				if passes(t, first, pythonThread{starts: gap, lost: 1, delay: always(0)}) > 0 {
+					t.Errorf("with a gap of %v, a delay of %v and %d lost attempts, a retry passed", gap, delay, lost)
+				}
+			}
 		}
 	}
 }
 
-// A retry arrives just when another would if it were new. The other's own return gives it away.
+// Bug 32. The log knows that the write has applied twice. The first retry may then have lost any number of attempts, and be slow.
 func TestATwinThatPassesForAnotherIsFoundOut(t *testing.T) {
-	for _, twinReturns := range []bool{false, true} {
-		s := challengeStory{twins: true}
-		s.answer(0)
-		s.arrive(15)
-		if twinReturns {
-			s.arrive(31)
-			s.answer(32)
-		}
-		if got := s.ask(protocol.AskChallenge{Pending: true, Ago: 110 * time.Millisecond}, 110).Found; got != twinReturns {
-			t.Errorf("with a twin: %v; some call is pending: %v", twinReturns, got)
+	for gap := time.Duration(0); gap < 4*time.Second; gap += time.Millisecond + gap/5 {
+		for lost := 1; lost < 9; lost++ {
+			for _, delay := range []time.Duration{0, 900 * time.Millisecond} {
+				first := pythonThread{lost: lost, delay: always(delay), twins: true}
+				if passes(t, first, pythonThread{starts: gap, lost: 1, delay: always(0), twins: true}) > 0 {
+					t.Errorf("with a gap of %v, a delay of %v and %d lost attempts, a retry passed", gap, delay, lost)
+				}
+			}
 		}
 	}
 }
 
-// Another thread's first attempt takes a new call's record. The call itself must still pass, and no third attempt.
-func TestARecordThatHasPassedServesOnceMore(t *testing.T) {
-	var s challengeStory
-	s.answer(0)
-	for ms, want := range []bool{true, true, false} {
-		if got := s.arrive(time.Duration(11 + ms)).Challenge.New; got != want {
-			t.Errorf("attempt %d passes: %v", ms+1, got)
+// randomThreads returns from two to eight threads, which start within spread and are each time delayed by up to delay.
+func randomThreads(seed uint64, lost int, spread, delay time.Duration) []pythonThread {
+	r := rand.New(rand.NewPCG(seed, 0))
+	threads := make([]pythonThread, 2+r.IntN(7))
+	for i := range threads {
+		own := rand.New(rand.NewPCG(seed, uint64(i+1)))
+		threads[i] = pythonThread{starts: time.Duration(r.Int64N(int64(spread))), lost: lost,
+			delay: func() time.Duration { return time.Duration(own.Int64N(int64(delay))) }}
+	}
+	return threads
+}
+
+func TestManyIdenticalRetriesDoNotPass(t *testing.T) {
+	for seed := range uint64(300) {
+		spread := 30 * time.Millisecond << (seed % 6)
+		if n := passes(t, randomThreads(seed, 1, spread, 20*time.Millisecond)...); n > 0 {
+			t.Errorf("seed %d: %d retries passed", seed, n)
 		}
+	}
+}
+
+// Bug 148. Threads make the same new call at about the same time, and wait for the interpreter before each attempt.
+func TestIdenticalNewCallsAllPass(t *testing.T) {
+	for seed := range uint64(600) {
+		threads := randomThreads(seed, 0, 30*time.Millisecond<<(seed%6), 100*time.Millisecond)
+		for i := range threads {
+			threads[i].takedown = seed%12 < 6
+		}
+		if n := passes(t, threads...); n != len(threads) {
+			t.Errorf("seed %d: %d of %d new calls passed", seed, n, len(threads))
+		}
+	}
+}
+
+// Another thread's first attempt arrives while a new call is away, and applies at once. The new call must still pass.
+func TestAnAttemptThatAppliesAtOnceTakesNoCallsPlace(t *testing.T) {
+	for _, after := range []time.Duration{5, 11, 35, 50} {
+		synctest.Test(t, func(t *testing.T) {
+			var table ChallengeTable
+			other := time.AfterFunc(after*time.Millisecond, func() {
+				table.Answer(t.Context(), protocol.AskChallenge{Op: protocol.NoteArrival, Attempt: 1})
+				table.Answer(t.Context(), protocol.AskChallenge{Op: protocol.NoteDeparture, Attempt: 1})
+			})
+			defer other.Stop()
+			if got := (pythonThread{delay: always(30 * time.Millisecond)}).play(t, &table); got != protocol.Pass {
+				t.Errorf("with the other at %d ms, the ruling is %d", after, got)
+			}
+		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A write that would overwrite something newer if it were old is challenged: it is answered with
@@ -22,31 +21,20 @@ import (
 //     connection or a rate limit. Answered with a rate limit, a new call returns after 10 ms. One that
 //     had already lost an attempt cannot return in less than 30 ms.
 //
-// Delay can only make a new pymilvus call look like a retry, never the reverse. To allow for it the
-// challenge is repeated, with three times the margin each time. test/sdk runs it against the real SDKs.
-const (
-	firstBackoff, maxBackoff = protocol.FirstBackoff, 3 * time.Second
-	// maxBackoffTests is how many of a call's sleeps are shorter than maxBackoff, less the one
-	// that a retry has used. The last leaves a new call 1.6 s to spare.
-	maxBackoffTests = 5
-	// goBackoff is the Go SDK's shortest sleep.
-	goBackoff = 180 * time.Millisecond
-	// twinWait is how long after its answer a challenged retry that had lost one or two attempts
-	// has returned. maxTwinWait is how long identical new calls may then take to show that they are new.
-	twinWait, maxTwinWait = 110 * time.Millisecond, time.Second
-)
+// Delay can only make a new pymilvus call look like a retry, never the reverse. To allow for it the challenge is
+// repeated, with three times the margin each time. Nothing says which thread an attempt comes from, so a client's
+// identical calls are judged together (see gateway.ChallengeTable). test/sdk runs this against the real SDKs.
+
+// goBackoff is the Go SDK's shortest sleep.
+const goBackoff = 180 * time.Millisecond
 
 // errResend is sent as the gRPC status Unavailable, after which the Go and Node SDKs resend a call.
 var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
 
-// pythonBackoff returns how long pymilvus sleeps after a call's nth failure.
-func pythonBackoff(n int) time.Duration {
-	sleep := firstBackoff
-	for ; n > 1 && sleep < maxBackoff; n-- {
-		sleep *= 3
-	}
-	return min(sleep, maxBackoff)
-}
+// errResendDelete is sent as the gRPC status Aborted, which pymilvus treats as it does a rate limit. Behind some proxies
+// AsyncMilvusClient passes for the synchronous client. It never resends a delete, and 3.0.2 would ignore a Status.
+var errResendDelete = errors.New("outcome unknown: this delete may be a retry, and is sent back so that pymilvus's backoff shows whether it is; " +
+	"AsyncMilvusClient needs a retry ID, or a proxy that passes on its user agent as user-agent or x-user-agent")
 
 // challengedRequests remembers which requests this gateway has challenged lately. It waits for the record
 // of such a request before it tries the write, and for that of any other only if the write fails.
@@ -68,23 +56,41 @@ func (r *challengedRequests) has(client, request uint64) bool {
 	return ok && time.Since(last) < protocol.ChallengeLife
 }
 
-func (c *writeCall) ask(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
-	ask.Client, ask.Request = c.client.key, c.request
-	return c.server.gateway.Challenge(ctx, ask)
+// asking returns an operation on the records of this attempt's call.
+func (c *writeCall) asking(op protocol.ChallengeOp) protocol.AskChallenge {
+	return protocol.AskChallenge{Client: c.client.key, Request: c.request, Op: op, Attempt: c.attempt, Ago: time.Since(c.arrived)}
 }
 
-// takeRecord starts to fetch the record of the challenge that this attempt may answer.
+// takeRecord starts to fetch the record of the challenge that this attempt may answer. The attempt must end with leave.
 func (c *writeCall) takeRecord(ctx context.Context) {
-	c.record = make(chan protocol.ChallengeFound, 1)
-	g, record, arrived := c.server.gateway, c.record, c.arrived
-	ask := protocol.AskChallenge{Client: c.client.key, Request: c.request, Take: true}
-	go func() { // The gateway bounds the wait.
-		ask.Ago = time.Since(arrived)
-		record <- g.Challenge(context.WithoutCancel(ctx), ask)
+	c.record, c.ended = make(chan protocol.ChallengeFound, 1), make(chan struct{})
+	ask := c.asking(protocol.TakeChallenge)
+	if c.sdk == pythonSDK {
+		ask.Op = protocol.NoteArrival
+	}
+	go func() { // The gateway bounds each wait.
+		ctx := context.WithoutCancel(ctx)
+		ask.Ago = time.Since(c.arrived)
+		found := c.server.gateway.Challenge(ctx, ask)
+		c.record <- found
+		if ask.Op != protocol.NoteArrival || !found.Found {
+			return
+		}
+		<-c.ended
+		if !c.awaited {
+			c.server.gateway.Challenge(ctx, c.asking(protocol.NoteDeparture))
+		}
 	}()
 }
 
-// recall finds out, once, whether this attempt answers a challenge.
+// leave ends the attempt, so that identical calls do not wait for it.
+func (c *writeCall) leave() {
+	if c.ended != nil {
+		close(c.ended)
+	}
+}
+
+// recall finds out, once, whether this attempt may answer a challenge.
 func (c *writeCall) recall(ctx context.Context) {
 	if c.recalled || c.sdk == goSDK && c.retries == 0 {
 		return
@@ -94,16 +100,16 @@ func (c *writeCall) recall(ctx context.Context) {
 	}
 	found := <-c.record
 	c.recalled, c.challenge, c.absence = true, found.Challenge, found.Absence
-	if c.sdk == goSDK {
-		c.challenge.New = found.Found && c.challenge.Answers == c.retries
-	}
+	// Only a ruling shows that a pymilvus call is new.
+	c.challenge.New = found.Found && (c.sdk == nodeSDK || c.sdk == goSDK && c.challenge.Answers == c.retries)
 }
 
-// sendBack records that the call is about to be answered with an error that makes its SDK resend it.
-func (c *writeCall) sendBack(ctx context.Context) {
+// nextRecord returns the call's record as it would be if the attempt were sent back now.
+func (c *writeCall) nextRecord() protocol.Challenge {
 	next := c.challenge
-	if next.Answers == 0 {
+	if next.Answers == 0 || c.sdk == pythonSDK && !next.New {
 		first := c.Earliest
+		next.FirstSent = 0
 		if c.sendTime != 0 {
 			next.FirstSent, first = c.sendTime.Time().UnixMilli(), c.arrived
 		}
@@ -113,46 +119,78 @@ func (c *writeCall) sendBack(ctx context.Context) {
 		next.Elapsed += c.absence + time.Since(c.arrived)
 	}
 	next.Answers++
-	switch c.sdk {
-	case pythonSDK:
-		next.Soonest, next.Deadline = pythonBackoff(next.Answers), pythonBackoff(next.Answers+1)
-	case goSDK:
-		next.Soonest = goBackoff
-	case nodeSDK:
-		next.Deadline = protocol.ChallengeLife
+	return next
+}
+
+// challengeAgain returns the reply to a Go or Node call that has a conflict, and has not shown that it is new.
+func (c *writeCall) challengeAgain(ctx context.Context) error {
+	if ctx.Err() != nil || c.retries > 0 {
+		return c.stop()
+	}
+	ask := c.asking(protocol.PutChallenge)
+	ask.Challenge = c.nextRecord()
+	if c.sdk == goSDK {
+		ask.Challenge.Soonest = goBackoff
 	}
 	c.server.challenged.add(c.client.key, c.request)
-	c.ask(ctx, protocol.AskChallenge{Put: &next})
+	c.server.gateway.Challenge(ctx, ask)
+	return errResend
 }
 
-// challengeAgain returns the reply to a call that has a reason not to go ahead, and has not shown that it is new.
-func (c *writeCall) challengeAgain(ctx context.Context) error {
-	tooLate := c.challenge.Answers >= maxBackoffTests || c.absence >= pythonBackoff(maxBackoffTests+1)
-	if ctx.Err() != nil || c.sdk == pythonSDK && tooLate || c.sdk == goSDK && c.retries > 0 {
-		c.stopped = c.challenge.Refusal == failure.Invalid
-		return errResent(c.challenge.Reason)
-	}
-	c.sendBack(ctx)
-	if c.sdk != pythonSDK {
-		return errResend
-	}
-	err := failure.Unknown.Errorf("this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is; "+
-		"a call with _async=True or retry_on_rate_limit=False needs a retry ID instead: %s", c.challenge.Reason)
-	return coded{err, milvusCodes[failure.Overloaded]}
+// stop returns the reply to a call that cannot show that it is new.
+func (c *writeCall) stop() error {
+	c.stopped = c.challenge.Refusal == failure.Invalid
+	return errResent(c.challenge.Reason)
 }
 
-// awaitTwins reports whether a pymilvus attempt that came back in time really is the call that was
-// challenged. It could be an identical retry from another thread, and the challenged one then returns later.
-func (c *writeCall) awaitTwins(ctx context.Context) bool {
-	answered := c.arrived.Add(-c.absence)
-	pause := time.Until(answered.Add(twinWait))
-	for wait.Sleep(ctx, max(pause, 0)) == nil && time.Since(c.arrived) < maxTwinWait {
-		if !c.ask(ctx, protocol.AskChallenge{Pending: true, Ago: time.Since(answered)}).Found {
-			return true
+// awaitRuling holds a pymilvus attempt until it and the identical ones have been judged. It is Undecided if the caller leaves.
+func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
+	c.awaited = true
+	c.server.challenged.add(c.client.key, c.request)
+	for ctx.Err() == nil {
+		ask := c.asking(protocol.AwaitRuling)
+		ask.Challenge = c.nextRecord()
+		// A takedown is never held for long, and nor is a call that will fail or be sent back whatever the ruling.
+		if !c.takedown && c.challenge.Reason != "" && c.challenge.Refusal == failure.Invalid {
+			ask.MaxHold = protocol.ChallengeLife
+			if deadline, ok := ctx.Deadline(); ok {
+				ask.MaxHold = deadline.Sub(c.arrived) / 2
+			}
 		}
-		pause = firstBackoff
+		found := c.server.gateway.Challenge(ctx, ask)
+		if found.Ruling == protocol.Pass {
+			found.Challenge.Reason, found.Challenge.Refusal = c.challenge.Reason, c.challenge.Refusal
+			c.challenge, c.absence = found.Challenge, found.Absence
+		}
+		if found.Ruling != protocol.Undecided {
+			return found.Ruling
+		}
 	}
-	return false
+	return protocol.Undecided
+}
+
+// testBackoff returns the reply to a pymilvus call that has a reason not to go ahead, or nil once it has been shown to be new.
+func (c *writeCall) testBackoff(ctx context.Context) error {
+	switch c.awaitRuling(ctx) {
+	case protocol.Pass:
+		return nil
+	case protocol.SendBack:
+		if c.takedown {
+			return errResendDelete
+		}
+		err := failure.Unknown.Errorf("this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is; "+
+			"a call with _async=True or retry_on_rate_limit=False needs a retry ID instead: %s", c.challenge.Reason)
+		return coded{err, milvusCodes[failure.Overloaded]}
+	}
+	return c.stop()
+}
+
+// followOverload records that a pymilvus attempt is about to be answered with a real rate limit, which also lengthens its backoff.
+func (c *writeCall) followOverload(ctx context.Context) {
+	c.challenge.Reason, c.challenge.Twins = "", false
+	if c.challenge.New || c.awaitRuling(ctx) == protocol.Pass {
+		c.awaitRuling(ctx) // The record then says that the call is new.
+	}
 }
 
 // firstSent returns when a challenged call was first sent, and whether it had been under way for longer

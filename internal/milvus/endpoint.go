@@ -52,10 +52,10 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	if err == nil {
 		reply, err = e.answer(ctx, c, start)
 	}
-	if errors.Is(err, errResend) {
+	if resend := resendStatus(err); resend != nil {
 		e.server.countFailure(e.name, failure.Unknown)
 		_ = stream.SendHeader(nil) // Some proxies mangle a reply that has only trailers.
-		return status.Error(codes.Unavailable, errResend.Error())
+		return resend
 	}
 	if err != nil {
 		if e.changes && e.bulky {
@@ -66,6 +66,17 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
 	e.latency.Observe(time.Since(start).Seconds())
 	return c.send(stream, reply, stranger)
+}
+
+// resendStatus returns the gRPC status of a challenge that is sent as one, and nil for any other error.
+func resendStatus(err error) error {
+	switch {
+	case errors.Is(err, errResend):
+		return status.Error(codes.Unavailable, errResend.Error())
+	case errors.Is(err, errResendDelete):
+		return status.Error(codes.Aborted, errResendDelete.Error())
+	}
+	return nil
 }
 
 func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ proto.Message, err error) {

@@ -52,8 +52,8 @@ type stub struct {
 	challenges gateway.ChallengeTable
 }
 
-func (g *stub) Challenge(_ context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
-	return g.challenges.Answer(ask, time.Now())
+func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
+	return g.challenges.Answer(ctx, ask)
 }
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
 func TestAMarkedRetryDropsOnlyWhatIsOlderThanItsCall(t *testing.T) {
@@ -78,7 +79,7 @@ func TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge(t *testing.T) {
 			}
 			err := drop()
 			for failures := c.lost + 1; err != nil && statusOf(err, true).Code == milvusCodes[failure.Overloaded].code; failures++ {
-				time.Sleep(pythonBackoff(failures))
+				time.Sleep(protocol.Backoff(failures))
 				err = drop()
 			}
 			if (err == nil) != c.applied {

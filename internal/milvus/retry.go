@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -64,8 +65,12 @@ type writeCall struct {
 	timedOut    bool   // its caller's timeout had passed when it arrived
 
 	request   uint64                       // a hash that is the same for every attempt at the call
+	attempt   uint64                       // see protocol.AskChallenge
+	takedown  bool                         // the call is a delete
 	record    chan protocol.ChallengeFound // see takeRecord
+	ended     chan struct{}                // see leave
 	recalled  bool                         // challenge has been looked up
+	awaited   bool                         // a ruling has been asked for
 	challenge protocol.Challenge
 	absence   time.Duration // see protocol.ChallengeFound
 	// stopped says that the call was ended as a retry that conflicts with something newer.
@@ -74,7 +79,7 @@ type writeCall struct {
 
 // beginWrite reads what a call's metadata and connection say about when it was sent.
 func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
-	call.server, call.arrived = s, time.Now()
+	call.server, call.arrived, call.attempt = s, time.Now(), rand.Uint64()
 	call.Retry, err = retryIDOf(ctx)
 	if err != nil {
 		return call, err
@@ -193,11 +198,22 @@ func (c *writeCall) worstCase() snapshot.Retry {
 	}
 	// A part that has an ID can be sent again safely.
 	retry.CheckFirst = retry.ID == [16]byte{} && (retry.Late || !retry.ResentSince.IsZero())
+	retry.Name = c.nameOf(c.attempt)
 	return retry
+}
+
+// nameOf returns the snapshot.Retry.Name of an attempt's first step. An unkeyed call may make several writes, so it has none.
+func (c *writeCall) nameOf(attempt uint64) (name [16]byte) {
+	if c.sdk == pythonSDK && !c.Unkeyed {
+		binary.LittleEndian.PutUint64(name[:], attempt)
+		binary.LittleEndian.PutUint64(name[8:], c.request)
+	}
+	return name
 }
 
 // submit takes a write through the three steps, and returns the error to report. It calls write with each guard.
 func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error) error {
+	defer c.leave()
 	if c.sdk != otherSDK && c.server.challenged.has(c.client.key, c.request) {
 		c.recall(ctx)
 	} else if !c.resentSince.IsZero() {
@@ -212,7 +228,9 @@ func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error
 			c.recall(ctx)
 		}
 		c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.Invalid
-		c.challenge.Partial = c.challenge.Partial || failure.CodeOf(err) == failure.Unknown
+		if !c.challenge.Partial && failure.CodeOf(err) == failure.Unknown {
+			c.challenge.Partial, c.challenge.PartialAttempt = true, c.attempt
+		}
 		c.challenge.Twins = errors.Is(err, snapshot.ErrTwins)
 	}
 	if err := c.verify(ctx); err != nil {
@@ -231,14 +249,20 @@ func (c *writeCall) verify(ctx context.Context) error {
 		if c.timedOut || wait.Sleep(ctx, closeWait) != nil {
 			return errResent(c.challenge.Reason)
 		}
+	case c.sdk == pythonSDK:
+		if err := c.testBackoff(ctx); err != nil {
+			return err
+		}
 	case !c.challenge.New:
 		return c.challengeAgain(ctx)
-	case c.challenge.Refusal != failure.Invalid:
-		return c.challenge.Refusal.With(c.challenge.Reason)
-	case c.sdk == pythonSDK && c.challenge.Twins && !c.awaitTwins(ctx):
+	}
+	if c.challenge.Refusal == failure.Invalid {
+		return nil
+	}
+	if c.challenge.Shared || c.challenge.Partial {
 		return errResent(c.challenge.Reason)
 	}
-	return nil
+	return c.challenge.Refusal.With(c.challenge.Reason)
 }
 
 // verified returns the guard of the third step.
@@ -256,6 +280,11 @@ func (c *writeCall) verified() snapshot.Retry {
 	}
 	sent, late := c.firstSent()
 	retry.Earliest, retry.Sent, retry.Strict = sent, 0, false
+	if c.challenge.Partial && !c.challenge.Shared && c.arrived.Sub(sent) <= protocol.RaceWindow {
+		// The shards that have applied their parts then say so, whatever has changed since. A later
+		// attempt might be another call's, which must not pass for applied.
+		retry.Name = c.nameOf(c.challenge.PartialAttempt)
+	}
 	if raceEnded := sent.Add(protocol.RaceWindow); !late && !c.challenge.Partial && time.Until(raceEnded) < closeWait {
 		// Only the challenge has held it up, so the deletes that it was racing do not stop it.
 		retry.Earliest, retry.Strict = earlier(raceEnded, time.Now()), true
@@ -285,15 +314,16 @@ func (c *writeCall) report(ctx context.Context, err error) error {
 	overloaded := failure.CodeOf(err) == failure.Overloaded
 	if c.sdk == pythonSDK && ctx.Err() == nil {
 		c.recall(ctx)
-		if overloaded { // pymilvus will resend it, and its backoff must be followed.
-			c.challenge.Reason, c.challenge.Twins = "", false
-			c.sendBack(ctx)
+		if overloaded {
+			c.followOverload(ctx)
 		} else if !c.challenge.New {
 			c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.CodeOf(err)
-			return judged{c.challengeAgain(ctx)}
+			if reply := c.testBackoff(ctx); reply != nil {
+				return judged{reply}
+			}
 		}
 	}
-	resent := !c.resentSince.IsZero() && !c.challenge.New || c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff
+	resent := !c.resentSince.IsZero() && (!c.challenge.New || c.challenge.Shared) || c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff
 	if resent || c.stopped || c.challenge.Partial {
 		err = inDoubt(err)
 	}

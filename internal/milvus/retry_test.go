@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/gateway"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 )
 
@@ -46,7 +47,7 @@ func playPymilvus(t *testing.T, s *server, lost int, delay time.Duration) error 
 		if err == nil || statusOf(err, true).Code != milvusCodes[failure.Overloaded].code {
 			return err
 		}
-		time.Sleep(pythonBackoff(failures) + delay)
+		time.Sleep(protocol.Backoff(failures) + delay)
 	}
 }
 
@@ -279,6 +280,27 @@ func TestAClearedCallMayRepeatAnotherUnlessPartOfItHasApplied(t *testing.T) {
 			}
 			if err := playPymilvus(t, s, 0, 0); err != nil || last.New != (conflict == failure.Invalid) {
 				t.Errorf("after the outcome %q, the new call is guarded as %+v: %v", conflict, last, err)
+			}
+		})
+	}
+}
+
+// Bug 148. One shard applied its part, and another had a conflict. The first must not be asked to apply it again.
+func TestAPromptCallFinishesItsPartialWriteUnderTheSameName(t *testing.T) {
+	for delay, same := range map[time.Duration]bool{0: true, time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			var names [][16]byte
+			g.onWrite = func(m gateway.Mutation) error {
+				names = append(names, m.Retry.Name)
+				if conflicting(m) != nil {
+					return failure.Unknown.Errorf("%w", snapshot.ErrSuperseded)
+				}
+				return nil
+			}
+			err := playPymilvus(t, s, 0, delay)
+			if err != nil || names[0] == [16]byte{} || (names[0] == names[len(names)-1]) != same {
+				t.Errorf("with a delay of %v, the writes were named %x: %v", delay, names, err)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -39,8 +40,9 @@ func connectingSDK(ctx context.Context, sdkType string) sdk {
 	return otherSDK
 }
 
+// sdkByAgent names the SDK by its user agent. A proxy that is itself a gRPC client cannot pass that on under its own name.
 func sdkByAgent(ctx context.Context) sdk {
-	switch agent := header(ctx, "user-agent"); {
+	switch agent := cmp.Or(header(ctx, "x-user-agent"), header(ctx, "user-agent")); {
 	case strings.HasPrefix(agent, "grpc-python-asyncio"):
 		return asyncPythonSDK
 	case strings.HasPrefix(agent, "grpc-python"):

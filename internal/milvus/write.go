@@ -128,6 +128,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	if which == nil {
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
 	}
+	call.takedown = true
 	keys, _, sufficient := which.Keys()
 	switch {
 	case sufficient:

@@ -175,8 +175,8 @@ const (
 	DiskFull                  // no majority of the replicas has room for the insert
 	Expired                   // Expiry has passed, or is too far ahead to remember
 	Superseded                // the write could undo or repeat a later one: see Guard
-	// SupersededTwins is Superseded for a write that has applied more than once from callers
-	// that may resend it, so that several identical retries may be on their way.
+	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may
+	// resend it, before one of its keys was deleted. Several identical retries may be on their way.
 	SupersededTwins
 )
 

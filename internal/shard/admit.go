@@ -79,7 +79,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if !late.supersedes(a, t) {
 		return protocol.Applied
 	}
-	if late.hasTwins(&a.Guard) {
+	if late.hasTwins(a) {
 		return protocol.SupersededTwins
 	}
 	return protocol.Superseded

@@ -111,11 +111,15 @@ func (c *lateCheck) fingerprintOf(g *protocol.Guard) uint64 {
 	return g.Fingerprint
 }
 
-// hasTwins reports whether the last write with a guard's fingerprint had twinBit.
-func (c *lateCheck) hasTwins(g *protocol.Guard) bool {
-	last, _ := c.find(appliedCalls, g.Fingerprint, 0)
-	twin, found := c.find(appliedCalls, g.Fingerprint|twinBit, 0)
-	return found && twin.time == last.time
+// hasTwins reports whether the last write with an attempt's fingerprint had twinBit, and a key that it inserted has been deleted since.
+func (c *lateCheck) hasTwins(a *protocol.Attempt) bool {
+	inserted := a.Write.Rows.Keys
+	if a.Guard.DryRun && !a.Takedown {
+		inserted = a.Write.Deletes
+	}
+	last, _ := c.find(appliedCalls, a.Guard.Fingerprint, 0)
+	twin, found := c.find(appliedCalls, a.Guard.Fingerprint|twinBit, 0)
+	return found && twin.time == last.time && c.anyDeleted(inserted, twin.time, 0)
 }
 
 // overtaken reports whether a delete of key stops an insert that would apply at t.

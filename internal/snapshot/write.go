@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,6 +56,9 @@ type Retry struct {
 	// Expiry, the ID is remembered for protocol.SendTimeLife.
 	ID     [16]byte
 	Expiry hlc.Timestamp
+	// Name, unless zero, is the ID of a write that has none, in place of one that this gateway would choose. It is
+	// remembered only as briefly, which is long enough for the next attempt at the call to finish the other shards' parts.
+	Name [16]byte
 	// Sent, unless zero, is when a stock client says that it first sent the write.
 	Sent hlc.Timestamp
 	// Earliest and ResentSince, unless zero, are the moments on this process's monotonic clock
@@ -138,7 +142,7 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 
 func (m *Machine) newAttempt(write schema.Write, takedown bool, retry Retry) protocol.Attempt {
 	m.numbered++
-	a := protocol.Attempt{Number: m.numbered, ID: retry.ID, Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
+	a := protocol.Attempt{Number: m.numbered, ID: cmp.Or(retry.ID, retry.Name), Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
 	a.ClientExpiry, a.Guard = retry.Expiry != 0, protocol.Guard{Fingerprint: retry.Fingerprint, GuardFlags: retry.GuardFlags}
 	if a.ID == [16]byte{} {
 		binary.LittleEndian.PutUint64(a.ID[:], uint64(m.holder))

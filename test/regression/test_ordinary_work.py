@@ -83,6 +83,26 @@ def test_ordinary_work_with_identical_calls_at_once(up, route):
     run_workloads(up, route, [(toggle, 4), (contend, 4)])
 
 
+def test_ordinary_work_with_identical_updates_at_once(up):
+    """The first of those workloads, in which no takedown can overtake a call. No call fails (bug 148)."""
+    run_workloads(up, "proxy", [(toggle, 4)])
+
+
+@bug(148)
+def test_three_identical_relistings_beside_a_takedown(up):
+    """Three threads list a row again, 70 and 150 ms after the first. It is taken down 0.3 s after the last. No call fails."""
+    k = up()
+    create(moderator := k.client(1))
+    seller = k.client()
+    seller.insert("c", [row(1, edition=0)])
+    moderator.delete("c", ids=[1])
+    with ThreadPoolExecutor(3) as pool:
+        calls = [pool.submit(lambda wait=wait: time.sleep(wait) or attempt(seller.upsert, "c", [row(1)])) for wait in (0, 0.07, 0.15)]
+        time.sleep(0.45)
+        k.rest("entities/delete", {"collectionName": "c", "filter": "id in [1]"})
+    assert all(call.result() for call in calls), "the guard held a relisting until a takedown overtook it"
+
+
 def test_ordinary_work_with_the_asynchronous_client(up):
     """Four tasks of one AsyncMilvusClient each relist a row and take it down, twenty times. Every call takes effect."""
     k = up()
@@ -120,10 +140,9 @@ def test_first_writes_of_a_caller_that_cannot_be_challenged(up):
     assert ids(other) == [1, 2], "the insert of a fresh key failed"
 
 
-@bug(148)
 @pytest.mark.cores(2)
 def test_identical_calls_from_threads_that_are_short_of_processor_time(up):
-    """Six threads of one client list and take down one row, while two more keep Python's interpreter busy. No takedown fails."""
+    """Six threads of one client list and take down one row, while two more keep Python's interpreter busy. No takedown fails (bug 148)."""
     client, failures, end = up().client(), [], time.monotonic() + 35
     create(client)
     time.sleep(11)  # 624ed7e treated a connection's first 10 s differently.

@@ -1,5 +1,5 @@
 """A resent or late call never undoes a later one."""
-import json, os, queue, select, socket, subprocess, sys, threading, time, types, uuid
+import fcntl, itertools, json, os, queue, select, socket, subprocess, sys, threading, time, types, uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from signal import SIGCONT, SIGSTOP
@@ -726,20 +726,27 @@ asyncio.run(main())
 """
 
 
+def pymilvus_3_0_2():
+    """The environment of a process that uses that version. Tests that run side by side install it once."""
+    folder = os.path.join(os.environ["REGRESSION_CACHE"], "pymilvus-3.0.2")
+    install = [sys.executable, "-m", "pip", "install", "--no-deps", "--target", folder, "pymilvus==3.0.2", "orjson"]
+    with open(folder + ".lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not os.path.isdir(folder) and not attempt(subprocess.run, install, check=True, capture_output=True, timeout=120):
+            pytest.skip("pip could not install pymilvus 3.0.2")
+    return dict(os.environ, PYTHONPATH=folder)
+
+
 @bug(39)
 def test_async_takedown_with_pymilvus_3_0_2(up):
     """With no fault, a script takes a row down with AsyncMilvusClient of pymilvus 3.0.2, the version that the documents name.
     The seller lists it again, and the script is run again. Nothing was retried, so the second takedown succeeds too."""
-    folder = os.path.join(os.environ["REGRESSION_CACHE"], "pymilvus-3.0.2")
-    install = [sys.executable, "-m", "pip", "install", "--no-deps", "--target", folder, "pymilvus==3.0.2", "orjson"]
-    if not os.path.isdir(folder) and not attempt(subprocess.run, install, check=True, capture_output=True, timeout=120):
-        pytest.skip("pip could not install pymilvus 3.0.2")
-    k = up()
+    environment, k = pymilvus_3_0_2(), up()
     seller = k.client(1)
     create(seller)
     for edition in 1, 2:
         assert eventually(lambda: seller.insert("c", [row(1, edition=edition)])), "set-up: no insert"
-        done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, k.urls[0]], env=dict(os.environ, PYTHONPATH=folder),
+        done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, k.urls[0]], env=environment,
                               capture_output=True, text=True, timeout=60)
         assert "confirmed" in done.stdout or edition == 2, f"set-up: {done.stderr}"
         assert "confirmed" in done.stdout and not ids(seller), f"the row is still on sale: {done.stderr.splitlines()[-1:]}"
@@ -1076,7 +1083,7 @@ class LosingProxy(CallProxy):
         return grpc.unary_unary_rpc_method_handler(lambda _, context: context.abort(fate(), "no upstream"))
 
 
-@bug(127)
+@bug(32)
 def test_identical_upserts_that_two_threads_lost(up):
     """Two threads of one client upsert the same row, and a proxy holds both calls while the row is taken down. It then fails them
     10 to 30 ms apart, and pymilvus resends both. The row stays deleted."""
@@ -1098,6 +1105,62 @@ def test_identical_upserts_that_two_threads_lost(up):
     assert not back, f"{len(back)} of 3 rows that were taken down came back"
 
 
+class TwinProxy(CallProxy):
+    """Fails two upserts when told to, having forwarded both or neither. It passes on the second retry 15 ms after
+    the first was answered. It then holds up the first one's next attempt for 1.5 s, or ends that call."""
+
+    def __init__(self, gateways, applied, returns):
+        self.applied, self.returns, self.attempts = applied, returns, itertools.count()
+        self.held, self.fail, self.answered = threading.Semaphore(0), threading.Event(), threading.Event()
+        super().__init__(gateways)
+
+    def service(self, details):
+        forward = super().service(details)
+        if not details.method.endswith("Upsert"):
+            return forward
+
+        def play(request, context):
+            n = next(self.attempts)
+            if n < 2:
+                self.applied and forward.unary_unary(request, context)
+                self.held.release()
+                self.fail.wait(20)
+                context.abort(grpc.StatusCode.UNAVAILABLE, "upstream reset")
+            if n == 3:
+                self.answered.wait(20)
+                time.sleep(0.015)
+            if n == 4:
+                time.sleep(1.5) if self.returns else context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "upstream timed out")
+            reply = forward.unary_unary(request, context)
+            self.answered.set()
+            return reply
+        return grpc.unary_unary_rpc_method_handler(play)
+
+
+@pytest.mark.parametrize("first", [pytest.param("is slow", marks=bug(32)), pytest.param("never returns", marks=bug(127))])
+def test_retry_that_arrives_when_a_challenged_twin_is_due(up, first):
+    """Two threads of one client resend the same upsert after its row was taken down. The second arrives just when the first would
+    return if it were new. Either both had applied and the first is slow, or neither had and it never returns. The row stays deleted."""
+    k = up()
+    moderator, back = k.client(1), []
+    create(moderator)
+    for key in range(2):
+        p, pending = TwinProxy(k.gateways, first == "is slow", first == "is slow"), []
+        moderator.insert("c", [row(key, edition=0)])
+        seller = Collection("c", using=(alias := orm(p.address)))
+        for _ in range(2):
+            pending.append(background(seller.upsert, [row(key)], timeout=10))
+            assert p.held.acquire(timeout=20), "set-up: the call did not reach the proxy"
+        time.sleep(1)
+        take_down(moderator, key)
+        p.fail.set()
+        [call.result() for call in pending]
+        back += ids(moderator, among=[key])
+        connections.disconnect(alias)
+        p.server.stop(0)
+    assert not back, f"{len(back)} of 2 rows that were taken down came back"
+
+
 @bug(128)
 def test_async_takedown_behind_a_proxy_that_replaces_the_user_agent(up, proxy):
     """With no fault, a script takes a row down with AsyncMilvusClient, the seller lists it again, and the script is run again. It succeeds."""
@@ -1109,6 +1172,40 @@ def test_async_takedown_behind_a_proxy_that_replaces_the_user_agent(up, proxy):
         done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, p.url], capture_output=True, text=True, timeout=60)
         assert "confirmed" in done.stdout or edition == 2, f"set-up: {done.stderr}"
         assert not ids(seller), "the second takedown failed"
+
+
+@bug(39)
+def test_async_takedown_that_is_taken_for_a_retry_raises_an_error(up, proxy):
+    """As above, with pymilvus 3.0.2, which ignores a delete's Status. A takedown that fails is not reported as done (bug 128)."""
+    environment, k = pymilvus_3_0_2(), up()
+    seller, p = k.client(1), proxy(k)
+    create(seller)
+    for edition in 1, 2:
+        seller.insert("c", [row(1, edition=edition)])
+        done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, p.url], env=environment, capture_output=True, text=True, timeout=60)
+        assert "confirmed" in done.stdout or edition == 2, f"set-up: {done.stderr}"
+        assert not ("confirmed" in done.stdout and ids(seller)), "the takedown was confirmed, and the row is still on sale"
+
+
+class AgentProxy(CallProxy):
+    """Passes its clients' user agent on as x-user-agent."""
+
+    def service(self, details):
+        headers = [("x-user-agent" if name == "user-agent" else name, value) for name, value in details.invocation_metadata]
+        return super().service(types.SimpleNamespace(method=details.method, invocation_metadata=headers))
+
+
+@bug(39)
+def test_async_takedown_behind_a_proxy_that_forwards_the_user_agent(up):
+    """As above, but the proxy says what its client's user agent was. The second takedown succeeds (bug 128)."""
+    k = up()
+    seller, p = k.client(1), AgentProxy(k.gateways)
+    create(seller)
+    for edition in 1, 2:
+        seller.insert("c", [row(1, edition=edition)])
+        done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, p.url], capture_output=True, text=True, timeout=60)
+        assert "confirmed" in done.stdout and not ids(seller), f"takedown {edition} failed: {done.stderr.splitlines()[-1:]}"
+    p.server.stop(0)
 
 
 class ImpatientProxy(CallProxy):
