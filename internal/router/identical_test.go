@@ -2,11 +2,11 @@ package router
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // A backfill gives 800,000 rows the same placeholder vector, so they all reach one region, which must then
@@ -28,6 +28,26 @@ func TestIdenticalRowsAreClusteredAsFastAsOthers(t *testing.T) {
 	}
 	distinct, identical := cluster(random.Float32), cluster(func() float32 { return 0.5 })
 	if identical > 4*distinct {
-		regression.Fatalf(t, 68, "identical rows took %v, and distinct ones %v", identical, distinct)
+		t.Fatalf("identical rows took %v, and distinct ones %v", identical, distinct)
+	}
+}
+
+// A region is split by cells, so one whose copies of a vector had all gathered in one cell could not be split.
+func TestCopiesOfAVectorDoNotGatherInOneCell(t *testing.T) {
+	const rows, dim, size = 100 * RowsPerCell, 16, RowsPerCell
+	random, vectors := rand.New(rand.NewPCG(1, 1)), make([]float32, rows*dim)
+	for i := range vectors {
+		vectors[i] = 0.5
+		if i/dim%100 == 0 { // One row in a hundred is different.
+			vectors[i] += 0.1 * float32(random.NormFloat64())
+		}
+	}
+	centres, cells := Partition(vectors, dim, Options{Metric: vector.L2, RowsPerCell: size})
+	sizes := make([]int, len(centres)/dim)
+	for _, cell := range cells {
+		sizes[cell]++
+	}
+	if largest := slices.Max(sizes); largest > fatFactor*size {
+		t.Errorf("a cell has %d of the %d rows", largest, rows)
 	}
 }

@@ -79,21 +79,24 @@ func Partition(vectors []float32, dim int, o Options) (centres []float32, cells 
 // of k-means compare a row only with the centroids around its own, and a fat cluster is split
 // with no regard for the rest. Either can leave a row far from where searches will look for it.
 func (p *partitioner) moveToNearest(clusters [][]int32, means matrix) [][]int32 {
-	m := newKMeans(p.points, sequence(p.points.len()))
-	m.centres = means
-	m.beginRound()
+	middle := make([]float32, p.points.width)
+	vector.Middle(middle, p.points.len(), p.points.row)
+	rounded := roundedCentroids{means: means}
+	rounded.setOrigin(middle)
 	moved := make([][]int32, len(clusters))
 	for c, members := range clusters {
+		isOrigin := false
 		for _, row := range members {
 			point := p.points.row(int(row))
 			to, least := c, kernel.SquaredL2(point, means.row(c))
 			if least > 0 {
-				// The rounded distances only say which centroids are worth measuring. Rounding has moved
-				// the row by about noise, and a centroid near it by no more.
-				m.nearest(row)
-				noise := m.scales[row].Step * root(float32(p.points.width)/12)
-				reach := root(least) + 2*noise
-				for _, other := range m.positions[:kernel.Below(m.positions, m.distances, reach*reach)] {
+				candidates := rounded.within(point, least)
+				if len(candidates) > manyCandidates && !isOrigin {
+					// Near-duplicates can be told apart only from an origin among them.
+					rounded.setOrigin(means.row(c))
+					candidates, isOrigin = rounded.within(point, least), true
+				}
+				for _, other := range candidates {
 					if square := kernel.SquaredL2(point, means.row(int(other))); square < least {
 						to, least = int(other), square
 					}
@@ -103,6 +106,39 @@ func (p *partitioner) moveToNearest(clusters [][]int32, means matrix) [][]int32 
 		}
 	}
 	return moved
+}
+
+// manyCandidates is the number of centroids that are too many to measure for each row of a cluster.
+const manyCandidates = 64
+
+// roundedCentroids says, from distances between rounded points, which centroids are worth measuring.
+type roundedCentroids struct {
+	means     matrix
+	origin    []float32
+	panels    panels
+	scratch   offset
+	distances []float32
+	positions []uint32
+}
+
+func (r *roundedCentroids) setOrigin(origin []float32) {
+	k := r.means.len()
+	r.origin = origin
+	r.panels.reset(r.means.width, k)
+	for c := range k {
+		r.panels.set(c, r.means.row(c), origin, &r.scratch)
+	}
+	r.distances, r.positions = vector.Resize(r.distances, kernel.WholeLanes(k)), vector.Resize(r.positions, kernel.WholeLanes(k))
+}
+
+// within returns the centroids that may be within a squared distance of a point. The next call overwrites them.
+func (r *roundedCentroids) within(point []float32, square float32) []uint32 {
+	r.scratch.encode(point, r.origin, kernel.QueryPeak)
+	r.panels.distances(r.distances, &r.scratch)
+	// Rounding has moved the point by about noise, and a centroid near it by no more.
+	noise := r.scratch.Step * root(float32(r.means.width)/12)
+	reach := root(square) + 2*noise
+	return r.positions[:kernel.Below(r.positions, r.distances, reach*reach)]
 }
 
 type partitioner struct {
@@ -194,6 +230,15 @@ func (p *partitioner) splitFat(done, clusters [][]int32) [][]int32 {
 			done = append(done, rows)
 			continue
 		}
+		if copies, others := p.majority(rows); len(copies) > len(others) {
+			// Such rows get cells of their own, whose centroids are all exactly their vector. If other rows
+			// pulled those centroids apart, moveToNearest would gather every copy in the nearest cell.
+			done = append(done, cut(copies, (p.cellsFor(copies)+1)/2, func(int32) float32 { return 0 })...)
+			if len(others) > 0 {
+				done = p.splitFat(done, [][]int32{others})
+			}
+			continue
+		}
 		parts := p.lloyd(rows, min(p.cellsFor(rows), flatCells), matrix{width: p.points.width})
 		if slices.ContainsFunc(parts, func(part []int32) bool { return len(part) > len(rows)*9/10 }) {
 			parts = p.cutAlongLine(rows, (p.cellsFor(rows)+1)/2)
@@ -203,27 +248,61 @@ func (p *partitioner) splitFat(done, clusters [][]int32) [][]int32 {
 	return done
 }
 
+// majority separates the copies of one vector from the other rows. If more than half of
+// the rows have the same vector, it is that one (by the Boyer-Moore majority vote).
+func (p *partitioner) majority(rows []int32) (copies, others []int32) {
+	var candidate []float32
+	votes := 0
+	for _, row := range rows {
+		switch point := p.points.row(int(row)); {
+		case votes == 0:
+			candidate, votes = point, 1
+		case slices.Equal(point, candidate):
+			votes++
+		default:
+			votes--
+		}
+	}
+	for _, row := range rows {
+		if slices.Equal(p.points.row(int(row)), candidate) {
+			copies = append(copies, row)
+		} else {
+			others = append(others, row)
+		}
+	}
+	return copies, others
+}
+
 // twoLevels clusters rows coarsely and then each coarse cluster finely. Many a
 // row's nearest cell is then across a border, so a last round moves it there.
 func (p *partitioner) twoLevels(rows []int32) [][]int32 {
 	const cellsPerPiece = flatCells / 8
 	var pieces []*Piece
 	var firstCell []int
+	var moving []int32
+	var repeats [][]int32
 	total := 0
 	for _, coarse := range p.lloyd(rows, p.cellsFor(rows)/cellsPerPiece, matrix{width: p.points.width}) {
-		fine := p.splitFat(nil, [][]int32{coarse})
-		centres := newMatrix(p.points.width, len(fine))
-		for c, members := range fine {
-			p.points.mean(centres.row(c), members)
+		centres, centre := matrix{width: p.points.width}, make([]float32, p.points.width)
+		for _, members := range p.splitFat(nil, [][]int32{coarse}) {
+			p.points.mean(centre, members)
+			// A lookup scores every centroid that ties for the nearest. So of the cells that
+			// hold the copies of one vector, all but the first stay out of the last round.
+			if n := centres.len(); n > 0 && slices.Equal(centre, centres.row(n-1)) {
+				repeats = append(repeats, members)
+				continue
+			}
+			centres.data, moving = append(centres.data, centre...), append(moving, members...)
 		}
 		pieces, firstCell = append(pieces, NewPiece(centres.width, centres.data)), append(firstCell, total)
-		total += len(fine)
+		total += centres.len()
 	}
+	slices.Sort(moving)
 	table, clusters := NewTable(vector.L2, pieces), make([][]int32, total)
-	for _, row := range rows {
+	for _, row := range moving {
 		nearest := table.Nearest(p.points.row(int(row)))
 		c := firstCell[nearest.Region] + int(nearest.Cell)
 		clusters[c] = append(clusters[c], row)
 	}
-	return slices.DeleteFunc(clusters, func(c []int32) bool { return len(c) == 0 })
+	return append(slices.DeleteFunc(clusters, func(c []int32) bool { return len(c) == 0 }), repeats...)
 }
