@@ -25,6 +25,9 @@
 //	Query nodes' processors, and  [Queue]    before a read is sent, and  reads wait, and are refused if the queue
 //	the share of slow reads                  again if it proves slow     is full or they wait too long
 //
+// Reads that have failed and are to be tried again take turns in a [RetryQueue], so that an outage of
+// the query nodes does not become an overload of the gateway.
+//
 // A query node also bounds its inbox, with [InboxSize] and [CheckInboxWait]. Each gateway keeps its
 // searches within what the query nodes can answer, so that bound acts only if a node has stalled.
 //

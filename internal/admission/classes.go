@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +25,33 @@ func NewGrowingScanQueue() *Queue {
 // It runs one at a time, and refuses nothing.
 func NewLargeReplyQueue() *Queue {
 	return &Queue{policy: queuePolicy{name: "large replies", slots: 1}}
+}
+
+// RetryInterval is how long a read that is tried again keeps its slot in a RetryQueue, unless it succeeds.
+const RetryInterval = 100 * time.Millisecond
+
+// ErrTooManyRetries is how a RetryQueue refuses a read.
+var ErrTooManyRetries = failure.Overloaded.Errorf("too many reads are already waiting to be tried again")
+
+// retryPolicy allows 320 failed attempts a second. Its queue holds a quarter of the reads that a
+// gateway lets in, so that a collection which cannot be read leaves room for the others.
+var retryPolicy = queuePolicy{
+	name: "retries", slots: 32, maxWaiting: maxReads / 4, lifoAfter: RetryInterval, refusal: ErrTooManyRetries,
+}
+
+// RetryQueue limits the rate at which a gateway repeats the failing reads of one collection. While
+// the collection cannot be read, they wait here at no cost in processor time. An attempt that succeeds
+// gives up its slot at once, so the queue drains quickly afterwards. The zero value is ready to use.
+type RetryQueue struct{ state queueState }
+
+// Acquire waits for a slot, which is freed after RetryInterval. The caller calls succeeded if its attempt does.
+func (q *RetryQueue) Acquire(ctx context.Context) (succeeded func(), err error) {
+	if err := q.state.acquire(ctx, &retryPolicy, 0); err != nil {
+		return nil, err
+	}
+	release := sync.OnceFunc(func() { q.state.release(&retryPolicy) })
+	time.AfterFunc(RetryInterval, release)
+	return release, nil
 }
 
 const (

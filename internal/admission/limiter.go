@@ -62,7 +62,7 @@ type Limiter struct {
 	reads   int        // let in, and not yet answered
 	limit   float64    // on reads
 	sampled time.Time
-	refused time.Time // when a read last was
+	refused time.Time // when a read last was, for want of processor time
 	rows    int       // that rationed inserts may yet have; negative after a large one
 	bulk    bulkPace
 }
@@ -108,7 +108,10 @@ func (l *Limiter) Enter(kind Kind, now time.Time) error {
 	}
 	l.adjust(now)
 	if l.reads >= int(l.limit) {
-		l.refused = now
+		// A limiter that is wide open is full of reads that wait for other nodes, and inserts take nothing from those.
+		if l.limit < maxReads {
+			l.refused = now
+		}
 		return ErrSaturated
 	}
 	l.bulk.noteRead(now)

@@ -116,3 +116,14 @@ func TestLimiterReadsTheRunQueue(t *testing.T) {
 		t.Errorf("%d goroutines are runnable", n)
 	}
 }
+
+func TestReadsThatOnlyWaitDoNotRationInserts(t *testing.T) {
+	r := newRig()
+	if r.offer(maxReads+1, time.Second) == 0 {
+		t.Fatal("the limiter never filled")
+	}
+	r.Charge(1e6, r.now)
+	if !r.admits(Insert) {
+		t.Error("an insert was refused, although the processors are idle")
+	}
+}

@@ -99,3 +99,37 @@ func TestNoSlotIsLostToAReadThatGivesUp(t *testing.T) {
 		t.Errorf("%d slots are taken", q.state.running)
 	}
 }
+
+func TestRetriesArePacedOnlyWhileTheyFail(t *testing.T) {
+	for _, succeeds := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const rounds = 10
+			var q RetryQueue
+			var reads sync.WaitGroup
+			began := time.Now()
+			for range (1 + rounds) * retryPolicy.slots {
+				reads.Go(func() {
+					succeeded, err := q.Acquire(t.Context())
+					if err != nil {
+						t.Error(err)
+					} else if succeeds {
+						succeeded()
+					}
+				})
+			}
+			reads.Wait()
+			want := rounds * RetryInterval
+			if succeeds {
+				want = 0
+			}
+			if took := time.Since(began); took != want {
+				t.Errorf("if attempts succeed (%v), they took %v, not %v", succeeds, took, want)
+			}
+			time.Sleep(RetryInterval)
+			synctest.Wait()
+			if !q.state.takeFreeSlot(&queuePolicy{slots: 1}) {
+				t.Error("a slot was lost, or released twice")
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/atlas"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -43,6 +44,7 @@ type collection struct {
 	supersededAt atomic.Pointer[time.Time]
 	calibrator   recall.Calibrator
 	autoIDs      autoIDs
+	retries      admission.RetryQueue
 
 	changing  sync.Mutex
 	adopting  atomic.Bool           // a goroutine is opening a view

@@ -83,7 +83,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 			return Answer{}, g.explain(id, err)
 		}
 	}
-	began := time.Now()
+	began, succeeded := time.Now(), func() {}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		at, head, err := c.acquire(ctx, q)
 		if err != nil {
@@ -97,22 +97,43 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 			continue
 		}
 		if err == nil {
+			succeeded()
 			g.metrics.snapshotAge.Observe(began.Sub(max(at.Time, answer.Snapshot).Time()).Seconds())
 			answer.Epoch = c.logs.Epoch()
 			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
 		}
-		if !passing(err) || time.Since(began) > readPatience {
+		retry := passing(err) && time.Since(began) <= readPatience
+		if retry {
+			g.State.Poll()
+			succeeded, retry = c.awaitRetry(ctx, pause, began.Add(readPatience))
+			if ctx.Err() != nil {
+				return Answer{}, ctx.Err()
+			}
+		}
+		if !retry {
 			return Answer{}, g.explain(id, q.failure(err, time.Since(began)))
 		}
 		// A node that is busy with a large answer is as silent as one that is gone.
 		spent := time.Since(began)
 		q.patience = min(2*spent, readPatience-spent)
 		g.metrics.restarts.Inc()
-		g.State.Poll()
-		if err := wait.Sleep(ctx, pause); err != nil {
-			return Answer{}, err
-		}
 	}
+}
+
+// awaitRetry waits until a read that has failed may be tried again, and reports false if its turn does not
+// come by the deadline. The caller calls succeeded if the attempt does. The first retry needs no turn,
+// because a change of view can fail every read that is under way, once.
+func (c *collection) awaitRetry(ctx context.Context, pause time.Duration, deadline time.Time) (succeeded func(), ok bool) {
+	if wait.Sleep(ctx, pause) != nil {
+		return nil, false
+	}
+	if pause == firstPause {
+		return func() {}, true
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	succeeded, err := c.retries.Acquire(ctx)
+	return succeeded, err == nil
 }
 
 // passing reports whether another view or a later try could do better.
