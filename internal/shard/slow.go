@@ -27,7 +27,8 @@ const (
 	slowFor = 250 * time.Millisecond
 	// Staging a large write keeps a leader busy enough to delay its pings, and would do the same to
 	// any other. So until those pings have stopped counting, which takes stagingEffect, its figure
-	// is discounted by stagingAllowance. That is far below what 100 ms of delay adds.
+	// is discounted by stagingAllowance. That is far below what 100 ms of delay adds. It is more than
+	// a lossy link adds, so the part that is due to lost packets is never discounted.
 	stagingEffect, stagingAllowance = 2500 * time.Millisecond, 60 * time.Millisecond
 	// reportLife is how long a peer's figure counts.
 	reportLife = time.Second
@@ -49,7 +50,8 @@ const (
 type Links interface {
 	// Link describes the path to a replica or a gateway.
 	Link(peer transport.Addr) transport.Link
-	// Gateways lists the gateways whose links are measured. All replicas should list the same.
+	// Gateways lists the gateways whose links are always measured. All replicas should list the same.
+	// The links to those in Replica.SuspectGateways must be measured too.
 	Gateways() []transport.Addr
 }
 
@@ -119,14 +121,16 @@ func (r *Replica) compare(now Now) {
 	s.keepOnly(voters)
 	slow := false
 	for _, c := range s.comparisons {
-		peers, gateways := r.meanReach(voters, c.peer), r.meanReach(r.Links.Gateways(), c.peer)
+		peers, peersLoss := r.meanReach(voters, c.peer)
+		gateways, gatewaysLoss := r.meanReach(r.Links.Gateways(), c.peer)
 		c.ours = protocol.Reach{Delay: peers.Delay + gateways.Delay, Down: peers.Down + gateways.Down}
+		judged := s.judged(now, c.ours.Delay, peersLoss+gatewaysLoss)
 		fresh := c.reported != 0 && now.Elapsed < c.reported+reportLife
 		if fresh && c.ours.Delay > 0 && farWorse(c.theirs.Delay, c.ours.Delay) {
 			c.theirsWorseUntil = now.Elapsed + healthyFor
 		}
 		switch {
-		case !fresh || !farWorse(s.discounted(now, c.ours.Delay), c.theirs.Delay) || c.theirs.Down > c.ours.Down:
+		case !fresh || !farWorse(judged, c.theirs.Delay) || c.theirs.Down > c.ours.Down:
 			c.oursWorseSince = 0
 		case c.oursWorseSince == 0:
 			c.oursWorseSince = now.Elapsed
@@ -140,6 +144,11 @@ func (r *Replica) compare(now Now) {
 	if sinceYield >= holdDown || sinceYield >= settleTime && slow && r.leader == nil {
 		s.yieldedDelay = 0
 	}
+}
+
+// judged returns the figure by which this replica judges itself, given the part that is due to lost packets.
+func (s *slowness) judged(now Now, delay, loss time.Duration) time.Duration {
+	return max(s.discounted(now, delay), loss)
 }
 
 // discounted returns this replica's figure, less what its own staging may have added.
@@ -164,8 +173,9 @@ func (s *slowness) keepOnly(peers []transport.Addr) {
 	}
 }
 
-// meanReach sums up the links to some nodes, leaving out this one and one other.
-func (r *Replica) meanReach(nodes []transport.Addr, except transport.Addr) (reach protocol.Reach) {
+// meanReach sums up the links to some nodes, leaving out this one and one other. It also
+// returns the part of the delay that is due to lost packets.
+func (r *Replica) meanReach(nodes []transport.Addr, except transport.Addr) (reach protocol.Reach, loss time.Duration) {
 	measured := 0
 	for _, node := range nodes {
 		if node == r.Self || node == except {
@@ -177,11 +187,13 @@ func (r *Replica) meanReach(nodes []transport.Addr, except transport.Addr) (reac
 		}
 		if link.Delay > 0 {
 			reach.Delay += link.Delay
+			loss += link.Loss
 			measured++
 		}
 	}
-	reach.Delay /= time.Duration(max(measured, 1))
-	return reach
+	count := time.Duration(max(measured, 1))
+	reach.Delay /= count
+	return reach, loss / count
 }
 
 // isSlower reports whether a peer would make a worse leader than this replica.
@@ -245,7 +257,7 @@ func (l *leader) noteHeldDelete(now Now, t takedown) {
 		if !atFault || now.Elapsed < g.heldDeleteAt+sameStall {
 			continue
 		}
-		if g.heldDeleteAt != 0 && now.Elapsed < g.heldDeleteAt+repeatWindow && l.hasSlowLink(g) {
+		if g.heldDeleteLately(now) && l.hasSlowLink(g) {
 			g.withheldUntil = now.Elapsed + withholdFor
 		}
 		g.heldDeleteAt = now.Elapsed
@@ -270,6 +282,10 @@ func (l *leader) withholdLeases(now Now) {
 
 func (g *gateway) withheld(now Now) bool { return now.Elapsed < g.withheldUntil }
 
+func (g *gateway) heldDeleteLately(now Now) bool {
+	return g.heldDeleteAt != 0 && now.Elapsed < g.heldDeleteAt+repeatWindow
+}
+
 // hasSlowLink reports whether the link to g is far worse than that to some other gateway. The
 // fastest gateway therefore always keeps its lease. Delays are doubled because farWorse is
 // scaled for the sum of two.
@@ -292,4 +308,18 @@ func (r *Replica) SlowGateways(now Now) (slow []transport.Addr) {
 		}
 	}
 	return slow
+}
+
+// SuspectGateways lists the gateways that this replica, if it leads, must be able to judge by their links:
+// those that have lately held up a delete, and those from which it is withholding leases.
+func (r *Replica) SuspectGateways(now Now) (suspects []transport.Addr) {
+	if r.leader == nil {
+		return nil
+	}
+	for _, g := range r.leader.gateways {
+		if g.addr != "" && (g.withheld(now) || g.heldDeleteLately(now)) {
+			suspects = append(suspects, g.addr)
+		}
+	}
+	return suspects
 }

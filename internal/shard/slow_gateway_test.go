@@ -58,3 +58,24 @@ func TestAGatewayThatReturnsFromAStallCatchesUpBeforeItHasALease(t *testing.T) {
 		t.Error("a gateway that has caught up was refused a lease")
 	}
 }
+
+func TestAGatewayOutsideTheSampleIsWatchedOnceItHoldsUpADelete(t *testing.T) {
+	now := Now{Elapsed: time.Minute}
+	far := &gateway{addr: "seventeenth", leased: time.Hour}
+	l := &leader{Replica: &Replica{}, gateways: []*gateway{far, {addr: "healthy", leased: time.Hour, feed: feed{have: 1}}}, late: 1}
+	l.Replica.leader, l.Links = l, linkDelays{}
+	l.noteHeldDelete(now, takedown{time: 1})
+	if suspects := l.SuspectGateways(now); len(suspects) != 1 || suspects[0] != far.addr {
+		t.Fatalf("the suspects are %v", suspects)
+	}
+	l.Links = linkDelays{far.addr: 200 * time.Millisecond}
+	now.Elapsed += 2 * repeatWindow
+	l.withholdLeases(now)
+	if !far.withheld(now) || len(l.SuspectGateways(now)) != 1 {
+		t.Error("a slow gateway must have no lease, and stay watched")
+	}
+	now.Elapsed += withholdFor
+	if len(l.SuspectGateways(now)) > 0 {
+		t.Error("a gateway that has recovered is still watched")
+	}
+}

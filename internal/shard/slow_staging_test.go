@@ -19,3 +19,14 @@ func TestStagingExcusesABusyLeaderButNotASlowOne(t *testing.T) {
 		t.Error("the allowance outlasts the staging")
 	}
 }
+
+func TestStagingDoesNotExcuseLostPackets(t *testing.T) {
+	const follower, lossy = 2 * time.Millisecond, 21 * time.Millisecond
+	s, during := slowness{stagedUntil: stagingEffect}, Now{Elapsed: time.Second}
+	if !farWorse(s.judged(during, lossy, lossy-follower), follower) {
+		t.Error("staging hides the loss of one packet in twenty")
+	}
+	if farWorse(s.judged(during, lossy, 0), follower) {
+		t.Error("a leader that is merely busy counts as slow")
+	}
+}

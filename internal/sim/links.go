@@ -31,7 +31,7 @@ func (n *streamNode) ping(peer *process, due time.Duration) {
 		ended = true
 		now := n.elapsed()
 		if answered {
-			meter.Answered(due, now)
+			meter.Answered(due, now, true) // A ping that is lost here is never answered.
 		}
 		next := meter.NextPing(now)
 		n.later(next-now, func() { n.ping(peer, min(next, n.elapsed())) })

@@ -12,14 +12,16 @@ import (
 )
 
 // maxWatchedGateways bounds the pings in a large cluster. A sample shows a slow stream node as
-// well as all the gateways would, though a slow gateway outside it keeps its leases.
+// well as all the gateways would, and a gateway outside it is watched once it holds up a delete.
 const maxWatchedGateways = 16
 
 // peersToWatch lists the nodes whose links this node's replicas need to have measured.
 func (s *Server) peersToWatch() (peers []transport.Addr) {
 	for id, r := range s.all() {
 		peers = append(peers, s.placedMembers(id)...)
-		for _, m := range r.report().members {
+		last := r.report()
+		peers = append(peers, last.suspectGateways...)
+		for _, m := range last.members {
 			peers = append(peers, m.Addr)
 		}
 	}

@@ -99,6 +99,7 @@ type report struct {
 	clockOffset             time.Duration
 	slow                    bool
 	slowGateways            []transport.Addr
+	suspectGateways         []transport.Addr
 	holders, logBytes       int
 }
 
@@ -312,7 +313,8 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
-		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(),
+		suspectGateways: replica.SuspectGateways(now),
+		unrecorded:      replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

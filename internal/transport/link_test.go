@@ -14,7 +14,7 @@ func measure(took func(n int) time.Duration) (meter *LinkMeter, now time.Duratio
 	for n := 0; now < 4*time.Second; n++ {
 		due := meter.NextPing(now)
 		now = due + took(n)
-		meter.Answered(due, now)
+		meter.Answered(due, now, false)
 	}
 	return meter, now
 }
@@ -83,5 +83,24 @@ func TestAPeerThatRefusesIsNotSilent(t *testing.T) {
 	_, err := a.Call(t.Context(), b.Self(), Fast, echo, nil)
 	if err == nil || errors.Is(err, ErrSilent) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALatePingCountsAsLossOnlyIfItsSenderKeptRunning(t *testing.T) {
+	for _, c := range []struct {
+		took, loss time.Duration
+		stalled    bool
+	}{{maxSample, maxSample / minSamples, false}, {maxSample, 0, true}, {maxSample / 2, 0, false}} {
+		var meter LinkMeter
+		meter.Answered(0, c.took, c.stalled)
+		if link := meter.Link(c.took); link.Loss != c.loss {
+			t.Errorf("%+v: got %+v", c, link)
+		}
+	}
+	a, _ := pair(t)
+	ended := make(chan error, 1)
+	ended <- nil
+	if stalled, _ := a.awaitPing(t.Context(), a.elapsed()-stalledAfter, ended); !stalled {
+		t.Error("a ping that left late did not show a stall")
 	}
 }
