@@ -113,7 +113,7 @@ func (a *auction) claimOf(owner *peer, now int64) int32 {
 		if c.suspect {
 			c.appeal /= suspectPrice
 		}
-		if c.swamped = c.suspect && owner.small.Load(); c.swamped {
+		if c.swamped = owner.lagging(now) && owner.small.Load(); c.swamped {
 			c.least = certain - 1
 		}
 		at, a.claims = int32(len(a.claims)), append(a.claims, c)

@@ -55,6 +55,7 @@ type Gateway struct {
 	holders     peers // other gateways
 	keeper      *directory.Keeper
 	hedges      hedgeBudget
+	linkChecks  chan *peer // those whose links are to be measured
 	metrics     *metrics
 	readiness   readiness
 	checkpoints checkpointQueue
@@ -73,6 +74,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		slowReads: admission.NewGrowingScanQueue(), keeper: directory.NewKeeper(node),
 		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
+	g.linkChecks = make(chan *peer, maxLinkChecks)
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
 	g.checkpoints.wake, g.checkpoints.due = wait.NewSignal(), map[catalog.ID]*catalog.Collection{}
 	g.newCollections = wait.NewSignal()
@@ -101,6 +103,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.keepSampling(ctx) })
 	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
 	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
+	helpers.Go(func() { g.keepCheckingLinks(ctx) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	helpers.Go(func() { g.keepViews(ctx) })
 	helpers.Go(func() { g.keepSpareAutoIDs(ctx) })

@@ -29,6 +29,8 @@ type peer struct {
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
 	storeNotice  atomic.Int64 // when it last said that it was waiting for the object store, or 0
+	measuring    atomic.Bool  // its link is being measured, or is about to be
+	slowLink     atomic.Bool  // set only while it is
 
 	small    atomic.Bool   // it has one core; the rest are kept only if so
 	work     atomic.Int64  // asked of it since it was last weighed; see callWork
@@ -36,7 +38,11 @@ type peer struct {
 	gap      time.Duration // between packets to it; for Gateway.weigh alone
 }
 
-func (p *peer) suspected(now int64) bool { return now < p.suspectUntil.Load() }
+// suspected reports whether the node should be passed over.
+func (p *peer) suspected(now int64) bool { return p.lagging(now) || p.slowLink.Load() }
+
+// lagging reports whether the node has just failed a call, or been late with one.
+func (p *peer) lagging(now int64) bool { return now < p.suspectUntil.Load() }
 
 func (p *peer) suspect() {
 	now := elapsed()

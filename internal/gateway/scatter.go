@@ -176,15 +176,20 @@ func (f *flight) send(shares []share) {
 	}
 	f.legs = make([]leg, len(shares))
 	w := requestWriters.Get().(*codec.Writer)
-	inbox, peers, start, timed := f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge && !f.mayUseStore
+	g, inbox, peers, start, timed := f.g, f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge && !f.mayUseStore
 	for i, share := range shares {
 		w.Buf = w.Buf[:0]
 		f.encode(w, share.parts)
 		peer := share.peer
 		peer.asked(share.parts)
 		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
-			if peers.ended(peer, err); timed && err == nil {
-				peers.timed(time.Duration(elapsed() - start))
+			peers.ended(peer, err)
+			took := time.Duration(elapsed() - start)
+			if timed && err == nil {
+				peers.timed(took)
+			}
+			if err == nil && took >= 2*peers.hedgeDelay(quick.hedge) {
+				g.checkLink(peer)
 			}
 			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
 		})
@@ -251,6 +256,9 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 		l.done = true
 		return append(replies, o.reply), nil
 	case o.err == nil:
+		if l.waiting > 0 { // The stand-ins have overtaken the node first asked.
+			f.g.checkLink(l.peer)
+		}
 		l.cancel()
 		l.done = true
 		return append(replies, o.replies...), nil
