@@ -35,6 +35,8 @@ type Request struct {
 	LogEpoch uint64
 	// Have is how far the gateway has applied the feed.
 	Have hlc.Timestamp
+	// Gap says that a piece of the feed has arrived without the one that follows Have.
+	Gap bool
 	// Probe, unless zero, asks for a Grant. It is the gateway's elapsed time.
 	Probe time.Duration
 	// TickTo asks the log to reach a timestamp that some shard has committed, or that
@@ -82,6 +84,7 @@ func (m *Request) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.TickTo))
 	w.Bool(m.Leaving)
 	w.Bool(m.Stranded)
+	w.Bool(m.Gap)
 	w.Uint(m.LogEpoch)
 	w.Count(len(m.Attempts))
 	for i := range m.Attempts {
@@ -103,7 +106,7 @@ func (m *Request) Decode(r *codec.Reader) {
 	*m = Request{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Have: hlc.Timestamp(r.Uint64()),
 		Probe: time.Duration(r.Int()), TickTo: hlc.Timestamp(r.Uint64()), Leaving: r.Bool(), Stranded: r.Bool(),
-		LogEpoch: r.Uint(),
+		Gap: r.Bool(), LogEpoch: r.Uint(),
 		Attempts: make([]Attempt, r.Count(31)),
 	}
 	for i := range m.Attempts {

@@ -29,6 +29,7 @@ type feed struct {
 	flyingSize int
 	progressed time.Duration // when have last rose, or flying stopped being empty
 	started    time.Duration // when it began, or was last rewound
+	gapClosed  bool          // it has been rewound for a gap since have last rose
 }
 
 // piece describes one message of a feed.
@@ -39,7 +40,7 @@ type piece struct {
 
 func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
 	if have > f.have {
-		f.have, f.sent, f.progressed = have, max(f.sent, have), now.Elapsed
+		f.have, f.sent, f.progressed, f.gapClosed = have, max(f.sent, have), now.Elapsed, false
 	}
 	n := 0
 	for ; n < len(f.flying) && f.flying[n].through <= f.have; n++ {
@@ -47,9 +48,21 @@ func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
 	}
 	f.flying = slices.Delete(f.flying, 0, n)
 	if len(f.flying) > 0 && now.Elapsed > f.progressed+rewindAfter+protocol.TransferTime(f.flying[0].size) {
-		*f = feed{have: f.have, sent: f.have, started: now.Elapsed}
+		f.rewind(now)
 	}
 }
+
+// closeGap resends at once what a gateway has found to be missing after have, as TCP's fast retransmit does.
+// A gateway that waited for rewindAfter would lose its lease first, and its bounded queries would wait too.
+// Every piece that was in flight reports the same gap, so only the first report counts.
+func (f *feed) closeGap(now Now, have hlc.Timestamp) {
+	if have == f.have && !f.gapClosed {
+		f.rewind(now)
+		f.gapClosed = true
+	}
+}
+
+func (f *feed) rewind(now Now) { *f = feed{have: f.have, sent: f.have, started: now.Elapsed} }
 
 // feed sends each gateway what it lacks. Those that keep up all lack the same
 // piece, which is encoded once.

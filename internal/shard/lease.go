@@ -91,6 +91,9 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 	g.addr, g.heard = from, now.Elapsed
 	l.noteReach(now, g, req.Have)
 	g.acknowledge(now, req.Have)
+	if req.Gap {
+		g.closeGap(now, req.Have)
+	}
 	l.tickTo = max(l.tickTo, req.TickTo, req.Have)
 	if req.Probe > g.probe.Probe {
 		l.offer(now, g, req.Probe)

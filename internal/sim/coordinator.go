@@ -11,8 +11,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
-// sessionLife is how long etcd takes to notice that a node has gone.
-const sessionLife = time.Second
+const (
+	// sessionLife is how long etcd takes to notice that a node has gone.
+	sessionLife = time.Second
+	// resignFor is how long a coordinator that has resigned leaves the election to the others.
+	resignFor = 5 * time.Second
+)
 
 // coordinatorNode does for a planner what package coordinator does.
 type coordinatorNode struct {
@@ -22,6 +26,8 @@ type coordinatorNode struct {
 	planner  *planner.Planner // nil unless it believes that it coordinates
 	views    *view.Ledger
 	replicas planner.Replicas
+
+	resignedUntil time.Duration
 }
 
 // etcd knows who is alive and who coordinates, a little late.
@@ -54,7 +60,7 @@ func (e *etcd) survey(w *world) {
 	for _, p := range w.processes {
 		e.members = append(e.members, meta.Member{Addr: p.addr, Roles: []string{p.role}, Zone: w.zones[p.addr], Alive: alive(p), Incarnation: uint64(p.life)})
 	}
-	if e.elected == nil || !alive(e.elected.process) {
+	if e.elected == nil || !alive(e.elected.process) || e.elected.resigned() {
 		e.elected = pick(w, w.coordinators...)
 	}
 	w.after(sessionLife, func() { e.survey(w) })
@@ -62,12 +68,14 @@ func (e *etcd) survey(w *world) {
 
 func (c *coordinatorNode) clock() time.Time { return epoch.Add(c.elapsed()) }
 
+func (c *coordinatorNode) resigned() bool { return c.now < c.resignedUntil }
+
 func (c *coordinatorNode) halt() { c.planner = nil }
 
 // learn is how a coordinator hears that it has been replaced, so one that is
 // blind or paused carries on as a rival.
 func (c *coordinatorNode) learn() {
-	if c.etcd.elected != c {
+	if c.etcd.elected != c || c.resigned() {
 		c.planner = nil
 		return
 	}
@@ -106,6 +114,12 @@ func (c *coordinatorNode) step() {
 		return
 	}
 	actions := p.Step(c.clock())
+	if p.CutOff() {
+		c.counts["coordinators resigned"]++
+		c.note("%s resigns", c.addr)
+		c.planner, c.resignedUntil = nil, c.now+resignFor
+		return
+	}
 	// A cancelled call goes on, as it may in life. The planner ignores its result.
 	for _, call := range actions.Start {
 		done := func(reply any, err error) {

@@ -29,7 +29,7 @@ import (
 //	confirm GATEWAY                                       a delete that matched nothing
 //	query GATEWAY LEVEL [bound=D] [token=D]
 //	kill|pause|isolate|stop|blind NODE, and undo NODE for its oldest fault
-//	cut FROM TO, skew NODE D, backlog BYTES, leader, clock, run D
+//	cut|mend FROM TO, skew NODE D, backlog BYTES, leader, clock, run D
 func TestStories(t *testing.T) {
 	files, _ := filepath.Glob("testdata/*.txt")
 	for _, file := range files {
@@ -95,8 +95,8 @@ func (s *story) command(verb string, args []string, line string) {
 	case "undo":
 		s.undo[args[0]][0]()
 		s.undo[args[0]] = s.undo[args[0]][1:]
-	case "cut":
-		s.cuts[link{s.node(args[0]), s.node(args[1])}] = true
+	case "cut", "mend":
+		s.cuts[link{s.node(args[0]), s.node(args[1])}] = verb == "cut"
 	case "skew":
 		s.node(args[0]).skew = s.duration(args[1])
 	case "backlog":

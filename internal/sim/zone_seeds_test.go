@@ -2,24 +2,21 @@ package sim
 
 import (
 	"strconv"
-	"strings"
 	"testing"
-
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
-// TestZoneSeeds replays two seeds of TestZones that show bug 91.
-// A zone is partitioned for under 90 ms. Once it has healed, the leader in that zone revokes the leases of
-// the other zones' gateways, which were never at fault. Their bounded queries should carry on without waiting.
-// Any change to the timing of messages gives the seeds new meanings, so a pass after such a change says little.
+// TestZoneSeeds replays the seeds of TestZones that showed bug 91. In most, a brief partition lost a piece of
+// a feed, and a gateway that was never at fault lost its lease. In the last two, a coordinator had to resign.
+// Any change to the timing of messages gives the seeds new meanings, so testdata/takedown-lost-feed.txt tells the story too.
 func TestZoneSeeds(t *testing.T) {
-	for _, seed := range []uint64{1406832674, 1406832696} {
+	seeds := []uint64{1406832674, 1406832696, 7310132, 289257154, 73000188, 73001610, 73001694, 73000517, 73001629}
+	if testing.Short() {
+		seeds = seeds[:2] // The race detector makes a seed take seconds.
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			_, err := run(seed, nil, variant{zoned: true})
-			if err != nil && strings.Contains(err.Error(), "bounded") {
-				regression.Fatalf(t, 91, "%v", err)
-			}
-			if err != nil {
+			t.Parallel()
+			if _, err := run(seed, nil, variant{zoned: true}); err != nil {
 				t.Fatal(err)
 			}
 		})

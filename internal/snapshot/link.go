@@ -79,6 +79,7 @@ type link struct {
 	mirror         *growing.Segment
 	floor          hlc.Timestamp // how far the shard has trimmed, as its feed last said
 	unacknowledged int           // bytes of the feed
+	gap            bool          // a piece has been dropped for want of an earlier one, and the leader not yet told
 	takedowns      []feedMark    // the last pieces of the feed for which deletes were waiting, oldest first
 
 	parts  map[uint64]*part // started and not ended, by number
@@ -147,12 +148,13 @@ func (l *link) have() hlc.Timestamp {
 }
 
 // apply adds a piece of the feed to the mirror, unless that would leave a gap.
-// The leader sends again what stays unacknowledged.
+// The leader sends again what is reported as missing, or stays unacknowledged.
 func (l *link) apply(feed *protocol.Feed) {
 	have := l.have()
 	l.floor = max(l.floor, feed.Floor)
 	if feed.After > have {
 		if feed.After != feed.Floor {
+			l.gap = true
 			return
 		}
 		l.mirror = growing.New(feed.After)
@@ -256,5 +258,5 @@ func (l *link) probeDue(wanted time.Duration) time.Duration {
 // owed reports whether the leader needs a request without waiting for a probe.
 func (l *link) owed(target hlc.Timestamp) bool {
 	return !l.lost(l.probed) &&
-		(len(l.queued) > 0 || l.unacknowledged >= acknowledgeBytes || target > l.tickedTo && target > l.have())
+		(len(l.queued) > 0 || l.gap || l.unacknowledged >= acknowledgeBytes || target > l.tickedTo && target > l.have())
 }

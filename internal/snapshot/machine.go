@@ -208,11 +208,11 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 	if !probe && !l.owed(m.target()) {
 		return
 	}
-	req := protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Have: l.have(), TickTo: m.target()}
+	req := protocol.Request{Shard: l.id, Holder: m.holder, LogEpoch: l.logEpoch, Have: l.have(), Gap: l.gap, TickTo: m.target()}
 	if len(l.queued) > 0 { // so the shard makes an entry anyway
 		req.TickTo = max(req.TickTo, m.fastestClock())
 	}
-	l.unacknowledged, l.tickedTo = 0, req.TickTo
+	l.unacknowledged, l.gap, l.tickedTo = 0, false, req.TickTo
 	if probe {
 		req.Probe = now
 		l.probe(now)
