@@ -1,22 +1,39 @@
 # Bug 68: compacting identical vectors takes quadratic time, and stopped inserts for 30 s
 
-State: not reached
+State: fixed
 
 ## How it showed
 
-Compacting identical vectors takes quadratic time, and stopped inserts for 30 s. It breaks P57 of [the
+Compacting identical vectors takes quadratic time, and stopped inserts for 30 s. It broke P57 of [the
 promises](../docs/promises.md).
 
 ## Cause
 
-These are the review's notes, with paths under `internal/` at 624ed7e. "Tried" means that a crude change of that kind made the test pass.
+The copies of one vector fill many cells with the same centroid. The last round of `twoLevels` looked up every row's nearest cell,
+and a lookup scores every centroid that ties. That took time in proportion to rows times cells.
 
-router/partition.go:190 reranks every tie, and planner/rush.go:52 holds seals meanwhile. Once such a region never split.
+The review also once saw such a region fail to split. If a few other rows were mixed in, they pulled the centroids slightly apart, and
+`moveToNearest` then gathered every copy in the one nearest cell. A region is split by whole cells.
 
 ## Fix
 
-None yet.
+When most rows of an oversized cluster have the same vector, `splitFat` gives those rows cells of their own, whose centroids are exactly that vector.
+Only the first of these cells takes part in the last round of `twoLevels`. Near-duplicates had a like cost in `moveToNearest`, which
+could not tell their centroids apart after rounding. It now rounds again from an origin among them.
+
+For 400,000 rows of 32 dimensions, in one run each on a busy machine:
+
+| Rows | Before | After |
+|---|---|---|
+| Distinct | 3.4 s | 3.8 s |
+| Identical | 8.8 s | 0.5 s |
+| 99% identical | 11.0 s | 0.6 s |
+| Three groups of near-duplicates | 6.5 s | 4.1 s |
 
 ## Tests
 
-`TestIdenticalRowsAreClusteredAsFastAsOthers`, which is expected to fail.
+`TestIdenticalRowsAreClusteredAsFastAsOthers` and `TestCopiesOfAVectorDoNotGatherInOneCell`.
+
+## Cost
+
+Each oversized cluster costs two more passes over its rows. No format changed.

@@ -1,21 +1,25 @@
 # Bug 90: a slow gateway beyond the sixteenth holds up deletes
 
-State: not reached
+State: fixed
 
 ## How it showed
 
-A slow gateway beyond the sixteenth holds up deletes. It breaks P56 of [the promises](../docs/promises.md).
+A slow gateway beyond the sixteenth holds up deletes. It broke P56 of [the promises](../docs/promises.md).
 
 ## Cause
 
-These are the review's notes, with paths under `internal/` at 624ed7e. "Tried" means that a crude change of that kind made the test pass.
-
-stream/links.go:16. Also watch any gateway that has held up a delete.
+A leader withholds the lease of a gateway whose link is slow, but a stream node measured its links to only the first 16 gateways, by address.
+Any other kept winning new leases, and holding up deletes.
 
 ## Fix
 
-None yet.
+A stream node also measures its link to any gateway that has held up a delete in the last 5 s, and goes on for as long as that gateway's lease is withheld.
+The sample by which replicas compare themselves is unchanged.
 
 ## Tests
 
-`test_slow_gateway_beyond_the_sixteenth`, which is expected to fail.
+`test_slow_gateway_beyond_the_sixteenth` and `TestAGatewayOutsideTheSampleIsWatchedOnceItHoldsUpADelete`.
+
+## Cost
+
+Pings to those gateways; not measured. Such a gateway is found later than one in the sample, since its measurement begins only after it has held up a delete.

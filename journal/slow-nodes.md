@@ -139,5 +139,5 @@ At 46e79b4, a test that sends five inserts of 60 MB to a healthy shard, and allo
 a follower's 4.0, so it handed over, which took 3 ms. The write itself had kept it busy, and would have done the same to any leader. No scenario for slow nodes sends large writes, and the tests of large writes are older than the hand-over.
 
 For 2.5 s after it stages part of a write, a leader now discounts its own figure by 60 ms. Never handing over while staging would have let a stream of large inserts keep a really slow leader in place.
-The price is that under such a stream a leader with 5% loss, or a few tens of milliseconds of delay, may keep its lead. We did not measure that.
+The price is that under such a stream a leader with 5% loss, or a few tens of milliseconds of delay, may keep its lead. For loss that was [bug 89](bug-089-lossy-leader.md), which is fixed.
 That test then passed in three runs, as did `slow-leader`, `slow-leader-in-part` and four scenarios with heavy writes in one each. Since it had failed only now and then, that is weak evidence.
