@@ -105,7 +105,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | not reached |
 | [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
 | [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
-| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | not reached |
+| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | fixed |
 | [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards block deletes and drops | not reached |
 | [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
 | [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |
@@ -113,7 +113,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [112](bug-112-full-store.md) | A full store never drains, though every row has been deleted | not reached |
 | [113](bug-113-cloned-folder.md) | A stream node on a copy of another's folder never caught up | fixed |
 | [114](bug-114-long-keys.md) | Deletes of very long keys unseat leaders, and a delete by filter of rows with 8 KB keys fails | not reached |
-| [115](bug-115-every-query-node-down.md) | With every query node down, searches that retry get inserts refused | not reached |
+| [115](bug-115-every-query-node-down.md) | With every query node down, searches that retry get inserts refused | fixed |
 | [116](bug-116-store-rolled-back.md) | On a store that was rolled back, inserts were acknowledged though no read worked | fixed |
 
 ## One caller can stop the others, or do what it may not
@@ -142,10 +142,10 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [85](bug-085-large-collection-without-the-store.md) | Beyond 512 MiB, gets, exact searches and near-duplicate searches failed while the store was down | fixed |
 | [86](bug-086-vector-cache-does-not-refill.md) | A collection that fitted the vector cache needed the store after a compaction | fixed |
 | [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout failed if the store took 3 s | fixed |
-| [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | not reached |
-| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | not reached |
-| [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | not reached |
-| [91](bug-091-brief-zone-partition.md) | After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100 | not reached |
+| [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | fixed |
+| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | fixed |
+| [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | fixed |
+| [91](bug-091-brief-zone-partition.md) | After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100 | fixed |
 | [92](bug-092-delete-that-matches-nothing.md) | A delete that matched nothing kept deleted bytes in the logs | fixed |
 | [93](bug-093-backup-to-the-root-of-a-disk.md) | Backup and restore failed at the root of a disk | fixed |
 | [94](bug-094-redefinitions.md) | A search that was overtaken by many index changes failed | fixed |
