@@ -70,10 +70,15 @@ type Limiter struct {
 // NewLimiter returns a limiter that is wide open.
 func NewLimiter() *Limiter {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	return &Limiter{processors: cpu.Cores(), limit: maxReads, rows: maxRowTokens, runnable: func() int {
+	return NewLimiterFor(func() int {
 		metrics.Read(sample)
 		return int(sample[0].Value.Uint64())
-	}}
+	})
+}
+
+// NewLimiterFor is NewLimiter with another source for the number of goroutines that wait for a processor.
+func NewLimiterFor(runnable func() int) *Limiter {
+	return &Limiter{processors: cpu.Cores(), limit: maxReads, rows: maxRowTokens, runnable: runnable}
 }
 
 // Admit lets a call in and receives its request, or refuses it. An insert, which may be

@@ -173,7 +173,9 @@ func TestSaturatedGatewayStillTakesDeletes(t *testing.T) {
 	// The reads that fill the limiter never leave. It is asked about a time far ahead, so that
 	// inserts stay rationed however slowly the test runs.
 	later := time.Now().Add(time.Hour)
+	s.limiter = admission.NewLimiterFor(func() int { return 1 << 20 })
 	for s.limiter.Enter(admission.Read, later) == nil {
+		later = later.Add(time.Millisecond)
 	}
 	s.limiter.Charge(1<<30, later)
 	for _, call := range []struct {
