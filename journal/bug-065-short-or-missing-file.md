@@ -1,21 +1,29 @@
 # Bug 65: a short or missing file is not mended, though an owner has its rows
 
-State: not reached
+State: fixed
 
 ## How it showed
 
-A short or missing file is not mended, though an owner has its rows. It breaks P69 of [the promises](../docs/promises.md).
+A region's file lost its second half, or was lost altogether. A restarted query node never became ready, although the other owner had every row.
+It broke P69 of [the promises](../docs/promises.md).
 
 ## Cause
 
-These are the review's notes, with paths under `internal/` at 624ed7e. "Tried" means that a crude change of that kind made the test pass.
-
-segment/file.go:158 (tried).
+Only a wrong checksum counted as damage. A read past the end of a file, or of a missing one, looked like an outage of the store and was retried for ever.
 
 ## Fix
 
-None yet.
+Every store reports a read past the end as `blob.ErrShort`. On S3 that is judged by the reply's status and length, so a broken connection is not taken for it.
+[Package segment](../internal/segment/file.go) counts that error and a missing file as damage, which is mended as in [bug 64](bug-064-damage-found-by-a-gateway.md).
+
+The rule of bugs 1 to 3 holds. An empty or foreign store, and a proxy's 404, give other errors. A missing file is never read as an empty one: its region is rewritten
+from an owner's rows or not at all, and the old files go only once a later view is published, which a rolled-back store refuses.
 
 ## Tests
 
-`test_short_or_missing_file_is_mended`, which is expected to fail.
+`TestAStoreThatIsNotMountedHasNoDamagedFiles`, `TestAReportOfAFileThatNoViewNeedsIsIgnored`, `test_short_or_missing_file_is_mended` and
+`test_missing_delta_and_base_are_mended_for_every_role`.
+
+## Cost
+
+A store that wrongly says that a file is missing causes needless compactions. That was not measured.

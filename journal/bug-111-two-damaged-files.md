@@ -1,21 +1,24 @@
 # Bug 111: two damaged files block each other's mending, and sealing stops
 
-State: not reached
+State: fixed
 
 ## How it showed
 
-Two damaged files block each other's mending, and sealing stops. It breaks P69 of [the promises](../docs/promises.md).
+One bit flipped in each of two regions' files. After an index node was restarted neither was mended, and nothing was sealed.
+It broke P69 of [the promises](../docs/promises.md).
 
 ## Cause
 
-These are the review's notes, with paths under `internal/` at 624ed7e. "Tried" means that a crude change of that kind made the test pass.
-
-indexer/compact.go:31 opens every neighbour (tried).
+The compaction that mends a region reads the centroids of all the others, and so does the seal that commits it. Each failed on the other damaged file.
 
 ## Fix
 
-None yet.
+Both now do without the centroids that they cannot read, and report those files. See [bug 64](bug-064-damage-found-by-a-gateway.md).
 
 ## Tests
 
-`test_two_damaged_files_are_mended`, which is expected to fail.
+`TestJobsDoWithoutOtherRegionsDamagedFilesAndNameThem` and `test_two_damaged_files_are_mended`.
+
+## Cost
+
+That of bug 64.

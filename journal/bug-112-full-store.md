@@ -1,21 +1,34 @@
 # Bug 112: a full store never drains, though every row has been deleted
 
-State: not reached
+State: fixed
 
 ## How it showed
 
-A full store never drains, though every row has been deleted. It breaks P68 of [the promises](../docs/promises.md).
+The store was a folder on a disk of its own. A client inserted until it was refused, and then deleted every row. The store stayed full, and inserts stayed refused.
+It broke P68 of [the promises](../docs/promises.md).
 
 ## Cause
 
-These are the review's notes, with paths under `internal/` at 624ed7e. "Tried" means that a crude change of that kind made the test pass.
-
-Sealing the deletes needs room.
+Inserts were taken until the logs were full, long after the store was. The logs are sealed in order, so the deletes waited behind rows for which there was no room.
+Besides, the space that is kept for deletes was closed to a large seal of deletes and to the compaction of an empty region.
 
 ## Fix
 
-None yet.
+- A stream node [refuses inserts](../internal/stream/space.go) that a folder store could not take beside what is already unsealed. Deletes then find room, whichever rows they remove.
+- That cannot cover a bucket with a quota. So while sealing fails, the planner [asks](../internal/shard/backlog.go) what the whole backlog comes to without its deleted rows, and seals it at once if that fits one seal.
+- The files of failed seals and compactions are deleted at once, since the store may have no room for the view that would condemn them.
+  After three failures in a row the planner also [gives up](../internal/planner/space.go) the compactions that wait for a seal, and starts no more until one succeeds.
+- Files that record little but deletes, and the compaction of a region that is all but empty, may use the last of the reserve.
+
+If a bucket is at its quota, or another program has filled the folder, the deletes must include the rows that are not yet sealed. A store that cannot take even a small file needs space or a drop.
 
 ## Tests
 
-`test_deletes_free_a_full_store`, which is expected to fail.
+`TestInsertsNeedRoomInAStoreOnAnotherDisk`, `TestNetBytesLeaveOutRowsThatWereDeleted`, `TestEmptiedRegionsAreDroppedFromAStoreThatIsNearlyFull`,
+`test_deletes_free_a_full_store` and `test_deletes_free_a_bucket_that_has_reached_its_quota`. The last failed twice on the way, when failed seals' and then failed compactions' files left no room for a view.
+`TestSealsThatKeepFailingLeaveNoFilesAndHoldBackCompactions` holds that part.
+
+## Cost
+
+Inserts are refused earlier: when a folder store reaches its reserve, and not when the logs are full. The question about a shard's backlog and its answer each gain a field.
+While sealing fails, each such question reads up to one seal's worth of keys. A failed job costs a listing of the collection's files, and an outage of the store loses the compactions that had finished. None of this was measured.

@@ -95,22 +95,22 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [55](bug-055-flood-of-large-deletes.md) | Large deletes have no backpressure: 3 GB on each stream node in 45 s | not reached |
 | [56](bug-056-long-store-outage.md) | Searches failed five minutes into an outage of the store | fixed |
 | [57](bug-057-silent-store-endpoint.md) | One silent S3 endpoint stopped sealing, and one stalled reply hung a starting node | fixed |
-| [58](bug-058-full-disk-ends-a-meta-node.md) | A full disk ends any process that has the meta role, with all its other roles | not reached |
+| [58](bug-058-full-disk-ends-a-meta-node.md) | A full disk ends any process that has the meta role, with all its other roles | fixed |
 | [59](bug-059-log-file-with-a-bad-sector.md) | A log file that gave an I/O error was never mended | fixed |
 | [60](bug-060-deletes-fill-the-log-disks.md) | Deletes that filled the log disks wedged the shard for good | fixed |
 | [61](bug-061-every-replica-gone.md) | Force-recover could not bring back a shard whose machines were all gone | fixed |
 | [62](bug-062-folder-under-a-new-address.md) | A folder that was restarted under a new address never rejoined | fixed |
 | [63](bug-063-stray-meta-node.md) | A meta node never rejoined after a stray node had used the store | fixed |
-| [64](bug-064-damage-found-by-a-gateway.md) | Damage that a gateway or an index node finds first is never mended, and stops reads or seals | not reached |
-| [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | not reached |
+| [64](bug-064-damage-found-by-a-gateway.md) | Damage that a gateway or an index node finds first is never mended, and stops reads or seals | fixed |
+| [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | fixed |
 | [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
 | [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
 | [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | fixed |
 | [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards block deletes and drops | not reached |
 | [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
 | [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |
-| [111](bug-111-two-damaged-files.md) | Two damaged files block each other's mending, and sealing stops | not reached |
-| [112](bug-112-full-store.md) | A full store never drains, though every row has been deleted | not reached |
+| [111](bug-111-two-damaged-files.md) | Two damaged files block each other's mending, and sealing stops | fixed |
+| [112](bug-112-full-store.md) | A full store never drains, though every row has been deleted | fixed |
 | [113](bug-113-cloned-folder.md) | A stream node on a copy of another's folder never caught up | fixed |
 | [114](bug-114-long-keys.md) | Deletes of very long keys unseat leaders, and a delete by filter of rows with 8 KB keys fails | not reached |
 | [115](bug-115-every-query-node-down.md) | With every query node down, searches that retry get inserts refused | fixed |

@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -104,5 +105,40 @@ func BenchmarkNextView(b *testing.B) {
 		regions = append(regions[replaced:], writeRegions(b, store, next, replaced, dim)...)
 		b.StartTimer()
 		open()
+	}
+}
+
+func TestARegionWithADamagedFileIsAStrayUntilItCanBeRead(t *testing.T) {
+	ctx, store := t.Context(), blob.NewMemory()
+	regions := writeRegions(t, store, 1, 4, 2)
+	flipped, short, missing := regions[0].File, regions[1].File, regions[3].File
+	data, err := store.Get(ctx, flipped)
+	altered := slices.Clone(data)
+	altered[20] ^= 1
+	err = errors.Join(err, store.Delete(ctx, flipped), store.Delete(ctx, short), store.Delete(ctx, missing),
+		store.Put(ctx, flipped, altered), store.Put(ctx, short, data[:len(data)/2]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cache := NewCache(store)
+	expect := func(routed, strays []view.RegionID, damaged ...string) {
+		t.Helper()
+		a, err := cache.Open(ctx, regions, 2, vector.L2)
+		if err != nil || !slices.Equal(a.Regions, routed) || !slices.Equal(a.Strays, strays) || !slices.Equal(a.Damaged, damaged) {
+			t.Fatalf("%+v, %v", a, err)
+		}
+	}
+	expect([]view.RegionID{3}, []view.RegionID{1, 2, 4}, flipped, short, missing)
+	if err := store.Put(ctx, missing, data); err != nil {
+		t.Fatal(err)
+	}
+	expect([]view.RegionID{3, 4}, []view.RegionID{1, 2}, flipped, short)
+}
+
+func TestAStoreThatIsNotMountedHasNoDamagedFiles(t *testing.T) {
+	regions := writeRegions(t, blob.NewMemory(), 1, 2, 2)
+	_, err := NewCache(blob.Bind(blob.NewMemory(), "cluster")).Open(t.Context(), regions, 2, vector.L2)
+	if !errors.Is(err, blob.ErrWrongStore) || errors.Is(err, segment.ErrDamaged) {
+		t.Fatal(err)
 	}
 }

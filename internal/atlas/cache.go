@@ -2,8 +2,10 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +68,7 @@ func NewCache(store blob.Store) *Cache {
 
 // Open returns the atlas of regions, which are a view's or some of them. It reads
 // the store only for regions that are new to the cache, and is otherwise cheap.
+// A region whose base file is damaged becomes a stray, and the next call reads it again.
 func (c *Cache) Open(ctx context.Context, regions []view.Region, dim int, metric vector.Metric) (*Atlas, error) {
 	return c.OpenFrom(ctx, c.store, regions, dim, metric)
 }
@@ -77,9 +80,16 @@ func (c *Cache) OpenFrom(ctx context.Context, store blob.Store, regions []view.R
 		folder = path.Dir(regions[0].File)
 	}
 	base := c.begin(folder)
-	a, previous, added := base.derive(regions, metric)
-	if err := c.readAll(ctx, store, a.entries, c.lookUp(a.entries, added), dim); err != nil {
-		return nil, err
+	a, previous, added := base.derive(regions, metric, nil)
+	for missing := c.lookUp(a.entries, added); len(missing) > 0; missing = c.lookUp(a.entries, added) {
+		damaged, err := c.readAll(ctx, store, a.entries, missing, dim)
+		if err != nil {
+			return nil, err
+		}
+		if len(damaged) == 0 {
+			break
+		}
+		a, previous, added = base.derive(regions, metric, slices.Sorted(slices.Values(append(damaged, a.Damaged...))))
 	}
 	pieces := make([]*router.Piece, len(a.entries))
 	for i, e := range a.entries {
@@ -98,13 +108,13 @@ func (c *Cache) OpenFrom(ctx context.Context, store blob.Store, regions []view.R
 
 // derive returns the beginnings of the Atlas of other regions. For each that is routed to, previous
 // gives its position in a, or -1. Those with -1 are listed in added, and their entries have only a file.
-func (a *Atlas) derive(regions []view.Region, metric vector.Metric) (next *Atlas, previous []int32, added []int) {
-	next = &Atlas{metric: metric, Regions: make([]view.RegionID, 0, len(regions)), entries: make([]*entry, 0, len(regions))}
+func (a *Atlas) derive(regions []view.Region, metric vector.Metric, damaged []string) (next *Atlas, previous []int32, added []int) {
+	next = &Atlas{Damaged: damaged, metric: metric, Regions: make([]view.RegionID, 0, len(regions)), entries: make([]*entry, 0, len(regions))}
 	previous = make([]int32, 0, len(regions))
 	old := 0
 	for i := range regions {
 		r := &regions[i]
-		if !r.Suits(metric) {
+		if _, isDamaged := slices.BinarySearch(damaged, r.File); isDamaged || !r.Suits(metric) {
 			next.Strays = append(next.Strays, r.ID)
 			continue
 		}
@@ -174,8 +184,9 @@ func (c *Cache) finish(folder string, a *Atlas, dropped []*entry) {
 	}
 }
 
-// readAll fills in the missing entries from the store.
-func (c *Cache) readAll(ctx context.Context, store blob.Store, entries []*entry, missing []int, dim int) error {
+// readAll fills in the missing entries from the store, apart from those whose files it returns as damaged.
+func (c *Cache) readAll(ctx context.Context, store blob.Store, entries []*entry, missing []int, dim int) (damaged []string, err error) {
+	damage := make([]error, len(missing))
 	var group panics.Group
 	group.SetLimit(readers)
 	start := time.Now()
@@ -186,10 +197,15 @@ func (c *Cache) readAll(ctx context.Context, store blob.Store, entries []*entry,
 		}
 		group.Go(func() (err error) {
 			entries[i], err = c.read(ctx, store, entries[i].file, dim)
+			if errors.Is(err, segment.ErrDamaged) {
+				damage[n] = err
+				return nil
+			}
 			return err
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return segment.DamagedFiles(errors.Join(damage...)), err
 }
 
 func (c *Cache) read(ctx context.Context, store blob.Store, file string, dim int) (*entry, error) {

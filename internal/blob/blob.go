@@ -13,6 +13,8 @@ import (
 var (
 	// ErrNotFound means that no object has the name.
 	ErrNotFound = errors.New("no such object")
+	// ErrShort means that the object ends before the range that ReadAt was asked for does.
+	ErrShort = errors.New("the object is too short")
 	// ErrExists means that Put found the name taken.
 	ErrExists = errors.New("object already exists")
 )

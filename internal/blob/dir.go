@@ -58,11 +58,18 @@ func openDir(root string) (Store, error) {
 
 func (d dirStore) path(name string) string { return filepath.Join(d.root, name) }
 
+type reserveKey struct{}
+
+// UsingReserve lets a Put to a folder use the space that is kept for deletes, whatever its size.
+func UsingReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveKey{}, true)
+}
+
 func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
 	if err := cmp.Or(checkName(name), ctx.Err()); err != nil {
 		return err
 	}
-	if err := disk.CheckRoom(d.root, len(data)); err != nil {
+	if err := disk.CheckRoom(d.root, len(data)); err != nil && ctx.Value(reserveKey{}) == nil {
 		return err
 	}
 	draft := d.path(path.Join(drafts, rand.Text()))
@@ -152,7 +159,11 @@ func (d dirStore) ReadAt(ctx context.Context, name string, p []byte, offset int6
 		return err
 	}
 	defer f.Close()
-	if _, err := f.ReadAt(p, offset); err != nil {
+	_, err = f.ReadAt(p, offset)
+	if errors.Is(err, io.EOF) {
+		err = ErrShort
+	}
+	if err != nil {
 		return fmt.Errorf("read %d bytes at %d of %s: %w", len(p), offset, name, err)
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -61,7 +60,7 @@ func (m *Memory) ReadAt(ctx context.Context, name string, p []byte, offset int64
 		return err
 	}
 	if offset < 0 || offset > int64(len(data)-len(p)) {
-		return fmt.Errorf("read %d bytes at %d of %s: %w", len(p), offset, name, io.EOF)
+		return fmt.Errorf("read %d bytes at %d of %s: %w", len(p), offset, name, ErrShort)
 	}
 	copy(p, data[offset:])
 	return nil

@@ -95,6 +95,8 @@ func (s *s3Store) do(ctx context.Context, name string, request s3Request) (err e
 			return notFound(name)
 		case reply.StatusCode == http.StatusNotFound && !fromS3(reply):
 			err = errors.New("the reply was 404 without an S3 error code, so it may be a proxy's")
+		case errors.Is(err, ErrShort) || reply.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+			return fmt.Errorf("%s: %w", name, ErrShort)
 		case reply.Code == badDigest:
 			continue // The bytes changed on the way, and nothing was stored.
 		case reply.Code == minio.PreconditionFailed && !delivered:
@@ -180,7 +182,11 @@ func (s *s3Store) read(ctx context.Context, name string, options minio.GetObject
 		if info.Size < 0 {
 			return errors.New("the reply has no length")
 		}
-		_, err = io.ReadFull(body, buffer(info.Size))
+		p := buffer(info.Size)
+		if info.Size < int64(len(p)) { // A broken connection shows below, as a body that is shorter than its length.
+			return ErrShort
+		}
+		_, err = io.ReadFull(body, p)
 		return err
 	})
 }

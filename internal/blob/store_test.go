@@ -116,7 +116,7 @@ func checkRoundTrip(t *testing.T, open func() Store) {
 			}
 		}
 		for _, offset := range []int{-1, size - 1, size, size + 5} {
-			if err := store.ReadAt(ctx, name, make([]byte, 2), int64(offset)); err == nil || errors.Is(err, ErrNotFound) {
+			if err := store.ReadAt(ctx, name, make([]byte, 2), int64(offset)); err == nil || errors.Is(err, ErrNotFound) || offset >= 0 && !errors.Is(err, ErrShort) {
 				t.Errorf("reading 2 bytes at %d of %d gave %v", offset, size, err)
 			}
 		}

@@ -9,10 +9,12 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/panics"
@@ -50,4 +52,20 @@ func (n Node) Members(ctx context.Context) []meta.Member {
 		}
 	}
 	return known
+}
+
+// reportTimeout bounds one report of damage.
+const reportTimeout = time.Second
+
+// ReportDamage asks the coordinator to replace some files of a collection that this node could
+// not read. The report may be lost, so a node repeats it for as long as it meets the damage.
+func (n Node) ReportDamage(ctx context.Context, id catalog.ID, files []string) {
+	if len(files) == 0 || n.Meta == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if coordinator := n.Meta.Coordinator(); coordinator != "" {
+		_, _ = protocol.Ask[protocol.UpkeepState](ctx, n.Net, coordinator, protocol.KindUpkeep, protocol.Upkeep{Collection: id, Damaged: files})
+	}
 }

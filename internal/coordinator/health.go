@@ -24,6 +24,8 @@ import (
 const (
 	// These are how long sealing may stall, and a query node lag, before that is reported as a problem.
 	stallReportAfter, lagReportAfter = 20 * time.Second, 10 * time.Second
+	// damageReportAfter is several times what it takes to mend a file.
+	damageReportAfter = 10 * time.Second
 	// maxListed is how many problems of one kind are reported one by one.
 	maxListed = 5
 	// suspectAfter is how long sealing may stall before the coordinator tests itself.
@@ -65,12 +67,19 @@ func (s *Server) longestSealWait() (seconds float64) {
 	return seconds
 }
 
-// healthProblems reports the collections that cannot be sealed, and the query nodes that cannot follow them.
+// healthProblems reports the collections that cannot be sealed, the query nodes that cannot follow them,
+// and the damaged files that have not been mended.
 func healthProblems(healths map[*catalog.Collection]*planner.Health, now time.Time) []protocol.Problem {
-	var stalled, lagging []string
+	var stalled, lagging, damaged []string
 	for c, h := range healths {
 		if waited := waitedFor(h, now); waited >= stallReportAfter {
 			stalled = append(stalled, fmt.Sprintf("collection %q has not been sealed for %v, and waits for %s%s", c.Name, waited.Round(time.Second), h.Stage, because(h.Err)))
+		}
+		for file, since := range h.Damaged {
+			if age := now.Sub(since); age >= damageReportAfter {
+				damaged = append(damaged, fmt.Sprintf("file %s of collection %q was found damaged or missing %v ago, and is not yet mended; keep its query nodes running",
+					file, c.Name, age.Round(time.Second)))
+			}
 		}
 		for _, l := range h.Lagging {
 			if behind := now.Sub(l.Since); behind >= lagReportAfter {
@@ -78,7 +87,7 @@ func healthProblems(healths map[*catalog.Collection]*planner.Health, now time.Ti
 			}
 		}
 	}
-	return append(summarise("sealing_stalled", stalled), summarise("query_node_behind", lagging)...)
+	return slices.Concat(summarise("sealing_stalled", stalled), summarise("query_node_behind", lagging), summarise("file_damaged", damaged))
 }
 
 func because(err error) string {

@@ -54,7 +54,7 @@ func (m *metrics) count(call planner.Call, err error) {
 	switch call.Request.(type) {
 	case planner.Publish:
 		step = "publish"
-	case planner.Collect, planner.Discard:
+	case planner.Collect, planner.Discard, planner.DiscardJobs:
 		step = "collect"
 	case *planner.Settle:
 		step = "settle"

@@ -54,13 +54,13 @@ func (s Space) ForCompaction() int64 { return s.Free - s.Reserve()/4 }
 // NearlyFull reports whether inserts are refused, or soon will be.
 func (s Space) NearlyFull() bool { return s.ForInserts() < s.Reserve()/4 }
 
-// smallWrite is more than a catalog, a view or a seal of ordinary deletes takes.
-const smallWrite = 256 << 10
+// SmallWrite is more than a catalog, a view or a seal of ordinary deletes takes.
+const SmallWrite = 256 << 10
 
 // CheckRoom returns an error that matches syscall.ENOSPC if writing size bytes under path
 // would use space that the logs and the metadata may need. Small writes are always allowed.
 func CheckRoom(path string, size int) error {
-	if size <= smallWrite {
+	if size <= SmallWrite {
 		return nil
 	}
 	s := Measure(path)

@@ -111,6 +111,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.watchOutages(ctx) })
 	helpers.Go(func() { g.watchStuckViews(ctx) })
 	helpers.Go(func() { g.followByProxy(ctx) })
+	helpers.Go(func() { g.keepReportingDamage(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {

@@ -45,6 +45,21 @@ func (g *Gateway) askCoordinator(ctx context.Context, request protocol.Upkeep) (
 	return protocol.Ask[protocol.UpkeepState](ctx, g.Net, coordinator, protocol.KindUpkeep, request)
 }
 
+// damageReportInterval is the pause between a gateway's reports of the same damage.
+const damageReportInterval = time.Second
+
+// keepReportingDamage has the coordinator replace the base files that the newest views' atlases
+// lack, until ctx ends. Meanwhile every search visits those regions whole.
+func (g *Gateway) keepReportingDamage(ctx context.Context) {
+	for wait.Sleep(ctx, damageReportInterval) == nil {
+		for id, c := range *g.open.Load() {
+			if held := c.views(); len(held) > 0 {
+				g.ReportDamage(ctx, id, held[0].atlas.Damaged)
+			}
+		}
+	}
+}
+
 // View returns the newest published view of a collection.
 func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
 	if _, err := g.collection(ctx, id); err != nil {

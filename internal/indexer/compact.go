@@ -2,7 +2,6 @@ package indexer
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/atlas"
@@ -25,7 +24,7 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 		return result, failure.Invalid.Errorf("the job's view has no region %d", job.Input)
 	}
 	input := *v.Region(job.Input)
-	holding, err := w.holding(ctx, job, input)
+	holding, damaged, err := w.holding(ctx, job, input)
 	if err != nil {
 		return result, err
 	}
@@ -39,13 +38,17 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 		kept.Centres = nil
 	}
 	parts, evicted := redraw(job.Job, kept, neighbours)
-	// A centroid may as well be traced to a neighbour's, if those of the input cannot be read.
-	before, err := w.atlases.Open(ctx, v.Regions, job.Dim, job.Metric)
-	if errors.Is(err, segment.ErrDamaged) {
-		before = neighbours
-	} else if err != nil {
+	// Rows may have been placed without regard to a damaged region, so no centroid is traced
+	// to one of those, even if this node has them in its cache.
+	sound := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool {
+		_, isDamaged := slices.BinarySearch(job.Damaged, r.File)
+		return isDamaged
+	})
+	before, err := w.atlases.Open(ctx, sound, job.Dim, job.Metric)
+	if err != nil {
 		return result, err
 	}
+	result.Damaged = append(damaged, neighbours.Damaged...)
 	for i, part := range parts {
 		part.Lineage = router.Lineage{Horizon: uint32(v.LastRegion), Sibling: uint32(i), Moves: before.Table.Trace(part.Centres, job.Dim)}
 	}

@@ -21,34 +21,35 @@ import (
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
 
 // holding returns what a region holds in a job's view: by asking its owners, who have
-// applied the deltas already, if that is much cheaper or a file is damaged.
+// applied the deltas already, if that is much cheaper or a file is damaged. It also returns
+// the damaged files that it did without.
 //
 // One node's mistake, which loading again would cure, must not become a base file. So owners
 // are never believed if they differ, or have differed, even when the job must fail instead.
-func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Region) (*segment.Holding, error) {
+func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Region) (h *segment.Holding, damaged []string, err error) {
 	v, dim := job.View, job.Dim
 	if w.Lender != nil && !job.Disputed && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
 		h, err := w.borrow(ctx, r.Owners[:2], 2, v, r, dim)
 		if err == nil {
-			return h, nil
+			return h, nil, nil
 		}
 	}
 	holdings, err := segment.Replay(ctx, w.store, []view.Region{r}, v.Deltas)
 	if err == nil {
-		return holdings[0], nil
+		return holdings[0], nil, nil
 	}
 	if !errors.Is(err, segment.ErrDamaged) || w.Lender == nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if job.Disputed {
-		return nil, fmt.Errorf("%w, and the region cannot be mended from owners that have disagreed", err)
+		return nil, nil, fmt.Errorf("%w, and the region cannot be mended from owners that have disagreed", err)
 	}
 	// One owner may have the only copy left, since the others cannot load it again.
 	h, borrowErr := w.borrow(ctx, r.Owners, 1, v, r, dim)
 	if borrowErr != nil {
-		return nil, fmt.Errorf("%w, and the region cannot be mended: %v", err, borrowErr)
+		return nil, nil, fmt.Errorf("%w, and the region cannot be mended: %v", err, borrowErr)
 	}
-	return h, nil
+	return h, segment.DamagedFiles(err), nil
 }
 
 // borrow returns a region's rows if at least the needed number of owners lend them, and all

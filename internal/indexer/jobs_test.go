@@ -163,7 +163,7 @@ func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndTwoOwnersAgree(t *testing.T
 	expect(replayed, "sound", "reordered")
 	f.view.Deltas[len(f.view.Deltas)-1].Bytes = 1 << 30
 	expect(borrowed, "sound", "reordered")
-	holding, err := f.holding(t.Context(), protocol.CompactJob{Job: protocol.Job{Dim: len(east)}, View: &f.view, Disputed: true}, f.view.Regions[0])
+	holding, _, err := f.holding(t.Context(), protocol.CompactJob{Job: protocol.Job{Dim: len(east)}, View: &f.view, Disputed: true}, f.view.Regions[0])
 	if f.check(err); holding.Len() != replayed {
 		t.Error("the owners of a disputed region were believed")
 	}
@@ -203,7 +203,7 @@ func TestADamagedRegionIsMendedOnlyFromOwnersThatAgree(t *testing.T) {
 		{[]transport.Addr{"wrong", "restarted"}, true, false},
 	} {
 		region.Owners = c.owners
-		h, err := f.holding(t.Context(), protocol.CompactJob{Job: f.job(), View: &f.view, Disputed: c.disputed}, region)
+		h, _, err := f.holding(t.Context(), protocol.CompactJob{Job: f.job(), View: &f.view, Disputed: c.disputed}, region)
 		if c.mended && (err != nil || h.Len() != sound.Len()) || !c.mended && !errors.Is(err, segment.ErrDamaged) {
 			t.Errorf("%+v: %v", c, err)
 		}
@@ -248,5 +248,22 @@ func TestARegionOfAFewWideRowsIsNotDissolved(t *testing.T) {
 	f.view.Regions = append(others, wide)
 	if got := f.compact(wide.ID); len(got.Regions) != 1 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestJobsDoWithoutOtherRegionsDamagedFilesAndNameThem(t *testing.T) {
+	f, eastern, northern := newFixture(t, vector.L2)
+	lost := f.view.Region(northern).File
+	f.check(f.store.Delete(t.Context(), lost))
+	f.Worker = NewWorker(f.store)
+	if got := f.seal(f.near(north, 1, nil)); got.Sections[0].Region != eastern || !slices.Equal(got.Damaged, []string{lost}) {
+		t.Errorf("the seal gave %+v", got)
+	}
+	if got := f.compact(eastern); got.Rows() != 101 || !slices.Equal(got.Damaged, []string{lost}) {
+		t.Errorf("the compaction gave %+v", got)
+	}
+	_, err := f.Compact(t.Context(), protocol.CompactJob{Job: f.job(), View: &f.view, Input: northern})
+	if !slices.Equal(segment.DamagedFiles(err), []string{lost}) {
+		t.Errorf("with no owner to ask, the compaction of the lost region gave %v", err)
 	}
 }

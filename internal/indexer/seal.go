@@ -48,6 +48,7 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 	if err := reads.Wait(); err != nil {
 		return result, err
 	}
+	result.Damaged = a.Damaged
 	changed, rows := arrivals(seals)
 	rows = appendRemnants(rows, remnants, append(earlier, seals...))
 	var sections []segment.Section

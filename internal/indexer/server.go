@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/recent"
+	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -138,6 +139,7 @@ func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name 
 		}
 		if err != nil {
 			outcome = "failed"
+			s.node.ReportDamage(ctx, abridged.Collection, segment.DamagedFiles(err))
 		}
 		s.seconds.WithLabelValues(name, outcome).Observe(time.Since(start).Seconds())
 		return result, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -32,6 +31,7 @@ type etcd struct {
 	*embed.Etcd
 	api       *grpc.Server
 	stopPeers func()
+	failed    context.Context // ends at a fatal error, which is its cause
 }
 
 // peerURL returns where the other members will reach this one's next incarnation.
@@ -49,8 +49,9 @@ func (s *Server) peerURL() (url.URL, error) {
 // startEtcd starts etcd on an empty folder, and waits until it is a voter with
 // a leader. With a token it founds the cluster; without, it joins.
 func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token string) (*etcd, error) {
-	cfg := etcdConfig()
-	cfg.Name, cfg.Dir = s.Addr, filepath.Join(s.Dir, "etcd")
+	failed, fail := context.WithCancelCause(context.Background())
+	cfg := etcdConfig(fatalHook{fail})
+	cfg.Name, cfg.Dir = s.Addr, s.scratchDir()
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{peerURL} // see servePeers
 	cfg.AdvertiseClientUrls = []url.URL{{Scheme: s.Guard.Scheme(), Host: s.Addr}}
 	cfg.InitialCluster, cfg.InitialClusterToken = cluster, token
@@ -65,31 +66,59 @@ func (s *Server) startEtcd(ctx context.Context, peerURL url.URL, cluster, token 
 	if token == "" {
 		cfg.ClusterState = embed.ClusterStateFlagExisting
 	}
-	if err := os.RemoveAll(cfg.Dir); err != nil {
-		return nil, err
-	}
 	listener, err := net.Listen("tcp", net.JoinHostPort(s.Bind, peerURL.Port()))
 	if err != nil {
 		return nil, err
 	}
-	started, err := embed.StartEtcd(cfg)
-	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+	var started *embed.Etcd
+	var startErr error
+	if !runUnlessFailed(failed, func() { started, startErr = embed.StartEtcd(cfg) }) {
+		s.abandon(cfg.Dir)
+		return nil, errors.Join(context.Cause(failed), listener.Close())
 	}
-	e := &etcd{started, v3rpc.Server(started.Server, nil, nil), s.servePeers(started, listener)}
-	for !e.voting() {
-		if token != "" && e.Server.Leader() == 0 {
-			e.campaign(ctx)
-		}
-		if wait.Sleep(ctx, startPoll) != nil {
-			e.close()
-			return nil, errors.New("etcd did not become a voter")
-		}
+	if startErr != nil {
+		return nil, errors.Join(startErr, listener.Close())
 	}
+	e := &etcd{started, v3rpc.Server(started.Server, nil, nil), s.servePeers(started, listener), failed}
+	voting := false
+	finished := runUnlessFailed(failed, func() { voting = e.awaitVoting(ctx, token != "") })
+	if !finished || !voting {
+		s.closeEtcd(e)
+		return nil, errors.Join(errors.New("etcd did not become a voter"), context.Cause(failed))
+	}
+	allocateDatabase(cfg.Dir) // Only now, since a learner may replace its database with the leader's.
 	return e, nil
 }
 
-func etcdConfig() *embed.Config {
+// runUnlessFailed runs a call into etcd, and reports whether it returned before a fatal error. After one it may never return.
+func runUnlessFailed(failed context.Context, call func()) bool {
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		call()
+	}()
+	select {
+	case <-returned:
+		return true
+	case <-failed.Done():
+		return false
+	}
+}
+
+// awaitVoting reports whether the member became a voter before ctx ended.
+func (e *etcd) awaitVoting(ctx context.Context, founder bool) bool {
+	for !e.voting() {
+		if founder && e.Server.Leader() == 0 {
+			e.campaign(ctx)
+		}
+		if wait.Sleep(ctx, startPoll) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func etcdConfig(onFatal fatalHook) *embed.Config {
 	cfg := embed.NewConfig()
 	cfg.ListenClientUrls = nil // the Server listens, whether or not etcd is running
 	cfg.UnsafeNoFsync = true   // safe here: no member ever reads its disk after a restart
@@ -104,7 +133,7 @@ func etcdConfig() *embed.Config {
 	// is logged by the Server, and a fatal error still says why.
 	quiet := zap.NewProductionConfig()
 	quiet.Level.SetLevel(zap.DPanicLevel)
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.Must(quiet.Build()))
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.Must(quiet.Build(zap.WithFatalHook(onFatal), zap.WithPanicHook(onFatal))))
 	return cfg
 }
 
@@ -167,9 +196,24 @@ func (e *etcd) promote(ctx context.Context, learner types.ID) {
 	}
 }
 
-func (e *etcd) close() {
-	e.Server.HardStop() // a graceful stop would wait for peers that may be gone
-	e.api.Stop()
+// closeEtcd stops an incarnation. One that has failed cannot be waited for, so it is cut off from
+// its clients and peers, and those of its goroutines that need the failed one stay blocked.
+func (s *Server) closeEtcd(e *etcd) {
+	stopped := runUnlessFailed(e.failed, e.Server.HardStop) // a graceful stop would wait for peers that may be gone
+	if stopped {
+		e.api.Stop()
+		e.stopPeers()
+		e.Close()
+		return
+	}
+	e.Server.PauseSending()
 	e.stopPeers()
-	e.Close()
+	go e.api.Stop() // It closes the connections, and then waits for their calls.
+	s.abandon(e.Config().Dir)
+}
+
+// abandon leaves the folder of an incarnation that has failed.
+func (s *Server) abandon(dir string) {
+	freeLog(dir)
+	s.abandoned++
 }

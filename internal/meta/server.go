@@ -27,6 +27,9 @@ const (
 	leaderlessLimit = 4 * time.Second
 	// checkGenerationEvery is the longest time between a voter's looks for a newer generation.
 	checkGenerationEvery = 5 * time.Second
+	// The pause after a fatal error doubles from failurePause while they follow one another,
+	// since each leaves some memory behind.
+	failurePause, maxFailurePause = 250 * time.Millisecond, time.Minute
 )
 
 // ServerConfig describes an embedded etcd member.
@@ -61,8 +64,10 @@ type Server struct {
 	peers       *http.Client
 	admitting   chan struct{} // held while a learner is let in: one at a time
 	stop        func()
+	abandoned   int // how many incarnations have failed; run's own
 
 	mu         sync.Mutex // guards the rest
+	problem    error      // see Problem
 	generation uint64     // the one being founded, joined or served; 0 while seeking
 	voter      *etcd      // set once caught up and voting
 }
@@ -118,6 +123,19 @@ func (s *Server) Ready() bool {
 	return voter != nil && voter.Server.Leader() != 0
 }
 
+// Problem returns the trouble with its disk, or the fatal error, that keeps the member from serving, or nil.
+func (s *Server) Problem() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.problem
+}
+
+func (s *Server) setProblem(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.problem = err
+}
+
 func (s *Server) state() (uint64, *etcd) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -148,7 +166,9 @@ func (s *Server) routes() http.Handler {
 var errKeepSeeking = errors.New("no cluster to join, and no majority to found one")
 
 func (s *Server) run(ctx context.Context) {
+	pause := failurePause
 	for ctx.Err() == nil {
+		began := time.Now()
 		generation, member, err := s.seek(ctx)
 		if err == nil {
 			s.Log.Info("etcd member is serving", "generation", generation)
@@ -157,9 +177,25 @@ func (s *Server) run(ctx context.Context) {
 		}
 		s.setState(0, nil)
 		if member != nil {
-			member.close()
+			s.closeEtcd(member)
 		}
-		if !errors.Is(err, errKeepSeeking) && ctx.Err() == nil {
+		switch {
+		case errors.Is(err, errKeepSeeking) || ctx.Err() != nil:
+		case errors.Is(err, errScratch):
+			if !errors.Is(s.Problem(), errScratch) {
+				s.Log.Warn("etcd member is waiting for its disk", "error", err)
+			}
+			s.setProblem(err)
+			_ = wait.Sleep(ctx, 4*seekPause)
+		case errors.Is(err, errFatal):
+			s.Log.Error("etcd member has failed, and will start afresh", "error", err)
+			s.setProblem(err)
+			if time.Since(began) > maxFailurePause {
+				pause = failurePause
+			}
+			_ = wait.Sleep(ctx, pause)
+			pause = min(2*pause, maxFailurePause)
+		default:
 			s.Log.Warn("etcd member is starting afresh", "error", err)
 			_ = wait.Sleep(ctx, 4*seekPause)
 		}
@@ -178,6 +214,12 @@ func (s *Server) seek(ctx context.Context) (uint64, *etcd, error) {
 	leader, found := decide(others, own, len(s.Members))
 	if leader == nil && !found && storeErr == nil && s.minorityMayFound(ctx, own) {
 		_, found = decide(others, own, 1)
+	}
+	if leader != nil || found {
+		if err := s.prepareScratch(); err != nil {
+			return 0, nil, err
+		}
+		s.setProblem(nil)
 	}
 	switch {
 	case leader != nil:
@@ -243,6 +285,8 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 			return ctx.Err()
 		case <-member.Server.StopNotify():
 			return errors.New("etcd stopped")
+		case <-member.failed.Done():
+			return context.Cause(member.failed)
 		case <-ticks.C:
 		}
 		if member.Server.Leader() != 0 {
@@ -250,7 +294,11 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 		}
 		// A cluster that lacks members can keep a quorum while a majority founds another.
 		// So can a whole one, if it was cut off from everything and taken for lost.
-		if member.voters() >= len(s.Members) && time.Since(checked) < checkGenerationEvery {
+		voters := 0
+		if !runUnlessFailed(member.failed, func() { voters = member.voters() }) {
+			return context.Cause(member.failed)
+		}
+		if voters >= len(s.Members) && time.Since(checked) < checkGenerationEvery {
 			continue
 		}
 		checked = time.Now()

@@ -119,6 +119,11 @@ func (n *node) problems() []protocol.Problem {
 		return problems
 	}
 	problems = append(problems, n.diskProblems(p.disks)...)
+	if p.etcd != nil {
+		if err := p.etcd.Problem(); err != nil {
+			problems = append(problems, protocol.Problem{Kind: "etcd_failed", Detail: "this node's etcd member is not running, and will start again by itself: " + err.Error()})
+		}
+	}
 	problems = append(problems, storeProblems(p.store)...)
 	problems = append(problems, p.state.Problems(time.Now())...)
 	unreachable := n.unreachablePeers()

@@ -55,6 +55,22 @@ func (p *Planner) discardInputs(c *cut) {
 	p.call(Call{Request: Discard{files}, Timeout: storeTimeout}, func(any, error) {})
 }
 
+// discardSeals deletes the seal files of a cut that has no more use for them, after a failure. The store
+// may be too full to take the view that would condemn them, and no view ever names such a file.
+func (p *Planner) discardSeals(c *cut) {
+	if len(c.attempted) > 0 {
+		p.call(Call{Request: Discard{c.attempted}, Timeout: storeTimeout}, func(any, error) {})
+		c.attempted = nil
+	}
+}
+
+// discardJobs is discardSeals for the files of index jobs that have failed, or whose results will not be used.
+func (p *Planner) discardJobs(prefixes []string) {
+	if len(prefixes) > 0 {
+		p.call(Call{Request: DiscardJobs{p.collection.ID, prefixes}, Timeout: storeTimeout}, func(any, error) {})
+	}
+}
+
 func (p *Planner) collect() {
 	s := &p.collecting
 	oldest, wait := max(p.oldestWork(p.view.Oldest+1), 1)-1, grace

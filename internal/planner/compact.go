@@ -60,6 +60,7 @@ type compaction struct {
 	input view.Region
 	live  int // the input's rows then, as an owner counted them, or -1
 
+	prefixes []string // of every attempt at its job
 	finished bool
 	outputs  []view.Region
 	remnant  view.Region
@@ -99,7 +100,7 @@ func (p *Planner) compact() {
 	if s.backoff.failing() {
 		room = min(room, 1-running)
 	}
-	if room <= 0 || len(p.healthy()) == 0 || !p.due(s.notBefore) {
+	if room <= 0 || p.cannotWrite() || len(p.healthy()) == 0 || !p.due(s.notBefore) {
 		return
 	}
 	if p.steady() {
@@ -113,7 +114,7 @@ func (p *Planner) compact() {
 	}
 	room = min(room, p.pace(urgency)-running)
 	for i := 0; i < len(due) && room > 0 && p.hasMemoryFor(due[i]); i++ {
-		if !p.hasRoom(p.compactionBytes(due[i])) {
+		if !p.hasRoom(p.compactionBytes(due[i])) && !p.freesRoom(due[i]) {
 			p.due(p.now.Add(roomCheckEvery))
 		} else if !p.awaitsLender(due[i]) {
 			p.beginCompaction(due[i])
@@ -172,9 +173,14 @@ func (p *Planner) beginCompaction(input view.Region) {
 			return p.readyIndexers()
 		},
 		request: func() any {
-			return protocol.CompactJob{Job: p.job(c.born), View: v, Input: input.ID, Disputed: disputed}
+			job := p.job(c.born)
+			c.prefixes = append(c.prefixes, job.Prefix)
+			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Damaged: slices.Sorted(maps.Keys(p.damage))}
 		},
 		done: func(_, reply any, err error) {
+			if err == nil {
+				p.noteDamage(reply.(protocol.Compacted).Damaged)
+			}
 			if err == nil && known.disputed != disputed {
 				err = errors.New("its owners have disagreed since it began")
 			}
@@ -297,5 +303,6 @@ func (p *Planner) dropCompaction(c *compaction, err error) {
 		p.regions.of(c.input).notBefore = p.now.Add(shunTime) // others get their turn
 		s.notBefore = p.now.Add(s.backoff.next())
 		p.noteOrphans()
+		p.discardJobs(c.prefixes)
 	}
 }

@@ -28,20 +28,21 @@ const (
 
 // sealing is the state of the handoff from the growing side.
 type sealing struct {
-	cuts     []*cut           // consecutive, from the view's frontier
-	leaders  []transport.Addr // of each shard, as last heard
-	polling  bool
-	nextPoll time.Time
-	backoff  backoff
-	retryAt  time.Time     // after a failure; unlike nextPoll, nothing brings it forward
-	since    time.Time     // no write above the last cut is older than this
-	wanted   hlc.Timestamp // by Upkeep
-	written  time.Time     // when a backlog was last seen
-	newest   hlc.Timestamp // no write that was seen is later
-	flooded  time.Time     // when a wave last showed a bulk load
-	crowded  bool          // some shard's log is filling, as of the last poll
-	due      time.Time     // see Health.Waiting
-	err      error         // see Health.Err
+	cuts          []*cut           // consecutive, from the view's frontier
+	leaders       []transport.Addr // of each shard, as last heard
+	polling       bool
+	nextPoll      time.Time
+	backoff       backoff
+	writeFailures int           // in a row, of seals and of their views; see makeRoom
+	retryAt       time.Time     // after a failure; unlike nextPoll, nothing brings it forward
+	since         time.Time     // no write above the last cut is older than this
+	wanted        hlc.Timestamp // by Upkeep
+	written       time.Time     // when a backlog was last seen
+	newest        hlc.Timestamp // no write that was seen is later
+	flooded       time.Time     // when a wave last showed a bulk load
+	crowded       bool          // some shard's log is filling, as of the last poll
+	due           time.Time     // see Health.Waiting
+	err           error         // see Health.Err
 }
 
 // cut is an interval of all the shards' logs, on its way to the sealed side.
@@ -51,6 +52,8 @@ type cut struct {
 	bytes          int
 	full           bool          // it was made for its size
 	seals          []string      // each shard's file, once it is written
+	attempted      []string      // the seal files of every attempt, until they are deleted
+	prefixes       []string      // of every attempt at its job
 	errands        []*errand     // all that were sent for it
 	first          *cut          // of its wave, once it is in one
 	sent, indexed  time.Time     // when its job began and ended
@@ -85,6 +88,9 @@ func (p *Planner) cut() {
 	answers := 0
 	for i := range shards {
 		ask := protocol.AskBacklog{Shard: p.shard(i), After: after, Budget: p.sealBytes() / shards}
+		if s.backoff.failing() {
+			ask.NetLimit = p.sealBytes()
+		}
 		p.send(&errand{
 			nodes: p.replicas(i), kind: protocol.KindBacklog, patience: replicaPatience,
 			request: func() any { return ask },
@@ -143,7 +149,9 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	s, after := &p.sealing, p.cutThrough()
 	changes, bytes, newest, limit := 0, 0, after, hlc.Max
 	s.crowded = false
+	net := 0
 	for _, b := range backlogs {
+		net += b.NetBytes
 		s.crowded = s.crowded || b.Crowded
 		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
 		if b.Cut > after {
@@ -159,6 +167,11 @@ func (p *Planner) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		s.wanted, p.compactions.wanted = 0, min(p.compactions.wanted, p.view.Frontier)
 	}
 	full := changes >= p.policy.SealRows || limit != hlc.Max
+	if s.backoff.failing() && net < bytes && net <= p.sealBytes() {
+		// There may be no room for the oldest writes. Sealed together with the deletes that
+		// followed them they need little, and the deletes then free more.
+		limit = hlc.Max
+	}
 	old := changes > 0 && p.now.Sub(s.since) >= p.policy.SealAge
 	if changes > 0 {
 		s.written, s.newest = p.now, newest
@@ -202,10 +215,13 @@ func (p *Planner) beginCut(c *cut) {
 				return p.replicas(i)
 			},
 			request: func() any {
-				return protocol.Seal{Shard: p.shard(i), After: c.after, Through: c.through, File: p.job(c.born).Prefix + ".seal"}
+				file := p.job(c.born).Prefix + ".seal"
+				c.attempted = append(c.attempted, file)
+				return protocol.Seal{Shard: p.shard(i), After: c.after, Through: c.through, File: file}
 			},
 			done: func(request, _ any, err error) {
 				if err != nil {
+					p.noteWriteFailure(err)
 					p.sealAgain(c, "no replica of "+p.collection.ShardName(i)+" could seal", err)
 					return
 				}
@@ -226,12 +242,19 @@ func (p *Planner) sealAgain(from *cut, why string, err error) {
 	p.noteDue(fmt.Errorf("%s: %w", why, cmp.Or(err, error(failure.Unavailable))))
 	s := &p.sealing
 	first := slices.Index(s.cuts, from)
+	var prefixes []string
 	for _, c := range s.cuts[first:] {
+		prefixes = append(prefixes, c.prefixes...)
+		for _, done := range c.commits {
+			prefixes = append(prefixes, done.prefixes...)
+		}
 		for _, e := range c.errands {
 			p.abandon(e)
 		}
 		p.forgetCompactions(c)
+		p.discardSeals(c)
 	}
+	p.discardJobs(prefixes)
 	s.cuts, s.since, s.nextPoll = s.cuts[:first], time.Time{}, p.now
 	s.retryAt = p.now.Add(s.backoff.next())
 	p.noteOrphans()

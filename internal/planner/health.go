@@ -17,6 +17,9 @@ type Health struct {
 	Stage   string
 	Err     error
 
+	// Damaged has the files that await mending, and when each was first reported.
+	Damaged map[string]time.Time
+
 	Lagging []Laggard
 	// Silent says that some query node does not answer, although etcd lists it as alive.
 	Silent bool
@@ -31,7 +34,7 @@ type Laggard struct {
 
 // Health describes the planner as of its last Step.
 func (p *Planner) Health() Health {
-	health := Health{Waiting: p.sealing.due, Err: p.sealing.err}
+	health := Health{Waiting: p.sealing.due, Err: p.sealing.err, Damaged: p.damagedSince()}
 	for _, h := range p.hosts.all {
 		health.Silent = health.Silent || h.silent && !h.unlisted
 		if !h.behind.IsZero() && !h.down && slices.Contains(p.losses.owners, h.addr) {
@@ -83,7 +86,7 @@ func (p *Planner) noteDue(err error) {
 
 // noteProgress ends the wait, and begins another if work remains.
 func (p *Planner) noteProgress() {
-	p.sealing.due, p.sealing.err = time.Time{}, nil
+	p.sealing.due, p.sealing.err, p.sealing.writeFailures = time.Time{}, nil, 0
 	if len(p.sealing.cuts) > 0 {
 		p.noteDue(nil)
 	}

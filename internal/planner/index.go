@@ -125,11 +125,16 @@ func (p *Planner) indexCut(c *cut, job protocol.SealJob, bytes int) {
 		},
 		request: func() any {
 			job.Job = p.job(c.born)
+			c.prefixes = append(c.prefixes, job.Prefix)
 			return job
 		},
 		done: func(_, reply any, err error) {
+			if err == nil {
+				err = p.checkBases(reply.(protocol.Sealed).Damaged)
+			}
 			if err != nil {
 				// The wave's other jobs may have routed rows to regions whose remnants this one had.
+				p.noteWriteFailure(err)
 				p.sealAgain(c.first, "no index node could use the seal files", err)
 				return
 			}

@@ -106,6 +106,7 @@ func (w *world) backlog(n *node, ask protocol.AskBacklog) protocol.Backlog {
 			b.Cut = c.Time
 		}
 	}
+	b.NetBytes = b.Bytes
 	return b
 }
 

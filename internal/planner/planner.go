@@ -67,6 +67,7 @@ type Planner struct {
 	moving      moving
 	publishing  publishing
 	collecting  collecting
+	damage      map[string]damageReport // by file
 	// frontiersAhead is oldest first. See oldFrontier.
 	frontiersAhead []frontierSeen
 }
@@ -79,6 +80,7 @@ func New(now time.Time, c Config) *Planner {
 		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]shunning{}},
 		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
 		regions:    regions{},
+		damage:     map[string]damageReport{},
 		indexers:   indexers{known: map[transport.Addr]*indexNode{}},
 		publishing: publishing{changed: c.View.Number},
 	}
@@ -104,8 +106,9 @@ func (p *Planner) Notice(v *view.View) {
 	}
 }
 
-// Upkeep asks for a seal or a compaction, and says whether it has happened.
+// Upkeep asks for a seal, a compaction or the mending of files, and says whether the first two have happened.
 func (p *Planner) Upkeep(u protocol.Upkeep) protocol.UpkeepState {
+	p.noteDamage(u.Damaged)
 	p.sealing.want(max(u.Seal, u.Compact), p.view.Frontier)
 	p.compactions.wanted = max(p.compactions.wanted, u.Compact)
 	older := func(r view.Region) bool { return r.Base < u.Compact }
@@ -124,6 +127,8 @@ func (p *Planner) Step(now time.Time) Actions {
 		p.watchHosts()
 		p.watchLag()
 		p.watchLosses()
+		p.watchDamage()
+		p.makeRoom()
 		p.compact()
 		p.cut()
 		p.merge()

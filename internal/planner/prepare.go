@@ -25,7 +25,7 @@ func (p *Planner) prepare() {
 		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {
 				p.observe(h, v, share, reply.(protocol.Prepared))
-				p.noteDamage(share, reply.(protocol.Prepared))
+				p.noteFailedLoads(share, reply.(protocol.Prepared))
 				p.excuse(h, v, reply.(protocol.Prepared))
 				err = h.note(p.now, share, reply.(protocol.Prepared))
 				p.noteStruggle(h, reply.(protocol.Prepared).Failure)

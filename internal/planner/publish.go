@@ -99,6 +99,7 @@ func (p *Planner) publish() {
 			p.log.Warn("cannot publish", "view", s.final.Number, "error", err)
 			p.noteDue(err)
 			s.notBefore = p.now.Add(retryPause)
+			p.noteFailedPublish(err)
 		}
 	})
 }
@@ -229,6 +230,7 @@ func (p *Planner) published() {
 	}
 	p.retire()
 	p.regions.keep(v)
+	p.forgetMended()
 	p.moving.keep(v)
 }
 

@@ -35,7 +35,7 @@ type region struct {
 	crowds    map[uint32]int             // rows added to each cell, in seals where it got the most
 	crowd     int                        // the greatest of those
 	heat      map[transport.Addr]float64 // probes a second on each owner
-	damaged   bool                       // an owner cannot load it from the store, but another may lend its rows
+	damaged   bool                       // some node cannot read it from the store, but an owner may lend its rows
 	disputed  bool                       // two owners have had different rows in one view, so only its files can be trusted
 	due       bool                       // for compaction, when that was last considered
 	notBefore time.Time                  // of another attempt to compact it
@@ -150,18 +150,6 @@ func (p *Planner) dispute(r *view.Region, h *host) {
 		known.disputed = true
 		p.calls.actions.Miscounts++
 		p.log.Error("the owners of a region disagree about its rows", "region", r.ID, "owners", r.Owners, "last", h.addr)
-	}
-}
-
-// noteDamage marks for compaction the regions of its share that a node could not load.
-func (p *Planner) noteDamage(share *view.View, prepared protocol.Prepared) {
-	if !prepared.Damaged {
-		return
-	}
-	for _, r := range share.Regions {
-		if !slices.ContainsFunc(prepared.Regions, func(s protocol.RegionState) bool { return s.ID == r.ID }) {
-			p.regions.of(r).damaged = true
-		}
 	}
 }
 

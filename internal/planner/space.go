@@ -1,9 +1,12 @@
 package planner
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/disk"
+	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -12,6 +15,8 @@ const (
 	maxBackoff = 4 * time.Second
 	// roomCheckEvery is the pause before work that did not fit is considered again.
 	roomCheckEvery = time.Second
+	// maxWriteFailures in a row are taken to mean that the store may be full.
+	maxWriteFailures = 3
 )
 
 // backoff spaces out attempts at work that keeps failing. Each attempt may read, encode and
@@ -52,6 +57,12 @@ func (p *Planner) hasRoom(bytes int) bool {
 	return int64(bytes) <= p.store.ForCompaction()
 }
 
+// freesRoom reports whether so little of r is live that it may be rewritten in the space that is kept for deletes.
+func (p *Planner) freesRoom(r view.Region) bool {
+	bytes := p.compactionBytes(r)
+	return bytes <= min(disk.SmallWrite, r.Size()) && int64(bytes) < p.store.Free
+}
+
 // compactionBytes estimates the space that rewriting r takes until its old files go. It counts
 // the query nodes' copies too, because a store that can be measured often shares their disk.
 func (p *Planner) compactionBytes(r view.Region) int {
@@ -62,3 +73,43 @@ func (p *Planner) compactionBytes(r view.Region) int {
 // noteOrphans asks for a view that condemns the files of work that has failed. Otherwise,
 // while nothing succeeds, each attempt would leave the store fuller than the last.
 func (p *Planner) noteOrphans() { p.collecting.orphaned = p.view.Number }
+
+// noteWriteFailure counts a seal or a view that failed, unless the nodes were merely busy.
+func (p *Planner) noteWriteFailure(err error) {
+	if !errors.Is(err, failure.Overloaded) {
+		p.sealing.writeFailures++
+	}
+}
+
+// cannotWrite reports whether seals or their views keep failing to reach the store.
+func (p *Planner) cannotWrite() bool { return p.sealing.writeFailures >= maxWriteFailures }
+
+// makeRoom gives up the finished compactions while nothing can be written. Only a seal can commit
+// them, and in a store that cannot be measured their outputs may have taken the room that it needs.
+func (p *Planner) makeRoom() {
+	if !p.cannotWrite() {
+		return
+	}
+	var prefixes []string
+	p.compactions.all = slices.DeleteFunc(p.compactions.all, func(c *compaction) bool {
+		waiting := c.ready && c.cut == nil
+		if waiting {
+			prefixes = append(prefixes, c.prefixes...)
+		}
+		return waiting
+	})
+	p.discardJobs(prefixes)
+}
+
+// noteFailedPublish frees what the proposed view does not need, in case the store has no room for it.
+func (p *Planner) noteFailedPublish(err error) {
+	p.noteWriteFailure(err)
+	for _, c := range p.sealing.cuts {
+		if c.proposed {
+			p.discardSeals(c)
+		} else if p.cannotWrite() {
+			p.sealAgain(c, "the view before it cannot be published", err)
+			return
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +47,33 @@ func TestSealsThatKeepFailingBackOff(t *testing.T) {
 	w.expect(attempts > 0 && attempts <= indexers*(5+int(time.Minute/maxBackoff)), "%d seal jobs began in a minute", attempts)
 	w.fails = nil
 	w.untilSealed(2 * maxBackoff)
+}
+
+func TestEmptiedRegionsAreDroppedFromAStoreThatIsNearlyFull(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.run(time.Minute)
+	w.planner().SetStoreSpace(disk.Space{Total: 1 << 30, Free: 1 << 20})
+	w.delete(0, 300)
+	w.until("no row is stored", time.Minute, func() bool { return w.view().StoredRows() == 0 })
+}
+
+func TestSealsThatKeepFailingLeaveNoFilesAndHoldBackCompactions(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.run(time.Minute)
+	w.delete(0, 150)
+	w.untilSealed(time.Minute)
+	w.fails = func(c Call) bool { return c.Kind == protocol.KindSealJob }
+	w.insert(300, 310)
+	w.until("it gives up its compactions", time.Minute, func() bool { return w.planner().cannotWrite() && len(w.planner().compactions.all) == 0 })
+	compactions := w.started(protocol.KindCompactJob)
+	w.run(time.Minute)
+	w.expect(len(w.started(protocol.KindCompactJob)) == len(compactions), "a compaction began that no seal could commit")
+	for _, file := range w.files() {
+		w.expect(!strings.HasSuffix(file, ".base") || w.view().Files()[file], "%s is left", file)
+	}
+	w.fails = nil
+	w.untilSealed(2 * maxBackoff)
+	w.until("compaction resumes", time.Minute, func() bool { return len(w.started(protocol.KindCompactJob)) > len(compactions) })
 }

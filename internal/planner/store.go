@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,7 +50,7 @@ func (w Publish) checkNewFiles(ctx context.Context, store blob.Store) error {
 	for _, file := range w.Next.FilesSince(w.Prev) {
 		checks.Go(func() error {
 			err := store.ReadAt(ctx, file, make([]byte, 1), 0)
-			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, io.EOF) {
+			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrShort) {
 				return fmt.Errorf("%w: %s was written and is now missing or empty, so it will be made again", blob.ErrRolledBack, file)
 			}
 			return err
@@ -82,6 +82,27 @@ type Discard struct{ Files []string }
 // Do implements StoreWork.
 func (w Discard) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error {
 	return deleteFiles(ctx, store, w.Files, 1)
+}
+
+// DiscardJobs deletes every file that some jobs wrote. No view may ever name one of them.
+type DiscardJobs struct {
+	Collection catalog.ID
+	Prefixes   []string
+}
+
+// Do implements StoreWork.
+func (w DiscardJobs) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error {
+	objects, err := store.List(ctx, view.FileFolder(w.Collection))
+	if err != nil {
+		return err
+	}
+	var files []string
+	for _, object := range objects {
+		if slices.ContainsFunc(w.Prefixes, func(prefix string) bool { return strings.HasPrefix(object.Name, prefix) }) {
+			files = append(files, object.Name)
+		}
+	}
+	return deleteFiles(ctx, store, files, 1)
 }
 
 // ErrHeld means that Collect left some files alone, because a backup or a long read needs them.

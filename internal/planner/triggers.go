@@ -42,7 +42,7 @@ const (
 // dueRegions returns the regions that should be rewritten, most urgent first, and
 // the urgency of the first. If none is due, it may return one to be rewritten early.
 func (p *Planner) dueRegions() (due []view.Region, most float64) {
-	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
+	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase(), p.mendingBase())
 	quiet := p.now.Sub(p.sealing.written)
 	urgency := map[view.RegionID]float64{} // of those that are due
 	var next view.Region                   // the most urgent
@@ -77,7 +77,7 @@ func (p *Planner) dueRegions() (due []view.Region, most float64) {
 // pendingRows counts the rows of the regions that are being compacted, are due, or will be due
 // once writes have paused. Without the last, a load would look finished just before its splits began.
 func (p *Planner) pendingRows() (rows int) {
-	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase())
+	busy, oldest := p.compactions.inputs(), max(p.oldestBase(), p.erasureBase(), p.mendingBase())
 	quiet := max(p.now.Sub(p.sealing.written), (quietSeals+1)*p.policy.SealAge)
 	for i, known := range p.knownOfView() {
 		r := &p.view.Regions[i]

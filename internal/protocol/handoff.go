@@ -15,6 +15,8 @@ type AskBacklog struct {
 	After hlc.Timestamp
 	// Budget is how many bytes the asker would like one seal to hold.
 	Budget int
+	// NetLimit, unless 0, asks for Backlog.NetBytes, which need not be counted beyond it.
+	NetLimit int
 }
 
 // Backlog describes a shard's writes above some frontier.
@@ -23,6 +25,9 @@ type Backlog struct {
 	Newest  hlc.Timestamp  // of any applied entry, a tick too
 	Changes int            // rows written and keys deleted, and one for each write of neither
 	Bytes   int
+	// NetBytes is at least the size of one seal of all the writes, which leaves out the rows
+	// that later ones have deleted or replaced. If that is over NetLimit, it is just Bytes.
+	NetBytes int
 	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
 	Cut hlc.Timestamp
 	// Crowded says that the replica would soon have to refuse inserts if its log were not trimmed.
@@ -50,9 +55,9 @@ type Prepare struct {
 // Prepared says that a query node can serve all its regions of a view.
 type Prepared struct {
 	Regions []RegionState
-	// Damaged says that the node has lately met a bad file in the store, which may be
-	// why it lacks the view's other regions.
-	Damaged bool
+	// Damaged has the bad files that the node has met in the store since its last answer. They
+	// may be why it lacks the view's other regions.
+	Damaged []string `json:",omitempty"`
 	// Steps counts the base files that the node has loaded, and the deltas applied.
 	Steps uint64
 	// LowMemory says that the node's machine has little room for more regions.
@@ -77,6 +82,8 @@ type Upkeep struct {
 	Seal hlc.Timestamp
 	// Compact asks also that rows deleted at or below it be dropped from their files.
 	Compact hlc.Timestamp
+	// Damaged asks that these files be replaced, if the newest view names them.
+	Damaged []string `json:",omitempty"`
 }
 
 // UpkeepState says whether a published view satisfies an Upkeep.

@@ -45,6 +45,8 @@ type Sealed struct {
 	// Regions, which lack IDs and owners, take the rows if there was no region to
 	// route them to.
 	Regions []view.Region
+	// Damaged has the base files of the job's regions that could not be read. No row was routed to those.
+	Damaged []string
 }
 
 // Section describes the rows that a delta adds to one region.
@@ -64,6 +66,8 @@ type CompactJob struct {
 	Input view.RegionID
 	// Disputed says that the owners have differed, so their agreement now proves nothing.
 	Disputed bool
+	// Damaged has the files of View that have been reported as damaged, sorted.
+	Damaged []string `json:",omitempty"`
 }
 
 // Compacted is the result of a CompactJob. Each row in the input's files is in
@@ -77,6 +81,8 @@ type Compacted struct {
 	// any region, it also gains the rows that reach the input during the job.
 	Remnant view.Region
 	Dropped int
+	// Damaged has the damaged files that the job met and did without.
+	Damaged []string
 }
 
 // MergeJob asks for one delta that does to Regions what the consecutive Deltas do.

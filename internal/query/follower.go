@@ -41,7 +41,7 @@ type follower struct {
 	wake         wait.Signal
 	chores       sync.WaitGroup // loading and closing regions
 	closing      atomic.Int32   // how many of the chores are closing regions
-	metDamage    atomic.Bool    // in the store, since the coordinator last asked
+	damagedFiles sync.Map       // the names of those met in the store since the coordinator last asked
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked. It then serves nothing, and closes.

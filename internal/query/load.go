@@ -60,6 +60,7 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 			if regions[i], err = f.loadBase(ctx, &batch[i], metric); err == nil {
 				f.shelf.Index(regions[i])
 			}
+			f.noteDamage(err) // The group keeps only its first error.
 			return err
 		})
 	}
@@ -91,9 +92,22 @@ func (f *follower) countFailure(step string, err error) {
 	if step != "store" && !errors.Is(err, failure.NotFound) { // A region that was compacted on its way here is no fault.
 		f.loadFailure.Store(&storeFailure{err, time.Now()})
 	}
-	if errors.Is(err, segment.ErrDamaged) {
-		f.metDamage.Store(true)
+	f.noteDamage(err)
+}
+
+func (f *follower) noteDamage(err error) {
+	for _, file := range segment.DamagedFiles(err) {
+		f.damagedFiles.Store(file, true)
 	}
+}
+
+// takeDamagedFiles returns the damaged files that the follower has met since the last call.
+func (f *follower) takeDamagedFiles() (files []string) {
+	for file := range f.damagedFiles.Range {
+		f.damagedFiles.Delete(file)
+		files = append(files, file.(string))
+	}
+	return files
 }
 
 // maxFailureText bounds an error that joins those of many deltas.

@@ -202,7 +202,7 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	}
 	return protocol.Prepared{
 		Failure: why,
-		Regions: f.views.states(v.Stamp), Damaged: f.metDamage.Swap(false), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
+		Regions: f.views.states(v.Stamp), Damaged: f.takeDamagedFiles(), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
 	}, nil
 }
 

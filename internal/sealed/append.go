@@ -42,7 +42,7 @@ func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 	case ctx.Err() != nil || b.Len() == 0:
 		return ctx.Err()
 	case b.encoded == nil && b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
-		return fmt.Errorf("%w: rows for %s do not fit its cells", segment.ErrDamaged, r.file)
+		return &segment.DamageError{File: r.file, Cause: fmt.Errorf("%d rows for it do not fit its cells", b.Len())}
 	case int(first)+b.Len() > maxRows:
 		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
 	}

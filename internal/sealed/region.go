@@ -51,7 +51,7 @@ func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metri
 	}
 	dim := s.schema.Dim
 	if len(base.Centres)%dim != 0 {
-		return nil, fmt.Errorf("%w: the centroids in %s are not of dimension %d", segment.ErrDamaged, spec.File, dim)
+		return nil, &segment.DamageError{File: spec.File, Cause: fmt.Errorf("its centroids are not of dimension %d", dim)}
 	}
 	index := cell.New(encoding(spec.Normalized, metric), dim, base.Centres)
 	return s.load(ctx, spec, spec.Base, index, func(add addRows) error {

@@ -42,7 +42,7 @@ func WriteDelta(ctx context.Context, store blob.Store, name string, changed []Ch
 	for _, s := range sections {
 		b.add(uint32(s.Region), func(w *codec.Writer) { s.encode(w, s.byCell()) })
 	}
-	return b.put(ctx, store, name)
+	return b.put(reserveIfFewRows(ctx, size-changedSize*len(changed)), store, name)
 }
 
 // Share is what one delta holds for some regions.

@@ -16,10 +16,39 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/disk"
 )
 
-// ErrDamaged means that a file is not what its writer stored.
+// ErrDamaged means that a file is not what its writer stored: it is altered, cut short or missing.
+// A missing one also matches blob.ErrNotFound. That is damage only if the newest view names the
+// file, which the coordinator checks before it acts.
 var ErrDamaged = errors.New("damaged file")
+
+// DamageError is an ErrDamaged that says which file it is about.
+type DamageError struct {
+	File  string
+	Cause error
+}
+
+func (e *DamageError) Error() string { return fmt.Sprintf("%v: %s: %v", ErrDamaged, e.File, e.Cause) }
+
+// Unwrap makes the error match both ErrDamaged and its cause.
+func (e *DamageError) Unwrap() []error { return []error{ErrDamaged, e.Cause} }
+
+// DamagedFiles returns the file of every DamageError that err wraps or joins.
+func DamagedFiles(err error) (files []string) {
+	switch err := err.(type) {
+	case *DamageError:
+		return []string{err.File}
+	case interface{ Unwrap() error }:
+		return DamagedFiles(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, inner := range err.Unwrap() {
+			files = append(files, DamagedFiles(inner)...)
+		}
+	}
+	return files
+}
 
 // Every file is a prefix, a directory and some parts, each of which can be read
 // and verified without the others:
@@ -99,6 +128,14 @@ func (b *builder) put(ctx context.Context, store blob.Store, name string) error 
 	return nil
 }
 
+// reserveIfFewRows lets a file that records little but deletes be written to a store that is nearly full.
+func reserveIfFewRows(ctx context.Context, rowBytes int) context.Context {
+	if rowBytes <= disk.SmallWrite {
+		return blob.UsingReserve(ctx)
+	}
+	return ctx
+}
+
 // file is a stored file whose directory has been read.
 type file struct {
 	store blob.Store
@@ -154,7 +191,10 @@ func (f *file) readAt(ctx context.Context, offset, size int64) ([]byte, error) {
 }
 
 func (f *file) fill(ctx context.Context, data []byte, offset int64) ([]byte, error) {
-	if err := f.store.ReadAt(ctx, f.name, data, offset); err != nil {
+	switch err := f.store.ReadAt(ctx, f.name, data, offset); {
+	case errors.Is(err, blob.ErrShort) || errors.Is(err, blob.ErrNotFound):
+		return nil, &DamageError{f.name, err}
+	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", f.name, err)
 	}
 	return data, nil
@@ -245,5 +285,5 @@ func (f *file) finish(r *codec.Reader) error {
 }
 
 func (f *file) damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s: %s", ErrDamaged, f.name, fmt.Sprintf(format, args...))
+	return &DamageError{f.name, fmt.Errorf(format, args...)}
 }

@@ -35,7 +35,7 @@ func WriteSeal(ctx context.Context, store blob.Store, name string, changes []*gr
 		encodeRows(w, len(rows), dim, func(i int) schema.Row { return rows[i] })
 		schema.EncodeTags(w, tags)
 	})
-	return b.put(ctx, store, name)
+	return b.put(reserveIfFewRows(ctx, size-changedSize*len(changed)), store, name)
 }
 
 // netEffect walks backward, so that the first sight of a key is its last change.

@@ -19,6 +19,8 @@ const (
 	// taken to be there too. An inserted byte is then written logCopies times at once, and
 	// sealCopies times more before the log lets go of it: a seal file, a delta and two query nodes.
 	logCopies, sealCopies = 3, 4
+	// storeCopies are those of them that go to the object store.
+	storeCopies = 2
 	// exhausted is the free space below which a disk counts as having none.
 	exhausted = 128 << 10
 )
@@ -66,19 +68,28 @@ func (s *Server) watchMachines(ctx context.Context) {
 	}
 }
 
-// roomForInserts returns how many more bytes of inserts the disk can take, and then seal.
+// roomForInserts returns how many more bytes of inserts the disks can take, and then seal.
 func (s *Server) roomForInserts() int64 {
-	space := s.Disk.Space()
-	room := space.ForInserts()
-	if space.Device == 0 || space.Device != s.StoreDisk.Space().Device {
-		return room
-	}
+	var unsealed int64
 	for _, r := range s.all() {
 		if segment := r.report().segment; segment != nil {
-			room -= sealCopies * int64(segment.Size())
+			unsealed += int64(segment.Size())
 		}
 	}
-	return room / (logCopies + sealCopies)
+	return insertRoom(s.Disk.Space(), s.StoreDisk.Space(), unsealed)
+}
+
+// insertRoom returns the room for inserts on a log's disk and in the store, which must first take
+// the unsealed bytes. Deletes are sealed after those, and could free no space if they did not fit.
+func insertRoom(own, store disk.Space, unsealed int64) int64 {
+	if own.Device != 0 && own.Device == store.Device {
+		return (own.ForInserts() - sealCopies*unsealed) / (logCopies + sealCopies)
+	}
+	if store.Free < exhausted {
+		// Another program has filled the store. That is an outage, which the logs ride out.
+		return own.ForInserts()
+	}
+	return min(own.ForInserts(), store.ForInserts()/storeCopies-unsealed)
 }
 
 // writeLog does a log's write. If the disk is full, it gives up a ballast and tries again at once.
@@ -97,7 +108,7 @@ func (s *Server) refusalProblems() (problems []protocol.Problem) {
 		case shard.NotRefusing:
 			continue
 		case shard.DisksFull:
-			why = "most of its log replicas are short of disk space"
+			why = "most of its log replicas are short of disk space, or the object store is"
 		case shard.BacklogFull:
 			why = "it holds too many unsealed writes"
 		}

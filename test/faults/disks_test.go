@@ -123,7 +123,7 @@ func mountSmallDisks(r *run) {
 func fullDisk(folder string) fault {
 	return fault{"full disk under " + filepath.Base(folder), false, everyNode.victims, func(r *run, all nodes) {
 		for _, n := range all {
-			r.mayDie[n] = n.Name == filepath.Base(folder)
+			r.mayDie[n] = n.Name == filepath.Base(folder) && n.Name != "meta-1"
 		}
 		ballast, err := os.Create(filepath.Join(r.volume(folder), "ballast"))
 		r.must(err)

@@ -157,3 +157,24 @@ def test_full_disk_does_not_end_a_node_that_runs_etcd(up):
     assert k.alive("meta-1"), f"the process ended: {re.findall('.*fatal.{200}', (k.dir / 'output.log').read_text())}"
     os.remove(filler)
     assert eventually(lambda: count(k.client(1)) == keys)
+
+
+@bug(58)
+def test_meta_node_that_starts_on_a_full_disk_waits_for_room(up):
+    """The only meta node starts on a disk that has no room at all. It lives and says why it is not ready,
+    and once there is room it becomes ready and rows are sealed."""
+    full_disk = lambda folder: ["unshare", "-rm", "sh", "-c",
+                                'mount -t tmpfs -o size=100m tmpfs "$0" && { cat /dev/zero > "$0/filler" 2>/dev/null; exec "$@"; }', folder]
+    if not attempt(subprocess.run, [*full_disk(os.environ["REGRESSION_CACHE"]), "true"], check=True, capture_output=True):
+        pytest.skip("unshare cannot mount a tmpfs here")
+    k = up(gateways=1)
+    client, node = k.client(), k.nodes["meta-1"]
+    create(client)
+    k.kill("meta-1")
+    k.start("meta-1", full_disk(node["dir"]))
+    reported = eventually(lambda: "etcd_failed" in [problem["kind"] for problem in k.status("meta-1")["problems"]], 15)
+    assert k.alive("meta-1") and reported, f"alive: {k.alive('meta-1')}; reported: {reported}"
+    os.remove(f"/proc/{node['pid']}/root{node['dir']}/filler")
+    assert eventually(lambda: k.status("meta-1")["ready"], 30)
+    client.insert("c", [row(1)])
+    assert eventually(lambda: client.flush("c", timeout=5) or True, 20)

@@ -594,3 +594,52 @@ def test_store_that_is_rolled_back_only_while_a_seal_is_uploaded(up):
     stop_all(k)
     start_all(k)
     assert comes_back(k, list(range(200)), 8), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
+
+
+@bug(65)
+def test_missing_delta_and_base_are_mended_for_every_role(up):
+    """A region's file and the delta after it are both lost. One query node, the gateway and the index node are restarted.
+    The files are replaced from the other query node, so that every row is still there once both have been restarted."""
+    k = up(gateways=1)
+    client = k.client()
+    base = sealed_file(k, client)
+    client.insert("c", [row(key) for key in range(2000, 2010)])
+    client.delete("c", ids=[7])
+    client.flush("c", timeout=30)
+    loaded = lambda node: k.status(node)["ready"] and metric(k, node, "tidewater_query_rows", "live") == 2009
+    assert eventually(lambda: loaded("query-1") and loaded("query-2")), "set-up: the delta was not applied"
+    for file in [base, *base.parent.glob("*.delta")]:
+        file.unlink(missing_ok=True)
+    restart(k, "query-1", "gateway-1", "index-1")
+    expected = [key for key in range(2010) if key != 7]
+    assert eventually(lambda: loaded("query-1"), 30), f"nothing was mended in 30 s: {last_warning(k, 'meta-1')}"
+    restart(k, "query-1", "query-2")
+    assert eventually(lambda: ids(k.client()) == expected, 20)
+
+
+@bug(112)
+def test_deletes_free_a_bucket_that_has_reached_its_quota(s3, up):
+    """The S3 store holds 12 MB at most, which no node can measure. A client inserts 25 MB, so sealing stops, and then deletes every row.
+    The deletes are sealed, and the bucket is all but emptied."""
+    used = lambda: sum(len(data) for data in s3.objects.copy().values())
+
+    class Quota(S3Request):
+        def do_PUT(self):
+            size = int(self.headers["Content-Length"])
+            if used() + size <= 12 << 20:
+                return super().do_PUT()
+            self.rfile.read(size)
+            self.refuse(403, "QuotaExceeded")
+
+    s3.RequestHandlerClass = Quota
+    up.__self__.env["TIDEWATER_SEAL"] = "200,150ms"
+    k, rng = up(store=s3.url, gateways=1), np.random.default_rng(0)
+    client = k.client()
+    create(client, dimension=1024)
+    for first in range(0, 6000, 200):
+        client.insert("c", rows(first, rng.normal(size=(200, 1024))), timeout=20)
+    assert not attempt(client.flush, "c", timeout=3), "set-up: every row was sealed"
+    client.delete("c", ids=list(range(6000)), timeout=20)
+    assert eventually(lambda: client.flush("c", timeout=5) or True, 30), f"the deletes were not sealed: {last_warning(k, 'meta-1')}"
+    assert eventually(lambda: used() < 2 << 20, 30), f"the bucket still holds {used()} bytes"
+    assert count(client) == 0
