@@ -7,9 +7,9 @@ from threading import Condition
 from record import PROFILES
 
 # These profiles judge latency or have five times the load. They get three cores, and the others get two.
-DEMANDING = {"timing", "zones", "slow", "slow-bulk", "busy"}
+DEMANDING = {"timing", "zones", "slow", "slow-bulk", "busy", "callers"}
 # These have a fault that lasts for minutes, so they start first.
-LONG = {"long-outage", "long-no-meta", "clocks"}
+LONG = {"long-outage", "long-no-meta", "clocks", "erasure"}
 
 
 def summarize(record, status):
