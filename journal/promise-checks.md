@@ -123,3 +123,85 @@ were those of bug 40, and no new bug was found. `late-dated` is new: it holds up
   it could not judge times. But this profile leaves no probes between faults, and the check takes their p99 to be zero. The check has not been changed.
 - **Times not judged.** In `metrics` 309568, searches took up to 0.7 s for one second after a change of metric. In `store` 548714, queries with a limit took 0.2 to 1 s from
   the end of one outage of the store until after the next. Neither cause was confirmed.
+
+## be6a994
+
+24 profiles ran once each, for 90 s, on random seeds, with the check as it was at that commit. `long-outage`, `long-no-meta`, `store`, `s3` and `slow` were left
+for after the fixes of their bugs. `timing`, `zones`, `slow-bulk`, `bulk` and `busy` had three cores, and the others two. The machine's other cores were busy.
+18 runs kept every promise. The only wrong answers were those of bug 40, and no new bug was found.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| be6a994 | `auto-strings` | 769599 | 17,843 | 13 | held |
+| be6a994 | `auto` | 631850 | 19,484 | 19 | held |
+| be6a994 | `back-to-back` | 938511 | 14,271 | 19 | held |
+| be6a994 | `balancer-auto` | 184989 | 17,589 | 21 | **Times not judged**: p99 of 1.57 s between faults, from one client's TCP backoff; see below |
+| be6a994 | `balancer` | 729594 | 18,432 | 19 | held |
+| be6a994 | `bulk` | 87908 | 16,111 | 21 | held |
+| be6a994 | `busy` | 804370 | 22,088 | 19 | **P56.** Beside a stuttering stream node, strong searches, gets and deletes by filter were over their limits, as they were throughout the run; see below |
+| be6a994 | `calm` | 332202 | 18,716 | 1 | held |
+| be6a994 | `catalog` | 566190 | 15,257 | 18 | held |
+| be6a994 | `clocks` | 441915 | 15,989 | 5 | held |
+| be6a994 | `late-dated` | 362899 | 13,885 | 19 | held |
+| be6a994 | `late` | 828455 | 15,787 | 1 | **P42**, 758 times, all from held REST inserts with no send time. Bug 40. **P21 and P31** follow: with those inserts counted as concurrent with their takedowns, nothing was broken |
+| be6a994 | `machines` | 888563 | 24,218 | 10 | **Times not judged**: p99 of 0.29 s between faults, through all four gateways. No promise was broken |
+| be6a994 | `metrics` | 893553 | 17,007 | 20 | **Times not judged**: p99 of 0.31 s. Calls took up to 0.5 s for a second after two changes of metric, as in `metrics` 309568 |
+| be6a994 | `network` | 854018 | 16,764 | 18 | held |
+| be6a994 | `operations` | 504589 | 17,304 | 10 | held |
+| be6a994 | `retries` | 449395 | 15,559 | 19 | held |
+| be6a994 | `slow-bulk` | 697779 | 13,367 | 8 | held |
+| be6a994 | `storms` | 934339 | 14,627 | 43 | held |
+| be6a994 | `strings` | 449917 | 16,387 | 17 | **Times not judged**: p99 of 1.53 s, from the same cause |
+| be6a994 | `timing` | 511793 | 14,270 | 14 | held |
+| be6a994 | `twins` | 946585 | 15,622 | 23 | held |
+| be6a994 | `wide` | 329215 | 12,855 | 21 | held |
+| be6a994 | `zones` | 41539 | 18,071 | 17 | held |
+
+- **`busy` 804370.** Deletes by filter took 0.14 to 0.31 s at the median during every fault, and strong searches 0.05 to 0.09 s. `busy` 780630, below, shows that this
+  profile misses the limits on three cores with no fault at all. So P56 has not been judged at that load.
+- **`balancer-auto` 184989 and `strings` 449917.** A gateway's packets were dropped for 3.5 s, and the probes' one connection to it stayed silent for 4 s more. In the first
+  run, other clients were served by that gateway meanwhile. When the times were judged again with that silence counted as part of the fault, `strings` held.
+  In `balancer-auto`, 2 of 16 deletes by filter took 0.16 and 0.18 s beside a lossy stream node, which is over P56's tenth. It had handed over its lead 2 s earlier, and
+  such deletes were as slow in the seconds before the fault, so two cores are the likely cause. That was not confirmed, and no bug was filed.
+- **Faults that no probe saw.** In `catalog`, `retries`, `late-dated` and `machines`, the first fault or two ended before the probes had started. Other runs in this table and the earlier ones may have the same gap.
+
+## be6a994, with new drills
+
+Six new profiles have [drills](../test/promises/README.md). These are all the runs that were made while writing them, with the 624ed7e binary too, to show that
+the rules can fail. `busy` and `catalog` tried out the changes listed below. Each run had two cores, and `busy` three.
+One more, `callers` 532301 at be6a994, was stopped early to free its cores, and has no verdict.
+`run corrupt` falsified the drills' observations in 68 ways, at least one for each rule, and the checker caught all of them.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| be6a994 | `busy` | 780630 | 29,696 | 19 | **Times not judged** for one slow node: p99 of 0.17 s with no fault. No promise was broken |
+| be6a994 | `callers` | 564733 | 9,099 | 6 | held, but its first costly reads came before the probes had started |
+| be6a994 | `callers` | 6244 | 14,575 | 11 | held |
+| be6a994 | `catalog` | 538234 | 12,886 | 9 | held |
+| be6a994 | `damage` | 817813 | 8,906 | 6 | **P95, a fault of the drill.** Its file fitted in one batch, so the import wrote nothing and had no `--skip` to give. The file is now larger |
+| be6a994 | `damage` | 319263 | 11,261 | 7 | held |
+| be6a994 | `durability` | 299400 | 24,698 | 8 | **P64, a fault of the drill**; see below |
+| be6a994 | `durability` | 385491 | 24,306 | 10 | held |
+| be6a994 | `erasure` | 473209 | 29,204 | 10 | held |
+| be6a994 | `security` | 104687 | 1,552 | 3 | **A fault of the drill**, which did not expect a gRPC error from a method that is unsupported |
+| be6a994 | `security` | 272757 | 8,261 | 3 | **P84, a fault of the rule**, whose list of reads lacked `AllocTimestamp`. That only reads the clock. The record holds when judged again |
+| be6a994 | `takedowns` | 91342 | 16,599 | 7 | **P41.** A resent insert came back in a collection that had been created anew. Bug 124 |
+| be6a994 | `takedowns` | 797703 | 20,939 | 11 | **P41.** Bug 124 again. This run added the reused retry ID |
+| 624ed7e | `callers` | 932676 | 14,821 | 7 | **P73** (bug 74): a core was still busy after the caller had left. **Times not judged** |
+| 624ed7e | `damage` | 386072 | 12,300 | 6 | **P69** (bug 95) and **P78** (20) |
+| 624ed7e | `durability` | 486287 | 23,387 | 9 | held, so these faults did not show bugs 1 and 2. The store was away for only 6 s under the running cluster |
+| 624ed7e | `security` | 306329 | 10,558 | 4 | **P84** (bug 80) and **P86** (83). **P42** and **P31**, from a held pymilvus insert, as in bug 28 |
+| 624ed7e | `takedowns` | 771955 | 11,752 | 7 | **P41** twice (bugs 34 and 124), **P46** five times (16, 17, 19, 102 and 103), **P49** (35) and **P96** (99) |
+
+- **`durability` 299400.** A query node lost an idle collection's region 5 s into a cut. That cut was the failpoint `link/from`, under which a node accepts a connection and closes it.
+  The coordinator takes that for a refusal, and P64 is about silence. The drill now drops the node's packets as well, and `durability` 385491 held.
+
+### Changes to the check itself
+
+1. **No probes between faults.** A profile that rests for under 2 s now ends with 5 s of calm, and a run with fewer than 100 calm probes fails. Before, their p99 was taken as zero.
+2. **Shared ephemeral ports.** Linux gives one local port to connections with different destinations: 46 ports were shared among 1,400 connections to 14 listeners. Packets are now dropped
+   by a node's listening ports, and by both ports of each connection that it has made. The victim loses the same packets as before, and bystanders lose none.
+3. **gRPC's backoff.** When pymilvus cannot connect, the client at once tries a connection of its own. P58 excuses the failure only if that one was served, and the gateway had
+   been a victim within the last 10 s. No run has met this case since, so it is untested.
+4. **TCP's backoff.** When a gateway's packets have been dropped, the fault is taken to last as long again, plus 0.5 s. The other gateways are judged throughout, and a run no longer gives up judging times.
+5. **Faults before the clients.** The first fault now waits until every client has started.
