@@ -1,6 +1,6 @@
 # Bug 33: a retry after five minutes undid a takedown
 
-State: partly fixed; the rest is [bug 138](bug-138-retry-older-than-assumed.md)
+State: fixed, in part as [bug 138](bug-138-retry-older-than-assumed.md)
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A retry was checked only against a fixed window.
 
 ## Fix
 
-A call that nothing dates is checked against all that the shard remembers, and the shard forgets only for lack of room or after a day. What it has forgotten counts against the call for an hour.
+A call that nothing dates is checked against all that the shard remembers. Since bug 138 was fixed, that includes a durable record of all its deletes and calls.
 
 That hour is still a limit: a retry that comes over an hour after a takedown which the shard has forgotten applies. Without it, every pymilvus write with no timeout would be challenged for ever after one restart, and those that cannot answer would always fail. A retry ID removes the limit, and so does a timeout unless the client stalls.
 

@@ -1,6 +1,6 @@
 # Bug 124: a resent insert brings a row into a collection that was created anew
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -8,22 +8,17 @@ A row was taken down, and its collection was dropped and created again. pymilvus
 
 ## Cause
 
-The new log has no tombstones. Only a restored collection has a low-water mark that says so ([bug 34](bug-034-retry-across-a-restore.md)).
+The new log had no tombstones, and a call's fingerprint depended on the collection's ID. Only a restored collection had a low-water mark that said so ([bug 34](bug-034-retry-across-a-restore.md)).
 
 ## Fix
 
-None yet. The same mark would stop it, but pymilvus writes after every drop and create would then be challenged. Loads would be sent several
-times, and the largest batches would fail. Carrying the old log's tables over to the new one would cost ordinary work nothing.
+A collection inherits the deletes and calls of those that had its name, from the [record of last writes](record-of-last-writes.md), and a fingerprint depends on the name.
+A load is challenged only if it has a key that was deleted there. With auto IDs, it is challenged if it repeats a call that some delete followed.
 
 ## Tests
 
-`test_resent_insert_into_a_collection_that_was_made_anew` is expected to fail.
+`test_resent_insert_into_a_collection_that_was_made_anew`, `test_only_keys_that_were_taken_down_are_challenged`, `TestARetryIntoALaterCollectionOfTheSameName` and `TestALaterCollectionInheritsDeletesAndCalls`.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent review found no simple fix. The mark would widen [bug 137](bug-137-honest-calls-fail-the-challenge.md) to every load into a name that was dropped.
-`MilvusClient` does send the old schema's timestamp, but it sends the rows again at once when that is refused, and the ORM's column inserts send none.
+The digests of a dropped collection's deletes and calls stay in the store. Fingerprints changed, so a call that applied before the upgrade is not recognised after it, though its keys' tombstones are.

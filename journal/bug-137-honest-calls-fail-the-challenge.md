@@ -1,6 +1,6 @@
 # Bug 137: new pymilvus writes fail the challenge, even for fresh keys
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -21,22 +21,19 @@ Identical calls from several threads fail for another reason, which is [bug 148]
 
 ## Cause
 
-A call with no timeout is challenged for an hour after a shard forgets a delete, or forgets both calls and inserts. A shard forgets after a large delete, a restore, an upgrade from 624ed7e, or a restart if it had over 4,096 calls
-in that hour. It does so all the time above about 170 calls or deleted keys a second. A call with `_async=True` never answers a challenge, and one that takes over 1.6 s to encode its rows again answers too late.
+A shard that forgot a delete, or both calls and inserts, kept one low-water mark for all its keys, and challenged every call with no timeout for an hour. It forgot after a large delete,
+a restore or a restart, and all the time above about 170 calls or deleted keys a second. A call with `_async=True` never answers a challenge, and one that takes over 1.6 s to encode its rows again answers too late.
 
 ## Fix
 
-None, and none was tried in code. Once the shard has forgotten, such a call looks exactly like the retry of an insert whose takedown was forgotten. The review weighed two changes.
-
-- An hour could become five minutes, which a shard remembers at 2,000 deletes a second. That spares busy shards, but not the minutes after a restart, and it widens [bug 138](bug-138-retry-older-than-assumed.md), in which a takedown is undone.
-- A compact summary of what was dropped would only move the limit, and no snapshot could hold it. A full fix needs a durable record of deleted keys and calls.
-
-The failure is reported, and a [retry ID](../docs/compatibility.md#retry-ids) avoids it. The error now says so. A timeout shortens the hour to that timeout and 15 s.
+The leader looks up what it has forgotten in a durable [record of last writes](record-of-last-writes.md). A write is challenged only for its own keys or its own call.
+That page lists [what remains](record-of-last-writes.md#what-remains): a call that does conflict and cannot answer, and the times when the record is incomplete, such as the hour after an upgrade.
 
 ## Tests
 
-`test_first_writes_of_a_caller_that_cannot_be_challenged` is expected to fail.
+`test_first_writes_of_a_caller_that_cannot_be_challenged`, `test_only_keys_that_were_taken_down_are_challenged`, `TestWhatTheTablesHaveForgottenIsStillKnownKeyByKey`,
+`TestAWriteThatRacesABulkDeleteOfOtherKeysApplies`, `TestALookupThatHangsLeavesTheLowWaterMarkToDecide`, and the tests of `internal/lastwrite`.
 
 ## Cost
 
-None.
+[Space that only grows, and digests that are never erased](record-of-last-writes.md#what-it-costs). The store has two new kinds of object. Speed was not measured.

@@ -1,6 +1,6 @@
 # Bug 138: a retry that is older than the guard assumes undoes a takedown
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -11,19 +11,22 @@ This is what is left of [bug 33](bug-033-slow-retry.md). An independent review s
 
 ## Cause
 
-Nothing dates a pymilvus or Go call, so the gateway assumes an age: an hour, or else the timeout and 15 s. The synchronous pymilvus client checks its timeout before
+Nothing dates a pymilvus or Go call, so the gateway assumed an age: an hour, or else the timeout and 15 s. The synchronous pymilvus client checks its timeout before
 it sleeps and not after, so a process that is paused in that sleep resends the call at any age.
 
 ## Fix
 
-None, and none was tried. Counting every low-water mark for ever would close the first case, and treating a call with a timeout like one with none would reduce the second to the first.
-Each is a change of one line, and each makes more honest calls fail ([bug 137](bug-137-honest-calls-fail-the-challenge.md)). Closing both bugs needs
-a durable record of every deleted key. A retry ID avoids both today.
+Every pymilvus call and every Go retry may now be of any age, and is checked against the whole [record of last writes](record-of-last-writes.md). If that cannot be read, a low-water mark counts however old it is.
+The assumed age matters only for [a gap](record-of-last-writes.md#what-remains) in the record, as for writes from before this version.
+
+A stalled client could resend a drop in the same way, so a drop with a timeout is now tested like one with none. A retry ID, which spares it the test, now makes it apply once.
 
 ## Tests
 
-`TestARetryOverAnHourAfterAForgottenTakedown` and `test_retry_by_a_client_that_stalled` are expected to fail.
+`TestARetryOverAnHourAfterAForgottenTakedown`, `test_retry_by_a_client_that_stalled`, `TestWhatTheTablesHaveForgottenIsStillKnownKeyByKey`, `TestAnOldDeleteDoesNotCountOnceItsKeyIsWrittenAgain`,
+`TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder`, `TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge` and `TestARemovalWithARetryIDAppliesOnce`.
 
 ## Cost
 
-None.
+A pymilvus call that lists a deleted key again is challenged however old the delete is, and with a timeout too. It fails if it cannot answer, or if it really is a retry.
+The record has [costs of its own](record-of-last-writes.md#what-it-costs).

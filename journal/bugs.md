@@ -57,7 +57,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [30](bug-030-retry-across-a-change-of-the-clocks.md) | A retry got through when the log's clocks were set back or corrected | fixed |
 | [31](bug-031-expired-retry-id.md) | An expired retry ID applied again after a start with a slow clock | fixed |
 | [32](bug-032-identical-retries.md) | Two threads' identical retries passed each other's test | fixed |
-| [33](bug-033-slow-retry.md) | A retry after five minutes undid a takedown | partly fixed |
+| [33](bug-033-slow-retry.md) | A retry after five minutes undid a takedown | fixed |
 | [34](bug-034-retry-across-a-restore.md) | A retry undid a takedown across a drop and a restore | fixed |
 | [35](bug-035-resent-drop-after-many-drops.md) | A resent drop destroyed a new collection after 256 other drops | fixed |
 | [36](bug-036-resent-drop-with-a-wrong-clock.md) | A resent drop destroyed a new collection when a gateway's clock was fast | fixed |
@@ -160,7 +160,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 |---|---|---|
 | [122](bug-122-auto-ids-without-the-store.md) | Inserts with auto IDs are refused while the object store is down | fixed |
 | [123](bug-123-long-outage-of-meta-nodes.md) | Counts, queries and deletes by filter timed out after minutes without the meta nodes | fixed |
-| [124](bug-124-retry-into-a-new-collection.md) | A resent insert brings a row into a collection that was created anew | open |
+| [124](bug-124-retry-into-a-new-collection.md) | A resent insert brings a row into a collection that was created anew | fixed |
 | [125](bug-125-delayed-offer.md) | A delayed offer of a new identity cost a sound voter its log | fixed |
 | [126](bug-126-record-of-writes-expires.md) | A restore left out a rewritten row once the record of its write had expired | fixed |
 | [127](bug-127-twins-that-never-applied.md) | A thread's retry passes for a new call if its identical twin does not return in time | shown impossible |
@@ -173,8 +173,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [134](bug-134-flood-from-a-stranger.md) | A stranger's flood stalled a gateway for 8 s | fixed |
 | [135](bug-135-flood-with-a-token.md) | A read token's flood of calls stalls a gateway for seconds | partly fixed |
 | [136](bug-136-tiny-rows-already-stored.md) | Under IP, tiny rows that are already stored are not found | open |
-| [137](bug-137-honest-calls-fail-the-challenge.md) | New pymilvus writes fail the challenge, even for fresh keys | open |
-| [138](bug-138-retry-older-than-assumed.md) | A retry that is older than the guard assumes undoes a takedown | open |
+| [137](bug-137-honest-calls-fail-the-challenge.md) | New pymilvus writes fail the challenge, even for fresh keys | fixed |
+| [138](bug-138-retry-older-than-assumed.md) | A retry that is older than the guard assumes undoes a takedown | fixed |
 | [139](bug-139-backups-with-one-name.md) | A backup of an idle collection failed if it followed another closely | fixed |
 | [140](bug-140-stalled-opening.md) | A copy whose opening was stalled shows a deleted row until the next replay | open |
 | [141](bug-141-write-just-after-a-takedown.md) | A restore leaves out a row that was written just after a namesake's takedown | open |

@@ -5,7 +5,7 @@ It covered bugs 21 to 29, 32 to 34, 37, 39, 97 and 133, which share [one fix](wh
 ## What it found
 
 - [Bug 146](bug-146-delete-by-filter-outlives-its-retry.md), a lost write, is fixed.
-- [Bug 137](bug-137-honest-calls-fail-the-challenge.md), in which honest calls fail, and [bug 138](bug-138-retry-older-than-assumed.md), the rest of bug 33, are open.
+- [Bug 137](bug-137-honest-calls-fail-the-challenge.md), in which honest calls fail, and [bug 138](bug-138-retry-older-than-assumed.md), the rest of bug 33, were fixed later by a [durable record](record-of-last-writes.md).
 - The files of bugs 40, 124, 127 and 128 have its verdicts on their arguments.
 
 ## What held

@@ -67,7 +67,7 @@ The asynchronous client's repeated takedowns failed at 624ed7e, and now succeed.
 - Each pymilvus write makes one small call to another gateway, and waits for it only after a conflict or a failure.
 - A replica has two more tables, of at most about 25 and 8 MB, and keeps all three for a day instead of 10 minutes. It records every inserted key. We did not measure what that does to throughput.
 - On a shard that takes over 600,000 calls or deleted keys an hour, every pymilvus write with no timeout is challenged, and a Go retry may fail where it need not.
-  The same holds for an hour after a restore, a bulk delete, or a restart of a shard that had over 4,096 of either.
+  The same holds for an hour after a restore, a bulk delete, or a restart of a shard that had over 4,096 of either. The [record of last writes](record-of-last-writes.md) has since removed this cost.
 - A Raft snapshot has a second list, of up to 60 KB, under a new format byte. Those of 624ed7e are read, and 624ed7e cannot read the new ones. Messages between nodes changed too.
 
 ## Runs of the promise check

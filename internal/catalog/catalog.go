@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -130,6 +131,11 @@ func (c *Collection) Root(cluster string) GlobalID {
 
 // HasRelatives reports whether a restore links c to another collection, in which case its writes are recorded.
 func (c *Collection) HasRelatives() bool { return c.Copied || c.Origin != nil }
+
+// RestoredFromElsewhere reports whether c may have been restored from a backup of a cluster other than the one that it is in.
+func (c *Collection) RestoredFromElsewhere(cluster string) bool {
+	return c.Origin != nil && !strings.HasPrefix(string(c.Origin.Parent), cluster+"/")
+}
 
 // Restoring reports whether a restore into c is running, or was interrupted.
 func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Phase != RestoreDone }

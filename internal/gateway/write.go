@@ -53,7 +53,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		}
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
-	m.Retry.Restored = c.def.Load().Origin != nil
+	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
 	if m.Retry.CheckFirst && spansShards(parts) {
 		err = c.dryRun(ctx, parts, m.Retry)
 		if err != nil {

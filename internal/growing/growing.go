@@ -21,6 +21,8 @@ import (
 type Change struct {
 	Time hlc.Timestamp
 	schema.Write
+	// Call, unless zero, is the fingerprint of the call that made the change. It is not encoded, so only replicas have it.
+	Call uint64
 }
 
 // Encode implements codec.Encoder.

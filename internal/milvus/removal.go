@@ -44,6 +44,9 @@ func (s *server) guardRemoval(ctx context.Context, request string, remove func(r
 // idempotencyKey returns what only the attempts at this call share, or 0. Node gives
 // the same identifier and send time to all the calls of one millisecond.
 func (r removal) idempotencyKey() uint64 {
+	if r.Expiry != 0 {
+		return xxhash.Sum64(r.ID[:])
+	}
 	if r.nodeCall == 0 {
 		return 0
 	}
@@ -59,31 +62,23 @@ func (r removal) check(made uint64, earlier []catalog.Drop) error {
 	if !r.mayPrecede(made, earlier) {
 		return nil
 	}
-	advice := "make a new call"
-	if r.sdk == pythonSDK && r.retry.AnyAge {
-		advice += ", with a timeout" // Otherwise one that cannot answer a challenge would fail again.
-	}
 	return failure.Invalid.Errorf("%w: the collection was created or changed after this call may first have been sent; "+
-		"if it is still wanted, %s", snapshot.ErrSuperseded, advice)
+		"if it is still wanted, make a new call", snapshot.ErrSuperseded)
 }
 
 // mayPrecede compares versions of the catalog, so it does not matter whether the gateways' clocks agree.
 func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
-	firstAfter := r.server.gateway.FirstVersionAfter
-	if !r.retry.ResentSince.IsZero() {
-		// Its first attempt may be minutes old, or of any age if nothing dates it. That would cover the
-		// making of every young collection, so it is stopped only if that attempt may have applied.
-		since := firstAfter(r.retry.ResentSince)
-		if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return r.retry.AnyAge || d.Version >= since }) {
-			return true
-		}
+	if !r.retry.ResentSince.IsZero() && len(earlier) > 0 {
+		// Its first attempt may be of any age. That would cover the making of every
+		// collection, so it is stopped only if that attempt may have applied.
+		return true
 	}
 	age := r.arrived.Sub(r.retry.Earliest)
 	if r.retry.Sent != 0 {
 		// A send time older than any retry shows a slow clock.
 		age = max(age, min(r.arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
 	}
-	return age > transitJitter/2 && made >= firstAfter(r.arrived.Add(-age))
+	return age > transitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.arrived.Add(-age))
 }
 
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it in a note.

@@ -47,6 +47,7 @@ func TestAMarkedRetryDropsOnlyWhatIsOlderThanItsCall(t *testing.T) {
 }
 
 // With no timeout, pymilvus resends a call however long its machine was suspended or its connection hung.
+// With one, it does so if it is suspended in the sleep before the retry.
 func TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge(t *testing.T) {
 	for name, c := range map[string]struct {
 		dropped []string
@@ -54,11 +55,12 @@ func TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge(t *testing.T) {
 		lost    int // attempts
 		applied bool
 	}{
-		"a retry":                             {[]string{"items"}, 0, 1, false},
-		"a retry whose drop is forgotten":     {manyNames(), 0, 1, false},
-		"a retry, if nothing was dropped":     {nil, 0, 1, true},
-		"a retry that is newer than the drop": {[]string{"items"}, time.Minute, 1, true},
-		"a new call":                          {[]string{"items"}, 0, 0, true},
+		"a retry":                               {[]string{"items"}, 0, 1, false},
+		"a retry whose drop is forgotten":       {manyNames(), 0, 1, false},
+		"a retry, if nothing was dropped":       {nil, 0, 1, true},
+		"a retry that stalled past its timeout": {[]string{"items"}, time.Minute, 1, false},
+		"a new call with a timeout":             {[]string{"items"}, time.Minute, 0, true},
+		"a new call":                            {[]string{"items"}, 0, 0, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, s := newStub(t)
@@ -113,6 +115,25 @@ func TestOneNodeCallIsNotTakenForAnother(t *testing.T) {
 		})
 		if err != nil || errors.Is(verdict, errAlreadyApplied) != c.repeated {
 			t.Errorf("%s: %v, %v", c.request, verdict, err)
+		}
+	}
+}
+
+func TestARemovalWithARetryIDAppliesOnce(t *testing.T) {
+	_, s := newStub(t)
+	def := &collection{Collection: &catalog.Collection{Notes: map[string]string{}}}
+	for _, c := range []struct {
+		id       int
+		repeated bool
+	}{{1, false}, {2, false}, {2, true}} {
+		id := fmt.Sprintf("tidewater-retry:%032x:%d", c.id, time.Now().Add(time.Minute).UnixMilli())
+		var verdict error
+		err := s.guardRemoval(metadata.NewIncomingContext(t.Context(), metadata.Pairs("client-request-id", id)), "drop index a", func(attempt removal) error {
+			verdict = attempt.record(def, noteLastIndexDrop)
+			return verdict
+		})
+		if err != nil || errors.Is(verdict, errAlreadyApplied) != c.repeated {
+			t.Errorf("ID %d: %v, %v", c.id, verdict, err)
 		}
 	}
 }

@@ -33,9 +33,9 @@ import (
 // journal/what-clients-send.md has the evidence that each client gives.
 const (
 	// unknownAge is the age that is assumed for a call that nothing dates. It matters only for
-	// what a shard has forgotten: whatever the shard remembers counts at any age.
+	// a gap in a shard's durable record: whatever that record holds counts at any age.
 	unknownAge = time.Hour
-	// pythonOverrun is how long after its timeout pymilvus can still resend: a sleep of 3 s, and time to encode the rows.
+	// pythonOverrun is how long after its timeout pymilvus resends unless it stalls: a sleep of 3 s, and time to encode the rows.
 	pythonOverrun = 15 * time.Second
 	// nodeBackoff is under the Node SDK's shortest sleep, by the rounding of send times.
 	nodeBackoff = 17 * time.Millisecond
@@ -117,11 +117,12 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		// Until its timeout it resends the call or waits for it, and either way the call applies once.
 		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < deadline.Sub(call.arrived)
 	case pythonSDK:
-		// It gives every attempt the call's whole timeout, and stops retrying once that has passed.
+		// It gives every attempt the call's whole timeout, and stops retrying once that has passed. But it
+		// checks that before it sleeps and not after, so a process that stalls resends a call at any age.
 		timeout := deadline.Sub(call.arrived)
-		call.resentSince = call.arrived.Add(-client.possibleDelay - timeout - pythonOverrun)
+		call.resentSince, call.anyAge = call.arrived.Add(-client.possibleDelay-timeout-pythonOverrun), true
 		if !hasDeadline || timeout > maxCallTime-time.Minute { // That is the gateway's own limit.
-			call.resentSince, call.anyAge = call.arrived.Add(-unknownAge), true
+			call.resentSince = call.arrived.Add(-unknownAge)
 		}
 	}
 	return call, nil
@@ -183,7 +184,7 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 	}
 	if c.sdk == nodeSDK && kind == unkeyedWrite {
 		// Attempts at these differ in the keys that they write, so they cannot share an ID. No other call has this fingerprint.
-		c.ResentSince, c.AnyAge = c.Earliest.Add(-2*transitJitter), true
+		c.ResentSince = c.Earliest.Add(-2 * transitJitter)
 	}
 }
 
@@ -392,9 +393,9 @@ func millis(text string) hlc.Timestamp {
 	return hlc.At(time.UnixMilli(int64(ms)))
 }
 
-// hashKeys hashes a list of keys in a collection.
+// hashKeys hashes a list of keys in a collection. It goes by the name, since a retry can reach a later collection that has it.
 func hashKeys(c *collection, keys []schema.Key) uint64 {
-	hash := codec.Mix(^uint64(c.ID))
+	hash := xxhash.Sum64String(c.Name)
 	for _, key := range keys {
 		hash = codec.Mix(hash + key.Hash())
 	}

@@ -22,7 +22,7 @@ const RaceWindow = 200 * time.Millisecond
 //   - A write with its Fingerprint applied after either time, and one of its keys has changed since.
 //   - It is Late, and one of its keys has changed after Since.
 //
-// Whatever the shard has forgotten of those times counts against the write. The zero value guards nothing.
+// Whatever the shard cannot find out about those times counts against the write. The zero value guards nothing.
 type Guard struct {
 	// Since is the earliest time, by the shard's log, at which this attempt may have been sent.
 	Since hlc.Timestamp
@@ -46,15 +46,15 @@ type GuardFlags struct {
 	Strict bool
 	// Late says that the attempt may have been held up, so that its caller may have moved on. It implies Strict.
 	Late bool
-	// AnyAge says that nothing bounds the age of the earlier attempts. All that the shard
-	// remembers then counts, and ResentSince limits only how long what it has forgotten does.
+	// AnyAge says that nothing bounds the age of the earlier attempts. Every earlier write then counts, except a delete
+	// before ResentSince whose key has been written again, and a gap before that time in the shard's durable record.
 	AnyAge bool
 	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
 	New bool
 	// Unkeyed says that any repetition does harm, since it would write other keys: the
-	// call is an insert with auto IDs, or a delete by filter.
+	// call is an insert with auto IDs, or a delete by filter. With ResentSince, a repetition counts at any age.
 	Unkeyed bool
-	// Restored says that the collection has a past which this log never saw.
+	// Restored says that the collection has a past in another cluster, of which this one has no record.
 	Restored bool
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.

@@ -40,7 +40,11 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.timeOf(s.ID)}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
+			late.past, late.needs = s.past, needs{}
 			outcome.Verdict = l.judge(s.Attempt, t, overfull, &late)
+			if outcome.Verdict != protocol.Applied && late.needs.any && l.startLookup(s, late.needs) {
+				continue
+			}
 			if outcome.Verdict == protocol.Applied {
 				outcome.Verdict = l.takeRoom(now, &s)
 			}

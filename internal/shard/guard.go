@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
@@ -24,8 +25,24 @@ type lateCheck struct {
 	// replica's tables, since they may never commit. It is filled on demand.
 	pending recentWrites
 	indexed [tables]hlc.Timestamp
-	// restored is the flag of the guard that is being checked.
-	restored bool
+
+	// The rest concerns the attempt that is being checked.
+	flags   protocol.GuardFlags
+	autoIDs bool
+	past    *lastwrite.Answer // what the durable record says of it, or nil
+	needs   needs             // what else the record could have settled
+}
+
+// guardedKeys returns the keys whose past matters to an attempt.
+func guardedKeys(a *protocol.Attempt) (inserted, deleted []schema.Key) {
+	inserted, deleted = a.Write.Rows.Keys, a.Write.Deletes
+	if a.Guard.DryRun && !a.Takedown {
+		inserted, deleted = deleted, nil
+	}
+	if a.Guard.Unkeyed {
+		inserted = nil // Auto IDs have no past.
+	}
+	return inserted, deleted
 }
 
 // supersedes reports whether applying an attempt at t could undo or repeat a write that
@@ -34,20 +51,14 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	guard, gaps := a.Guard, c.leader.gaps.with(c.leader.newest, c.leader.elected) // The first entry of this term may not have committed.
 	g := &guard
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
-	inserted, deleted := a.Write.Rows.Keys, a.Write.Deletes
-	if g.DryRun && !a.Takedown {
-		inserted, deleted = deleted, nil
-	}
-	if g.Unkeyed {
-		inserted = nil // Auto IDs have no past.
-	}
-	c.restored = g.Restored
+	inserted, deleted := guardedKeys(a)
+	c.flags, c.autoIDs = g.GuardFlags, g.Unkeyed && !a.Takedown
 	if g.ResentSince != 0 {
 		since := g.ResentSince
-		if g.AnyAge {
+		if g.AnyAge || g.Unkeyed {
 			since = 0
 		}
-		if c.anyAfter(deletedKeys, inserted, since, g.ResentSince) || c.repeats(g, inserted, deleted, since, g.ResentSince) {
+		if c.takenDown(inserted, since, g.ResentSince) || c.repeats(g, inserted, deleted, since, g.ResentSince) {
 			return true
 		}
 	}
@@ -56,7 +67,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 			return true
 		}
 		if len(inserted) > 0 && (g.Strict || t > g.Since.Add(raceWindow)) {
-			if c.forgotten(deletedKeys) > g.Since || slices.ContainsFunc(inserted, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
+			if c.forgotten(deletedKeys, g.Since) || slices.ContainsFunc(inserted, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
 				return true
 			}
 		}
@@ -71,33 +82,73 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	// A send time older than any retry shows a slow clock. It is held only against the
 	// deletes that are known, or such a client could never insert anything.
 	oldest := gaps.rewind(t.Add(-protocol.SendTimeLife), hlc.Max)
-	return sent >= oldest && c.forgotten(deletedKeys) > sent || c.anyDeleted(inserted, max(sent, oldest), sent)
+	return sent >= oldest && c.forgotten(deletedKeys, sent) || c.anyDeleted(inserted, max(sent, oldest), sent)
 }
 
-// repeats reports whether the same call may have applied after since, so that applying it again would do
-// harm. If its keys are as that call left them, it would do none. Calls forgotten before mark do not count.
-func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, since, mark hlc.Timestamp) bool {
+// takenDown reports whether one of some keys may have been deleted after likely, or else after since and not written again.
+// An attempt that replaces a row which has been listed again undoes no takedown. If it had applied before, repeats stops it.
+func (c *lateCheck) takenDown(keys []schema.Key, since, likely hlc.Timestamp) bool {
+	if len(keys) == 0 {
+		return false
+	}
+	relisted := func(hash uint64, deleted hlc.Timestamp) bool {
+		_, found := c.find(insertedKeys, hash, deleted)
+		return found
+	}
+	if c.past != nil && (c.past.Deleted > likely || slices.ContainsFunc(c.past.Down, func(x lastwrite.Tombstone) bool {
+		return x.Time > since && !relisted(x.Hash, x.Time)
+	})) {
+		return true
+	}
+	recorded, down := c.coverage(deletedKeys), false
+	for _, key := range keys {
+		times, found := c.find(deletedKeys, key.Hash(), since)
+		switch {
+		case !found:
+		case times.time > likely:
+			return true
+		case relisted(key.Hash(), times.time):
+		case recorded.Lost < times.time && times.time <= recorded.Through: // Down has allowed for this delete.
+		case c.mark(insertedKeys) < times.time:
+			return true
+		default: // Only the record can say whether the key was written again.
+			down = true
+			c.need(deletedKeys, times.time)
+		}
+	}
+	return c.unknown(deletedKeys, since, likely) || down
+}
+
+// repeats reports whether the same call may have applied after since, so that applying it again would
+// do harm. If its keys are as that call left them, it would do none. See unknown for likely.
+func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, since, likely hlc.Timestamp) bool {
 	if g.Fingerprint == 0 || g.New {
 		return false
 	}
 	if times, found := c.find(appliedCalls, g.Fingerprint, since); found {
 		return g.Unkeyed || c.changed(inserted, deleted, times.time)
 	}
-	return c.forgotten(appliedCalls) > mark && (g.Unkeyed || c.changed(inserted, deleted, mark))
+	unknown := c.unknown(appliedCalls, since, likely)
+	if applied := c.recorded(appliedCalls); applied > since {
+		return g.Unkeyed || c.changed(inserted, deleted, applied)
+	}
+	if g.AnyAge && c.unread(appliedCalls) > since {
+		likely = since
+	}
+	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely))
 }
 
 // changed reports whether a write may undo a change made after since. A delete undoes no other delete.
 func (c *lateCheck) changed(inserted, deleted []schema.Key, since hlc.Timestamp) bool {
-	return c.anyAfter(insertedKeys, inserted, since, since) || c.anyAfter(deletedKeys, inserted, since, since) ||
-		c.anyAfter(insertedKeys, deleted, since, since)
+	return c.anyAfter(insertedKeys, inserted, since) || c.anyAfter(deletedKeys, inserted, since) || c.anyAfter(insertedKeys, deleted, since)
 }
 
-// anyAfter reports whether a table has one of some keys after since, or may have forgotten one after mark.
-func (c *lateCheck) anyAfter(which table, keys []schema.Key, since, mark hlc.Timestamp) bool {
-	return len(keys) > 0 && c.forgotten(which) > mark || slices.ContainsFunc(keys, func(key schema.Key) bool {
+// anyAfter reports whether a table has one of some keys after since, or may have forgotten one.
+func (c *lateCheck) anyAfter(which table, keys []schema.Key, since hlc.Timestamp) bool {
+	return slices.ContainsFunc(keys, func(key schema.Key) bool {
 		_, found := c.find(which, key.Hash(), since)
 		return found
-	})
+	}) || len(keys) > 0 && c.forgotten(which, since)
 }
 
 // fingerprintOf returns what the log records of a write that is to apply.
@@ -153,16 +204,86 @@ func (c *lateCheck) find(which table, hash uint64, since hlc.Timestamp) (deleteT
 	return c.leader.table(which).find(hash, since)
 }
 
-// forgotten returns a table's low-water mark.
-func (c *lateCheck) forgotten(which table) hlc.Timestamp {
-	mark := max(c.indexPending(which).forgotten, c.leader.table(which).forgotten)
-	if c.restored && c.leader.newest == 0 { // The first entry has yet to commit.
-		return c.leader.elected
+// mark returns a table's low-water mark.
+func (c *lateCheck) mark(which table) hlc.Timestamp {
+	return max(c.indexPending(which).forgotten, c.leader.table(which).forgotten)
+}
+
+// inheritedUpTo returns the time up to which an earlier collection may have had writes that matter, or zero. Its rows do not.
+func (c *lateCheck) inheritedUpTo(which table) hlc.Timestamp {
+	if which == insertedKeys || !c.leader.mayInherit() {
+		return 0
 	}
-	if c.restored {
-		return max(mark, c.leader.began)
+	return c.leader.firstEntry()
+}
+
+// forgotten reports whether a table may lack a write after since of one of the attempt's keys, or of its call.
+func (c *lateCheck) forgotten(which table, since hlc.Timestamp) bool {
+	return max(c.mark(which), c.inheritedUpTo(which)) > since && c.recorded(which) > since || c.unknown(which, since, since)
+}
+
+// unknown reports whether some writes after since are neither in a table nor in the record's answer. Those that the record has lost
+// for good count only after likely, the earliest time at which the call is likely to have begun, or no write could ever pass again.
+func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
+	lost := min(c.coverage(which).Lost, c.mark(which))
+	if c.past != nil {
+		lost = max(lost, min(c.past.InheritedLost, c.inheritedUpTo(which)))
 	}
-	return mark
+	if c.flags.Restored {
+		lost = max(lost, c.leader.firstEntry())
+	}
+	if lost > likely {
+		return true
+	}
+	unread := c.unread(which)
+	if unread <= since {
+		return false
+	}
+	c.need(which, c.mark(which))
+	return c.flags.AnyAge || unread > likely
+}
+
+// unread returns the time up to which a table lacks writes that the record's answer does not allow for, or zero.
+func (c *lateCheck) unread(which table) hlc.Timestamp {
+	recorded, mark := c.coverage(which), c.mark(which)
+	switch {
+	case !recorded.Read:
+		return max(mark, c.inheritedUpTo(which))
+	case recorded.Through < mark:
+		return mark
+	}
+	return 0
+}
+
+// need notes that the verdict might change if the record were read up to some time.
+func (c *lateCheck) need(which table, through hlc.Timestamp) {
+	c.needs.any, c.needs.written = true, c.needs.written || which == insertedKeys
+	c.needs.through[which] = max(c.needs.through[which], through)
+}
+
+func (c *lateCheck) coverage(which table) lastwrite.Coverage {
+	switch {
+	case c.past == nil:
+		return lastwrite.Coverage{}
+	case which == insertedKeys:
+		return c.past.OfWritten
+	}
+	return c.past.OfDeletesAndCalls
+}
+
+// recorded returns the latest time that the record has for the attempt, of the kind that a table holds.
+func (c *lateCheck) recorded(which table) hlc.Timestamp {
+	switch {
+	case c.past == nil:
+		return 0
+	case which == deletedKeys:
+		return c.past.Deleted
+	case which == insertedKeys:
+		return c.past.Written
+	case c.autoIDs: // Loading the same rows into a new collection stores them once, and brings back no takedown.
+		return c.past.Applied
+	}
+	return max(c.past.Applied, c.past.AppliedHarmlessly)
 }
 
 // indexPending brings one of the pending tables up to date, and returns it.

@@ -52,6 +52,8 @@ type leader struct {
 
 	queue         []submission // for the next rounds
 	queued        queued
+	lookups       []*lookup // submissions that have left the queue for the moment
+	lookingUp     queued    // their bytes
 	budget        insertBudget
 	staging       staging
 	proposedBytes int            // of the entries in proposals
@@ -130,6 +132,7 @@ func (l *leader) logClock(now Now) time.Time {
 func (l *leader) tick(now Now) {
 	l.yieldIfSlow(now)
 	l.withholdLeases(now)
+	l.expireLookups(now)
 	l.updateBudget(now)
 	l.tickTo = max(l.tickTo, hlc.At(l.logClock(now).Truncate(idleTickEvery)))
 	switch {
@@ -288,6 +291,7 @@ func (l *leader) confirmed(reads []shardlog.Read) {
 // resign tells the gateways what became of their attempts, and to look elsewhere.
 func (l *leader) resign(now Now) {
 	l.abandonFences()
+	l.abandonLookups()
 	for _, s := range l.queue {
 		l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: protocol.NotLeader})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
@@ -30,6 +31,9 @@ type submission struct {
 	gateway *gateway
 	size    int
 	staged  bool // earlier entries hold its rows
+	// past is what the durable record says of its keys and call, or nil. lookups counts the times that it was asked.
+	past    *lastwrite.Answer
+	lookups int
 }
 
 func (s *submission) inserts() bool { return s.Write.Rows.Len() > 0 }
@@ -50,8 +54,11 @@ func (q *queued) of(s *submission) *int {
 func (l *leader) submit(g *gateway, a *protocol.Attempt) {
 	s := submission{Attempt: a, gateway: g, size: attemptBytes + a.Size()}
 	bytes := l.queued.of(&s)
-	if *bytes > maxQueueBytes {
+	if *bytes+*l.lookingUp.of(&s) > maxQueueBytes {
 		l.tell(g, protocol.Outcome{Number: a.Number, Verdict: protocol.Busy})
+		return
+	}
+	if l.lookUpFirst(s) {
 		return
 	}
 	*bytes += s.size

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shardlog"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -50,6 +51,9 @@ type Config struct {
 	// so that its small inserts are staged too.
 	ChunkBytes int
 	Observer   Observer
+	// LookUp starts to read the shard's durable record, and returns at once. A later event must call done.
+	// It is optional. Without it, whatever the replica has forgotten counts against a write.
+	LookUp func(q lastwrite.Query, done func(lastwrite.Answer))
 }
 
 // Observer hears of a replica's notable moments.
@@ -83,6 +87,10 @@ type Replica struct {
 	lastRead uint64
 	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
 	publishedEpoch catalog.Epoch
+	// runningLookups counts the calls of LookUp that are not done, in this term or an earlier one.
+	runningLookups int
+	// firstOfName says that the record is known to have nothing from an earlier collection.
+	firstOfName bool
 
 	called  time.Duration // when a peer last sent a message
 	sought  time.Duration // until when to tell the leader of a stranded gateway

@@ -109,6 +109,7 @@ func (s *state) applyEntry(e *entry) {
 	}
 	for i := range e.writes {
 		w := &e.writes[i]
+		w.Call = w.fingerprint &^ twinBit
 		s.segment.Append(&w.Change)
 		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
 		s.ids[w.id] = w.Time

@@ -29,7 +29,7 @@ const (
 //
 // Every replica maintains the table as it applies the log, so an election builds nothing.
 // Its size is bounded: the oldest generation is dropped whole, and a low-water mark says
-// how far back the table is complete. A leader refuses what it cannot check.
+// how far back the table is complete. A leader looks up the rest in the durable record, and refuses what it cannot check.
 type tombstones struct {
 	// forgotten is the low-water mark. Every tombstone after it is in generations.
 	forgotten   hlc.Timestamp

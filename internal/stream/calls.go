@@ -108,6 +108,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	writes.Go(func() error {
 		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
 	})
+	writes.Go(func() error { return r.lastWrites.AddSealed(ctx, seal.After, seal.Through, changes) })
 	writes.Go(func() error {
 		return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
 	})

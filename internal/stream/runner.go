@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/shard"
 	"github.com/parcelbright/tidewater/internal/shardlog"
@@ -60,6 +61,7 @@ type runner struct {
 	shards     int    // in the collection
 	collection string // its name
 	name       string
+	lastWrites lastwrite.Shard
 	log        *slog.Logger
 	wake       wait.Signal
 	cancel     context.CancelFunc
@@ -109,6 +111,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
 		shards: len(c.Shards), recordDue: wait.NewSignal(),
 	}
+	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.Name, Shards: len(c.Shards), Restored: c.Origin != nil}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
 		defer close(r.done)
@@ -206,9 +209,11 @@ func (r *runner) now() shard.Now {
 }
 
 func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
+	lookUp, stopLookups := r.serveLookups(ctx)
+	defer stopLookups()
 	replica := shard.New(shard.Config{
 		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
-		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r,
+		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
 	}, r.now())
 
 	writes := make(chan *shardlog.Write, 1) // The log has one out at a time.

@@ -1,11 +1,12 @@
 """With no fault, the guard against resent and late calls lets honest calls through. Run with -s, each test prints what it cost them."""
-import asyncio, itertools, random, re, statistics, time
+import asyncio, itertools, random, re, shutil, statistics, time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymilvus import AsyncMilvusClient, Collection, connections
 
-from conftest import attempt, bug, create, ids, row
+from conftest import attempt, bug, create, eventually, ids, row
+from scenarios import metric
 from test_retries import CallProxy, orm
 
 
@@ -163,3 +164,44 @@ def test_identical_calls_from_threads_that_are_short_of_processor_time(up):
         jobs = [pool.submit(compute) for _ in range(2)] + [pool.submit(work, thread) for thread in range(6)]
     [job.result() for job in jobs]
     assert not failures, f"a new takedown failed: {failures[0]}"
+
+
+def unchallenged(k):
+    """Returns a function that inserts a key with `_async=True`, and reports whether it passed without a challenge."""
+    alias = orm(k.gateways[0])
+    return lambda key: bool(attempt(lambda: Collection("c", using=alias).insert([[key], [row(key)["vector"]]], _async=True).result()))
+
+
+@bug(137)
+@pytest.mark.parametrize("event", ["restart", "election", "empty_disks", "restore", "new_collection"])
+def test_only_keys_that_were_taken_down_are_challenged(up, event):
+    """A row is taken down, and then 20,000 other keys, which is more than a snapshot of the log holds. After
+    the event, a caller that cannot answer a challenge inserts fresh keys. Only that row's key is challenged."""
+    k = up()
+    create(other := k.client(1))
+    other.insert("c", [row(1), row(2)])
+    k.cli("backup", "c", k.dir / "backups")
+    other.delete("c", ids=[1])
+    other.delete("c", ids=list(range(1000, 21_000)))
+    if event in ("restore", "new_collection"):
+        other.drop_collection("c")
+        k.cli("restore", "c", k.dir / "backups") if event == "restore" else create(other, shards=3)
+    else:
+        trims = lambda: [metric(k, node, "tidewater_stream_trims_total") for node in k.streams]
+        before = trims()
+        other.flush("c")
+        assert eventually(lambda: all(now > then for now, then in zip(trims(), before)), 45), "set-up: the logs were not trimmed"
+        for node in k.streams * (event != "restart"):
+            k.kill(node)
+            if event == "empty_disks":
+                shutil.rmtree(k.nodes[node]["dir"])
+            k.start(node)
+            assert eventually(lambda: k.status(node)["ready"]), "set-up: a replica did not catch up"
+        for step in (k.kill, k.start) * (event == "restart"):
+            [step(node) for node in k.streams]
+    assert eventually(lambda: other.upsert("c", [row(2)])), "set-up: the shard takes no writes"
+    insert = unchallenged(k)
+    assert all(map(insert, range(10, 20))), "the insert of a fresh key was challenged"
+    assert not insert(1) and not ids(other, among=[1]), "an insert that may be a retry brought back a row that was taken down"
+    other.insert("c", [row(1)])
+    assert ids(other, among=[1]), "a new call could not list the row again"

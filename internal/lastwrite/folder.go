@@ -1,0 +1,218 @@
+package lastwrite
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
+)
+
+const (
+	// nameFormat gives the format's version, the fields of a header, and the number of a part.
+	nameFormat = "v1-%d-%d-%d-%d-%x.%d"
+	// partBytes is the most that one object holds, and so what a transfer keeps in memory.
+	partBytes = 4 << 20
+	// readsAtOnce hides the store's latency, since each seal adds a small run.
+	readsAtOnce = 8
+)
+
+var errDamaged = errors.New("a run fails its checksum")
+
+// folder is one shard's runs of one kind in the object store, and the copies that this process holds.
+// It is not safe for concurrent use.
+type folder struct {
+	store blob.Store
+	path  string
+	dir   string // for large copies
+	held  map[header]*run
+}
+
+func (f *folder) objectName(h header, part int64) string {
+	return f.path + fmt.Sprintf(nameFormat, uint64(h.after), uint64(h.through), uint64(h.lost), h.count, h.checksum, part)
+}
+
+func parseName(object string) (h header, ok bool) {
+	_, err := fmt.Sscanf(path.Base(object), nameFormat, &h.after, &h.through, &h.lost, &h.count, &h.checksum, new(int))
+	return h, err == nil && h.count >= 0
+}
+
+// wholeRuns returns the runs of which every part is listed.
+func wholeRuns(objects []blob.Object) (whole []header) {
+	sizes := map[header]int64{}
+	for _, object := range objects {
+		if h, ok := parseName(object.Name); ok {
+			sizes[h] += object.Size
+		}
+	}
+	for h, size := range sizes {
+		if size == h.size() {
+			whole = append(whole, h)
+		}
+	}
+	return whole
+}
+
+// put stores a run. It may be repeated.
+func (f *folder) put(ctx context.Context, r *run) error {
+	for offset := int64(0); offset == 0 || offset < r.size(); offset += partBytes {
+		data := make([]byte, min(partBytes, r.size()-offset))
+		if len(data) > 0 {
+			if _, err := r.data.ReadAt(data, offset); err != nil {
+				return err
+			}
+		}
+		if err := f.store.Put(ctx, f.objectName(r.header, offset/partBytes), data); err != nil && !errors.Is(err, blob.ErrExists) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *folder) get(ctx context.Context, h header) (*run, error) {
+	b, err := newBuilder(f.dir, h.size())
+	if err != nil {
+		return nil, err
+	}
+	for offset := int64(0); offset < h.size() && err == nil; offset += partBytes {
+		var data []byte
+		data, err = f.store.Get(ctx, f.objectName(h, offset/partBytes))
+		if err == nil {
+			err = b.write(data)
+		}
+	}
+	r := b.finish(h)
+	if err == nil && r.header != h {
+		err = errDamaged
+	}
+	if err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// coverage is a set of runs, and what they are known to hold.
+type coverage struct {
+	runs []*run // the inherited ones, and then the others by rising time
+	// The runs have every write in (lost, through].
+	lost, through hlc.Timestamp
+	// inheritedLost is the time up to which the record of the earlier collections may lack something.
+	inheritedLost hlc.Timestamp
+}
+
+// choose returns the runs that are worth reading, and the interval that they cover without a gap. Every write up to
+// sealed has been stored, so a gap before that time is a loss. A later one is a seal that is still running.
+func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through hlc.Timestamp) {
+	slices.SortFunc(all, func(a, b header) int {
+		return cmp.Or(cmp.Compare(min(a.through, 1), min(b.through, 1)), cmp.Compare(a.after, b.after), cmp.Compare(b.through, a.through),
+			cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.lost, b.lost))
+	})
+	for _, h := range slices.Compact(all) {
+		switch {
+		case h.inherited():
+			chosen = append(chosen, h)
+		case h.through > through && h.after <= max(through, sealed):
+			if h.after > through {
+				lost = h.after
+			}
+			chosen, through = append(chosen, h), h.through
+		}
+	}
+	if through < sealed {
+		return chosen, sealed, sealed
+	}
+	return chosen, lost, through
+}
+
+// load reads the listed runs that are not held yet. A run that is damaged counts as lost.
+func (f *folder) load(ctx context.Context, objects []blob.Object, sealed hlc.Timestamp) (c coverage, err error) {
+	if f.held == nil {
+		f.held = map[header]*run{}
+	}
+	candidates := slices.AppendSeq(wholeRuns(objects), maps.Keys(f.held))
+	for {
+		var chosen []header
+		chosen, c.lost, c.through = choose(slices.Clone(candidates), sealed)
+		damaged, err := f.fetch(ctx, chosen)
+		if err != nil {
+			return c, err
+		}
+		if slices.ContainsFunc(damaged, header.inherited) {
+			c.inheritedLost = hlc.Max
+		}
+		if len(damaged) > 0 {
+			candidates = slices.DeleteFunc(candidates, func(h header) bool { return slices.Contains(damaged, h) })
+			continue
+		}
+		for _, h := range chosen {
+			c.runs, c.inheritedLost = append(c.runs, f.held[h]), max(c.inheritedLost, h.lost)
+		}
+		return c, nil
+	}
+}
+
+// fetch adds runs to those held, and returns the ones that are damaged.
+func (f *folder) fetch(ctx context.Context, wanted []header) (damaged []header, err error) {
+	fetched := make([]*run, len(wanted))
+	var reads panics.Group
+	reads.SetLimit(readsAtOnce)
+	for i, h := range wanted {
+		fetched[i] = f.held[h]
+		if fetched[i] != nil {
+			continue
+		}
+		reads.Go(func() (err error) {
+			for range 2 { // The damage may have been done on the way.
+				fetched[i], err = f.get(ctx, h)
+				if !errors.Is(err, errDamaged) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err = reads.Wait()
+	for i, h := range wanted {
+		if fetched[i] == nil {
+			damaged = append(damaged, h)
+		} else {
+			f.held[h] = fetched[i]
+		}
+	}
+	return damaged, err
+}
+
+// keepOnly closes every held run but these.
+func (f *folder) keepOnly(runs []*run) {
+	kept := make(map[header]*run, len(runs))
+	for _, r := range runs {
+		kept[r.header] = r
+	}
+	for h, r := range f.held {
+		if kept[h] != r {
+			r.close()
+		}
+	}
+	f.held = kept
+}
+
+// removeReplaced deletes the objects of runs whose intervals lie within that of a run which is whole in the store.
+func (f *folder) removeReplaced(ctx context.Context, objects []blob.Object, by header) error {
+	for _, object := range objects {
+		h, ok := parseName(object.Name)
+		within := h.after >= by.after && h.through <= by.through && (h.after != by.after || h.through != by.through)
+		if ok && within && !h.inherited() {
+			if err := f.store.Delete(ctx, object.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

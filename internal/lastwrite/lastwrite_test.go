@@ -1,0 +1,338 @@
+package lastwrite
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// flakyStore can refuse to list, or hang.
+type flakyStore struct {
+	blob.Store
+	down, hung atomic.Bool
+	beforeGet  func()
+}
+
+func (s *flakyStore) Get(ctx context.Context, name string) ([]byte, error) {
+	if s.beforeGet != nil {
+		s.beforeGet()
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func (s *flakyStore) List(ctx context.Context, folder string) ([]blob.Object, error) {
+	if s.hung.Load() {
+		<-ctx.Done()
+	}
+	if s.down.Load() {
+		return nil, errors.New("the store is down")
+	}
+	return s.Store.List(ctx, folder)
+}
+
+// replica is a shard's log, with a Record that runs in a synctest bubble.
+type replica struct {
+	Shard
+	t       *testing.T
+	segment *growing.Segment
+	began   hlc.Timestamp
+	record  *Record
+	stop    func()
+}
+
+func newReplica(t *testing.T, s Shard, began hlc.Timestamp) *replica {
+	r := &replica{Shard: s, t: t, segment: growing.New(0), began: began, stop: func() {}}
+	r.segment.Advance(began)
+	r.restart()
+	t.Cleanup(func() { r.stop() })
+	return r
+}
+
+func shardOf(store blob.Store, id catalog.ID, index, shards int) Shard {
+	return Shard{Store: store, ID: catalog.ShardID{Collection: id, Index: index}, Name: "c", Shards: shards}
+}
+
+func (r *replica) restart() {
+	r.stop()
+	ctx, cancel := context.WithCancel(r.t.Context())
+	record := New(r.Shard, r.t.TempDir())
+	var running sync.WaitGroup
+	running.Go(func() {
+		_ = record.Run(ctx, func() (hlc.Timestamp, bool) {
+			floor, _ := r.segment.Bounds()
+			return floor, true
+		}, slog.New(slog.DiscardHandler))
+	})
+	r.record, r.stop = record, func() { cancel(); running.Wait() }
+	synctest.Wait()
+}
+
+func keysOf(first, n int) (keys []schema.Key) {
+	for i := range n {
+		keys = append(keys, schema.Key{Int: int64(first + i)})
+	}
+	return keys
+}
+
+func (r *replica) write(inserted, deleted []schema.Key, call uint64) hlc.Timestamp {
+	_, newest := r.segment.Bounds()
+	rows := schema.Rows{Keys: inserted, Attrs: make([][]byte, len(inserted))}
+	r.segment.Append(&growing.Change{Time: newest + 1, Write: schema.Write{Rows: rows, Deletes: deleted}, Call: call})
+	return newest + 1
+}
+
+func (r *replica) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// seal stores the unsealed writes, and trims them if the seal is published.
+func (r *replica) seal(published bool) {
+	floor, newest := r.segment.Bounds()
+	r.check(r.AddSealed(r.t.Context(), floor, newest, r.segment.Since(floor)))
+	if published {
+		r.segment.Trim(newest)
+	}
+}
+
+func (r *replica) drop() {
+	floor, _ := r.segment.Bounds()
+	r.check(r.AddTail(r.t.Context(), floor, r.segment.Since(floor)))
+	r.stop()
+}
+
+// ask looks up a write as a leader would whose tables had forgotten everything.
+func (r *replica) ask(keys []schema.Key, call uint64) Answer {
+	_, newest := r.segment.Bounds()
+	return r.record.LookUp(r.t.Context(), Query{
+		Inserted: keys, Fingerprint: call, Segment: r.segment, Began: r.began, Need: newest, NeedWritten: newest, Written: true, Patience: time.Second,
+	})
+}
+
+func (r *replica) objects(folder string) []blob.Object {
+	objects, err := r.Store.List(r.t.Context(), folder)
+	r.check(err)
+	return objects
+}
+
+func TestTheRecordAgreesWithAMapThroughSealsMergesAndRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, random := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10), rand.New(rand.NewPCG(1, 2))
+		deleted, written, applied := map[schema.Key]hlc.Timestamp{}, map[schema.Key]hlc.Timestamp{}, map[uint64]hlc.Timestamp{}
+		for step := range 1500 {
+			keys, call := keysOf(random.IntN(40_000), 1+random.IntN(60)), 1+random.Uint64N(3000)
+			var want Answer
+			down := 0
+			for _, key := range keys {
+				want.Deleted, want.Written = max(want.Deleted, deleted[key]), max(want.Written, written[key])
+				if deleted[key] > written[key] {
+					down++
+				}
+			}
+			if step%3 == 0 {
+				got := r.ask(keys, call)
+				if got.Failed || got.OfDeletesAndCalls.Lost != 0 || got.OfWritten.Lost != 0 || got.Inherits ||
+					got.Deleted != want.Deleted || got.Written != want.Written || got.Applied != applied[call] || len(got.Down) != down {
+					t.Fatalf("step %d: got %+v, want %+v, applied at %v, and %d down", step, got, want, applied[call], down)
+				}
+			}
+			times, inserts, deletes := written, keys, []schema.Key(nil)
+			if random.IntN(2) == 0 {
+				times, inserts, deletes = deleted, nil, keys
+			}
+			applied[call] = r.write(inserts, deletes, call)
+			for _, key := range keys {
+				times[key] = applied[call]
+			}
+			switch n := random.IntN(100); {
+			case n < 25:
+				r.seal(n > 5)
+			case n < 29:
+				time.Sleep(refreshEvery)
+			case n < 30:
+				r.restart()
+			}
+		}
+		time.Sleep(2 * refreshEvery)
+		if n := len(r.objects(r.nameFolder())) + len(r.objects("logs/")); n > 10 {
+			t.Errorf("hundreds of seals have left %d objects", n)
+		}
+	})
+}
+
+func TestALargeRunIsStoredInPartsAndKeptOnDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const half = partBytes/entryBytes/2 + 1000
+		r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+		for i := range 2 {
+			r.write(nil, keysOf(i*half, half), 0)
+			r.seal(true)
+		}
+		time.Sleep(refreshEvery + time.Second)
+		if objects := r.objects(r.nameFolder()); len(objects) != 2 || !strings.HasSuffix(objects[1].Name, ".1") {
+			t.Errorf("the merged run is %v", objects)
+		}
+		r.restart()
+		if got := r.ask(keysOf(half-5000, 10_000), 0); len(got.Down) != 10_000 {
+			t.Errorf("%d deleted keys were found", len(got.Down))
+		}
+		if got := r.ask(keysOf(2*half, 10_000), 7); got.Failed || got.Deleted != 0 || got.Applied != 0 {
+			t.Errorf("fresh keys have the answer %+v", got)
+		}
+		if c, _ := r.record.lasting.current(); len(c.runs) != 1 || c.runs[0].file == nil {
+			t.Error("the run is in memory")
+		}
+	})
+}
+
+func TestALostOrDamagedRunIsAGapThatNoMergeHides(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+			for key := range 4 {
+				r.write(nil, keysOf(key, 1), 0)
+				r.seal(true)
+			}
+			second := r.objects(r.nameFolder())[1].Name
+			r.check(r.Store.Delete(t.Context(), second))
+			if damaged {
+				r.check(r.Store.Put(t.Context(), second, make([]byte, entryBytes)))
+			}
+			for range 2 {
+				r.restart()
+				time.Sleep(refreshEvery + time.Second)
+				if got := r.ask(keysOf(0, 4), 0); got.OfDeletesAndCalls != (Coverage{true, 12, 14}) || len(got.Down) != 3 {
+					t.Errorf("damaged %v: the answer is %+v", damaged, got)
+				}
+			}
+		})
+	}
+}
+
+func TestLookupsGoOnWithoutTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &flakyStore{Store: blob.NewMemory()}
+		r := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		r.write(nil, keysOf(1, 1), 0)
+		r.seal(true)
+		r.ask(nil, 0)
+		store.down.Store(true)
+		r.write(nil, keysOf(2, 1), 0)
+		began := time.Now()
+		if got := r.ask(keysOf(0, 4), 0); got.Failed || len(got.Down) != 2 || time.Since(began) > 0 {
+			t.Errorf("with the store down, the answer is %+v", got)
+		}
+		r.restart()
+		if got := r.ask(keysOf(0, 4), 0); !got.Failed || got.OfDeletesAndCalls.Read || time.Since(began) > 0 {
+			t.Errorf("with nothing read, the answer is %+v", got)
+		}
+		store.down.Store(false)
+		time.Sleep(2 * retryPause)
+		if got := r.ask(keysOf(0, 4), 0); got.Failed || len(got.Down) != 2 {
+			t.Errorf("with the store back, the answer is %+v", got)
+		}
+		store.hung.Store(true)
+		r.restart()
+		r.ask(nil, 0)
+		began = time.Now()
+		if got := r.ask(nil, 0); !got.Failed || time.Since(began) > 0 {
+			t.Errorf("a second lookup waited %v for a store that hangs, and has the answer %+v", time.Since(began), got)
+		}
+	})
+}
+
+func TestALaterCollectionInheritsDeletesAndCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const undone, harmless = 7, 8
+		store := blob.NewMemory()
+		first := newReplica(t, shardOf(store, 9, 0, 1), 100)
+		first.write(keysOf(1, 2), nil, undone)
+		first.seal(true)
+		deleted := first.write(nil, keysOf(1, 1), 0)
+		first.write(keysOf(3, 1), nil, harmless)
+		first.drop()
+
+		for i, shards := range []int{2, 2, 1} {
+			var all []*replica
+			for index := range shards {
+				all = append(all, newReplica(t, shardOf(store, catalog.ID(10+i), index, shards), 200))
+			}
+			for _, r := range all {
+				r.restart()
+				got := r.ask(keysOf(1, 3), undone)
+				if !got.Inherits || got.InheritedLost != 0 || got.Deleted != deleted || len(got.Down) != 1 || got.Applied == 0 || got.Written != 0 {
+					t.Errorf("collection %d: the answer is %+v", r.ID.Collection, got)
+				}
+				if got := r.ask(keysOf(2, 2), harmless); got.Deleted != 0 || got.Applied != 0 || got.AppliedHarmlessly == 0 {
+					t.Errorf("collection %d: the answer for a call that nothing undid is %+v", r.ID.Collection, got)
+				}
+			}
+			if objects := first.objects(first.nameFolder()); len(objects) != shards {
+				t.Errorf("the earlier records are still there: %v", objects)
+			}
+			for _, r := range all {
+				r.drop()
+			}
+		}
+
+		s := shardOf(store, 20, 0, 1)
+		s.Restored = true
+		restored := newReplica(t, s, 50) // Its clock is behind.
+		if got := restored.ask(keysOf(1, 1), harmless); got.Deleted != 49 || got.Applied != 49 {
+			t.Errorf("in a restored collection the answer is %+v", got)
+		}
+		restored.stop() // Its drop is not recorded.
+		if got := newReplica(t, shardOf(store, 21, 0, 1), 300).ask(keysOf(1, 1), 0); got.InheritedLost == 0 || got.Deleted != deleted {
+			t.Errorf("after an incomplete record the answer is %+v", got)
+		}
+		s.Name = "another"
+		if got := newReplica(t, s, 300).ask(keysOf(1, 1), 0); got.Inherits || got.Deleted != 0 {
+			t.Errorf("under another name the answer is %+v", got)
+		}
+	})
+}
+
+func TestAReplicaIsOvertakenByAnotherThatInherits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, overtaken := blob.NewMemory(), make(chan struct{})
+		first := newReplica(t, shardOf(store, 1, 0, 1), 100)
+		first.write(nil, keysOf(1, 1), 0)
+		first.drop()
+		slow := newReplica(t, shardOf(&flakyStore{Store: store, beforeGet: func() { <-overtaken }}, 2, 0, 1), 200)
+		newReplica(t, shardOf(store, 2, 0, 1), 200)
+		close(overtaken)
+		synctest.Wait()
+		if got := slow.ask(keysOf(1, 2), 0); got.Failed || len(got.Down) != 1 || got.InheritedLost != 0 {
+			t.Errorf("the answer is %+v", got)
+		}
+	})
+}
+
+// A key's Hash is no secret: that of an integer can be inverted.
+func TestTheRecordHoldsNoKey(t *testing.T) {
+	key := schema.Key{Int: 0x0123456789abcdef}
+	changes := []*growing.Change{{Time: 1, Write: schema.Write{Deletes: []schema.Key{key}}, Call: key.Hash()}}
+	for _, e := range deletesAndCalls(changes) {
+		for _, secret := range []uint64{uint64(key.Int), key.Hash()} {
+			if bytes.Contains(e.appendTo(nil), entry{digest: secret}.appendTo(nil)[1:7]) {
+				t.Errorf("the digest %x shows %x", e.digest, secret)
+			}
+		}
+	}
+}

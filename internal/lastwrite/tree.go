@@ -1,0 +1,194 @@
+package lastwrite
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/growing"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/wait"
+)
+
+const (
+	// smallRun is the count of entries below which a run is always merged with later ones.
+	smallRun = 4096
+	// pollEvery is the pause of a lookup that waits for the store or for a commit.
+	pollEvery = 2 * time.Millisecond
+)
+
+// tree is a log-structured merge tree of one kind of entry. The store has its runs, and the
+// replica's growing segment has the writes that are in none yet.
+type tree struct {
+	folder  folder // used only by the goroutine that refreshes the tree
+	entries func([]*growing.Change) []entry
+	demand  wait.Signal
+
+	indexing sync.Mutex // held while a run is made of unsealed writes
+
+	mu     sync.Mutex // guards the fields below
+	stored coverage
+	read   bool // stored has been read from the store
+	// unsealed are runs in memory that continue stored without a gap.
+	unsealed []*run
+	// wanted is since when a lookup has waited for a refresh, or zero. failing says that the last one failed.
+	wanted  time.Time
+	failing bool
+}
+
+// current returns what the tree holds now, and whether it has ever been read.
+func (t *tree) current() (coverage, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.stored
+	if len(t.unsealed) > 0 {
+		c.runs, c.through = slices.Concat(c.runs, t.unsealed), t.unsealed[len(t.unsealed)-1].through
+	}
+	return c, t.read
+}
+
+// cover returns runs that have the writes up to need. It gives up if ctx ends, or if the store must be read and
+// fails or has been awaited for longer than patience. Lookups share that wait, so a store that hangs delays few.
+func (t *tree) cover(ctx context.Context, segment *growing.Segment, need hlc.Timestamp, patience time.Duration) (coverage, bool) {
+	for {
+		c, read := t.current()
+		if read && c.through >= need {
+			return c, true
+		}
+		floor, newest := segment.Bounds()
+		switch {
+		case !read || c.through < floor:
+			if !t.worthAwaiting(patience) {
+				return c, false
+			}
+		case newest >= need:
+			t.indexUnsealed(segment, need)
+			continue
+		}
+		if wait.Sleep(ctx, pollEvery) != nil {
+			return c, false
+		}
+	}
+}
+
+// worthAwaiting asks for a refresh, and reports whether to wait for it.
+func (t *tree) worthAwaiting(patience time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.wanted.IsZero() {
+		t.wanted = time.Now()
+		t.demand.Raise()
+	}
+	return time.Since(t.wanted) < patience && !t.failing
+}
+
+// indexUnsealed makes a run of the segment's writes that the tree lacks, unless it has reached need meanwhile.
+func (t *tree) indexUnsealed(segment *growing.Segment, need hlc.Timestamp) {
+	t.indexing.Lock()
+	defer t.indexing.Unlock()
+	c, _ := t.current()
+	_, newest := segment.Bounds()
+	changes, err := segment.Changes(c.through, newest)
+	if c.through >= need || err != nil { // After an error the segment has been trimmed, and the store has those writes.
+		return
+	}
+	r := newRun(c.through, newest, t.entries(changes))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.read && newest > t.stored.through {
+		t.unsealed = append(t.unsealed, r)
+	}
+}
+
+// publish makes lookups use the runs of c.
+func (t *tree) publish(c coverage) {
+	t.mu.Lock()
+	t.stored, t.read, t.wanted, t.failing = c, true, time.Time{}, false
+	t.unsealed = slices.DeleteFunc(t.unsealed, func(r *run) bool { return r.through <= c.through })
+	t.mu.Unlock()
+	t.folder.keepOnly(c.runs)
+}
+
+// close frees the runs, and leaves the tree as if it had never been read.
+func (t *tree) close() {
+	t.mu.Lock()
+	t.stored, t.read, t.unsealed, t.wanted = coverage{}, false, nil, time.Time{}
+	t.mu.Unlock()
+	t.folder.keepOnly(nil)
+}
+
+// storedSoFar returns what the last refresh found.
+func (t *tree) storedSoFar() (coverage, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.stored, t.read
+}
+
+// refresh reads the runs that have been added to the store, which has every write up to sealed. It returns its listing.
+func (t *tree) refresh(ctx context.Context, sealed hlc.Timestamp) ([]blob.Object, error) {
+	before, _ := t.storedSoFar()
+	sealed = max(sealed, before.through)
+	for suspected, vanished := before.lost, 0; ; {
+		objects, err := t.folder.store.List(ctx, t.folder.path)
+		if err != nil {
+			return nil, err
+		}
+		c, err := t.folder.load(ctx, objects, sealed)
+		switch {
+		case errors.Is(err, blob.ErrNotFound) && vanished < 3: // A merge has replaced a run since the listing.
+			vanished++
+		case err != nil:
+			return nil, err
+		case c.lost > suspected: // A listing during a merge can miss both its inputs and its output.
+			suspected = c.lost
+		default:
+			t.publish(c)
+			return objects, nil
+		}
+	}
+}
+
+// compact merges the newest runs until each is larger than all the later ones together, so that
+// their number is logarithmic in the entries. It then removes what has been replaced.
+func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
+	c, _ := t.storedSoFar()
+	first, later := len(c.runs), int64(0)
+	for i, r := range slices.Backward(c.runs) {
+		if r.inherited() || i+1 < len(c.runs) && r.through < c.runs[i+1].after {
+			break // A merged run must not hide a gap.
+		}
+		if r.count <= max(later, smallRun) {
+			first = i
+		}
+		later += r.count
+	}
+	whole := wholeRuns(objects)
+	if inputs := c.runs[first:]; len(inputs) > 1 {
+		var cursors []cursor
+		var size int64
+		for _, r := range inputs {
+			cursors, size = append(cursors, r.cursor()), size+r.size()
+		}
+		merged, err := merge(t.folder.dir, header{after: inputs[0].after, through: inputs[len(inputs)-1].through}, cursors, size)
+		if err != nil {
+			return err
+		}
+		if err := t.folder.put(blob.Gently(ctx), merged); err != nil {
+			merged.close()
+			return err
+		}
+		c.runs, whole = append(c.runs[:first:first], merged), append(whole, merged.header)
+		t.publish(c)
+	}
+	for _, r := range c.runs {
+		if slices.Contains(whole, r.header) {
+			if err := t.folder.removeReplaced(ctx, objects, r.header); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,242 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/lastwrite"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/schema"
+)
+
+// recordedShard is a soloShard with a durable record.
+type recordedShard struct {
+	*soloShard
+	where   lastwrite.Shard
+	asked   []func() // lookups that have yet to run
+	lookups int
+}
+
+func newRecordedShard(t *testing.T, earlier *recordedShard) *recordedShard {
+	s := &recordedShard{soloShard: newSoloShard(t)}
+	s.where = lastwrite.Shard{Store: s.store, ID: catalog.ShardID{Collection: 1}, Name: "c", Shards: 1}
+	if earlier != nil {
+		floor, _ := earlier.segment.Bounds()
+		if err := earlier.where.AddTail(t.Context(), floor, earlier.changes()); err != nil {
+			t.Fatal(err)
+		}
+		s.where.Store, s.where.ID.Collection = earlier.where.Store, 2
+	}
+	s.attach()
+	s.step()
+	return s
+}
+
+// attach gives the replica a record that has read nothing yet.
+func (s *recordedShard) attach() {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	record, segment := lastwrite.New(s.where, s.t.TempDir()), s.segment
+	var running sync.WaitGroup
+	running.Go(func() {
+		_ = record.Run(ctx, func() (hlc.Timestamp, bool) {
+			floor, _ := segment.Bounds()
+			return floor, false
+		}, slog.New(slog.DiscardHandler))
+	})
+	s.t.Cleanup(func() { cancel(); running.Wait() })
+	s.LookUp = func(q lastwrite.Query, done func(lastwrite.Answer)) {
+		q.Patience = time.Minute
+		s.lookups++
+		s.asked = append(s.asked, func() { done(record.LookUp(ctx, q)) })
+	}
+}
+
+// try returns the verdict on a write.
+func (s *recordedShard) try(w schema.Write, g protocol.Guard) protocol.Verdict {
+	number := uint64(len(s.answered) + 1)
+	s.submitAttempt(protocol.Attempt{Number: number, Write: w, Guard: g, Takedown: len(w.Deletes) > 0})
+	s.until(func() bool {
+		if len(s.asked) > 0 && len(s.leader.proposals) == 0 { // A lookup waits for the commits that it needs.
+			asked := s.asked[0]
+			s.asked = s.asked[1:]
+			asked()
+		}
+		return len(s.answered) == int(number)
+	})
+	return s.verdicts[number]
+}
+
+// pymilvus returns the guard of a call that nothing dates.
+func (s *recordedShard) pymilvus(call uint64) protocol.Guard {
+	return protocol.Guard{
+		Since: hlc.At(s.now.Wall), ResentSince: hlc.At(s.now.Wall.Add(-time.Hour)), Fingerprint: call, GuardFlags: protocol.GuardFlags{AnyAge: true},
+	}
+}
+
+func (s *recordedShard) seal(stored bool) {
+	floor, newest := s.segment.Bounds()
+	if stored {
+		if err := s.where.AddSealed(s.t.Context(), floor, newest, s.changes()); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	s.SetFloor(newest)
+}
+
+func (s *recordedShard) wait(d time.Duration) {
+	s.stepAfter(d)
+	s.runFor(2 * tidyEvery)
+}
+
+func (s *recordedShard) deleteMany(n int) { s.try(deleteRange(0, 1000, n).Write, protocol.Guard{}) }
+
+func TestWhatTheTablesHaveForgottenIsStillKnownKeyByKey(t *testing.T) {
+	for name, forget := range map[string]func(*recordedShard){
+		"an unsealed bulk delete": func(s *recordedShard) { s.deleteMany(maxKeysPerWrite + 1) },
+		"a restart": func(s *recordedShard) {
+			s.deleteMany(2 * snapshotTombstones)
+			s.seal(true)
+			s.runFor(idleTrimEvery)
+			s.restart()
+			s.attach()
+		},
+		"a year": func(s *recordedShard) {
+			s.seal(true)
+			s.wait(365 * 24 * time.Hour)
+		},
+	} {
+		s := newRecordedShard(t, nil)
+		for i, w := range []schema.Write{wideRow(1, 1), oneDelete(1), wideRow(2, 1), wideRow(2, 2), wideRow(3, 1), oneDelete(4), wideRow(4, 1), oneDelete(5)} {
+			s.try(w, protocol.Guard{Fingerprint: uint64(i + 1)})
+		}
+		forget(s)
+		if s.tombstones.forgotten == 0 {
+			t.Fatalf("%s: nothing was forgotten", name)
+		}
+		for _, c := range []struct {
+			what  string
+			write schema.Write
+			call  uint64
+			want  protocol.Verdict
+		}{
+			{"a fresh key", wideRow(9, 1), 90, protocol.Applied},
+			{"a new value", wideRow(2, 3), 91, protocol.Applied},
+			{"a new takedown", oneDelete(8), 92, protocol.Applied},
+			{"a retry that changes nothing", wideRow(3, 1), 5, protocol.Applied},
+			{"a repeated takedown", oneDelete(5), 8, protocol.Applied},
+			{"a retry over a takedown", wideRow(1, 1), 1, protocol.Superseded},
+			{"the same, if it never applied", wideRow(1, 2), 93, protocol.Superseded},
+			{"a retry over a later upsert", wideRow(2, 1), 3, protocol.Superseded},
+			{"a resent delete over a later insert", oneDelete(4), 6, protocol.Superseded},
+		} {
+			if got := s.try(c.write, s.pymilvus(c.call)); got != c.want {
+				t.Errorf("after %s, %s has the verdict %v, want %v", name, c.what, got, c.want)
+			}
+		}
+	}
+}
+
+// Otherwise every update of a row that was once taken down would be challenged for ever.
+func TestAnOldDeleteDoesNotCountOnceItsKeyIsWrittenAgain(t *testing.T) {
+	for name, age := range map[string]time.Duration{"remembered": 2 * time.Hour, "recorded": 2 * tombstoneLife} {
+		for _, forgetInserts := range []bool{false, true} {
+			s := newRecordedShard(t, nil)
+			s.try(schema.Write{Deletes: []schema.Key{{Int: 1}, {Int: 2}}}, protocol.Guard{})
+			s.try(wideRow(1, 1), protocol.Guard{})
+			s.seal(true)
+			s.wait(age)
+			if forgetInserts {
+				s.inserts.forgetAll(s.newest)
+			}
+			if live, down := s.try(wideRow(1, 2), s.pymilvus(1)), s.try(wideRow(2, 2), s.pymilvus(2)); live != protocol.Applied || down != protocol.Superseded {
+				t.Errorf("%s, %v: the verdict is %v for the live key, and %v for the deleted one", name, forgetInserts, live, down)
+			}
+		}
+	}
+}
+
+func TestAWriteThatRacesABulkDeleteOfOtherKeysApplies(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	s.try(wideRow(1, 1), s.pymilvus(1))
+	guard := s.pymilvus(2)
+	s.submit(200, deleteRange(0, 1000, maxKeysPerWrite+1).Write)
+	s.until(func() bool { return len(s.leader.proposedIDs) > 0 })
+	s.submitAttempt(protocol.Attempt{Number: 201, Write: wideRow(2, 1), Guard: guard})
+	s.until(func() bool { return len(s.answered) == 2 })
+	s.until(func() bool {
+		for _, asked := range s.asked {
+			asked()
+		}
+		s.asked = nil
+		return len(s.answered) == 3
+	})
+	if s.verdicts[201] != protocol.Applied || s.lookups != 2 {
+		t.Errorf("the verdict is %v, after %d lookups in all", s.verdicts[201], s.lookups)
+	}
+}
+
+func TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	s.deleteMany(maxKeysPerWrite + 1)
+	s.seal(false) // as a build that kept no record did
+	first := s.try(wideRow(1, 1), s.pymilvus(1))
+	s.wait(2 * time.Hour)
+	if later := s.try(wideRow(1, 1), s.pymilvus(1)); first != protocol.Superseded || later != protocol.Applied {
+		t.Errorf("the verdict is %v at first, and %v later", first, later)
+	}
+}
+
+func TestALookupThatHangsLeavesTheLowWaterMarkToDecide(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	s.deleteMany(maxKeysPerWrite + 1)
+	s.wait(2 * time.Hour)
+	s.LookUp = func(lastwrite.Query, func(lastwrite.Answer)) {}
+	began := s.now.Elapsed
+	if got := s.try(oneDelete(1), s.pymilvus(1)); got != protocol.Applied || s.now.Elapsed > began+2*takedownPatience {
+		t.Errorf("a takedown has the verdict %v after %v", got, s.now.Elapsed-began)
+	}
+	if got := s.try(wideRow(2, 1), s.pymilvus(2)); got != protocol.Superseded {
+		t.Errorf("an insert that may be a retry has the verdict %v", got)
+	}
+	if got := s.try(wideRow(2, 1), protocol.Guard{Since: hlc.At(s.now.Wall)}); got != protocol.Applied {
+		t.Errorf("a new insert has the verdict %v", got)
+	}
+}
+
+func TestARetryIntoALaterCollectionOfTheSameName(t *testing.T) {
+	autoIDs := func(s *recordedShard, call uint64) protocol.Guard {
+		g := s.pymilvus(call)
+		g.Unkeyed = true
+		return g
+	}
+	old := newRecordedShard(t, nil)
+	old.try(wideRow(1, 1), old.pymilvus(1))
+	old.try(wideRow(2, 1), old.pymilvus(2))
+	old.try(wideRow(100, 1), autoIDs(old, 3))
+	old.try(schema.Write{Deletes: []schema.Key{{Int: 1}, {Int: 100}}}, old.pymilvus(4))
+	old.try(wideRow(101, 1), autoIDs(old, 5))
+
+	s := newRecordedShard(t, old)
+	for _, c := range []struct {
+		what  string
+		write schema.Write
+		guard protocol.Guard
+		want  protocol.Verdict
+	}{
+		{"a row that was taken down", wideRow(1, 1), s.pymilvus(1), protocol.Superseded},
+		{"the same, with an auto ID", wideRow(102, 1), autoIDs(s, 3), protocol.Superseded},
+		{"a row that is loaded again", wideRow(2, 1), s.pymilvus(2), protocol.Applied},
+		{"the same, with an auto ID", wideRow(103, 1), autoIDs(s, 5), protocol.Applied},
+		{"a new call that lists the first row", wideRow(1, 1), protocol.Guard{}, protocol.Applied},
+		{"the resent takedown", oneDelete(1), s.pymilvus(4), protocol.Superseded},
+	} {
+		if got := s.try(c.write, c.guard); got != c.want {
+			t.Errorf("%s has the verdict %v, want %v", c.what, got, c.want)
+		}
+	}
+}
