@@ -1,5 +1,7 @@
 package codec
 
+import "slices"
+
 // appendStep is how many elements Append copies between two chances of preemption.
 const appendStep = 16 << 10
 
@@ -20,6 +22,14 @@ func Append[T byte | float32](dst, src []T) []T {
 		dst, src = appendPreemptibly(dst, src[:n]), src[n:]
 	}
 	return dst
+}
+
+// Grow is slices.Grow for a buffer that may be large. Like Append, it can be preempted while it copies.
+func Grow(b []byte, n int) []byte {
+	if n <= cap(b)-len(b) || len(b)+n <= 16*appendStep {
+		return slices.Grow(b, n)
+	}
+	return Append(make([]byte, 0, max(len(b)+n, cap(b)+cap(b)/4)), b)
 }
 
 // appendPreemptibly must remain a real call, because its stack check is the preemption point.

@@ -187,6 +187,6 @@ func (r *Reader) Floats() []float32 {
 		return unsafe.Slice((*float32)(unsafe.Pointer(unsafe.SliceData(r.Take(4*n)))), n)
 	}
 	v := make([]float32, n)
-	copy(FloatBytes(v), r.Take(4*n))
+	Append(FloatBytes(v)[:0], r.Take(4*n))
 	return v
 }

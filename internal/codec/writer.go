@@ -74,22 +74,27 @@ func (w *Writer) Float32(v float32) { w.Uint32(math.Float32bits(v)) }
 // Float64 writes eight bytes.
 func (w *Writer) Float64(v float64) { w.Uint64(math.Float64bits(v)) }
 
+// Raw writes v with no length. The goroutine can be preempted however long v is: see Append.
+func (w *Writer) Raw(v []byte) { w.Buf = Append(Grow(w.Buf, len(v)), v) }
+
 // Bytes writes a length and then v.
 func (w *Writer) Bytes(v []byte) {
 	w.Count(len(v))
-	w.Buf = append(w.Buf, v...)
+	w.Raw(v)
 }
 
 // Text writes a length and then v.
 func (w *Writer) Text(v string) {
 	w.Count(len(v))
-	w.Buf = append(w.Buf, v...)
+	if v != "" {
+		w.Raw(unsafe.Slice(unsafe.StringData(v), len(v)))
+	}
 }
 
 // Floats writes a count and then v.
 func (w *Writer) Floats(v []float32) {
 	w.Count(len(v))
-	w.Buf = append(w.Buf, FloatBytes(v)...)
+	w.Raw(FloatBytes(v))
 }
 
 // FloatBytes returns v's memory as bytes, without copying. That is also its

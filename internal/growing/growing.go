@@ -46,6 +46,7 @@ type Segment struct {
 	floor, newest hlc.Timestamp
 	changes       []*Change // by rising time; never overwritten, so a slice of it is a snapshot
 	size          int
+	deleteMemory  int
 
 	keys history // locked before mu
 }
@@ -68,6 +69,7 @@ func (s *Segment) Append(c *Change) {
 	}
 	s.changes, s.newest = append(s.changes, c), c.Time
 	s.size += c.Size()
+	s.deleteMemory += c.DeleteMemory()
 }
 
 // Advance records that no write at or before t is still to come.
@@ -91,6 +93,7 @@ func (s *Segment) trimChanges(floor hlc.Timestamp) hlc.Timestamp {
 	if n := s.countThrough(floor); n > 0 {
 		for _, c := range s.changes[:n] {
 			s.size -= c.Size()
+			s.deleteMemory -= c.DeleteMemory()
 		}
 		s.changes = append([]*Change(nil), s.changes[n:]...)
 	}
@@ -109,6 +112,13 @@ func (s *Segment) Size() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.size
+}
+
+// DeleteMemory returns about how much memory the deletes among those changes take.
+func (s *Segment) DeleteMemory() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.deleteMemory
 }
 
 // Changes returns the writes in (after, through], oldest first, without copying.

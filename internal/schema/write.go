@@ -27,6 +27,18 @@ func (x *Write) Size() int {
 	return size
 }
 
+// heldKeyBytes is about the memory that a deleted key takes beside its text: a Key, and its place in a log entry.
+const heldKeyBytes = 32
+
+// DeleteMemory returns roughly how much memory x's deletes take while they are unsealed.
+func (x *Write) DeleteMemory() int {
+	size := heldKeyBytes * len(x.Deletes)
+	for _, key := range x.Deletes {
+		size += len(key.Str)
+	}
+	return size
+}
+
 // Encode implements codec.Encoder.
 func (x *Write) Encode(w *codec.Writer) {
 	EncodeKeys(w, x.Deletes)

@@ -55,6 +55,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				if s.Condition.Set() {
 					checked += l.applyCondition(&w, &s.Condition, e)
 				}
+				deletes := w.DeleteMemory()
+				p.deletes += deletes
+				l.proposedDeletes += deletes
 				l.upserts.note(&w.Change, s.Condition.AutoIDs)
 				w.staged = s.staged && w.Rows.Len() == s.Write.Rows.Len() // The chunks hold every row.
 				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
@@ -77,7 +80,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if l.expired(a, t) {
 		return protocol.Expired
 	}
-	if overfull && a.Write.Rows.Len() > 0 || !l.canRemember(a, t) {
+	if overfull && a.Write.Rows.Len() > 0 || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
 	}
 	if !late.supersedes(a, t) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -53,6 +54,45 @@ func netBytes(changes []*growing.Change, limit int) (bytes int) {
 	return bytes
 }
 
+// Unsealed deletes have a limit of their own, so that a backlog of inserts never stops a takedown. As
+// they pass it, only smaller and smaller deletes are taken. Sizes are those of schema.Write.DeleteMemory.
+const (
+	// leastDeleteLimit applies even to a shard that may hold no inserts.
+	leastDeleteLimit = 64 << 20
+	// A delete of up to mediumDelete is taken until the backlog is half as much again as
+	// the limit. That is 4,096 integer keys, or one key of the greatest length.
+	mediumDelete = 128 << 10
+	// A delete of up to smallDelete is always taken. That is 64 integer keys.
+	smallDelete = 2 << 10
+)
+
+func deleteLimit(maxBacklog int) int { return max(leastDeleteLimit, maxBacklog/2) }
+
+// largestDelete returns the size of the largest delete that the backlog has room for.
+func (l *leader) largestDelete() int {
+	held, limit := l.segment.DeleteMemory()+l.proposedDeletes, deleteLimit(l.MaxBacklog)
+	switch {
+	case held <= limit:
+		return math.MaxInt
+	case held <= limit+limit/2:
+		return mediumDelete
+	}
+	return smallDelete
+}
+
+// roomForDeletes reports whether the backlog has room for an attempt's deletes. A dry run adds nothing to it.
+func (l *leader) roomForDeletes(a *protocol.Attempt) bool {
+	largest := l.largestDelete()
+	return largest == math.MaxInt || a.Guard.DryRun || a.Write.DeleteMemory() <= largest
+}
+
+// RefusingLargeDeletes reports whether this replica leads, and holds too many unsealed deletes to take a large one.
+func (r *Replica) RefusingLargeDeletes() bool {
+	return r.leader != nil && r.leader.largestDelete() < math.MaxInt
+}
+
 // Crowded reports whether a replica holds enough of its limit that handoff should no longer
 // wait for anything slow. The rest of the limit must last until the floor has risen.
-func Crowded(segment *growing.Segment, maxBacklog int) bool { return segment.Size() > maxBacklog/4 }
+func Crowded(segment *growing.Segment, maxBacklog int) bool {
+	return segment.Size() > maxBacklog/4 || segment.DeleteMemory() > deleteLimit(maxBacklog)/2
+}

@@ -61,6 +61,9 @@ type leader struct {
 	reads         []confirmation // by rising token
 	takedowns     []takedown     // by rising time
 
+	// proposedDeletes is to the entries in proposals, and the one being built, what Segment.DeleteMemory is to the committed ones.
+	proposedDeletes int
+
 	proposedEpoch catalog.Epoch // of the last entry proposed
 	fences        []fence       // for the next round
 
@@ -73,6 +76,7 @@ type proposal struct {
 	index   uint64
 	writes  []write
 	size    int
+	deletes int // its part of proposedDeletes
 	waiters []waiter
 	joined  []*gateway
 	revoked []*gateway
@@ -236,6 +240,7 @@ func (l *leader) withdraw(e *entry, p *proposal, why error) {
 	if errors.Is(why, shardlog.ErrBusy) {
 		verdict = protocol.Busy
 	}
+	l.proposedDeletes -= p.deletes
 	l.staging.proposed -= len(e.chunk.data) + len(e.chunk.keys)
 	for i := range e.writes {
 		delete(l.proposedIDs, e.writes[i].id)
@@ -253,6 +258,7 @@ func (l *leader) committed(now Now, index uint64) {
 	p := l.proposals[0]
 	l.proposals = slices.Delete(l.proposals, 0, 1)
 	l.proposedBytes -= p.size
+	l.proposedDeletes -= p.deletes
 	for i := range p.writes {
 		delete(l.proposedIDs, p.writes[i].id)
 	}

@@ -237,11 +237,11 @@ func TestAStagedInsertIsRememberedLikeAnyOther(t *testing.T) {
 func TestAHalfStagedInsertIsDiscardedByTheNextLeader(t *testing.T) {
 	s := newSoloShard(t)
 	s.submit(1, wideRow(1, 20<<20))
-	s.until(func() bool { return len(s.staged) > 0 })
+	s.until(func() bool { return s.Staging() })
 	s.restart()
 	s.runFor(time.Second)
 	if s.staged != nil || len(s.changes()) > 0 {
-		t.Fatalf("%d bytes are staged, and %d writes applied", len(s.staged), len(s.changes()))
+		t.Fatalf("staging goes on: %v, and %d writes applied", s.staged != nil, len(s.changes()))
 	}
 	s.submit(2, wideRow(2, 10<<20))
 	s.until(func() bool { return len(s.changes()) == 1 })

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"strings"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -125,7 +127,7 @@ func (l *leader) large(s *submission) bool {
 
 // needsStaging reports whether s is a large write that is likely to apply at about t.
 func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
-	return l.large(s) && l.timeOf(s.ID) == 0 && !l.expired(s.Attempt, t) &&
+	return l.large(s) && l.timeOf(s.ID) == 0 && !l.expired(s.Attempt, t) && l.roomForDeletes(s.Attempt) &&
 		(s.largeDelete() || !l.overfull() && s.size <= l.budget.reported)
 }
 
@@ -167,7 +169,11 @@ func (s *state) unstage(e *entry) error {
 			continue
 		}
 		var w schema.Write
-		if err := codec.Unmarshal(s.staged, &w); err != nil {
+		if s.staged == nil {
+			return errors.New("a staged write has no chunks")
+		}
+		encoded := s.staged.String()
+		if err := codec.UnmarshalInPlace(unsafe.Slice(unsafe.StringData(encoded), len(encoded)), &w); err != nil {
 			return err
 		}
 		e.writes[i].Write = w
@@ -180,9 +186,11 @@ func (s *state) unstage(e *entry) error {
 	case c.deletes && c.offset == len(s.stagedKeys):
 		s.stagedKeys = append(s.stagedKeys, c.keys...)
 	case c.offset == 0:
-		s.staged, s.stagedKeys = append(make([]byte, 0, c.total), c.data...), nil
-	case !c.deletes && c.offset == len(s.staged):
-		s.staged = append(s.staged, c.data...)
+		s.staged, s.stagedKeys = new(strings.Builder), nil
+		s.staged.Grow(c.total)
+		s.staged.Write(c.data)
+	case !c.deletes && s.staged != nil && c.offset == s.staged.Len():
+		s.staged.Write(c.data)
 	default:
 		return errors.New("a chunk of a staged write is out of order")
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -22,8 +23,10 @@ type state struct {
 	// marks are the entries after which the log may be trimmed: all that it still holds,
 	// except those that leave a write staged, since a snapshot does not hold its chunks.
 	marks    []mark
-	unmarked int    // bytes of the entries after the last mark
-	staged   []byte // the chunks so far of the write that is being staged, or nil
+	unmarked int // bytes of the entries after the last mark
+	// staged has the chunks so far of the write that is being staged, or is nil. A Builder's memory is not
+	// zeroed first, so its pages are faulted in a chunk at a time, and not all in one step of the replica.
+	staged *strings.Builder
 	// stagedKeys takes the place of staged while that write is a delete.
 	stagedKeys []schema.Key
 	// loggedWall is the wall clock of the leader that proposed the last entry.

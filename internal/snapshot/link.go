@@ -85,7 +85,7 @@ type link struct {
 	parts  map[uint64]*part // started and not ended, by number
 	queued []*part          // to be attempted in the next request
 
-	smallInserts, largeInserts window
+	smallInserts, largeInserts, largeDeletes window
 }
 
 // feedMark says that the feed had reached a timestamp by an elapsed time.

@@ -7,19 +7,21 @@ import (
 
 // insertWindow bounds the bytes of inserts that await a shard's answer. It is half of what the
 // link can queue, so inserts cannot crowd deletes out of the link, or keep the gateway busy
-// sending what the leader must refuse. Deletes have no window.
+// sending what the leader must refuse. Small deletes have no window.
 const insertWindow = 32 << 20
 
-// window holds back one class of inserts to a shard while too many are unanswered.
+// window holds back one class of writes to a shard while too many are unanswered.
 type window struct {
 	bytes   int
 	blocked []*part // oldest first
 }
 
-// window returns the window in which the part's attempts count, or nil for a delete. Large
-// inserts have their own, since a single one would otherwise stop all the small ones.
+// window returns the window in which the part's attempts count, or nil for a small delete. Large
+// inserts have their own, since a single one would otherwise stop all the small ones. So do large deletes.
 func (p *part) window() *window {
 	switch {
+	case p.largeDelete():
+		return &p.link.largeDeletes
 	case p.Write.Rows.Len() == 0:
 		return nil
 	case p.size >= protocol.LargeMessage:
@@ -27,6 +29,9 @@ func (p *part) window() *window {
 	}
 	return &p.link.smallInserts
 }
+
+// largeDelete reports whether the part has only keys, and too many for the fast lane.
+func (p *part) largeDelete() bool { return p.Write.Rows.Len() == 0 && p.size > maxUrgentBytes }
 
 // enterWindow reports whether the part may be sent now. If not, it is queued again when
 // another part leaves the window.

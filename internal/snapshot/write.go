@@ -265,6 +265,9 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		fallthrough
 	default:
 		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause+protocol.TransferTime(p.size)/4
+		if p.busy && p.largeDelete() {
+			p.resendAt += busyPause << min(p.attempts, 3) // The leader must decode it each time.
+		}
 	}
 }
 
@@ -340,6 +343,8 @@ func (c *Call) whyStalled(now time.Duration) (err error) {
 		case p.ended:
 		case p.link.lost(now):
 			return p.link.errNoMajority()
+		case p.busy && len(p.Write.Deletes) > 0:
+			err = p.link.errDeletesBusy()
 		case p.busy:
 			err = p.link.errBusy()
 		case err == nil:
@@ -362,4 +367,9 @@ func (l *link) errDiskFull() error {
 func (l *link) errBusy() error {
 	return failure.Overloaded.Errorf("shard %s has more queued or unsealed writes than it may hold; retry later, "+
 		"and check the index nodes and the object store", l.name)
+}
+
+func (l *link) errDeletesBusy() error {
+	return failure.Overloaded.Errorf("shard %s has more queued or unsealed deletes than it may hold; retry later or "+
+		"delete fewer keys at once, and check the index nodes and the object store", l.name)
 }

@@ -28,7 +28,7 @@ const (
 	// 128 dimensions, or three of the largest seals. Each further machine adds backlogPerMachine.
 	firstBacklog, backlogPerMachine = 256 << 20, 512 << 20
 	// maxInbox bounds the messages that wait for a replica, and separately those among them
-	// that bring inserts. More are dropped.
+	// that bring inserts or large deletes. More are dropped.
 	maxInbox = 128 << 20
 	// reopenEvery is the pause between attempts to open a log.
 	reopenEvery = 250 * time.Millisecond
@@ -70,13 +70,13 @@ type runner struct {
 	record     atomic.Pointer[shardlog.Record] // as last read from the object store, or nil
 	recordDue  wait.Signal                     // raised when the log has new members to record
 
-	mu          sync.Mutex // guards the fields below
-	inbox       []event
-	inboxBytes  int
-	insertBytes int        // in the inbox, and not counted in inboxBytes
-	placement   *placement // not yet passed on, or nil
-	last        report
-	stepped     chan struct{} // closed after the next step; nil if nobody waits
+	mu         sync.Mutex // guards the fields below
+	inbox      []event
+	inboxBytes int
+	bulkBytes  int        // in the inbox, and not counted in inboxBytes
+	placement  *placement // not yet passed on, or nil
+	last       report
+	stepped    chan struct{} // closed after the next step; nil if nobody waits
 }
 
 // placement is what the catalog and the views say about a shard.
@@ -99,7 +99,7 @@ type report struct {
 	openError               error // why the log is not open, if an attempt has failed
 	refusal                 shard.Refusal
 	clockOffset             time.Duration
-	slow                    bool
+	slow, refusingDeletes   bool
 	slowGateways            []transport.Addr
 	suspectGateways         []transport.Addr
 	holders, logBytes       int
@@ -274,9 +274,9 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 // of no size is never dropped.
 func (r *runner) offer(size int, e event) { r.offerWithin(&r.inboxBytes, size, e) }
 
-// offerInserts is offer for a request that brings inserts. Those have a limit of their own,
-// so that they cannot cause deletes and heartbeats to be dropped.
-func (r *runner) offerInserts(size int, e event) { r.offerWithin(&r.insertBytes, size, e) }
+// offerBulk is offer for a request that brings inserts or a large delete. Those have a limit of their own,
+// so that they cannot cause small deletes and heartbeats to be dropped.
+func (r *runner) offerBulk(size int, e event) { r.offerWithin(&r.bulkBytes, size, e) }
 
 func (r *runner) offerWithin(waiting *int, size int, e event) {
 	r.mu.Lock()
@@ -299,7 +299,7 @@ func (r *runner) collect(spent []event) (events []event) {
 	clear(spent)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	events, r.inbox, r.inboxBytes, r.insertBytes = r.inbox, spent[:0], 0, 0
+	events, r.inbox, r.inboxBytes, r.bulkBytes = r.inbox, spent[:0], 0, 0
 	if p := r.placement; p != nil {
 		r.placement = nil
 		events = append(events, func(replica *shard.Replica, _ shard.Now) {
@@ -318,8 +318,8 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		serving: status.Phase == shardlog.Serving, leading: status.Leading, voter: status.Voter,
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
-		suspectGateways: replica.SuspectGateways(now),
-		unrecorded:      replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(),
+		suspectGateways: replica.SuspectGateways(now), refusingDeletes: replica.RefusingLargeDeletes(),
+		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -99,6 +99,9 @@ func (s *Server) handleRaft(req transport.Request) {
 	}
 }
 
+// bulkRequest is the size from which a delete waits among the inserts. It is about that of 16,000 integer keys.
+const bulkRequest = 128 << 10
+
 func (s *Server) handleRequest(req transport.Request) {
 	var m protocol.Request
 	if codec.UnmarshalInPlace(req.Body, &m) != nil {
@@ -106,8 +109,8 @@ func (s *Server) handleRequest(req transport.Request) {
 	}
 	if r := s.all()[m.Shard]; r != nil {
 		offer := r.offer
-		if m.Probe == 0 && len(m.Attempts) == 1 && m.Attempts[0].Write.Rows.Len() > 0 {
-			offer = r.offerInserts // A gateway sends each sizeable insert in a request of its own.
+		if m.Probe == 0 && len(m.Attempts) == 1 && (m.Attempts[0].Write.Rows.Len() > 0 || len(req.Body) > bulkRequest) {
+			offer = r.offerBulk // A gateway sends each sizeable write in a request of its own.
 		}
 		offer(len(req.Body), func(replica *shard.Replica, now shard.Now) { replica.Request(now, req.From, &m) })
 	}

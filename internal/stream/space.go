@@ -100,9 +100,13 @@ func (s *Server) writeLog(w *shardlog.Write) {
 	}
 }
 
-// refusalProblems lists the shards that this node leads and that refuse inserts.
+// refusalProblems lists the shards that this node leads and that refuse inserts or large deletes.
 func (s *Server) refusalProblems() (problems []protocol.Problem) {
 	for _, r := range s.all() {
+		if r.report().refusingDeletes {
+			detail := fmt.Sprintf("shard %s refuses large deletes until more of the earlier ones have been sealed", r.name)
+			problems = append(problems, protocol.Problem{Kind: "large_deletes_refused", Detail: detail})
+		}
 		var why string
 		switch r.report().refusal {
 		case shard.NotRefusing:

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/socket"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -101,7 +101,7 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 	}
 	if f.call != 0 && c.local() {
 		c.mu.Unlock()
-		f.body = bytes.Clone(f.body)
+		f.body = codec.Append(f.body[:0:0], f.body)
 		return f.call, c.dispatch(f) // See local.go.
 	}
 	c.queue = f.appendTo(c.queue)

@@ -2,12 +2,10 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 )
@@ -51,10 +49,10 @@ var wire = binary.LittleEndian
 
 // appendTo leaves the checksum to seal, which runs outside the queue's lock.
 func (f frame) appendTo(b []byte) []byte {
-	b = wire.AppendUint32(slices.Grow(b, headerSize+len(f.body)+len(f.tail)), 0)
+	b = wire.AppendUint32(codec.Grow(b, headerSize+len(f.body)+len(f.tail)), 0)
 	b = wire.AppendUint32(b, uint32(len(f.body)+len(f.tail)))
 	b = wire.AppendUint64(b, f.call)
-	return append(append(append(b, byte(f.verb), byte(f.kind)), f.body...), f.tail...)
+	return append(codec.Append(append(b, byte(f.verb), byte(f.kind)), f.body), f.tail...)
 }
 
 // seal fills in the checksums of a batch of frames, and counts them.
@@ -71,7 +69,7 @@ func seal(batch []byte) (frames int) {
 // body of its own, and the rest of the batch.
 func cutFrame(batch []byte) (frame, []byte) {
 	f, end := parseHeader(batch), headerSize+int(wire.Uint32(batch[4:]))
-	f.body = bytes.Clone(batch[headerSize:end])
+	f.body = codec.Append([]byte{}, batch[headerSize:end])
 	return f, batch[end:]
 }
 
