@@ -20,6 +20,9 @@ import (
 const (
 	// maxShards is far more than the write rate of any cluster calls for.
 	maxShards = 64
+	// Even an idle shard has heartbeats, ticks and leases. They take about 0.3% of a core for each replica, and
+	// 0.08% on every gateway (journal/shared-machines.md). These limits keep that to about 40% of a node.
+	maxReplicasPerCore, maxFollowedPerCore = 128, 512
 	// refreshPatience is how long a change of catalog waits for any one node or read.
 	refreshPatience = time.Second
 	// catalogReadTimeout bounds a read of the catalog that a call cannot do without.
@@ -164,9 +167,36 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
-		return nil
+		return checkCapacity(c, &def, members)
 	})
 	return old, err
+}
+
+// checkCapacity refuses a collection that has just been added to c, if its shards are too many for some node.
+func checkCapacity(c *catalog.Catalog, added *catalog.Collection, members []meta.Member) error {
+	const advice = "ask for fewer shards, drop a collection, or add %s"
+	shards, replicas := 0, map[transport.Addr]int{}
+	for _, collection := range c.Collections {
+		shards += len(collection.Shards)
+		for _, shard := range collection.Shards {
+			for _, addr := range shard.Members {
+				replicas[addr]++
+			}
+		}
+	}
+	for _, m := range members {
+		cores := max(m.Cores, 1)
+		chosen := slices.ContainsFunc(added.Shards, func(s catalog.Shard) bool { return slices.Contains(s.Members, m.Addr) })
+		if m.Serves(meta.StreamRole) && chosen && replicas[m.Addr] > cores*maxReplicasPerCore {
+			return failure.Invalid.Errorf("stream node %s would hold %d shards, over the limit of %d for each of its %d cores; "+advice,
+				m.Name, replicas[m.Addr], maxReplicasPerCore, cores, "stream nodes")
+		}
+		if m.Serves(meta.GatewayRole) && shards > cores*maxFollowedPerCore {
+			return failure.Invalid.Errorf("gateway %s would follow %d shards, over the limit of %d for each of its %d cores; "+advice,
+				m.Name, shards, maxFollowedPerCore, cores, "cores to it")
+		}
+	}
+	return nil
 }
 
 // Alter applies edit to a copy of the newest definition, perhaps more than once. It may change
