@@ -39,6 +39,8 @@ type Budget struct {
 	// replyGrace is how long a reply must have made no progress before it may be evicted.
 	// That closes its connection, which other calls may share.
 	replyGrace time.Duration
+	// graceBytes, unless zero, is how full the budget may get before replies have no such grace.
+	graceBytes int64
 
 	mu             sync.Mutex // guards the fields below, and those of its holds
 	bytes          int64
@@ -146,7 +148,7 @@ func (b *Budget) makeRoom(h *Hold, total, limit int64) bool {
 		next, idle := victim.newer, b.lastFull.Sub(victim.progress)
 		switch {
 		case victim == h:
-		case victim.reply && idle < b.replyGrace:
+		case victim.reply && idle < b.replyGrace && (b.graceBytes == 0 || b.bytes < b.graceBytes):
 			return false // A budget's transfers are all replies or all requests, and the rest are newer.
 		case total > smallCall && victim.bytes <= smallCall && idle < smallGrace:
 		case victim.reply, idle >= stallTime, !h.bulky, victim.bytes < h.bytes:

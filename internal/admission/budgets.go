@@ -53,7 +53,7 @@ func NewBudgets() *Budgets {
 		Scans:         Budget{name: "scans", maxBytes: usual},
 		FilterDeletes: Budget{name: "deletes by filter", maxBytes: usual},
 		Results:       Budget{name: "results", maxBytes: 2*read.MaxBytes + reserveBytes, replyGrace: stallTime},
-		replies:       Budget{name: "replies", maxBytes: 8192 * CallBytes, replyGrace: stallTime},
+		replies:       Budget{name: "replies", maxBytes: 8192 * CallBytes, replyGrace: stallTime, graceBytes: 16384 * CallBytes},
 		strangers:     Budget{name: "replies to strangers", maxBytes: 256 * CallBytes},
 	}
 }

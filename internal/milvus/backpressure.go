@@ -19,7 +19,7 @@ import (
 // A limit on concurrent streams would make a client's deletes wait behind its searches. Instead, the
 // gateway follows the HTTP/2 frames in both directions, and stops reading from a connection that has
 // too many streams which are open but not charged. Such a stream is about to reach its handler, or has
-// only trailers left to send. Neither needs another frame from the client, so waiting cannot deadlock.
+// only trailers left to send, or has a handler that no budget counts. None of those needs another frame from the client, so waiting cannot deadlock.
 
 const (
 	// maxUncharged is how many uncharged streams a connection that has shown a token may have.
@@ -45,13 +45,16 @@ type meteredConn struct {
 	held    []byte       // read from the socket, and not yet given to gRPC
 	heldErr error        // what the socket said after those bytes
 
-	mu        sync.Mutex // guards the fields below
-	out       frameScanner
-	open      map[uint32]struct{}
-	charged   int
-	uncharged int // its share of unchargedInAll
-	closed    bool
-	debt      frameDebt
+	mu         sync.Mutex // guards the fields below
+	out        frameScanner
+	open       map[uint32]struct{}
+	charged    int
+	unbudgeted int // handlers; see countHandler
+	unsent     int // replies that gRPC has queued
+	backlog    int // its share of throttled.backlog
+	uncharged  int // its share of unchargedInAll
+	closed     bool
+	debt       frameDebt
 }
 
 func newMeteredConn(conn net.Conn, unchargedInAll *atomic.Int64, throttled *throttledConns) *meteredConn {
@@ -59,15 +62,20 @@ func newMeteredConn(conn net.Conn, unchargedInAll *atomic.Int64, throttled *thro
 	return &meteredConn{
 		Conn: conn, unchargedInAll: unchargedInAll, room: wait.NewSignal(),
 		open: map[uint32]struct{}{}, in: frameScanner{payload: clientPreface},
-		debt: frameDebt{drained: time.Now()}, throttled: throttled,
+		debt: frameDebt{drained: time.Now(), tokenShare: tokenAllowance}, throttled: throttled,
 	}
 }
 
-// recount brings the counts of uncharged streams up to date. The caller holds mu.
+// recount brings the counts of uncharged streams and unsent replies up to date. The caller holds mu.
 func (c *meteredConn) recount() {
-	uncharged := max(0, len(c.open)-c.charged)
+	uncharged := max(0, len(c.open)-c.charged) + c.unbudgeted
+	backlog := max(0, c.unsent-usualUnsent)
 	if c.closed {
-		uncharged = 0
+		uncharged, backlog = 0, 0
+	}
+	if backlog != c.backlog {
+		c.throttled.backlog.Add(int64(backlog - c.backlog))
+		c.backlog = backlog
 	}
 	if uncharged != c.uncharged {
 		c.unchargedInAll.Add(int64(uncharged - c.uncharged))
@@ -85,14 +93,59 @@ func (c *meteredConn) update(change func()) {
 }
 
 // charge and discharge enclose the time from the start of a call's handler until its reply has been sent.
-func (c *meteredConn) charge() {
+// The handler begins outside any budget.
+func (c *meteredConn) charge(h *handlerState) {
 	c.update(func() {
 		c.charged++
-		c.repay(callUnits)
+		c.countHandler(h, true)
+		c.payForCall()
 	})
 }
 
-func (c *meteredConn) discharge() { c.update(func() { c.charged-- }) }
+func (c *meteredConn) discharge(queued bool) {
+	c.update(func() {
+		c.charged--
+		if queued {
+			c.unsent--
+		}
+	})
+}
+
+// handlerState is what a connection has recorded about one call's handler. The connection's mu guards it.
+type handlerState struct{ unbudgeted bool }
+
+// countHandler records whether a handler is running outside any budget, as it does until it is admitted, and if it is
+// refused or evicted. It then counts as an uncharged stream, even if its own has been reset. The caller holds mu.
+func (c *meteredConn) countHandler(h *handlerState, unbudgeted bool) {
+	if unbudgeted && !h.unbudgeted {
+		c.unbudgeted++
+	} else if !unbudgeted && h.unbudgeted {
+		c.unbudgeted--
+	}
+	h.unbudgeted = unbudgeted
+}
+
+func (c *meteredConn) setUnbudgeted(h *handlerState, unbudgeted bool) {
+	c.update(func() { c.countHandler(h, unbudgeted) })
+}
+
+// endHandler records the end of a handler. A call that was reset before its request had been read was not served after all.
+func (c *meteredConn) endHandler(h *handlerState, resetUnread bool) {
+	c.update(func() {
+		c.countHandler(h, false)
+		if resetUnread && c.debt.units <= c.allowance() { // Any number of resets at once cause only one short pause.
+			c.debt.units += callUnits
+		}
+	})
+}
+
+// queueReply counts a charged call's reply as unsent, until it is discharged.
+func (c *meteredConn) queueReply() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unsent++
+	c.recount()
+}
 
 // full reports whether the connection may not open another stream. The caller holds mu.
 func (c *meteredConn) full() bool {
@@ -155,6 +208,7 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 func (c *meteredConn) admit(p []byte) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.updateAllowance()
 	return c.in.scan(p, func(f frameHeader) (more bool) {
 		c.debt.units += c.cost(f)
 		if f.kind == frameReset {
@@ -176,7 +230,7 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 			if f.kind == frameReset || f.kind == frameHeaders && f.flags&flagEndStream != 0 {
 				delete(c.open, f.stream)
 			} else if f.kind == frameData {
-				c.repay(replyUnits)
+				c.payForReplyFrame()
 			}
 			return true
 		})

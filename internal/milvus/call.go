@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/parcelbright/tidewater/internal/admission"
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 )
 
@@ -60,15 +61,11 @@ func callOf(ctx context.Context) *call {
 	return c
 }
 
-// admit charges the call to a budget. Until receive returns, the call may be evicted, by
-// a call of t.Abort that must make any blocked read of the request return.
-func (c *call) admit(b *admission.Budget, t admission.Transfer) error {
+// admit charges the call to a budget. The caller then passes a Transfer to c.request.Await. Until receive
+// returns, the call may be evicted, by a call of its Abort that must make any blocked read of the request return.
+func (c *call) admit(b *admission.Budget) error {
 	c.request.Use(b)
-	err := c.request.Grow(admission.CallBytes)
-	if err == nil {
-		c.request.Await(t)
-	}
-	return err
+	return c.request.Grow(admission.CallBytes)
 }
 
 // receive reads a request of at most limit bytes. The body is valid until release.
@@ -118,7 +115,7 @@ func (c *call) enlarge(body []byte, limit int) ([]byte, error) {
 		c.pooled = mem.DefaultBufferPool().Get(size)
 		return (*c.pooled)[:0:size], nil
 	}
-	return append(make([]byte, 0, size), body...), nil
+	return codec.Append(make([]byte, 0, size), body), nil
 }
 
 // reserve charges the call for more memory that its request is about to take. It also
@@ -132,6 +129,15 @@ func (c *call) reserve(bytes int64) error {
 	}
 	c.charged = max(c.charged, admission.CallBytes) + bytes
 	return c.request.Grow(c.charged)
+}
+
+// reserveScratch charges the call, beside its request, for memory that one of its steps takes and
+// the next reuses. It is safe for concurrent use.
+func (c *call) reserveScratch(bytes int64) error {
+	if c == nil {
+		return nil
+	}
+	return c.request.Grow(c.charged + bytes)
 }
 
 // checkpoint returns a function that takes the call's account back to this point, so that a

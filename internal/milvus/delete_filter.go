@@ -25,6 +25,10 @@ const (
 	// maxFruitlessRechecks ends a delete whose keys the shards go on skipping, as they do if
 	// the rows keep changing and the filter is too expensive for a leader to evaluate.
 	maxFruitlessRechecks = 50
+	// pageKeyBytes is about how much text the keys of one page may have.
+	pageKeyBytes = 16 << 20
+	// batchKeyBytes ends one conditional delete. A leader judges and logs each in a single step.
+	batchKeyBytes = 1 << 20
 )
 
 // filterDelete is one delete by filter in progress. It deletes a row only if the row matches
@@ -102,11 +106,20 @@ func (d *filterDelete) checkOthers(ctx context.Context) error {
 	return err
 }
 
-// deletePages deletes the matching rows in the order of their keys.
+// deletePages deletes the matching rows in the order of their keys. Many collections allow far longer
+// keys than they have, so each page but the first is sized by the longest key of the one before.
 func (d *filterDelete) deletePages(ctx context.Context) error {
 	limit, whole := firstLimit(d.which)
+	safeLimit := pageLimit(d.collection.Schema.Key.MaxLength)
+	if !whole {
+		limit = safeLimit
+	}
 	for rest := d.which; ; {
 		keys, at, err := d.find(ctx, rest, limit)
+		if errors.Is(err, failure.TooLarge) && !whole && limit > safeLimit {
+			limit = safeLimit
+			continue
+		}
 		if err != nil || len(keys) == 0 {
 			return err
 		}
@@ -115,13 +128,26 @@ func (d *filterDelete) deletePages(ctx context.Context) error {
 			return err
 		}
 		rest = d.which.After(&d.collection.Schema, keys[len(keys)-1])
+		longest := slices.MaxFunc(keys, func(a, b schema.Key) int { return len(a.Str) - len(b.Str) })
+		limit = pageLimit(len(longest.Str))
 	}
+}
+
+// pageLimit returns how many keys of some length a page may have.
+func pageLimit(keyLength int) int { return min(read.MaxLimit, pageKeyBytes/max(keyLength, 1)) }
+
+// batchLength returns how many of the keys the next conditional delete takes.
+func batchLength(keys []schema.Key) (n int) {
+	for bytes := 0; n < len(keys) && bytes < batchKeyBytes; n++ {
+		bytes += len(keys[n].Str)
+	}
+	return n
 }
 
 // find returns the lowest keys whose rows pass a filter, and the Strong snapshot at which they do.
 func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
 	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
-	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}})
+	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}, Reserve: callOf(ctx).reserveScratch})
 	if err == nil && len(answer.Results[0].Hits) > 0 {
 		err = d.checkOthers(ctx)
 	}
@@ -133,14 +159,20 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 
 // deleteKeys deletes rows that matched at a snapshot, and rechecks those that may have changed since.
 func (d *filterDelete) deleteKeys(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
-	skipped, err := d.deleteIf(ctx, keys, protocol.Condition{UnchangedSince: at})
-	for batch := range slices.Chunk(skipped, recheckKeys) {
-		err = d.recheck(ctx, batch)
+	for len(keys) > 0 {
+		n := batchLength(keys)
+		skipped, err := d.deleteIf(ctx, keys[:n], protocol.Condition{UnchangedSince: at})
 		if err != nil {
-			break
+			return err
 		}
+		for again := range slices.Chunk(skipped, recheckKeys) {
+			if err := d.recheck(ctx, again); err != nil {
+				return err
+			}
+		}
+		keys = keys[n:]
 	}
-	return err
+	return nil
 }
 
 // recheck reads some keys again and deletes those that still match, until none is skipped.
@@ -167,6 +199,10 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 
 // deleteIf deletes the keys that meet a condition, counts them, and returns the others in order.
 func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, condition protocol.Condition) ([]schema.Key, error) {
+	copies := min(len(keys), len(d.collection.Shards)) // Each shard is sent the condition's filter.
+	if err := callOf(ctx).reserveScratch(int64(copies * condition.OrMatches.Size())); err != nil {
+		return nil, err
+	}
 	_, skipped, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: d.retry}, condition)
 	if err != nil {
 		return nil, err

@@ -41,8 +41,8 @@ type endpoint struct {
 func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	start, ctx := time.Now(), stream.Context()
 	c := ctx.Value(grpcCallKey{}).(*grpcCall)
-	defer c.release()
-	c.reply.meter.charge() // until send has finished with the reply
+	c.reply.meter.charge(&c.handler) // until send has finished with the reply
+	defer c.end()
 	var reply proto.Message
 	err := e.server.authorize(ctx, e.need)
 	stranger := errors.Is(err, access.ErrStranger)

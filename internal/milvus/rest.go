@@ -260,9 +260,10 @@ func (e *restEndpoint) receive(c *call, w http.ResponseWriter, r *http.Request) 
 	if r.ContentLength >= 0 {
 		limit = int(min(r.ContentLength, int64(limit)))
 	}
-	if err := c.admit(e.budget, restTransfer{ResponseController: http.NewResponseController(w)}); err != nil {
+	if err := c.admit(e.budget); err != nil {
 		return nil, err
 	}
+	c.request.Await(restTransfer{ResponseController: http.NewResponseController(w)})
 	body, err := c.receive(r.Body, limit)
 	if len(body) > e.maxBody {
 		return nil, invalid("the request is too large: over the limit of %d bytes; send smaller batches", e.maxBody)

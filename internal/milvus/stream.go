@@ -22,9 +22,11 @@ import (
 // grpcCall is a call on a gRPC stream.
 type grpcCall struct {
 	call
-	stream context.Context // which ends when the stream is reset or finished
-	prefix [5]byte         // whether the request is compressed, and its length
-	reply  grpcReply
+	stream   context.Context // which ends when the stream is reset or finished
+	prefix   [5]byte         // whether the request is compressed, and its length
+	reply    grpcReply
+	handler  handlerState
+	received bool // its request was read, and the stream had not been reset by then
 }
 
 type grpcCallKey struct{}
@@ -39,7 +41,7 @@ func (c *grpcCall) Value(key any) any {
 
 // beginCall is gRPC's tap handler. The context that it returns is the one on which gRPC
 // waits for the request, so cancelling it is the one way to interrupt that wait.
-func (s *server) beginCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
+func (s *server) beginCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	c := &grpcCall{stream: ctx}
 	c.init(ctx, maxCallTime, s.budgets)
 	from, _ := peer.FromContext(ctx)
@@ -49,11 +51,21 @@ func (s *server) beginCall(ctx context.Context, _ *tap.Info) (context.Context, e
 	if !info.meter.authenticated.Load() && s.authorize(ctx, access.Read) == nil {
 		info.meter.authenticated.Store(true)
 	}
+	info.meter.noteHeaders(call.Header)
 	return c, nil
 }
 
+// end is the last thing that a handler does.
+func (c *grpcCall) end() {
+	c.release() // Until then the call may be evicted.
+	c.reply.meter.endHandler(&c.handler, !c.received && c.stream.Err() != nil)
+}
+
 // Abort interrupts the reading of the request. A reply can still be sent.
-func (c *grpcCall) Abort() { c.cancel() }
+func (c *grpcCall) Abort() {
+	c.reply.meter.setUnbudgeted(&c.handler, true)
+	c.cancel()
+}
 
 func (c *grpcCall) Orphaned() bool { return false }
 
@@ -82,9 +94,11 @@ func (r streamReader) Read(p []byte) (int, error) {
 // receiveMessage reads the call's request, which may have limit bytes.
 func (c *grpcCall) receiveMessage(ctx context.Context, b *admission.Budget, limit int) ([]byte, error) {
 	source := streamReader{grpc.ServerTransportStreamFromContext(ctx).(rawStream)}
-	if err := c.admit(b, c); err != nil {
+	if err := c.admit(b); err != nil {
 		return nil, err
 	}
+	c.reply.meter.setUnbudgeted(&c.handler, false)
+	c.request.Await(c)
 	prefix := c.prefix[:]
 	if _, err := source.Read(prefix); err != nil {
 		return nil, cmp.Or(c.request.Resume(), invalid("the call has no request: %v", err))
@@ -96,7 +110,9 @@ func (c *grpcCall) receiveMessage(ctx context.Context, b *admission.Budget, limi
 	case size > int64(limit):
 		return nil, invalid("the request is too large: %d bytes, over the limit of %d; send smaller batches", size, limit)
 	}
-	return c.receive(source, int(size))
+	body, err := c.receive(source, int(size))
+	c.received = err == nil && c.stream.Err() == nil
+	return body, err
 }
 
 // grpcReply is a reply that gRPC has queued. SendMsg returns at once, and gRPC then keeps
@@ -143,6 +159,7 @@ func (c *grpcCall) send(stream grpc.ServerStream, m proto.Message, stranger bool
 		r.pieces = append(r.pieces, mem.NewBuffer(&piece, r))
 	}
 	r.unsent.Store(int32(len(r.pieces)))
+	r.meter.queueReply()
 	c.budgets.HoldReply(&r.hold, size, stranger, r)
 	err = stream.SendMsg(r)
 	if err != nil || c.stream.Err() != nil {
@@ -156,7 +173,7 @@ func (c *grpcCall) send(stream grpc.ServerStream, m proto.Message, stranger bool
 func (r *grpcReply) release() {
 	r.hold.Release()
 	if !r.released.Swap(true) {
-		r.meter.discharge()
+		r.meter.discharge(r.pieces != nil)
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 	// A frame costs one unit, and one more for each unitBytes. Opening a stream costs callUnits.
 	unitBytes = 1 << 10
 	callUnits = 8
+	// A header can be one byte on the wire, and takes long to decode. Those beyond freeHeaders, which
+	// is several times what any stock client sends, cost a unit for each unitHeaders.
+	freeHeaders, unitHeaders = 64, 2
 	// replyUnits is what each frame of a reply pays off. It covers the short frames that come with a call.
 	replyUnits = 8
 	// A frame of a request is free from this length, if its connection has shown a token.
@@ -22,7 +25,11 @@ const (
 
 	// strangerAllowance is several times what a client sends up to the end of its first call's headers.
 	strangerAllowance = 64
-	tokenAllowance    = 2 * maxUncharged * callUnits
+	// While connections that have shown a token are throttled, they divide tokenAllowance, down to leastTokenAllowance.
+	tokenAllowance, leastTokenAllowance = 2 * maxUncharged * callUnits, 8 * callUnits
+	// A connection's unsent replies beyond usualUnsent are its backlog. While all connections together have
+	// maxBacklog, those that have any get the least allowance, and their calls are paid for only as replies are sent.
+	usualUnsent, maxBacklog = 4, 2048
 
 	// unitTime is how long a unit takes to drain, for each connection that is throttled.
 	unitTime = 50 * time.Microsecond
@@ -32,12 +39,18 @@ const (
 
 // throttledConns counts a port's connections that are waiting. Strangers share a rate of their own,
 // so that they cannot slow a connection that has shown a token.
-type throttledConns struct{ anonymous, authenticated atomic.Int64 }
+type throttledConns struct {
+	anonymous, authenticated atomic.Int64
+	backlog                  atomic.Int64 // replies, on all connections; see maxBacklog
+}
 
 // frameDebt is what a connection owes for its frames.
 type frameDebt struct {
 	units   int
 	drained time.Time // when units was last lowered for the time that had passed
+	// tokenShare is the allowance if the connection has shown a token.
+	tokenShare    int
+	deferredCalls int // see payForCall
 }
 
 // pause returns how long to wait before reading on. It reads the clock only if the debt is over the allowance.
@@ -78,9 +91,22 @@ func (c *meteredConn) waiting() *atomic.Int64 {
 // allowance returns how much the connection may owe and still be read.
 func (c *meteredConn) allowance() int {
 	if c.authenticated.Load() {
-		return tokenAllowance
+		return c.debt.tokenShare
 	}
 	return strangerAllowance
+}
+
+// updateAllowance keeps the allowances of many connections from adding up to a flood. Debt beyond a lowered
+// allowance is forgiven, so that no pause is long, and it is raised only once nothing is owed. The caller holds mu.
+func (c *meteredConn) updateAllowance() {
+	d := &c.debt
+	share := max(leastTokenAllowance, tokenAllowance/int(1+c.throttled.authenticated.Load()))
+	if c.backedUp() {
+		share = leastTokenAllowance
+	}
+	if share < d.tokenShare || d.units == 0 {
+		d.tokenShare, d.units = share, min(d.units, share)
+	}
 }
 
 // cost returns what a frame from the client adds to the debt. The caller holds mu.
@@ -97,6 +123,43 @@ func (c *meteredConn) cost(f frameHeader) int {
 		}
 	}
 	return 1 + f.size/unitBytes
+}
+
+// noteHeaders adds to the debt for a call's headers, once they have been decoded.
+func (c *meteredConn) noteHeaders(headers map[string][]string) {
+	n := 0
+	for _, values := range headers {
+		n += len(values)
+	}
+	if n > freeHeaders {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.debt.units += (n - freeHeaders) / unitHeaders
+	}
+}
+
+// backedUp reports whether the connection is one of those that have too many unsent replies between them. The caller holds mu.
+func (c *meteredConn) backedUp() bool {
+	return c.backlog > 0 && c.throttled.backlog.Load() >= maxBacklog
+}
+
+// payForCall takes a call that has reached its handler off the debt. If the client is not reading
+// its replies, that is put off until it does. The caller holds mu.
+func (c *meteredConn) payForCall() {
+	if c.backedUp() {
+		c.debt.deferredCalls++
+	} else {
+		c.repay(callUnits)
+	}
+}
+
+// payForReplyFrame lowers the debt for a frame of a reply that has been written. The caller holds mu.
+func (c *meteredConn) payForReplyFrame() {
+	c.repay(replyUnits)
+	if c.debt.deferredCalls > 0 {
+		c.debt.deferredCalls--
+		c.repay(callUnits)
+	}
 }
 
 // repay lowers the debt for work that was done for a token. The caller holds mu.

@@ -60,14 +60,16 @@ func TestServedCallsAreNeverThrottled(t *testing.T) {
 	}
 	begin := func(stream uint32) {
 		send(http2Frame(frameHeaders, flagEndHeaders, stream, 2000), http2Frame(frameData, 0, stream, 16<<10))
-		conn.charge()
+		var h handlerState
+		conn.charge(&h)
+		conn.setUnbudgeted(&h, false)
 	}
 	for i := range uint32(calls) {
 		stream := 2*i + 1
 		begin(stream)
 		send(http2Frame(frameData, 0, stream, 20), http2Frame(frameData, flagEndStream, stream, 0))
 		conn.Write(append(http2Frame(frameData, 0, stream, 20), http2Frame(frameHeaders, flagEndStream|flagEndHeaders, stream, 5)...))
-		conn.discharge()
+		conn.discharge(false)
 		send(http2Frame(frameWindowUpdate, 0, stream, 4), http2Frame(frameWindowUpdate, 0, 0, 4), http2Frame(framePing, 0, 0, 8), http2Frame(frameReset, 0, stream, 4))
 	}
 	for i := range uint32(calls) {
@@ -75,5 +77,58 @@ func TestServedCallsAreNeverThrottled(t *testing.T) {
 	}
 	for i := range uint32(calls) { // The client cancels them all at once.
 		send(http2Frame(frameReset, 0, 2*(calls+i)+1, 4))
+	}
+}
+
+// Bug 135: a call paid for itself as soon as its handler started, whatever became of it.
+func TestFloodsOfCallsThatAreNotServedAreThrottled(t *testing.T) {
+	for name, finish := range map[string]func(*meteredConn, *handlerState, uint32){
+		"reset": func(conn *meteredConn, h *handlerState, stream uint32) {
+			conn.admit(http2Frame(frameReset, 0, stream, 4))
+			conn.discharge(false)
+			conn.endHandler(h, true)
+		},
+		"unread": func(conn *meteredConn, h *handlerState, _ uint32) {
+			conn.queueReply()
+			conn.endHandler(h, false)
+		},
+		"with many headers": func(conn *meteredConn, h *handlerState, stream uint32) {
+			conn.noteHeaders(map[string][]string{"a": make([]string, 400)})
+			conn.Write(append(http2Frame(frameData, 0, stream, 20), http2Frame(frameHeaders, flagEndStream|flagEndHeaders, stream, 5)...))
+			conn.discharge(false)
+			conn.endHandler(h, false)
+		},
+	} {
+		for _, others := range []int{0, 999} {
+			conn, calls := afterPreface(true), 0
+			conn.waiting().Store(int64(others))
+			conn.throttled.backlog.Store(maxBacklog)
+			most := max(leastTokenAllowance, tokenAllowance/(1+others))/callUnits + usualUnsent + 2
+			for ; conn.debt.units <= conn.allowance() && calls <= most; calls++ {
+				var h handlerState
+				conn.admit(http2Frame(frameHeaders, flagEndHeaders, uint32(2*calls+1), 6))
+				conn.charge(&h)
+				finish(conn, &h, uint32(2*calls+1))
+			}
+			if calls > most {
+				t.Errorf("%s: beside %d throttled connections, over %d calls were read", name, others, most)
+			}
+		}
+	}
+}
+
+// Bug 135: nothing counted a handler whose stream had been reset.
+func TestHandlersOutsideAnyBudgetAreBounded(t *testing.T) {
+	conn, handlers := afterPreface(true), make([]handlerState, maxUncharged)
+	for i := range handlers {
+		conn.admit(append(http2Frame(frameHeaders, flagEndHeaders, uint32(2*i+1), 6), http2Frame(frameReset, 0, uint32(2*i+1), 4)...))
+		conn.charge(&handlers[i])
+	}
+	if !conn.full() {
+		t.Fatal("more calls may be read")
+	}
+	conn.setUnbudgeted(&handlers[0], false)
+	if conn.full() {
+		t.Error("a handler that has been admitted still counts")
 	}
 }

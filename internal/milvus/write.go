@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -139,14 +140,18 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which)))
 	}
 	var result *milvuspb.MutationResult
+	possible := possibleKeys(keys)
 	write := func(m gateway.Mutation) error {
 		t, err := s.gateway.Write(ctx, c.ID, m)
-		result = &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: int64(len(m.Deletes)), Timestamp: uint64(t)}
+		result = &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(t)}
+		if sufficient {
+			result.DeleteCnt = int64(len(keys))
+		}
 		return err
 	}
 	err = call.submit(ctx, func(retry snapshot.Retry) (err error) {
 		if sufficient {
-			err = write(gateway.Mutation{Deletes: keys, Confirm: len(keys) == 0, Retry: retry})
+			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
 		} else {
 			result, err = s.deleteMatching(ctx, c, which, retry, call.sdk != otherSDK)
 		}
@@ -160,12 +165,20 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	}
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
-		if sufficient {
-			result.DeleteCnt = int64(len(keys))
-		}
 		return result, nil
 	}
 	return result, err
+}
+
+// possibleKeys leaves out the keys that are too long for any row. A log entry holds whole keys, so one
+// of many megabytes would hold up its shard. The collection's own max_length is not the limit, because a
+// restore applies a takedown to the backups of earlier collections of the same name.
+func possibleKeys(keys []schema.Key) []schema.Key {
+	tooLong := func(key schema.Key) bool { return len(key.Str) > schema.MaxString }
+	if !slices.ContainsFunc(keys, tooLong) {
+		return keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), tooLong)
 }
 
 // noneMatch reports whether it is known that no live row passes a filter. If the read fails, a
