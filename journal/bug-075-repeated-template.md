@@ -22,7 +22,7 @@ On real processes, in test/regression: `test_repeated_template_is_bounded`.
 
 ## Cost
 
-A batch whose filter has megabytes of values is slower. Not measured. One vector still makes a copy for each query node, and a delete by filter is not charged for its copies.
+A batch whose filter has megabytes of values is slower. Not measured. One vector still makes a copy for each query node. A delete by filter has been charged for its copies since [bug 114](bug-114-long-keys.md).
 
 ## Review
 

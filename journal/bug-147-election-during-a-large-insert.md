@@ -1,25 +1,31 @@
-# Bug 147: an insert of 60 MB now and then causes an election
+# Bug 147: an insert of 60 MB now and then caused an election
 
-State: open
+State: fixed
 
 ## How it showed
 
-`test_largest_insert` failed once at c7b147b, on six cores of its own, while other clusters on the same machine were taking gigabytes of memory.
-All five inserts succeeded, but during one of them both followers lost their leader, and elected another. The test had passed earlier.
+`test_largest_insert` failed once at c7b147b, while other clusters on the same machine were taking gigabytes of memory. The leader logged nothing, but was silent for
+a whole election timeout of 500 ms. In six runs of each build side by side, the test failed three times at 624ed7e, and never at 0256bb8.
 
 ## Cause
 
-Not known. The old leader logged nothing, and rejoined as a follower 130 ms after the others had given it up, so it seems to have been silent for a whole election timeout.
-The bug is older than the fixes: in six runs of each build side by side, the test failed three times at 624ed7e, and never at 0256bb8.
+We logged every long step of the Raft goroutine, and every time that a goroutine which slept for 5 ms woke late. In three runs at be6a994 no step took over 75 ms,
+but the leader's whole process stood still 11 times, for 85 to 464 ms. Gateways did too. Go's execution traces of two such stalls showed the same thing.
+One goroutine was copying the 60 MB piece of the feed into fresh pages, in `Feed.Encode` or in the transport's `enqueue`. Go cannot preempt a copy. A collection had
+begun, and its worker was spinning on the node's other processor until it could scan that goroutine's stack. So nothing else ran, and no heartbeat left.
+The stall lasts as long as the page faults do, which is longer when memory is in demand. [A seal once did the same](log-stalls.md).
+
+The Raft goroutine also zeroed 60 MB in one step when the first chunk arrived, and copied all the vectors in another.
 
 ## Fix
 
-None was tried.
+`codec.Writer`, the transport's frames and a gateway's request buffer copy in short steps that can be preempted. A staged write's buffer is not zeroed, so
+each chunk faults in only its own pages, and its vectors are used in place.
 
 ## Tests
 
-`test_largest_insert` is unchanged, and is now expected to fail. It passes most of the time.
+`TestCopyingALargeMessageCanBePreempted` fails every time without the fix. `test_largest_insert` is unchanged, and must pass again.
 
 ## Cost
 
-None.
+One more function call for each string or list that is encoded, which was not measured. No format changed.

@@ -92,7 +92,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [52](bug-052-cut-off-coordinator.md) | Without zones, a coordinator that was cut off took its peers' regions | fixed |
 | [53](bug-053-mask-memory.md) | A large takedown under searches took a gateway to 15 GB | fixed |
 | [54](bug-054-count-behind-a-bulk-delete.md) | Counts took 3 to 7 s behind a bulk delete | fixed |
-| [55](bug-055-flood-of-large-deletes.md) | Large deletes have no backpressure: 3 GB on each stream node in 45 s | not reached |
+| [55](bug-055-flood-of-large-deletes.md) | Large deletes had no backpressure: 3 GB on each stream node in 45 s | fixed |
 | [56](bug-056-long-store-outage.md) | Searches failed five minutes into an outage of the store | fixed |
 | [57](bug-057-silent-store-endpoint.md) | One silent S3 endpoint stopped sealing, and one stalled reply hung a starting node | fixed |
 | [58](bug-058-full-disk-ends-a-meta-node.md) | A full disk ends any process that has the meta role, with all its other roles | fixed |
@@ -106,13 +106,13 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
 | [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
 | [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | fixed |
-| [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards block deletes and drops | not reached |
+| [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards blocked deletes and drops | fixed |
 | [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
 | [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |
 | [111](bug-111-two-damaged-files.md) | Two damaged files block each other's mending, and sealing stops | fixed |
 | [112](bug-112-full-store.md) | A full store never drains, though every row has been deleted | fixed |
 | [113](bug-113-cloned-folder.md) | A stream node on a copy of another's folder never caught up | fixed |
-| [114](bug-114-long-keys.md) | Deletes of very long keys unseat leaders, and a delete by filter of rows with 8 KB keys fails | not reached |
+| [114](bug-114-long-keys.md) | Deletes of very long keys unseated leaders, and a delete by filter of rows with 8 KB keys failed | fixed |
 | [115](bug-115-every-query-node-down.md) | With every query node down, searches that retry get inserts refused | fixed |
 | [116](bug-116-store-rolled-back.md) | On a store that was rolled back, inserts were acknowledged though no read worked | fixed |
 
@@ -171,7 +171,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [132](bug-132-node-insert-held-up-twice.md) | A Node insert undid a takedown after two requests were held up equally | fixed |
 | [133](bug-133-resent-delete-that-matched-nothing.md) | A resent delete by filter that had matched nothing erased a later insert | fixed |
 | [134](bug-134-flood-from-a-stranger.md) | A stranger's flood stalled a gateway for 8 s | fixed |
-| [135](bug-135-flood-with-a-token.md) | A read token's flood of calls stalls a gateway for seconds | partly fixed |
+| [135](bug-135-flood-with-a-token.md) | A read token's flood of calls stalled a gateway for seconds | fixed |
 | [136](bug-136-tiny-rows-already-stored.md) | Under IP, tiny rows that are already stored are not found | open |
 | [137](bug-137-honest-calls-fail-the-challenge.md) | New pymilvus writes fail the challenge, even for fresh keys | fixed |
 | [138](bug-138-retry-older-than-assumed.md) | A retry that is older than the guard assumes undoes a takedown | fixed |
@@ -183,5 +183,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | open |
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
-| [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then causes an election | open |
+| [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |

@@ -93,6 +93,5 @@ We did not try serving the newest first, which would starve the oldest inserts o
 Large deletes [are now staged too](review-of-retries-and-limits.md#large-deletes).
 
 - The feed has no gaps, so a delete that commits just after a large insert waits for that insert to reach the gateways, or for their leases.
-- Decoding a staged insert copies its vectors once on the Raft goroutine.
 - A call is still tried for only 5 s, so on a slow link the largest insert may end with an unknown outcome.
 - The simulator stages only inserts of a few rows, in tiny chunks. See [the review](review-of-retries-and-limits.md).

@@ -464,3 +464,17 @@ def test_read_token_that_floods_the_api(k, what):
     slowest = flood_beside_takedowns(k, 100, PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 0)), calls)
     peak = peak_mb(k, "gateway-1")
     assert slowest < 2 and peak < 1000, f"a takedown and a search took {slowest:.1f} s, and the gateway reached {peak} MB"
+
+
+@bug(135)
+def test_read_token_that_resets_calls_after_they_have_begun(k):
+    """As above, but each call sends no request, and is reset 300 calls later, when its handler is waiting for one."""
+    headers = [(":method", "POST"), (":scheme", "https"), (":authority", "x"), (":path", SERVICE + "GetVersion"),
+               ("content-type", "application/grpc"), ("authorization", base64.b64encode(k.tokens["read"].encode()).decode())]
+    encoder = hpack.Encoder()
+    first, short = encoder.encode(headers, huffman=False), encoder.encode(headers, huffman=False)
+    ending = lambda stream: frame(3, 0, stream - 600, struct.pack(">I", 8)) if stream > 600 else b""
+    calls = b"".join(frame(1, 4, stream, short if stream > 1 else first) + ending(stream) for stream in range(1, 200_000, 2))
+    slowest = flood_beside_takedowns(k, 100, PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 0)), calls)
+    peak = peak_mb(k, "gateway-1")
+    assert slowest < 2 and peak < 1000, f"a takedown and a search took {slowest:.1f} s, and the gateway reached {peak} MB"

@@ -279,6 +279,28 @@ def test_flood_of_large_deletes_fits_in_memory(up):
     assert peak <= 1500, f"{len(sent)} deletes took the stream node to over {peak} MB"
 
 
+@bug(55)
+def test_takedowns_pass_while_large_deletes_are_refused(up):
+    """The index node is paused, and a client deletes lists of 100,000 keys. Before ten million keys they are refused, and the
+    leader's status says so. A takedown of a few rows still works. Large deletes resume by themselves once sealing does."""
+    k = up(stream=1, gateways=1)
+    create(client := k.client())
+    client.insert("c", [row(key) for key in range(10)])
+    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    request = lambda n: milvus_pb2.DeleteRequest(collection_name="c", expr=f"id in {list(range(n * 100_000, (n + 1) * 100_000))}")
+    delete = lambda n: stub.Delete(request(n), timeout=30).status
+    k.signal("index-1", SIGSTOP)
+    refusal = next((status for n in range(1, 101) if (status := delete(n)).code), None)
+    problems = str(k.status("stream-1"))
+    client.delete("c", ids=[1, 2, 3], timeout=5)
+    left = ids(client, among=list(range(10)))
+    k.signal("index-1", SIGCONT)
+    assert refusal and refusal.reason.startswith("refused") and "unsealed deletes" in refusal.reason, f"the last delete gave {refusal}"
+    assert "large_deletes_refused" in problems, f"the status is {problems}"
+    assert left == [0, *range(4, 10)], f"after the takedown the rows are {left}"
+    assert eventually(lambda: delete(200).code == 0, 60), "large deletes did not resume"
+
+
 def keys_with_one_hash(n):
     """Integer keys whose hashes agree in their low 32 bits. The hash is SplitMix64's finaliser, which can be run backward."""
     def unshift(x, bits):
