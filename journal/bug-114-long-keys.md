@@ -14,7 +14,7 @@ whole keys, and nothing limited a key's length. A conditional delete is never st
 ## Fix
 
 The gateway leaves out the keys that are longer than any row's can be, 65,535 bytes, and still counts them. A delete by filter sizes each page to about 16 MiB of keys,
-going by `max_length` at first and then by the keys that it has seen, and falls back if a page proves too large. It deletes a page in conditional writes of 1 MiB.
+going by `max_length` at first and then by the keys that it has seen, and falls back if a page proves too large. It deletes a page in conditional writes of 1 MiB, as a restore now does too.
 Its pages and the copies of its filter are now charged to its budget. See also [bug 147](bug-147-election-during-a-large-insert.md).
 
 ## Tests

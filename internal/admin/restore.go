@@ -184,7 +184,9 @@ func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []s
 		if err != nil || len(restored) == 0 {
 			return err
 		}
-		_, keys, err = s.Gateway.WriteIf(ctx, target, gateway.Mutation{Deletes: restored, Restore: true}, protocol.Condition{UnchangedSince: at})
+		n := gateway.ConditionalBatch(restored)
+		_, skipped, err := s.Gateway.WriteIf(ctx, target, gateway.Mutation{Deletes: restored[:n], Restore: true}, protocol.Condition{UnchangedSince: at})
+		keys = slices.Concat(skipped, restored[n:])
 		if err != nil || len(keys) == 0 {
 			return err
 		}

@@ -70,6 +70,17 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	return at, skipped, g.explain(id, err)
 }
 
+// conditionalKeyBytes ends one conditional delete. Those are not staged, so a leader judges and logs each in a single step.
+const conditionalKeyBytes = 1 << 20
+
+// ConditionalBatch returns how many of the keys the next conditional delete should take.
+func ConditionalBatch(keys []schema.Key) (n int) {
+	for bytes := 0; n < len(keys) && bytes < conditionalKeyBytes; n++ {
+		bytes += len(keys[n].Str)
+	}
+	return n
+}
+
 func spansShards(parts []schema.Write) bool {
 	written := 0
 	for i := range parts {

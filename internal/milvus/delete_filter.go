@@ -27,8 +27,6 @@ const (
 	maxFruitlessRechecks = 50
 	// pageKeyBytes is about how much text the keys of one page may have.
 	pageKeyBytes = 16 << 20
-	// batchKeyBytes ends one conditional delete. A leader judges and logs each in a single step.
-	batchKeyBytes = 1 << 20
 )
 
 // filterDelete is one delete by filter in progress. It deletes a row only if the row matches
@@ -136,14 +134,6 @@ func (d *filterDelete) deletePages(ctx context.Context) error {
 // pageLimit returns how many keys of some length a page may have.
 func pageLimit(keyLength int) int { return min(read.MaxLimit, pageKeyBytes/max(keyLength, 1)) }
 
-// batchLength returns how many of the keys the next conditional delete takes.
-func batchLength(keys []schema.Key) (n int) {
-	for bytes := 0; n < len(keys) && bytes < batchKeyBytes; n++ {
-		bytes += len(keys[n].Str)
-	}
-	return n
-}
-
 // find returns the lowest keys whose rows pass a filter, and the Strong snapshot at which they do.
 func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
 	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
@@ -160,7 +150,7 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 // deleteKeys deletes rows that matched at a snapshot, and rechecks those that may have changed since.
 func (d *filterDelete) deleteKeys(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
 	for len(keys) > 0 {
-		n := batchLength(keys)
+		n := gateway.ConditionalBatch(keys)
 		skipped, err := d.deleteIf(ctx, keys[:n], protocol.Condition{UnchangedSince: at})
 		if err != nil {
 			return err

@@ -60,7 +60,7 @@ func TestADeleteByFilterSizesItsPagesAndWritesInBytes(t *testing.T) {
 	g := &pagedRows{stub: stub, left: keys, maxBytes: 2 * pageKeyBytes}
 	s.gateway = g
 	stub.onWrite = func(m gateway.Mutation) error {
-		if size := (&schema.Write{Deletes: m.Deletes}).Size(); size > 2*batchKeyBytes {
+		if size := (&schema.Write{Deletes: m.Deletes}).Size(); size > 2<<20 {
 			t.Errorf("one write has %d bytes", size)
 		}
 		g.left = g.left[len(m.Deletes):]
