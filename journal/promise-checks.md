@@ -205,3 +205,5 @@ One more, `callers` 532301 at be6a994, was stopped early to free its cores, and 
    been a victim within the last 10 s. No run has met this case since, so it is untested.
 4. **TCP's backoff.** When a gateway's packets have been dropped, the fault is taken to last as long again, plus 0.5 s. The other gateways are judged throughout, and a run no longer gives up judging times.
 5. **Faults before the clients.** The first fault now waits until every client has started.
+6. **A falsification.** On `catalog` 538234, `run corrupt` was stopped after 18 of its 23 ways, and reported four as missed. It had chosen a row that a later row of the same call replaced,
+   so the checker complained under P8 and not under the promise expected. It now chooses a row that was written. The six ways that use that choice were tried again, and each was caught.
