@@ -19,8 +19,8 @@ That alone only narrows the window, since a process can stall just after the che
 [returns](../internal/gateway/gateway.go) the restore to its loading phase before it is refused. The stalled gateway then loses the race for the catalog's next
 version, and must replay again. A client that was told that the copy is being restored therefore never sees a row that was deleted before.
 
-If a gateway stalls between the check and the write, and no client calls, the copy still opens late. The gateway then replays the deletes that it missed, if its mirrors
-have them. If they do not and the command was killed, the copy is as it would have been had it opened at the check.
+If a gateway stalls between the check and the write, and no client calls, the copy still opens late. It serves no read until the deletes that it missed have been replayed:
+see [bug 140](bug-140-stalled-opening.md).
 
 ## Tests
 

@@ -35,7 +35,7 @@ A collection that was restored, or that a copy was restored from, writes one mor
 each gateway also writes up to one empty file a second for each live relative. Its drop waits for those, for up to 5 s if a relative is stalled. The time was not measured.
 The catalog has four new optional fields.
 
-A write that comes before the delete's checkpoint still loses, with the warning. That is within about a second of the delete, or longer if the store is down or the gateway dies just then.
+A write that came before the delete's checkpoint still lost, with the warning. That was [bug 141](bug-141-write-just-after-a-takedown.md).
 
 ## Review
 

@@ -27,7 +27,7 @@ Raising a counter on each upsert cannot protect a block that another gateway is 
 
 ## Cost
 
-A gateway's first insert with auto IDs into a collection scans for a range of keys, so it fails while that cannot be read. The leader checks each such insert against the last
+A gateway's first insert with auto IDs into a collection scans for a range of keys, which needed the query nodes until [bug 144](bug-144-auto-ids-without-query-nodes.md) was fixed. The leader checks each such insert against the last
 few upserts, whose keys take a few megabytes at most. A message between nodes has a new field. An insert that collides with a concurrent upsert is applied in two steps. One that the leader cannot check for 10 s is refused as overloaded.
 
 ## Review

@@ -18,6 +18,9 @@ instead of 2^32, so that 33 million of them stay exact in JavaScript.
 Nothing can know what another cluster gave out after a backup. A collection that is restored from one skips ahead by at least a quarter of a million blocks, and
 [never overwrites](bug-014-auto-ids-overwrite-rows.md) a row in any case.
 
+No rule could make that certain. Any number of clusters may restore one backup without hearing of one another, or of what its original does next. They all start from the same bytes, and differ only
+in their random 128-bit cluster IDs, which no mapping can keep apart within a 64-bit key. The margin is certain between an original and one copy until the original's counter has moved by that much.
+
 ## Tests
 
 `TestAutoIDsAreReservedAcrossTheCluster`, `test_restored_collection_does_not_repeat_auto_ids` and `test_restore_keeps_rows_whose_auto_ids_a_relative_also_gave_out`.

@@ -14,8 +14,8 @@ Clustering and the codes use squared lengths in float32, which are zero for such
 
 Under L2 and IP, a write is refused with a clear error if a row's norm is under 1e-18 and is not zero. No real embedding is that short.
 With rows just above the limit, recall under IP was 0.99. COSINE indexes only directions, so it accepts them. A restore does too, since it must not
-lose rows that were once accepted. Such rows, and those of a COSINE collection that is later changed to IP, are found only by an exact search.
-That is [bug 136](bug-136-tiny-rows-already-stored.md).
+lose rows that were once accepted. Such rows, and those of a COSINE collection that is later changed to IP, were found only by an exact search.
+That was [bug 136](bug-136-tiny-rows-already-stored.md).
 
 ## Tests
 

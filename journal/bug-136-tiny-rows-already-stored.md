@@ -1,6 +1,6 @@
 # Bug 136: under IP, tiny rows that are already stored are not found
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -13,13 +13,15 @@ That of [bug 109](bug-109-tiny-rows.md), whose fix refuses such rows only when t
 
 ## Fix
 
-None has been tried. The clustering, the routing table and the codes would each have to scale a region's rows before they square them.
-Until then, write the rows again with a norm of at least 1e-18. No real embedding is shorter.
+The index still cannot rank such rows, but the gateway now [notices](../internal/gateway/exact.go) when an answer depends on them, and repeats that search as an exact one. No row under 1e-18
+scores more than 1e-18 times the query's length, and an ordinary row hardly ever scores so little unless it scores zero. So one such score in the answer, or such a radius, is the sign.
+That needs no new file format, and holds however the rows came in.
 
 ## Tests
 
-`test_recall_of_tiny_rows_after_a_change_to_ip`, which is expected to fail.
+`TestOnlyAnAnswerThatReachesTinyRowsIsMadeExact`, `test_recall_of_tiny_rows_after_a_change_to_ip` and `test_recall_of_other_tiny_rows_after_a_change_to_ip`.
 
 ## Cost
 
-None.
+Such a search reads the original of every tiny row, so it is as slow as a scan of them. Writing the rows again with a norm of at least 1e-18 ends that. The recall metric still describes the
+approximate search that came first, so it can understate the recall of these. Other searches under IP sum the query's squares once more. Neither was measured.

@@ -1,6 +1,6 @@
 # Bug 141: a restore leaves out a row that was written just after a namesake's takedown
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -9,17 +9,25 @@ The restore can warn of them, and the backup still has them.
 
 ## Cause
 
-This is what remains of [bug 12](bug-012-row-written-after-its-takedown.md). Only a checkpoint orders a write in one log after a delete in another. A gateway stores it after it has acknowledged the delete,
-and at most once a second. The delete wins over any write that comes before its checkpoint.
+This is what remains of [bug 12](bug-012-row-written-after-its-takedown.md). Only a checkpoint orders a write in one log after a delete in another. A gateway stored it only after it had acknowledged the delete,
+and at most once a second. The delete won over any write that came before its checkpoint.
 
 ## Fix
 
-There is none yet. A delete could wait for its checkpoint, but takedowns would then depend on the store and on the related collections.
+The write takes the checkpoint. A delete is acknowledged only once every gateway with a lease has it in its mirror, so the gateway that gets a later write can
+[see](../internal/gateway/relatives.go) that its key was deleted in a related collection. It then takes and stores a checkpoint before it sends the write. It does the same whenever it cannot
+tell: at its first write, after a gap in the mirror, and while it has no lease. Takedowns wait for nothing new, and the death of either gateway loses nothing.
+
+Writes must go on without the store and without other collections. If the store is down, the checkpoint is taken all the same and stored when it is back. If the logs cannot be read
+within a second, the write goes ahead without one. So the delete still wins, with the restore's warning, if the relative was unreachable at the time of the write, or if the store was down
+and the gateway died before it returned. Nothing durable then records the order of the two.
 
 ## Tests
 
-`test_restore_keeps_a_row_written_just_after_its_takedown`, which is expected to fail.
+`TestOnlyAWriteOfAKeyThatARelativeMayHaveDeletedNeedsACheckpoint`, `test_restore_keeps_a_row_written_just_after_its_takedown` and
+`test_restore_keeps_a_row_written_just_after_its_takedown_through_a_fault`.
 
 ## Cost
 
-None, since nothing has changed.
+Only collections that a restore links to a live one pay. Each written key is looked up in a table of at most 65,536 recent deletes for each relative. A write that needs a checkpoint waits for two barriers
+and one empty file, for a second at most, and concurrent writes share those. Once a relative has failed to answer, writes do not wait for it until it answers again. The time was not measured.

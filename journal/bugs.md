@@ -172,15 +172,15 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [133](bug-133-resent-delete-that-matched-nothing.md) | A resent delete by filter that had matched nothing erased a later insert | fixed |
 | [134](bug-134-flood-from-a-stranger.md) | A stranger's flood stalled a gateway for 8 s | fixed |
 | [135](bug-135-flood-with-a-token.md) | A read token's flood of calls stalled a gateway for seconds | fixed |
-| [136](bug-136-tiny-rows-already-stored.md) | Under IP, tiny rows that are already stored are not found | open |
+| [136](bug-136-tiny-rows-already-stored.md) | Under IP, tiny rows that are already stored are not found | fixed |
 | [137](bug-137-honest-calls-fail-the-challenge.md) | New pymilvus writes fail the challenge, even for fresh keys | fixed |
 | [138](bug-138-retry-older-than-assumed.md) | A retry that is older than the guard assumes undoes a takedown | fixed |
 | [139](bug-139-backups-with-one-name.md) | A backup of an idle collection failed if it followed another closely | fixed |
-| [140](bug-140-stalled-opening.md) | A copy whose opening was stalled shows a deleted row until the next replay | open |
-| [141](bug-141-write-just-after-a-takedown.md) | A restore leaves out a row that was written just after a namesake's takedown | open |
+| [140](bug-140-stalled-opening.md) | A copy whose opening was stalled shows a deleted row until the next replay | fixed |
+| [141](bug-141-write-just-after-a-takedown.md) | A restore leaves out a row that was written just after a namesake's takedown | fixed |
 | [142](bug-142-damaged-write-to-a-folder.md) | A write to a folder store succeeds although a bit has flipped | fixed |
 | [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | fixed |
-| [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | open |
+| [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | fixed |
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |

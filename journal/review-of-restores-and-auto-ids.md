@@ -31,6 +31,8 @@ its IDs, and the insert was sent again. Twelve clients each sent up to five inse
 
 ## What remains
 
+Bugs 140, 141 and 144 have been fixed since.
+
 - If nobody calls a copy whose opening was stalled, it can show a row that was deleted during the stall until the replay that follows the opening. See [bug 140](bug-140-stalled-opening.md).
 - A write within about a second of a live namesake's delete is left out of a restore. See [bug 141](bug-141-write-just-after-a-takedown.md).
 - Across clusters, auto IDs avoid those of the original only with high probability. They never overwrite a row.

@@ -18,7 +18,7 @@ and up to 128 more codes scored in each shard under IP. The time was not measure
 
 ## Left open
 
-[Bug 136](bug-136-tiny-rows-already-stored.md): tiny rows that are already stored.
+[Bug 136](bug-136-tiny-rows-already-stored.md): tiny rows that are already stored. It has been fixed since.
 
 ## What held
 

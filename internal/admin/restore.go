@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 const (
@@ -46,6 +48,9 @@ type Finish struct {
 	Until hlc.Timestamp
 	// Replayed becomes the target's Origin.Replayed. An entry that equals its position advances with it.
 	Replayed map[catalog.GlobalID]hlc.Timestamp
+
+	// catchUpOnly marks a replay that no restore command is waiting for. It applies nothing once the target has caught up.
+	catchUpOnly bool
 }
 
 // Finished is the answer to Finish.
@@ -79,6 +84,9 @@ func (s *Server) finishRestore(ctx context.Context, f Finish, out reply) error {
 	}
 	release := s.Gateway.KeepChanges(needed...)
 	err = s.replayAndOpen(ctx, f)
+	if err == nil {
+		err = s.catchUp(context.WithoutCancel(ctx), f)
+	}
 	if err == nil {
 		err = s.replayAfterOpening(ctx, f)
 	}
@@ -119,8 +127,7 @@ func (s *Server) replayAndOpen(ctx context.Context, f Finish) error {
 	}
 }
 
-// replayAfterOpening applies the deletes that were made while the target was being opened, even
-// if the caller has left. That also keeps the cut-off close to the end of the command.
+// replayAfterOpening keeps the cut-off close to the end of the command. It goes on if the caller has left.
 func (s *Server) replayAfterOpening(ctx context.Context, f Finish) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
 	defer cancel()
@@ -162,6 +169,11 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 		f.Positions[id] = max(position, recent.Through)
 		if replayed, ok := f.Replayed[id]; ok && replayed == position {
 			f.Replayed[id] = f.Positions[id]
+		}
+	}
+	if f.catchUpOnly {
+		if err := s.checkCatchingUp(ctx, f.Target); err != nil {
+			return false, err
 		}
 	}
 	err = failpoint.Hit("restore/replay")
@@ -210,11 +222,46 @@ func (s *Server) stillRestored(ctx context.Context, target catalog.ID, keys []sc
 	if def.Restoring() {
 		return keys, logs.Through, nil
 	}
-	keys, at, err := s.Gateway.Unchanged(ctx, target, keys, def.Origin.Opened)
-	if errors.Is(err, failure.NotServed) {
-		err = failure.Invalid.Errorf("collection %q opened too long ago to tell the restore's rows from those written since", def.Name)
+	return s.unchangedSinceOpening(ctx, def, keys)
+}
+
+// unchangedSinceOpening returns those keys that a restored collection has taken no write of since it opened, and the strong
+// snapshot up to which that is so.
+func (s *Server) unchangedSinceOpening(ctx context.Context, def *catalog.Collection, keys []schema.Key) ([]schema.Key, hlc.Timestamp, error) {
+	recent, err := s.Gateway.ChangesAfter(ctx, def.ID, def.Origin.Opened)
+	if err != nil {
+		return nil, 0, err
 	}
-	return keys, at, err
+	unchanged := make(map[schema.Key]takedown.Digest, len(keys))
+	for _, key := range keys {
+		unchanged[key] = takedown.DigestOf(key)
+	}
+	for _, change := range recent.Changes {
+		for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
+			delete(unchanged, key)
+		}
+	}
+	if sealed := (takedown.Interval{After: def.Origin.Opened, Through: recent.After}); sealed.After < sealed.Through {
+		byDigest := make(map[takedown.Digest]schema.Key, len(unchanged))
+		for key, digest := range unchanged {
+			byDigest[digest] = key
+		}
+		gaps, err := takedown.NewWriteRecord(s.Store, uint64(def.ID)).Scan(ctx, sealed, len(def.Shards), func(writes []takedown.Entry) error {
+			for _, w := range writes {
+				if key, ok := byDigest[w.Key]; ok {
+					delete(unchanged, key)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(gaps) > 0 {
+			return nil, 0, failure.Invalid.Errorf("the record of writes to collection %q has a gap, so the restore's rows cannot be told from those written since", def.Name)
+		}
+	}
+	return slices.Collect(maps.Keys(unchanged)), recent.Through, nil
 }
 
 // leavePhase moves the target on from the phase that def shows, unless it has left that phase since.
@@ -238,7 +285,14 @@ func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collecti
 		if next == catalog.RestoreDone && time.Now().After(deadline) {
 			return errStaleReplay
 		}
-		newest.Origin.Phase, newest.Origin.Opened, newest.Origin.Replayed = next, logs.Through, f.Replayed
+		// The catalog is immutable, and later replays advance f's maps.
+		newest.Origin.Phase, newest.Origin.Opened, newest.Origin.Replayed = next, logs.Through, maps.Clone(f.Replayed)
+		if next == catalog.RestoreDone {
+			backedUp := f.Backup.Collection
+			newest.Origin.CatchUp = &catalog.CatchUp{
+				Cluster: f.Backup.Cluster, ID: backedUp.ID, Name: backedUp.Name, Positions: maps.Clone(f.Positions), Until: f.Until,
+			}
+		}
 		return ctx.Err()
 	})
 }

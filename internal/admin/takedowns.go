@@ -128,15 +128,23 @@ func (c Client) Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestam
 }
 
 func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
+	reading, err := s.readTakedowns(ctx, r, func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) })
+	if err != nil {
+		return err
+	}
+	return out.answer(reading)
+}
+
+func (s *Server) readTakedowns(ctx context.Context, r takedownsRequest, send sendEntries) (Reading, error) {
 	// The unsealed deletes come first. Whatever is sealed meanwhile is then in the store.
 	recent, unreachable := s.recentDeletes(ctx, r.ID, r.After)
 	current, all, err := s.allCollections(ctx)
 	if err != nil {
-		return err
+		return Reading{}, err
 	}
 	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == r.ID })
 	if i < 0 {
-		return failure.NotFound.Errorf("there has never been a collection %d", r.ID)
+		return Reading{}, failure.NotFound.Errorf("there has never been a collection %d", r.ID)
 	}
 	dropped := current.Dropped(r.ID)
 	if def := current.Get(r.ID); def != nil && def.Dropping() {
@@ -144,7 +152,6 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 		unreachable = s.FinishDrop(ctx, def)
 		dropped = unreachable == nil
 	}
-	send := func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) }
 	var reading Reading
 	switch {
 	case dropped:
@@ -155,10 +162,7 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 	default:
 		reading, err = s.readLive(ctx, all[i], r.After, recent, send)
 	}
-	if err != nil {
-		return err
-	}
-	return out.answer(reading)
+	return reading, err
 }
 
 func (s *Server) recentDeletes(ctx context.Context, id catalog.ID, after hlc.Timestamp) (gateway.RecentDeletes, error) {

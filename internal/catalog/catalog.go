@@ -88,6 +88,21 @@ type Origin struct {
 	// Namesakes is what the restore found out about the earlier collections of this name.
 	// It is nil if an older program made the restore.
 	Namesakes *Namesakes `json:",omitempty"`
+	// CatchUp is set from the opening until the deletes that were made before it are known to have been applied.
+	CatchUp *CatchUp `json:",omitempty"`
+}
+
+// CatchUp is what any gateway needs in order to replay the deletes that a restored collection may lack as it opens.
+// The write that opens it can take any length of time, so only a replay that begins afterwards is sure to have them all.
+type CatchUp struct {
+	// Cluster, ID and Name are those of the collection that was backed up.
+	Cluster string
+	ID      ID
+	Name    string
+	// Positions says up to when each related collection's deletes had been applied before the opening.
+	Positions map[GlobalID]hlc.Timestamp
+	// No delete later than Until is replayed.
+	Until hlc.Timestamp
 }
 
 // Namesakes describes the collections that had a restored collection's name and root before it.
@@ -111,7 +126,7 @@ const (
 	RestoreLoading RestorePhase = "loading"
 	// RestoreOpening means that the last deletes are being replayed, and that clients' calls wait.
 	RestoreOpening RestorePhase = "opening"
-	// RestoreDone means that the collection is like any other.
+	// RestoreDone means that the collection is open. Reads still wait for its Origin.CatchUp, if it has one.
 	RestoreDone RestorePhase = ""
 )
 
@@ -139,6 +154,10 @@ func (c *Collection) RestoredFromElsewhere(cluster string) bool {
 
 // Restoring reports whether a restore into c is running, or was interrupted.
 func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Phase != RestoreDone }
+
+// CatchingUp reports whether c has been opened by a restore, and may still lack some deletes from before that.
+// It takes writes, which those deletes spare, but no reads.
+func (c *Collection) CatchingUp() bool { return c.Origin != nil && c.Origin.CatchUp != nil }
 
 // Shard says where one log lives.
 type Shard struct {

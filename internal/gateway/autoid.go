@@ -9,12 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -22,26 +25,54 @@ import (
 const (
 	// autoIDPage is how many keys one read of a block's rows returns.
 	autoIDPage = 1024
-	// spareAfter is how long an insert waits for the store before it turns to the spare block.
+	// spareAfter is how long an insert waits for the store, or the query nodes, before it turns to the spare block.
 	spareAfter = 2 * time.Second
-	// sparePause separates two attempts to reserve spare blocks.
+	// sparePause separates two attempts to reserve spare blocks, or to read them.
 	sparePause = time.Second
+	// spareChecksAtOnce keeps a gateway that opens many collections from crowding out its clients' reads.
+	spareChecksAtOnce = 4
 )
 
-// autoIDs is the block from which this gateway gives out a collection's auto IDs.
+// autoIDs is the block from which this gateway gives out a collection's auto IDs, and a spare one.
+type autoIDs struct {
+	refilling chan struct{} // has room for the one call that may reserve or read a block
+
+	mu sync.Mutex // guards the fields below
+	idBlock
+	// spare is reserved and read as the collection is opened. It serves if the store or the
+	// query nodes are down when the first block is needed.
+	spare idBlock
+}
+
+// idBlock is the IDs from next to before end.
 //
 // The catalog keeps other gateways out of the block, but an upsert, an import or a restore may write any
 // key. So the gateway reads once which rows lie in the block, and from then on watches its mirrors for more.
 //
 // Invariant: if checked is not nil, no row of shard i has a key in [next, end) at the time checked[i].
-type autoIDs struct {
-	refilling chan struct{} // has room for the one call that may reserve or read a block
-
-	mu        sync.Mutex // guards the fields below
+type idBlock struct {
 	next, end int64
 	checked   []hlc.Timestamp
-	// The spare block serves if the store is down when the first block is needed.
-	spareFirst, spareEnd int64
+	// scanned has the files that are known to have no key in [next, end). It belongs to whoever is refilling.
+	scanned map[string]bool
+}
+
+// newIDBlock returns the usable part of a reservation.
+func newIDBlock(first, end int64) idBlock {
+	// As strings, the IDs are a range of keys only if they all have the same number of digits.
+	for power := int64(10); power < end && power < 1e18; power *= 10 {
+		if power > first {
+			end = power
+		}
+	}
+	return idBlock{next: first, end: end}
+}
+
+// skip moves next past a key, if that lies in the block.
+func (b *idBlock) skip(key schema.Key) {
+	if id := idOf(key); id >= b.next && id < b.end {
+		b.next = id + 1
+	}
 }
 
 // TakeAutoIDs returns the first of n consecutive IDs that nobody else will be given, and a time at which no
@@ -90,61 +121,117 @@ func (a *autoIDs) beforeTrim(mirrors []*growing.Segment) {
 	defer a.mu.Unlock()
 	for shard, mirror := range mirrors {
 		a.catchUp(shard, mirror)
+		a.spare.catchUp(shard, mirror)
 	}
 }
 
 // catchUp moves next past the rows that a shard has written since it was last checked.
-func (a *autoIDs) catchUp(shard int, mirror *growing.Segment) {
+func (b *idBlock) catchUp(shard int, mirror *growing.Segment) {
 	_, newest := mirror.Bounds()
-	if a.checked == nil || newest <= a.checked[shard] {
+	if b.checked == nil || newest <= b.checked[shard] {
 		return
 	}
-	changes, err := mirror.Changes(a.checked[shard], newest)
+	changes, err := mirror.Changes(b.checked[shard], newest)
 	if err != nil {
-		a.checked = nil
+		b.checked = nil
 		return
 	}
 	for _, change := range changes {
 		for _, key := range change.Rows.Keys {
-			if id := idOf(key); id >= a.next && id < a.end {
-				a.next = id + 1
-			}
+			b.skip(key)
 		}
 	}
-	a.checked[shard] = newest
+	b.checked[shard] = newest
 }
 
 // refillAutoIDs reserves a new block unless the present one has room for n, and reads the rows that lie in it.
-func (c *collection) refillAutoIDs(ctx context.Context, n int64) error {
+// If the query nodes cannot tell it those, it turns to the spare block, and failing that to the store.
+func (c *collection) refillAutoIDs(ctx context.Context, n int64) (err error) {
 	a := &c.autoIDs
 	a.mu.Lock()
-	next, end := a.next, a.end
 	a.checked = nil
+	block := a.idBlock
 	a.mu.Unlock()
-	var err error
-	if end-next < n {
-		next, end, err = c.reserveAutoIDs(ctx)
+	if block.end-block.next < n {
+		block, err = c.reserveAutoIDs(ctx)
 		if err != nil {
 			return err
 		}
 	}
 	release := c.g.KeepChanges(c.def.Load().ID) // The mirrors must reach back to the read's snapshot.
 	defer release()
-	next, at, err := c.skipRows(ctx, next, end)
-	mirrors := c.logs.Mirrors()
-
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.next, a.end = next, end
-	if err == nil {
-		a.checked = slices.Repeat([]hlc.Timestamp{at}, len(mirrors))
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.idBlock = block
+	}()
+	if block.checked != nil {
+		return nil
+	}
+	patient := ctx
+	if a.peekSpare().checked != nil || block.scanned != nil {
+		var cancel context.CancelFunc
+		patient, cancel = context.WithTimeout(ctx, spareAfter)
+		defer cancel()
+	}
+	err = c.checkBlock(patient, &block)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if a.peekSpare().checked != nil {
+		block = a.swapSpare(block)
+		return nil
+	}
+	if passing(err) || patient.Err() != nil {
+		return c.checkBlockInStore(ctx, &block)
 	}
 	return err
 }
 
-func (c *collection) reserveAutoIDs(ctx context.Context) (first, end int64, err error) {
+// checkBlock asks the query nodes which rows lie in a block.
+func (c *collection) checkBlock(ctx context.Context, b *idBlock) error {
+	next, at, err := c.skipRows(ctx, b.next, b.end)
+	b.next = next
+	if err == nil {
+		b.checked = slices.Repeat([]hlc.Timestamp{at}, len(c.def.Load().Shards))
+	}
+	return err
+}
+
+// checkBlockInStore is checkBlock without the query nodes. It reads every file of the newest view, which may
+// take longer than one insert waits, so the next call goes on where this one stopped.
+func (c *collection) checkBlockInStore(ctx context.Context, b *idBlock) error {
+	v := c.views()[0]
+	if b.scanned == nil {
+		b.scanned = map[string]bool{}
+	}
+	scan := func(file string, keys func(context.Context, blob.Store, string, func(schema.Key)) error) error {
+		if b.scanned[file] {
+			return nil
+		}
+		if err := keys(ctx, c.g.Store, file, b.skip); err != nil {
+			return fmt.Errorf("the query nodes cannot tell which of them are in use, and the object store has not yet: %w", err)
+		}
+		b.scanned[file] = true
+		return nil
+	}
+	for i := range v.Regions {
+		if err := scan(v.Regions[i].File, segment.BaseKeys); err != nil {
+			return err
+		}
+	}
+	for _, delta := range v.Deltas {
+		if err := scan(delta.File, segment.DeltaKeys); err != nil {
+			return err
+		}
+	}
+	b.checked, b.scanned = slices.Repeat([]hlc.Timestamp{v.Frontier}, len(c.def.Load().Shards)), nil
+	return nil
+}
+
+func (c *collection) reserveAutoIDs(ctx context.Context) (block idBlock, err error) {
 	id, a := c.def.Load().ID, &c.autoIDs
-	if a.hasSpare() {
+	if a.peekSpare().end != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, spareAfter)
 		defer cancel()
@@ -153,40 +240,84 @@ func (c *collection) reserveAutoIDs(ctx context.Context) (first, end int64, err 
 		if next.Closed(id) || next.Get(id) == nil {
 			return ErrDropped
 		}
-		first, end = next.ReserveAutoIDs(next.Get(id))
+		block = newIDBlock(next.ReserveAutoIDs(next.Get(id)))
 		return nil
 	})
-	if err != nil && !errors.Is(err, ErrDropped) && a.hasSpare() {
-		first, end = a.swapSpare(0, 0)
-		err = nil
+	if err != nil && !errors.Is(err, ErrDropped) && a.peekSpare().end != 0 {
+		return a.swapSpare(idBlock{}), nil
 	}
-	// As strings, the IDs are a range of keys only if they all have the same number of digits.
-	for power := int64(10); power < end && power < 1e18; power *= 10 {
-		if power > first {
-			end = power
-		}
-	}
-	return first, end, err
+	return block, err
 }
 
-func (a *autoIDs) hasSpare() bool {
+// peekSpare returns a copy of the spare block, of which only the bounds, and whether checked is nil, may be read.
+func (a *autoIDs) peekSpare() idBlock {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.spareEnd != 0
+	return a.spare
 }
 
 func (a *autoIDs) hasAnyBlock() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.end != 0 || a.spareEnd != 0
+	return a.end != 0 || a.spare.end != 0
 }
 
-func (a *autoIDs) swapSpare(first, end int64) (oldFirst, oldEnd int64) {
+func (a *autoIDs) swapSpare(block idBlock) (old idBlock) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	oldFirst, oldEnd = a.spareFirst, a.spareEnd
-	a.spareFirst, a.spareEnd = first, end
-	return oldFirst, oldEnd
+	old, a.spare = a.spare, block
+	return old
+}
+
+// checkSpareAutoIDs reads which rows lie in the spare block, unless some block is ready for use.
+func (c *collection) checkSpareAutoIDs(ctx context.Context) error {
+	a, def := &c.autoIDs, c.def.Load()
+	a.mu.Lock()
+	before, ready := a.spare, a.checked != nil || a.spare.checked != nil
+	a.mu.Unlock()
+	if ready || before.next == before.end || def.Restoring() || def.CatchingUp() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	release := c.g.KeepChanges(def.ID)
+	defer release()
+	block := idBlock{next: before.next, end: before.end}
+	if err := c.checkBlock(ctx, &block); err != nil {
+		return err
+	}
+	mirrors := c.logs.Mirrors()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.spare.next == before.next && a.spare.end == before.end { // Otherwise an insert has taken it meanwhile.
+		a.spare = block
+		for shard, mirror := range mirrors {
+			a.spare.catchUp(shard, mirror)
+		}
+	}
+	return nil
+}
+
+// keepCheckingSpareAutoIDs has the spare blocks read as soon as they are reserved, until ctx ends.
+func (g *Gateway) keepCheckingSpareAutoIDs(ctx context.Context) {
+	ticker := time.NewTicker(sparePause)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-g.newSpares:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		var checks panics.Group
+		checks.SetLimit(spareChecksAtOnce)
+		for _, c := range *g.open.Load() {
+			if c.def.Load().Schema.AutoID {
+				checks.Go(func() error { return c.checkSpareAutoIDs(ctx) })
+			}
+		}
+		_ = checks.Wait() // The next round tries again.
+	}
 }
 
 // keepSpareAutoIDs reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
@@ -207,11 +338,10 @@ func (g *Gateway) keepSpareAutoIDs(ctx context.Context) {
 
 // reserveSpareAutoIDs serves all the collections that have no block with one change of the catalog.
 func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
-	type block struct{ first, end int64 }
-	blocks := map[*collection]block{}
+	blocks := map[*collection]idBlock{}
 	for _, c := range *g.open.Load() {
 		if c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
-			blocks[c] = block{}
+			blocks[c] = idBlock{}
 		}
 	}
 	if len(blocks) == 0 {
@@ -221,8 +351,7 @@ func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
 	defer cancel()
 	err := g.State.Update(ctx, func(next *catalog.Catalog) error {
 		for c := range blocks {
-			first, end := next.ReserveSpareAutoIDs(c.def.Load())
-			blocks[c] = block{first, end}
+			blocks[c] = newIDBlock(next.ReserveSpareAutoIDs(c.def.Load()))
 		}
 		return nil
 	})
@@ -230,8 +359,9 @@ func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
 		return err
 	}
 	for c, b := range blocks {
-		c.autoIDs.swapSpare(b.first, b.end)
+		c.autoIDs.swapSpare(b)
 	}
+	g.newSpares.Raise()
 	return nil
 }
 

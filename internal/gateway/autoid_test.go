@@ -10,7 +10,7 @@ import (
 
 func TestAutoIDsPassTheRowsThatAreWrittenIntoTheirBlock(t *testing.T) {
 	mirror := growing.New(10)
-	ids := autoIDs{next: 100, end: 200, checked: []hlc.Timestamp{10}}
+	ids := autoIDs{idBlock: idBlock{next: 100, end: 200, checked: []hlc.Timestamp{10}}}
 	write := func(at hlc.Timestamp, key schema.Key) {
 		change := &growing.Change{Time: at}
 		change.Rows.Append(schema.Row{Key: key, Vector: []float32{0}})

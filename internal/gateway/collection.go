@@ -45,6 +45,8 @@ type collection struct {
 	calibrator   recall.Calibrator
 	autoIDs      autoIDs
 	retries      admission.RetryQueue
+	catchUp      catchUp
+	relatives    relativeWatches
 
 	changing  sync.Mutex
 	adopting  atomic.Bool           // a goroutine is opening a view

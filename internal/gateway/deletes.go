@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -16,13 +14,20 @@ import (
 // RecentDeletes is the deletes of a collection in (After, Through], as a gateway's mirrors hold them.
 type RecentDeletes struct {
 	After, Through hlc.Timestamp
-	// Changes are the writes that deleted any key.
+	// Changes are the writes that deleted any key or, from ChangesAfter, all the writes.
 	Changes []*growing.Change
 }
 
 // DeletesAfter returns every delete later than after that has been acknowledged so far. If the
 // mirrors no longer reach back that far, the result begins at a published view's frontier instead.
 func (g *Gateway) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	recent, err := g.ChangesAfter(ctx, id, after)
+	recent.Changes = slices.DeleteFunc(recent.Changes, func(change *growing.Change) bool { return len(change.Deletes) == 0 })
+	return recent, err
+}
+
+// ChangesAfter is DeletesAfter for every write, whether or not it deleted anything.
+func (g *Gateway) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
 	c, err := g.awaitCollection(ctx, id)
 	if err != nil {
 		return RecentDeletes{}, err
@@ -32,11 +37,11 @@ func (g *Gateway) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Tim
 		if err != nil {
 			return RecentDeletes{}, g.explain(id, err)
 		}
-		deletes, held := deletesIn(at, after)
+		deletes, held := changesIn(at, after)
 		if held {
 			return deletes, nil
 		}
-		deletes, held = deletesIn(at, max(after, c.views()[0].Frontier))
+		deletes, held = changesIn(at, max(after, c.views()[0].Frontier))
 		if held {
 			return deletes, nil
 		}
@@ -47,8 +52,8 @@ func (g *Gateway) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Tim
 	}
 }
 
-// deletesIn returns the deletes in a snapshot that are later than after, and whether it holds them all.
-func deletesIn(at snapshot.Snapshot, after hlc.Timestamp) (RecentDeletes, bool) {
+// changesIn returns the writes in a snapshot that are later than after, and whether it holds them all.
+func changesIn(at snapshot.Snapshot, after hlc.Timestamp) (RecentDeletes, bool) {
 	deletes := RecentDeletes{After: after, Through: at.Time}
 	if after >= at.Time {
 		return deletes, true
@@ -58,11 +63,7 @@ func deletesIn(at snapshot.Snapshot, after hlc.Timestamp) (RecentDeletes, bool) 
 		if err != nil {
 			return RecentDeletes{}, false
 		}
-		for _, change := range changes {
-			if len(change.Deletes) > 0 {
-				deletes.Changes = append(deletes.Changes, change)
-			}
-		}
+		deletes.Changes = append(deletes.Changes, changes...)
 	}
 	return deletes, true
 }
@@ -82,33 +83,4 @@ func (g *Gateway) KeepChanges(ids ...catalog.ID) (release func()) {
 			v.readers.Add(-1)
 		}
 	}
-}
-
-// Unchanged returns those keys that have been neither written nor deleted after a time, and the Strong
-// snapshot up to which that is so. It fails with failure.NotServed if the mirrors no longer reach back that far.
-func (g *Gateway) Unchanged(ctx context.Context, id catalog.ID, keys []schema.Key, after hlc.Timestamp) ([]schema.Key, hlc.Timestamp, error) {
-	c, err := g.awaitCollection(ctx, id)
-	if err != nil {
-		return nil, 0, err
-	}
-	at, err := c.logs.Acquire(ctx, snapshot.Freshness{Level: snapshot.Strong})
-	if err != nil {
-		return nil, 0, g.explain(id, err)
-	}
-	unchanged := make(map[schema.Key]bool, len(keys))
-	for _, key := range keys {
-		unchanged[key] = true
-	}
-	for _, mirror := range at.Shards {
-		changes, err := mirror.Changes(min(after, at.Time), at.Time)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, change := range changes {
-			for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
-				delete(unchanged, key)
-			}
-		}
-	}
-	return slices.Collect(maps.Keys(unchanged)), at.Time, nil
 }

@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/vector"
 )
 
 // gainsFromBound reports whether the request is an exact search that is worth an approximate one first. One
@@ -45,4 +49,25 @@ func (s *search) answerWithinBound(ctx context.Context, target float64) (read.Re
 // boundAbove returns a bound that is very likely to exceed the true value of an approximate distance.
 func boundAbove(distance float32) read.Bound {
 	return read.Bound{Set: true, Distance: distance + scoreTolerance*max(distance, -distance)}
+}
+
+// reachesTinyRows reports whether the answer to an approximate search under IP may depend on the order of rows that are
+// shorter than schema.MinNorm. Their squares underflow, so neither the cells nor the codes can rank them. Writes refuse
+// such rows, but a change of metric, a restore or an earlier build may have left some.
+//
+// No such row scores more than MinNorm times the query's length, and an ordinary row hardly ever scores so little unless it
+// scores zero. A row that scores zero counts only if it lies among tiny rows, where the search may have stopped at it.
+func reachesTinyRows(q *read.Request, hits []read.Hit) bool {
+	if q.Mode != read.Nearest || q.Metric != vector.IP {
+		return false
+	}
+	var squares float64
+	for _, x := range q.Vector {
+		squares += float64(x) * float64(x)
+	}
+	limit := schema.MinNorm * math.Sqrt(squares)
+	tiny := func(distance float32) bool { return distance != 0 && math.Abs(float64(distance)) < limit }
+	return q.MaxDistance.Set && tiny(q.MaxDistance.Distance) || slices.ContainsFunc(hits, func(hit read.Hit) bool {
+		return tiny(hit.Distance) || hit.Distance == 0 && tiny(hit.CentroidDistance)
+	})
 }

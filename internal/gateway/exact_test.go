@@ -88,3 +88,26 @@ func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
 		t.Errorf("with a bound: %t; got %v, want %v", bounded.Load(), got.Hits, want)
 	}
 }
+
+func TestOnlyAnAnswerThatReachesTinyRowsIsMadeExact(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		query float32
+		hit   read.Hit
+		want  bool
+	}{
+		{"an ordinary row", 1, read.Hit{Distance: -0.5}, false},
+		{"an ordinary row and a tiny query", 1e-25, read.Hit{Distance: -5e-26}, false},
+		{"a row at right angles", 1, read.Hit{CentroidDistance: -0.1}, false},
+		{"a zero query", 0, read.Hit{}, false},
+		{"a tiny row", 1, read.Hit{Distance: -1e-25}, true},
+		{"a tiny row that points away", 1, read.Hit{Distance: 1e-25}, true},
+		{"a tiny row and a long query", 1e15, read.Hit{Distance: -1e-10}, true},
+		{"a zero row among tiny ones", 1, read.Hit{CentroidDistance: 1e-27}, true},
+	} {
+		q := read.Request{Mode: read.Nearest, Metric: vector.IP, Vector: []float32{c.query, 0}}
+		if got := reachesTinyRows(&q, []read.Hit{c.hit}); got != c.want {
+			t.Errorf("%s: got %t", c.name, got)
+		}
+	}
+}

@@ -36,6 +36,9 @@ import (
 // Gateway serves every collection. Its errors carry a failure.Code.
 type Gateway struct {
 	cluster.Node
+	// CatchUp replays the deletes that a newly restored collection may lack. It must be set before Run.
+	CatchUp func(context.Context, *catalog.Collection) error
+
 	logReplicas int
 	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
 	hub         *snapshot.Hub
@@ -62,6 +65,8 @@ type Gateway struct {
 	following   sync.Mutex // serialises follow
 	// newCollections says that open may have gained some.
 	newCollections wait.Signal
+	// newSpares says that some collections have gained a spare block of auto IDs.
+	newSpares wait.Signal
 	// open is replaced, never modified, and only by follow.
 	open atomic.Pointer[map[catalog.ID]*collection]
 }
@@ -77,8 +82,9 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	g.linkChecks = make(chan *peer, maxLinkChecks)
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
 	g.checkpoints.wake, g.checkpoints.due = wait.NewSignal(), map[catalog.ID]*catalog.Collection{}
-	g.newCollections = wait.NewSignal()
 	g.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
+	g.checkpoints.requested = wait.NewSignal()
+	g.newCollections, g.newSpares = wait.NewSignal(), wait.NewSignal()
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
@@ -107,7 +113,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	helpers.Go(func() { g.keepViews(ctx) })
 	helpers.Go(func() { g.keepSpareAutoIDs(ctx) })
+	helpers.Go(func() { g.keepCheckingSpareAutoIDs(ctx) })
 	helpers.Go(func() { g.keepCheckpointing(ctx) })
+	helpers.Go(func() { g.serveRelativeWatches(ctx) })
 	helpers.Go(func() { g.watchOutages(ctx) })
 	helpers.Go(func() { g.watchStuckViews(ctx) })
 	helpers.Go(func() { g.followByProxy(ctx) })
@@ -186,8 +194,23 @@ func (g *Gateway) follow(context.Context) {
 	g.wake.Raise()
 }
 
-// collection returns a collection that clients may use.
+// collection returns a collection that clients may read.
 func (g *Gateway) collection(ctx context.Context, id catalog.ID) (*collection, error) {
+	c, err := g.writableCollection(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if def := c.def.Load(); def.Restoring() || def.CatchingUp() {
+		err = c.awaitCatchUp(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// writableCollection returns a collection that clients may write to.
+func (g *Gateway) writableCollection(ctx context.Context, id catalog.ID) (*collection, error) {
 	c, err := g.awaitCollection(ctx, id)
 	if err == nil && c.def.Load().Restoring() {
 		err = g.awaitRestore(ctx, id)

@@ -285,8 +285,20 @@ func (s *search) receive(replies [][]byte) error {
 	return s.size.report()
 }
 
-// answer runs the search for a recall, once it has a slot.
+// answer runs the search for a recall. If the index turns out to be unable to rank the rows, it makes an exact search.
 func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
+	result, err := s.planAndRun(ctx, target)
+	if err != nil || !reachesTinyRows(&s.request, result.Hits) {
+		return result, err
+	}
+	s.request.Mode = read.Exact
+	result, err = s.planAndRun(ctx, target)
+	s.request.Mode = read.Nearest
+	return result, err
+}
+
+// planAndRun runs the search once it has a slot.
+func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, error) {
 	if s.head != nil { // it has been planned, and admitted
 		s.searchPlan = s.head.searchPlan
 		return s.run(ctx)

@@ -85,6 +85,8 @@ func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memory
 		adoptions.Go(func() { c.adoptNewest(ctx, id) })
 	}
 	c.checkDefinition()
+	c.takeOverCatchUp(ctx, adoptions)
+	c.maintainRelativeWatches()
 	budget.longReads -= c.release(budget.longReads)
 	c.limitBacklog(budget)
 }

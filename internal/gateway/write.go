@@ -35,7 +35,7 @@ func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Tim
 
 // WriteIf is Write for only those keys of m that meet the condition. It also returns the others.
 func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (_ hlc.Timestamp, _ []schema.Key, err error) {
-	open := g.collection
+	open := g.writableCollection
 	if m.Restore {
 		open = g.awaitCollection
 	}
@@ -51,6 +51,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 				return 0, nil, failure.Invalid.Errorf("row %d: %w", i, err)
 			}
 		}
+	}
+	if !m.Restore && !condition.AutoIDs {
+		c.orderAfterRelatives(ctx, m.Rows.Keys)
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())

@@ -52,7 +52,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 
 		case meta.GatewayRole:
 			p.gateway = gateway.New(env, n.LogReplicas)
-			operator.Gateway = p.gateway
+			operator.Gateway, p.gateway.CatchUp = p.gateway, operator.CatchUp
 			public := milvus.New(p.gateway, milvus.Config{
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,
 				ReadPause: env.Net.IntakePause,

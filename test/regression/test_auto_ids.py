@@ -156,3 +156,27 @@ def test_auto_id_inserts_go_on_without_the_query_nodes(up):
         k.kill(node)
     insert(first)
     assert attempt(insert, second) is not None, "a gateway's first insert with auto IDs failed while the query nodes were down"
+
+
+@bug(144)
+@pytest.mark.parametrize("key_type", ["int", "string"])
+def test_gateway_that_starts_without_the_query_nodes_gives_out_auto_ids(up, key_type):
+    """Rows are upserted into the blocks of IDs that will be reserved next, in two seals. Both query nodes die, and a gateway restarts.
+    It takes an insert with auto IDs, and gives out none of those keys."""
+    k = up()
+    insert, client, upserted = with_auto_ids(k, key_type), k.client(1), set()
+    last = max(insert("fresh", 10))
+    for offset in 0, 100:
+        keys = [(((last >> 28) + block) << 28) + offset + i for block in range(1, 9) for i in range(20)]
+        client.upsert("c", [{"id": key if key_type == "int" else str(key), "vector": [0.0] * 4, "title": "upserted"} for key in keys])
+        client.flush("c", timeout=30)
+        upserted.update(keys)
+    time.sleep(3)  # for the logs to be trimmed
+    for node in "query-1", "query-2":
+        k.kill(node)
+    restart(k, "gateway-1")
+    given, rows = set(), [{"vector": [1.0, i, 0, 0]} for i in range(200)]
+    eventually(lambda: given.update(map(int, k.client(0).insert("c", rows, timeout=10)["ids"])) or True, 25)
+    assert given, "a gateway that started while the query nodes were down took no insert with auto IDs"
+    assert {key >> 28 for key in given} <= {key >> 28 for key in upserted}, "set-up: the IDs came from another block"
+    assert not given & upserted, "an insert with auto IDs replaced acknowledged rows"

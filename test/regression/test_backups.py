@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import all_ready, live, lone, one_sealed_row, rest, s3_behind_a_proxy, sealed_and_unsealed, store_vanishes
+from scenarios import all_ready, live, lone, one_sealed_row, rest, restart, s3_behind_a_proxy, sealed_and_unsealed, store_vanishes
 
 
 def backed_up(k):
@@ -463,3 +463,67 @@ def test_restore_keeps_a_row_written_just_after_its_takedown(up):
     k.cli("restore", "c", place, "--as", "copy")
     lost = set(range(20)) - set(ids(client, "copy"))
     assert not lost, f"the restore left out {len(lost)} of 10 rows, each written after its key's delete was acknowledged"
+
+
+@bug(140)
+@pytest.mark.parametrize("stalled", [["gateway-1"], ["gateway-1", "gateway-2"]], ids=["one", "both"])
+def test_copy_is_served_without_the_row_though_its_restore_stalls_after_the_opening(up, stalled):
+    """A row is taken down in the original during the last replay before the opening. The gateway that opens the copy then stalls, and
+    perhaps no gateway can write the catalog any more. The other gateway serves the copy all the same, and never with that row."""
+    k = up()
+    restore_in_its_last_step(k)
+    k.failpoint(["gateway-1"], "restore/replay", "sleep 20s")
+    k.failpoint(stalled[1:], "blob/write", "fail")
+    k.client(1).delete("c", ids=[7])
+    assert eventually(lambda: not opening(k), 10, every=0.02), "set-up: the copy did not open"
+    keys = live(k, "copy", gateway=1) or live(k, "copy", gateway=1)
+    assert keys, "the copy is open, but cannot be read"
+    assert 7 not in keys, "the copy was served with a row that was taken down before it opened"
+
+
+@bug(141)
+@pytest.mark.parametrize("fault", ["gateways die", "store is down"])
+def test_restore_keeps_a_row_written_just_after_its_takedown_through_a_fault(up, fault):
+    """Keys are deleted in a copy through one gateway, and each is at once written to the original through the other. Either both gateways
+    then die, or the store is down throughout. A restore under the copy's name has those rows, but not one that was written before its delete."""
+    k = up()
+    first, second, place = k.client(0), k.client(1), k.dir / "backups"
+    create(first)
+    first.insert("c", [row(key) for key in range(20)])
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "copy")
+    k.failpoint(k.nodes, "blob/write", "fail" if fault == "store is down" else "")
+    for key in range(10):
+        second.upsert("c", [row(10, title="before its delete")], timeout=10)
+        first.delete("copy", ids=[key, 10], timeout=10)
+        second.upsert("c", [row(key, title="listed again")], timeout=10)
+    k.failpoint(k.nodes, "blob/write", "")
+    if fault == "gateways die":
+        restart(k, "gateway-1", "gateway-2")
+        assert eventually(lambda: live(k, gateway=0) and live(k, gateway=1), 20), "set-up: the gateways did not come back"
+    k.cli("backup", "c", place)
+    k.client(0).drop_collection("copy")
+    time.sleep(2)  # for the checkpoints that waited for the store
+    k.cli("restore", "c", place, "--as", "copy")
+    kept = set(live(k, "copy"))
+    assert 10 not in kept, "a takedown was undone"
+    assert len(kept) == 19, f"the restore left out {19 - len(kept)} of 10 rows, each written after its key's delete was acknowledged"
+
+
+@bug(140)
+def test_copy_catches_up_from_the_store_after_every_gateway_died(up):
+    """Two rows are taken down in the original just before the copy opens, and one is then written to the copy. The command and both gateways
+    die before the last replay, and the logs are trimmed. When a gateway is back it serves the copy, with the new row and without the other."""
+    k = up()
+    job = restore_in_its_last_step(k)
+    k.failpoint(k.nodes, "restore/replay", "sleep 30s")
+    k.client(1).delete("c", ids=[7, 8])
+    assert eventually(lambda: not opening(k), 10, every=0.02), "set-up: the copy did not open"
+    assert eventually(lambda: rest(k, 1, "entities/upsert", collectionName="copy", data=[row(8)])["code"] == 0, 10), "the open copy takes no writes"
+    job.kill()
+    for node in "gateway-1", "gateway-2":
+        k.kill(node)
+    time.sleep(10)  # for the seals, and the trimming of the logs
+    k.start("gateway-2")
+    assert eventually(lambda: live(k, "copy", gateway=1), 20), "the copy cannot be read"
+    assert set(range(100)) - set(live(k, "copy", gateway=1)) == {7}, "the copy has a row that was taken down, or lacks one that was written"

@@ -125,6 +125,30 @@ def test_recall_of_tiny_rows_after_a_change_to_ip(up):
     assert got > 0.9, f"recall@10 is {got:.3f}"
 
 
+@bug(136)
+@pytest.mark.parametrize("dimension, norm, others", [(64, 1e-19, 0), (64, 1e-36, 0), (64, 1e-25, 4000), (768, 1e-25, 0)])
+def test_recall_of_other_tiny_rows_after_a_change_to_ip(up, dimension, norm, others):
+    """The same at other norms and dimensions, and beside rows that are zero or that point away from every query."""
+    client, rng = up(gateways=1).client(), np.random.default_rng(1)
+    rows, queries = np.split(unit(rng.normal(size=(4030 + others, 8)) @ rng.normal(size=(8, dimension))), [4000 + others])
+    rows[others:] *= norm
+    rows[:others // 2] = 0
+    rows[others // 2:others, 0], queries[:, 0] = -100, 0.5
+    client.create_collection("c", dimension=dimension, metric_type="COSINE", num_shards=1, timeout=30)
+    insert(client, 0, rows.astype("f4"))
+    settle(client)
+    client.release_collection("c")
+    client.drop_index("c", "vector")
+    index = client.prepare_index_params()
+    index.add_index("vector", index_type="AUTOINDEX", metric_type="IP")
+    client.create_index("c", index)
+    client.load_collection("c")
+    time.sleep(3)  # for the regions to be redrawn
+    settle(client)
+    got = recall(search(client, queries, 10), -queries.astype("f8") @ rows.astype("f8").T, 10)
+    assert got > 0.9, f"recall@10 is {got:.3f}"
+
+
 @bug(108)
 def test_rows_in_distant_clumps_are_found_by_their_own_vectors(up):
     """120,000 rows lie in three clumps, which are 1,400 times as far apart as they are wide, as when one feature has not been scaled.
