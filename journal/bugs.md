@@ -167,7 +167,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [128](bug-128-async-takedown-behind-a-proxy.md) | A repeated asynchronous takedown fails behind a proxy that replaces the user agent | shown impossible |
 | [129](bug-129-paused-majority-after-a-force.md) | A paused majority woke after force-recover, and lost a takedown | fixed |
 | [130](bug-130-reads-without-a-coordinator.md) | Reads stay refused after force-recover when etcd's majority is gone too | fixed |
-| [131](bug-131-majority-cut-off-from-everything.md) | A majority that is cut off from everything goes on after force-recover | shown impossible |
+| [131](bug-131-majority-cut-off-from-everything.md) | A majority that is cut off from everything goes on after force-recover | partly fixed |
 | [132](bug-132-node-insert-held-up-twice.md) | A Node insert undid a takedown after two requests were held up equally | fixed |
 | [133](bug-133-resent-delete-that-matched-nothing.md) | A resent delete by filter that had matched nothing erased a later insert | fixed |
 | [134](bug-134-flood-from-a-stranger.md) | A stranger's flood stalled a gateway for 8 s | fixed |

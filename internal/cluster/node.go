@@ -36,6 +36,8 @@ type Node struct {
 	// Disk watches the file system under Dir, and StoreDisk the one under an object store
 	// that is a folder. Either may be nil.
 	Disk, StoreDisk *disk.Monitor
+	// Contact is nil on a node that answers no roll calls.
+	Contact *Contact
 }
 
 // Members is Meta.Members with every node, even on one that does not follow them all.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -22,6 +23,8 @@ const (
 	openRollCalls = "roll-calls/open/"
 	// rollCallWait lets every node look for open roll calls twice.
 	rollCallWait = 2*pollEvery + 500*time.Millisecond
+	// cutOffAfter is shorter than the two roll calls, and the wait between them, after which force-recover gives a node up.
+	cutOffAfter = 2*rollCallWait + time.Second
 )
 
 func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/" }
@@ -68,21 +71,39 @@ func closeRollCall(ctx context.Context, store blob.Store, id string) {
 	}
 }
 
+// Contact knows when a node was last in a position to answer a roll call.
+type Contact struct {
+	began time.Time
+	last  atomic.Int64 // as a time.Duration since began
+}
+
+// NewContact returns the Contact of a node that has just read the store.
+func NewContact() *Contact { return &Contact{began: time.Now()} }
+
+// CutOff reports whether the node has lost both the store and etcd, so that force-recover may soon take it for gone.
+func (n Node) CutOff() bool {
+	c := n.Contact
+	return c != nil && time.Since(c.began)-time.Duration(c.last.Load()) >= cutOffAfter && !n.Meta.Connected()
+}
+
 // AnswerRollCalls answers for this node until ctx ends.
-func AnswerRollCalls(ctx context.Context, store blob.Store, self meta.Member) {
+func AnswerRollCalls(ctx context.Context, store blob.Store, self meta.Member, contact *Contact) {
 	var answered map[string]bool
 	for wait.Sleep(ctx, pollEvery) == nil {
-		answered = answerRollCalls(ctx, store, self, answered)
+		if now := answerRollCalls(ctx, store, self, answered); now != nil {
+			answered = now
+			contact.last.Store(int64(time.Since(contact.began)))
+		}
 	}
 }
 
-// answerRollCalls answers the open roll calls that are not yet answered, and returns those that now are.
+// answerRollCalls answers the open roll calls that are not yet answered, and returns those that now are. It returns nil if it cannot list them.
 func answerRollCalls(ctx context.Context, store blob.Store, self meta.Member, before map[string]bool) map[string]bool {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	open, err := store.List(ctx, openRollCalls)
 	if err != nil {
-		return before
+		return nil
 	}
 	answered := map[string]bool{}
 	for _, call := range open {

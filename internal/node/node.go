@@ -55,7 +55,8 @@ type parts struct {
 	state   *cluster.State
 	meta    *meta.Client
 	members func(context.Context) []meta.Member
-	etcd    *meta.Server // or nil
+	etcd    *meta.Server     // or nil
+	contact *cluster.Contact // or nil
 	roles   []role
 	disks   disks
 	admin   http.Handler
@@ -146,8 +147,8 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return p.state.Run(ctx) })
 	group.Go(func() error { n.keepIdentity(ctx, p, saved); return nil })
 	group.Go(func() error { watchStore(ctx, bound); return nil })
-	if n.has(meta.StreamRole) || n.has(meta.GatewayRole) || n.embedsEtcd() {
-		group.Go(func() error { cluster.AnswerRollCalls(ctx, store, p.meta.Self()); return nil })
+	if p.contact != nil {
+		group.Go(func() error { cluster.AnswerRollCalls(ctx, store, p.meta.Self(), p.contact); return nil })
 	}
 	for _, m := range p.disks.all() {
 		group.Go(func() error { m.Run(ctx); return nil })
@@ -180,6 +181,10 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics, Panics: n.panics}
 	p.disks = n.openDisks()
 	env.Disk, env.StoreDisk = p.disks.own, p.disks.store
+	if n.has(meta.StreamRole) || n.has(meta.GatewayRole) || n.embedsEtcd() {
+		p.contact = cluster.NewContact()
+	}
+	env.Contact = p.contact
 	p.members = env.Members
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	operator.Log = n.log

@@ -64,7 +64,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 }
 
 func (r *Replica) campaign() {
-	if r.fitToLead() {
+	if r.fitToLead() && !r.mayBeLeftBehind() {
 		_ = r.node.Campaign() // It cannot fail.
 	}
 	r.awaitVotes()

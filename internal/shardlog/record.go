@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/transport"
 )
 
 // Replicas alone cannot remember that a shard has moved on: a removed member deletes its folder, a dead one
@@ -31,6 +32,8 @@ const (
 	// PauseCheckTimeout is how long a replica that has been paused waits for the record, or for word from a later epoch,
 	// before it may lead again. It cannot wait for ever, because writes must go on without the object store.
 	PauseCheckTimeout = 5 * time.Second
+	// cutOffSilence is how long a replica that is cut off goes on without word from another voter. It is shorter than a roll call.
+	cutOffSilence = 3 * time.Second
 )
 
 // Record is a committed list of members. If Index is zero, it is instead the decision to force its
@@ -156,6 +159,30 @@ func (r *Replica) NotePause() (note func(Record)) {
 			r.barredFor = 0
 		}
 	}
+}
+
+// SetCutOff says whether the node has lost both the object store and etcd, for so long that force-recover may take it for
+// gone. The shard could then be forced to go on from any replica that this one does not hear, and nothing would say so.
+// So while it is cut off, a replica leads only if it hears from every voter.
+func (r *Replica) SetCutOff(cutOff bool) {
+	if cutOff && !r.cutOff {
+		r.heardAt = map[transport.Addr]time.Duration{}
+	}
+	r.cutOff = cutOff
+}
+
+// mayBeLeftBehind reports whether the replica is cut off and misses a voter.
+func (r *Replica) mayBeLeftBehind() bool {
+	return r.cutOff && slices.ContainsFunc(r.known.members, func(m Member) bool {
+		if !m.Voter || m.ID == r.id {
+			return false
+		}
+		if r.office != nil {
+			return r.office.follower(m.Addr).quiet >= cutOffSilence
+		}
+		at, heard := r.heardAt[m.Addr]
+		return !heard || r.uptime-at >= cutOffSilence
+	})
 }
 
 func (r *Replica) obeyRecord() {

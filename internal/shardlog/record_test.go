@@ -314,6 +314,33 @@ func TestPausedMajorityCommitsNothingAfterAForce(t *testing.T) {
 	}
 }
 
+// Bug 131. The nodes have lost the store and etcd. They go on while they are all in touch, and only then.
+func TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter(t *testing.T) {
+	c := running(t, 0, 3, 0)
+	leader, follower, survivor := c.roles()
+	term := leader.Status().Term
+	for _, n := range c.nodes {
+		n.SetCutOff(true)
+	}
+	c.run(2 * cutOffSilence)
+	if c.commit(1); leader.Status().Term != term {
+		c.fail("an outage of the store and etcd cost an election")
+	}
+	for _, mended := range []string{"the link", "the store"} {
+		c.isolate(survivor)
+		c.run(cutOffSilence + 4*TickEvery)
+		if c.within(10*time.Second, func() bool { return leader.Status().Leading || follower.Status().Leading }) {
+			c.fail("a replica leads, though the shard may have gone on without it")
+		}
+		if mended == "the link" {
+			clear(c.cut)
+		} else {
+			follower.SetCutOff(false)
+		}
+		c.commit(1)
+	}
+}
+
 func TestPausedReplicasLeadAgain(t *testing.T) {
 	c := running(t, 0, 3, 0)
 	leader, _, _ := c.roles()

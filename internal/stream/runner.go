@@ -233,7 +233,7 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var events []event
-	before := r.now()
+	before, cutOff := r.now(), false
 	reread := before.Elapsed + rereadAfter
 	for due := time.Duration(-1); ; {
 		select {
@@ -249,6 +249,13 @@ func (r *runner) run(ctx context.Context, log *shardlog.Replica) {
 			r.checkAfterPause(ctx, log)
 		}
 		before = now
+		if r.server.CutOff() != cutOff {
+			cutOff = !cutOff
+			log.SetCutOff(cutOff)
+			if cutOff {
+				r.log.Warn("this node has lost both the object store and etcd, so it leads only while it hears from every replica")
+			}
+		}
 		for _, e := range events {
 			e(replica, now)
 		}

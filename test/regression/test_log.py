@@ -434,7 +434,7 @@ def test_paused_majority_wakes_after_a_force(up, store):
         f"a strong query showed {shown}; the delete of row 2 was answered with {deleted}, and the rows are {final}"
 
 
-@pytest.mark.parametrize("store", [pytest.param("returns", marks=bug(129)), pytest.param("stays away", marks=bug(131))])
+@pytest.mark.parametrize("store", [pytest.param("returns", marks=bug(129)), pytest.param("stays away", marks=bug(129))])
 def test_force_recover_beside_a_majority_that_is_cut_off(up, store):
     """Two replicas and a gateway are cut off from the other nodes, from etcd and from the store, and go on working. force-recover
     takes them for lost. The store returns to them just as the command records its decision, or stays away. The command does not
@@ -463,6 +463,32 @@ def test_force_recover_beside_a_majority_that_is_cut_off(up, store):
     set_links(k, far, near, "")
     assert command.result().returncode == 0, f"set-up: {command.result().stdout}"
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "the shard did not recover"
+    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
+
+
+@bug(131)
+def test_force_recover_beside_a_majority_that_keeps_etcd(up):
+    """As above, and the store stays away. But the meta node is on the side that is cut off, and to that side the store and one
+    stream node merely seem to be down. The command does not report success while they still acknowledge takedowns."""
+    k = up()
+    client, (*far, survivor) = one_sealed_row(k)
+    assert live(k, gateway=1) == [1]
+    far += ["gateway-2", "meta-1"]
+    near = k.nodes.keys() - far
+    meta = k.nodes["meta-1"]["argv"]
+    host, port = meta[meta.index("--addr") + 1].split(":")
+
+    def cut(action):
+        set_links(k, far, near, action)
+        k.failpoint(far, "blob/read", action)
+        k.failpoint(near, f"link/to/{host}:{int(port) + 2}", action)
+
+    cut("fail")
+    time.sleep(5)
+    forced = k.cli("force-recover", "--accept-data-loss", node=survivor, check=False).returncode == 0
+    deleted = forced and (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
+    cut("")
+    assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "set-up: the shard did not recover"
     assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
 
 
