@@ -207,3 +207,18 @@ One more, `callers` 532301 at be6a994, was stopped early to free its cores, and 
 5. **Faults before the clients.** The first fault now waits until every client has started.
 6. **A falsification.** On `catalog` 538234, `run corrupt` was stopped after 18 of its 23 ways, and reported four as missed. It had chosen a row that a later row of the same call replaced,
    so the checker complained under P8 and not under the promise expected. It now chooses a row that was written. The six ways that use that choice were tried again, and each was caught.
+
+## After the fixes of bugs 85 to 87, 123 and 145
+
+These runs used the check as it was at be6a994, without the changes above.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| be6a994 | `long-no-meta`, on two cores | 977761 | 42,867 | 2 | **P58.** 1,083 calls timed out or waited. This run was profiled for bug 123 |
+| With the fixes of bugs 87 and 123 | `long-no-meta`, on two cores | 977761 | 49,297 | 2 | held |
+| 4fff58d | `long-outage`, on two cores | 570048 | 48,454 | 2 | held |
+| 4fff58d | `store`, with the default vector cache | 352780 | 24,580 | 14 | held |
+| 4fff58d | `store`, with the cache at zero | 67721 | 20,484 | 16 | **P58.** 495 reads that need vectors failed or waited, as they must. 13 other calls failed; see below |
+
+- **`store` 67721.** Of the reads that failed for want of vectors, 187 got an error that names the store, and 12 ran out of time without one while it hung.
+  The check printed three of the 13 other failures. In each, pymilvus could not connect to a gateway that had been restarted 2 s earlier. That looks like gRPC's backoff, as in `s3` 637133.
