@@ -31,7 +31,7 @@ Each gRPC call takes its connection's lock three more times, which was not measu
 
 ## What is left
 
-We tried other floods, once each, on the same three cores. The times are the honest client's slowest takedown and search.
+We tried other floods, once each, on the same three cores. The times are the honest client's slowest takedown and search. The last three rows are from before the final change to how unread replies are counted.
 
 | Flood | Connections | Time | Peak memory |
 |---|---|---|---|

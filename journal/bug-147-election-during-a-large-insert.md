@@ -26,6 +26,9 @@ each chunk faults in only its own pages, and its vectors are used in place.
 
 `TestCopyingALargeMessageCanBePreempted` fails every time without the fix. `test_largest_insert` is unchanged, and must pass again.
 
+We repeated the logging twice with the fix. In one run no process stood still for 80 ms. In the other, four processes did at the same moment, once, for 110 to 190 ms,
+which looks like the machine. The Raft goroutine still has an occasional step of 40 to 60 ms. Protobuf's decoder, on a gateway, is not ours and may still make long copies.
+
 ## Cost
 
 One more function call for each string or list that is encoded, which was not measured. No format changed.
