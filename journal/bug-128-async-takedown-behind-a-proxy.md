@@ -17,7 +17,8 @@ At 624ed7e the first succeeded on a connection over 10 s old, and the second era
 
 Two things narrow it.
 
-- **The failure is no longer silent.** pymilvus 3.0.2 ignores an asynchronous delete's Status, so the takedown seemed confirmed. A delete is now challenged with the gRPC
+- **The error says what to do.** pymilvus 3.0.2 does not read an asynchronous delete's Status. This page used to say that it raised no error, but a run shows that it
+  raised a meaningless `ValueError`, by accident: it tripped over `extra_info`. A delete is now challenged with the gRPC
   status `ABORTED`. The synchronous client resends it after the same backoff, and the asynchronous one raises an error that says what to do.
 - A proxy that is itself a gRPC client cannot set `user-agent` for each call. It can now pass it on as `x-user-agent`. A retry ID also works.
 

@@ -32,7 +32,7 @@ const goBackoff = 180 * time.Millisecond
 var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
 
 // errResendDelete is sent as the gRPC status Aborted, which pymilvus treats as it does a rate limit. Behind some proxies
-// AsyncMilvusClient passes for the synchronous client. It never resends a delete, and 3.0.2 would ignore a Status.
+// AsyncMilvusClient passes for the synchronous client. It never resends a delete, and 3.0.2 does not report a Status.
 var errResendDelete = errors.New("outcome unknown: this delete may be a retry, and is sent back so that pymilvus's backoff shows whether it is; " +
 	"AsyncMilvusClient needs a retry ID, or a proxy that passes on its user agent as user-agent or x-user-agent")
 

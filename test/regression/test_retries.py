@@ -1176,7 +1176,7 @@ def test_async_takedown_behind_a_proxy_that_replaces_the_user_agent(up, proxy):
 
 @bug(39)
 def test_async_takedown_that_is_taken_for_a_retry_raises_an_error(up, proxy):
-    """As above, with pymilvus 3.0.2, which ignores a delete's Status. A takedown that fails is not reported as done (bug 128)."""
+    """As above, with pymilvus 3.0.2, which does not read a delete's Status. A takedown that fails raises an error that says what to do (bug 128)."""
     environment, k = pymilvus_3_0_2(), up()
     seller, p = k.client(1), proxy(k)
     create(seller)
@@ -1185,6 +1185,7 @@ def test_async_takedown_that_is_taken_for_a_retry_raises_an_error(up, proxy):
         done = subprocess.run([sys.executable, "-c", ASYNC_MODERATOR, p.url], env=environment, capture_output=True, text=True, timeout=60)
         assert "confirmed" in done.stdout or edition == 2, f"set-up: {done.stderr}"
         assert not ("confirmed" in done.stdout and ids(seller)), "the takedown was confirmed, and the row is still on sale"
+        assert "confirmed" in done.stdout or "x-user-agent" in done.stderr, f"the error does not say what to do: {done.stderr.splitlines()[-1:]}"
 
 
 class AgentProxy(CallProxy):
