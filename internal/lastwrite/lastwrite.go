@@ -5,7 +5,7 @@
 // It holds 64-bit digests of keys, never the keys. Each seal adds a sorted run to the object store, and the
 // leader merges those. Replicas keep copies on their disks, and a sparse index of them in memory.
 //
-// Invariant: every interval of a shard's log is in a run, even if it has no writes, before a view that has it is published,
+// Invariant: every interval of a shard's log is in a run of deletes and calls, even if it has none, before a view that has it is published,
 // or its dropped collection leaves the catalog. A reader therefore sees a lost or damaged run as a gap, and says so.
 package lastwrite
 
@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -110,19 +111,23 @@ func (s Shard) AddSealed(ctx context.Context, after, through hlc.Timestamp, chan
 		return nil
 	}
 	var puts panics.Group
-	add := func(f *folder, entries func([]*growing.Change) []entry) {
-		puts.Go(func() error {
-			return cpu.Run(cpu.Handoff, func() error { return f.put(ctx, newRun(after, through, entries(changes))) })
-		})
+	add := func(ctx context.Context, f *folder, entries func([]*growing.Change) []entry) error {
+		return cpu.Run(cpu.Handoff, func() error { return f.put(ctx, newRun(after, through, entries(changes))) })
 	}
-	add(s.lasting(), deletesAndCalls)
-	add(s.written(), writtenKeys)
+	// A full store is emptied by sealing deletes, so neither run may stand in the way of that.
+	puts.Go(func() error { return add(blob.UsingReserve(ctx), s.lasting(), deletesAndCalls) })
+	puts.Go(func() error {
+		if err := add(ctx, s.written(), writtenKeys); !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		return nil // A gap in the written keys can only make the guard more careful.
+	})
 	return puts.Wait()
 }
 
 // AddTail stores the changes later than after, in a shard whose log has committed a drop.
 func (s Shard) AddTail(ctx context.Context, after hlc.Timestamp, changes []*growing.Change) error {
-	return s.lasting().put(ctx, newRun(after, hlc.Max, deletesAndCalls(changes)))
+	return s.lasting().put(blob.UsingReserve(ctx), newRun(after, hlc.Max, deletesAndCalls(changes)))
 }
 
 // Record is one replica's access to its shard's record. It is safe for concurrent use.
@@ -142,8 +147,8 @@ func New(shard Shard, dir string) *Record {
 	return r
 }
 
-// Progress returns a time up to which the shard has been sealed, and whether this replica leads it.
-type Progress func() (sealed hlc.Timestamp, leading bool)
+// Progress returns the replica's growing segment, or nil if it has none yet, and whether it leads.
+type Progress func() (unsealed *growing.Segment, leading bool)
 
 // Run reads what seals add to the record, and merges it while the replica leads, until ctx ends.
 func (r *Record) Run(ctx context.Context, progress Progress, log *slog.Logger) error {
@@ -159,7 +164,13 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 	defer ticker.Stop()
 	failing, uncompacted := false, false
 	for demanded := t == r.lasting; ctx.Err() == nil; {
-		sealed, leading := progress()
+		unsealed, leading := progress()
+		var sealed hlc.Timestamp
+		if unsealed != nil {
+			sealed, _ = unsealed.Bounds()
+			// Seals that keep failing leave runs behind, and those must not fill the store.
+			uncompacted = uncompacted || len(unsealed.Since(sealed)) > 0
+		}
 		stored, _ := t.storedSoFar()
 		// Few lookups need the written keys, so a follower does not read them before it leads.
 		due := sealed > stored.through && (leading || t == r.lasting) || leading && uncompacted

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,16 @@ type flakyStore struct {
 	blob.Store
 	down, hung atomic.Bool
 	beforeGet  func()
+}
+
+// fullStore has no room for written keys.
+type fullStore struct{ blob.Store }
+
+func (s fullStore) Put(ctx context.Context, name string, data []byte) error {
+	if strings.Contains(name, "/written/") {
+		return syscall.ENOSPC
+	}
+	return s.Store.Put(ctx, name, data)
 }
 
 func (s *flakyStore) Get(ctx context.Context, name string) ([]byte, error) {
@@ -72,10 +83,7 @@ func (r *replica) restart() {
 	record := New(r.Shard, r.t.TempDir())
 	var running sync.WaitGroup
 	running.Go(func() {
-		_ = record.Run(ctx, func() (hlc.Timestamp, bool) {
-			floor, _ := r.segment.Bounds()
-			return floor, true
-		}, slog.New(slog.DiscardHandler))
+		_ = record.Run(ctx, func() (*growing.Segment, bool) { return r.segment, true }, slog.New(slog.DiscardHandler))
 	})
 	r.record, r.stop = record, func() { cancel(); running.Wait() }
 	synctest.Wait()
@@ -223,6 +231,32 @@ func TestALostOrDamagedRunIsAGapThatNoMergeHides(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASealGoesOnWithNoRoomForTheWrittenKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t, shardOf(fullStore{blob.NewMemory()}, 1, 0, 1), 10)
+		r.write(keysOf(1, 2), nil, 0)
+		deleted := r.write(nil, keysOf(1, 1), 0)
+		r.seal(true)
+		if got := r.ask(keysOf(1, 2), 0); len(got.Down) != 1 || got.OfDeletesAndCalls.Lost != 0 || got.OfWritten.Lost != deleted {
+			t.Errorf("the answer is %+v", got)
+		}
+	})
+}
+
+func TestSealsThatKeepFailingDoNotFillTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+		for key := range 20 {
+			r.write(keysOf(key, 1), keysOf(100+key, 1), 0)
+			r.seal(false)
+			time.Sleep(refreshEvery + time.Millisecond)
+		}
+		if n := len(r.objects(r.nameFolder())) + len(r.objects("logs/")); n != 2 {
+			t.Errorf("%d runs are left", n)
+		}
+	})
 }
 
 func TestLookupsGoOnWithoutTheStore(t *testing.T) {

@@ -166,6 +166,13 @@ func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
 		later += r.count
 	}
 	whole := wholeRuns(objects)
+	for _, r := range c.runs { // This comes first, since the merge may need the room.
+		if slices.Contains(whole, r.header) {
+			if err := t.folder.removeReplaced(ctx, objects, r.header); err != nil {
+				return err
+			}
+		}
+	}
 	if inputs := c.runs[first:]; len(inputs) > 1 {
 		var cursors []cursor
 		var size int64
@@ -180,15 +187,9 @@ func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
 			merged.close()
 			return err
 		}
-		c.runs, whole = append(c.runs[:first:first], merged), append(whole, merged.header)
+		c.runs = append(c.runs[:first:first], merged)
 		t.publish(c)
-	}
-	for _, r := range c.runs {
-		if slices.Contains(whole, r.header) {
-			if err := t.folder.removeReplaced(ctx, objects, r.header); err != nil {
-				return err
-			}
-		}
+		return t.folder.removeReplaced(ctx, objects, merged.header)
 	}
 	return nil
 }

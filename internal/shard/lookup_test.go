@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -43,10 +44,7 @@ func (s *recordedShard) attach() {
 	record, segment := lastwrite.New(s.where, s.t.TempDir()), s.segment
 	var running sync.WaitGroup
 	running.Go(func() {
-		_ = record.Run(ctx, func() (hlc.Timestamp, bool) {
-			floor, _ := segment.Bounds()
-			return floor, false
-		}, slog.New(slog.DiscardHandler))
+		_ = record.Run(ctx, func() (*growing.Segment, bool) { return segment, false }, slog.New(slog.DiscardHandler))
 	})
 	s.t.Cleanup(func() { cancel(); running.Wait() })
 	s.LookUp = func(q lastwrite.Query, done func(lastwrite.Answer)) {

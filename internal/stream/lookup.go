@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/shard"
@@ -42,11 +42,8 @@ func (r *runner) serveLookups(ctx context.Context) (lookUp func(lastwrite.Query,
 // keepLastWrites returns an error only if it panics.
 func (r *runner) keepLastWrites(ctx context.Context, record *lastwrite.Record) (err error) {
 	defer r.server.Panics.Recover(r.collection, "the record of last writes", &err)
-	return record.Run(ctx, func() (sealed hlc.Timestamp, leading bool) {
+	return record.Run(ctx, func() (*growing.Segment, bool) {
 		last := r.report()
-		if last.segment != nil {
-			sealed, _ = last.segment.Bounds()
-		}
-		return sealed, last.leading
+		return last.segment, last.leading
 	}, r.log)
 }
