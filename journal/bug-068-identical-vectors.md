@@ -1,6 +1,6 @@
 # Bug 68: compacting identical vectors takes quadratic time, and stopped inserts for 30 s
 
-State: fixed
+State: partly fixed
 
 ## How it showed
 
@@ -30,8 +30,14 @@ For 400,000 rows of 32 dimensions, in one run each on a busy machine:
 | 99% identical | 11.0 s | 0.6 s |
 | Three groups of near-duplicates | 6.5 s | 4.1 s |
 
+**What remains.** On a real cluster of four cores, a backfill of 1.5 million rows, 99.5% of them identical, still stopped inserts for 10.3 s,
+against 0.1 s for distinct rows (one run each). A second run with identical rows had no pause of 5 s.
+The region did split. The cause has not been found. `Table.Nearest` and the lookups in `evict` still score
+every tied centroid for each row, and all the rows go to one region; a profile of the index node is the next step.
+
 ## Tests
 
+`test_inserts_go_on_during_a_backfill_of_identical_vectors` is expected to fail. These pass:
 `TestIdenticalRowsAreClusteredAsFastAsOthers` and `TestCopiesOfAVectorDoNotGatherInOneCell`.
 
 ## Cost

@@ -105,7 +105,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | fixed |
 | [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
 | [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
-| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | fixed |
+| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | partly fixed |
 | [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards blocked deletes and drops | fixed |
 | [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
 | [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |

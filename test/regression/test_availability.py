@@ -775,3 +775,28 @@ def test_counts_go_on_after_many_upserts_without_the_meta_nodes(up):
     upsert_often()
     failed = failed_counts()
     assert failed == 0, f"{failed} of 1,000 counts of 10,000 rows failed or took over 8 s"
+
+
+@bug(68)
+def test_inserts_go_on_during_a_backfill_of_identical_vectors(up):
+    """One client inserts 1.5 million rows as fast as it can, 99.5% of them with the same vector. Inserts never stop
+    for 5 s. With distinct vectors the longest gap is about 0.1 s."""
+    k, dimension, batch = up(gateways=1), 128, 2000
+    create(k.client(), dimension=dimension)
+    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    values = np.full((batch, dimension), 0.3, "f4")
+    values[::200] = np.random.default_rng(0).random((10, dimension))
+    vector = schema_pb2.FieldData(field_name="vector", type=schema_pb2.FloatVector)
+    vector.vectors.dim = dimension
+    vector.vectors.float_vector.data.extend(values.ravel().tolist())
+    began = last = time.monotonic()
+    sent = 0
+    while sent < 1_500_000 and time.monotonic() < began + 50:
+        key = schema_pb2.FieldData(field_name="id", type=schema_pb2.Int64)
+        key.scalars.long_data.data.extend(range(sent, sent + batch))
+        reply = attempt(stub.Insert, milvus_pb2.InsertRequest(collection_name="c", fields_data=[key, vector], num_rows=batch), timeout=10)
+        assert time.monotonic() - last < 5, f"after {sent} rows, no insert was taken for 5 s: {reply.status.reason if reply else 'no reply'}"
+        if reply and reply.status.code == 0:
+            sent, last = sent + batch, time.monotonic()
+        else:
+            time.sleep(0.05)
