@@ -8,11 +8,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/ports/portstest"
 	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // cluster is three members in this process. Close stops one as abruptly as a
@@ -269,6 +271,32 @@ func TestAWholeClusterGivesWayToANewerGeneration(t *testing.T) {
 			generation, _ := s.state()
 			return generation <= newer
 		})
+	})
+}
+
+// slowStore takes a while over every read.
+type slowStore struct{ blob.Store }
+
+func (s slowStore) Get(ctx context.Context, name string) ([]byte, error) {
+	if err := wait.Sleep(ctx, heartbeat/2); err != nil {
+		return nil, err
+	}
+	return s.Store.Get(ctx, name)
+}
+
+// Bug 130. Finding a newer generation takes several reads, which together may outlast a heartbeat.
+func TestANewerGenerationIsNoticedThroughASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, members := blob.NewMemory(), []string{"a:1"}
+		for generation := uint64(1); generation <= 2; generation++ {
+			if err := blob.NewLedger(store, generationsFolder).Publish(t.Context(), generation, []byte(newToken(generation, members[0]))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s := &Server{ServerConfig: ServerConfig{Members: members}, generations: blob.NewLedger(slowStore{store}, generationsFolder)}
+		if !s.superseded(t.Context(), 1) {
+			t.Error("the old generation goes on beside the new one")
+		}
 	})
 }
 

@@ -26,7 +26,8 @@ const (
 	// up on its generation: time for two elections at their slowest.
 	leaderlessLimit = 4 * time.Second
 	// checkGenerationEvery is the longest time between a voter's looks for a newer generation.
-	checkGenerationEvery = 5 * time.Second
+	// Each makes several requests to the store, and may take checkGenerationLimit.
+	checkGenerationEvery, checkGenerationLimit = 5 * time.Second, 10 * time.Second
 	// The pause after a fatal error doubles from failurePause while they follow one another,
 	// since each leaves some memory behind.
 	failurePause, maxFailurePause = 250 * time.Millisecond, time.Minute
@@ -278,6 +279,13 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
 	checked := time.Now()
+	// The store may be slow, so it is read beside this loop.
+	check, superseded := make(chan struct{}), make(chan struct{})
+	defer background(ctx, func(ctx context.Context) {
+		if s.awaitNewerGeneration(ctx, generation, check) {
+			close(superseded)
+		}
+	})()
 	// Counting ticks leaves out any time for which this process was paused.
 	for leaderless := time.Duration(0); leaderless < leaderlessLimit; leaderless += tick {
 		select {
@@ -287,6 +295,8 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 			return errors.New("etcd stopped")
 		case <-member.failed.Done():
 			return context.Cause(member.failed)
+		case <-superseded:
+			return errors.New("a newer generation was founded")
 		case <-ticks.C:
 		}
 		if member.Server.Leader() != 0 {
@@ -301,16 +311,31 @@ func (s *Server) serve(ctx context.Context, generation uint64, member *etcd) err
 		if voters >= len(s.Members) && time.Since(checked) < checkGenerationEvery {
 			continue
 		}
-		checked = time.Now()
-		if s.superseded(ctx, generation) {
-			return errors.New("a newer generation was founded")
+		select {
+		case check <- struct{}{}:
+			checked = time.Now()
+		default: // The last check is still under way.
 		}
 	}
 	return errors.New("etcd has no leader")
 }
 
+// awaitNewerGeneration reads the ledger whenever check says so. It returns true once that has a newer generation, and false if ctx ends.
+func (s *Server) awaitNewerGeneration(ctx context.Context, generation uint64, check <-chan struct{}) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-check:
+		}
+		if s.superseded(ctx, generation) {
+			return true
+		}
+	}
+}
+
 func (s *Server) superseded(ctx context.Context, generation uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, heartbeat)
+	ctx, cancel := context.WithTimeout(ctx, checkGenerationLimit)
 	defer cancel()
 	_, own, _ := newestOwn(ctx, s.generations, s.Members)
 	return own > generation
