@@ -33,6 +33,7 @@ Some wait is unavoidable: bug 127 shows that only the first thread's return tell
 ## Tests
 
 `test_identical_upserts_resent_by_two_threads`, `test_identical_upserts_that_two_threads_lost`, and the case `is slow` of `test_retry_that_arrives_when_a_challenged_twin_is_due`.
+`test_identical_deletes_resent_by_two_threads` and `TestARetryDoesNotPassForATwinThatIsAsleep` cover deletes and rate-limited calls.
 `TestIdenticalRetriesDoNotPassForEachOther`, `TestATwinThatPassesForAnotherIsFoundOut` and `TestManyIdenticalRetriesDoNotPass` play threads with many gaps and delays.
 
 ## Cost
@@ -40,8 +41,8 @@ Some wait is unavoidable: bug 127 shows that only the first thread's return tell
 A challenged pymilvus write takes about 130 ms, where it took about 20. That is a relisting, an update back to an earlier value, or a second takedown of a relisted row.
 One thread can therefore make about eight of those a second. A write with no conflict is not held, nor is one with a retry ID.
 
-An insert that was made twice, taken down and then made again takes 4 s. A takedown has only the shortest hold of its round. The messages between gateways changed.
+An insert that was made twice, taken down and then made again takes 4 s. A call that needs more than one round, even a takedown, is held for up to four times as long as it has been tested, and at most 4 s. The messages between gateways changed.
 
 ## Review
 
-[The review of the guard](review-of-the-retry-guard.md) covered the first fix.
+[The review of the guard](review-of-the-retry-guard.md) covered the first fix. [A second review](review-of-identical-calls.md) found that this one left out deletes and rate-limited calls, and mended that.

@@ -17,9 +17,11 @@ is in exactly the state of the new call. A schema mismatch makes a thread echo a
 
 ## Fix
 
-The gateway waits for A, and no wait is long enough for a thread that never returns. These remain exposed, if B arrives just when A is due:
+The gateway waits for A, and no wait is long enough for a thread that never returns. These remain exposed:
 
-- A stays away for over 120 ms, as when it had lost three attempts or more, or its process stalls. A longer hold would keep a new insert past the 200 ms after which any takedown stops it.
+- A gives up, as when its timeout passes, and B arrives in the next 10 s. B then looks like a new call that was slow once.
+- B arrives while A sleeps between two later rounds, and that sleep is longer than half B's timeout.
+- B arrives within about 160 ms of A's first challenge, and A stays away for over 120 ms, as when it had lost three attempts or more, or its process stalls. A longer hold would keep a new insert past the 200 ms after which any takedown stops it.
 - The log had seen the insert apply twice, and A stays away for over 4 s, or half its timeout.
 
 A retry also applies along with an identical call that really is new. A retry ID, or a client for each thread, avoids all of this.
@@ -35,3 +37,4 @@ See bug 32.
 ## Review
 
 An independent review agrees that no complete fix exists, and that more rounds of the challenge cannot help. It found that the first test's history could be told apart.
+[A second review](review-of-identical-calls.md) found the exposure wider than this page said.

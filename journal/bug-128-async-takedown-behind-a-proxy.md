@@ -41,3 +41,5 @@ headers, apart from `user-agent`, and the asynchronous delete has no retry loop.
 
 Which of the two fails is a choice, and this one is a regression: a takedown fails where 624ed7e erased a relisting. It needs no fault.
 It also strikes a key's first takedown, if the shard has forgotten both calls and inserts of the last hour ([bug 137](bug-137-honest-calls-fail-the-challenge.md)).
+
+See also [the second review](review-of-identical-calls.md).

@@ -24,8 +24,13 @@ The permit serves once. If the last meta node restarts before another is back, t
 ## Tests
 
 `test_reads_after_two_of_three_machines_are_lost` and `test_the_last_meta_node_goes_on_and_the_others_return`. `TestTheLastMemberFoundsAGenerationWhenItIsLet` and `TestAWholeClusterGivesWayToANewerGeneration`.
+`TestANewerGenerationIsNoticedThroughASlowStore`.
 
 ## Cost
 
 Each meta node lists one empty folder of the store every 1.5 s, and reads the ledger of generations every 5 s. Without etcd the command takes one more roll call, of 3.5 s,
 and waits for the new etcd. The store gains one small object under `meta/minority/` for each such recovery.
+
+## Review
+
+See [the review](review-of-identical-calls.md).

@@ -45,3 +45,5 @@ No format changed.
 An independent review agrees with the argument for the two cases in the table: the old side's view is the same in both histories, for any length of time. It found that the
 first version of this page claimed too much. That weighed only a rule that ignores etcd, which would refuse takedowns whenever a stream node is down during an outage of the store.
 The reviewer wrote the narrower rule above.
+
+See also [the second review](review-of-identical-calls.md).

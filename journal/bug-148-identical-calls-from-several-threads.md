@@ -41,3 +41,7 @@ These must pass: `test_identical_calls_from_threads_that_are_short_of_processor_
 ## Cost
 
 See bug 32. Identical calls also wait for the slowest of them, and for up to 4 s if one of their callers has left. A call that another joins within its first 120 ms counts its 200 ms from then.
+
+## Review
+
+See [the review](review-of-identical-calls.md).

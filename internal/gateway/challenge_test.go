@@ -16,8 +16,8 @@ type pythonThread struct {
 	lost   int                  // attempts that no gateway saw
 	delay  func() time.Duration // added to each sleep
 	twins  bool
-	// takedown asks for no hold but the shortest.
-	takedown bool
+	// hurried has a timeout that allows no hold but the shortest.
+	hurried bool
 }
 
 func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
@@ -28,7 +28,7 @@ func (p pythonThread) play(t *testing.T, table *ChallengeTable) protocol.Ruling 
 	for failures := p.lost + 1; ; failures++ {
 		arrived := time.Now()
 		ask := protocol.AskChallenge{Op: protocol.NoteArrival, Attempt: rand.Uint64(), Challenge: protocol.Challenge{Twins: p.twins}}
-		if !p.takedown {
+		if !p.hurried {
 			ask.MaxHold = time.Minute
 		}
 		table.Answer(t.Context(), ask)
@@ -116,7 +116,7 @@ func TestIdenticalNewCallsAllPass(t *testing.T) {
 	for seed := range uint64(600) {
 		threads := randomThreads(seed, 0, 30*time.Millisecond<<(seed%6), 100*time.Millisecond)
 		for i := range threads {
-			threads[i].takedown = seed%12 < 6
+			threads[i].hurried = seed%12 < 6
 		}
 		if n := passes(t, threads...); n != len(threads) {
 			t.Errorf("seed %d: %d of %d new calls passed", seed, n, len(threads))

@@ -150,12 +150,9 @@ func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
 	for ctx.Err() == nil {
 		ask := c.asking(protocol.AwaitRuling)
 		ask.Challenge = c.nextRecord()
-		// A takedown is never held for long, and nor is a call that will fail or be sent back whatever the ruling.
-		if !c.takedown && c.challenge.Reason != "" && c.challenge.Refusal == failure.Invalid {
-			ask.MaxHold = protocol.ChallengeLife
-			if deadline, ok := ctx.Deadline(); ok {
-				ask.MaxHold = deadline.Sub(c.arrived) / 2
-			}
+		ask.MaxHold = protocol.ChallengeLife
+		if deadline, ok := ctx.Deadline(); ok {
+			ask.MaxHold = deadline.Sub(c.arrived) / 2
 		}
 		found := c.server.gateway.Challenge(ctx, ask)
 		if found.Ruling == protocol.Pass {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,6 +51,7 @@ type stub struct {
 	seen     time.Time // when the gateway first saw the catalog
 
 	challenges gateway.ChallengeTable
+	reading    sync.Mutex // for calls that read at the same time
 }
 
 func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
@@ -130,6 +132,8 @@ func (g *stub) TakeAutoIDs(_ context.Context, _ catalog.ID, _ int, n int64) (int
 }
 
 func (g *stub) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gateway.Answer, error) {
+	g.reading.Lock()
+	defer g.reading.Unlock()
 	g.query = q
 	return gateway.Answer{Results: slices.Repeat([]read.Result{{Hits: g.hits}}, len(q.Requests)), Snapshot: snapshotTime, Token: tokenTime}, nil
 }

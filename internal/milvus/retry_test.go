@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,6 +73,51 @@ func TestBackoffTellsARetryFromANewCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 32. Two threads resend the same write. The second is first seen while the first sleeps between two later rounds.
+func TestARetryDoesNotPassForATwinThatIsAsleep(t *testing.T) {
+	for _, kind := range []string{"insert", "rate-limited insert", "delete"} {
+		t.Run(kind, func(t *testing.T) {
+			for gap := 5 * time.Millisecond; gap < 4*time.Second; gap += gap / 2 {
+				synctest.Test(t, func(t *testing.T) { resendTwice(t, kind, gap) })
+			}
+		})
+	}
+}
+
+// resendTwice plays two retries of the same write, and fails if either applies.
+func resendTwice(t *testing.T, kind string, gap time.Duration) {
+	g, s := newStub(t)
+	attempt, limitEnds := sdkCall(t, s, pythonSDK), time.Now().Add(gap+time.Second)
+	g.onWrite = func(m gateway.Mutation) error {
+		if kind == "rate-limited insert" && time.Now().Before(limitEnds) {
+			return failure.Overloaded
+		}
+		err := conflicting(m)
+		if err == nil && !m.Confirm {
+			t.Errorf("with a gap of %v, a resent %s applied", gap, kind)
+		}
+		return err
+	}
+	sentBack := func() bool {
+		if kind == "delete" {
+			_, err := s.delete(attempt(0), &milvuspb.DeleteRequest{CollectionName: "items", Expr: "id in [1]"})
+			return errors.Is(err, errResendDelete)
+		}
+		_, err := s.insert(attempt(0), validInsert(nil))
+		return err != nil && statusOf(err, true).Code == milvusCodes[failure.Overloaded].code
+	}
+	resend := func() {
+		for failures := 2; sentBack(); failures++ {
+			time.Sleep(protocol.Backoff(failures))
+		}
+	}
+	var first sync.WaitGroup
+	first.Go(resend)
+	time.Sleep(gap)
+	resend()
+	first.Wait()
 }
 
 func TestANewCallThatMetOverloadCanStillShowThatItIsNew(t *testing.T) {

@@ -1105,6 +1105,27 @@ def test_identical_upserts_that_two_threads_lost(up):
     assert not back, f"{len(back)} of 3 rows that were taken down came back"
 
 
+@bug(32)
+def test_identical_deletes_resent_by_two_threads(up, proxy):
+    """Two threads of one client delete the same row, and both replies are lost. The row is listed again. The second
+    thread resends its delete while the first sleeps between two later rounds of its challenge. The row stays."""
+    k = up()
+    seller, p, erased = k.client(1), proxy(k), []
+    create(seller)
+    for key, gap in enumerate([0.6, 2]):
+        seller.insert("c", [row(key, edition=0)])
+        moderator, applied, fail = Collection("c", using=orm(p.address)), threading.Semaphore(0), threading.Event()
+        for wait in 0, gap:
+            p.fates.put(lambda wait=wait: (applied.release(), fail.wait(20), time.sleep(wait), grpc.StatusCode.UNAVAILABLE)[3])
+        pending = [background(moderator.delete, f"id in [{key}]", timeout=60) for _ in range(2)]
+        assert all(applied.acquire(timeout=20) for _ in pending), "set-up: the calls did not reach the proxy"
+        seller.insert("c", [row(key, edition=1)])
+        fail.set()
+        [call.result() for call in pending]
+        erased += [] if ids(seller, among=[key]) else [key]
+    assert not erased, f"{len(erased)} of 2 rows that were listed again are gone"
+
+
 class TwinProxy(CallProxy):
     """Fails two upserts when told to, having forwarded both or neither. It passes on the second retry 15 ms after
     the first was answered. It then holds up the first one's next attempt for 1.5 s, or ends that call."""
