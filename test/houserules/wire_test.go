@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -56,4 +57,10 @@ func shapeOf(t reflect.Type) string {
 		}
 	}
 	return shape
+}
+
+func TestTheGuideGivesTheCurrentMessageVersion(t *testing.T) {
+	if want := fmt.Sprintf("Messages between nodes are at version %d,", transport.Version); !strings.Contains(read(t, "docs/operations.md"), want) {
+		t.Errorf("docs/operations.md must say %q", want)
+	}
 }
