@@ -22,3 +22,7 @@ A load is challenged only if it has a key that was deleted there. With auto IDs,
 ## Cost
 
 The digests of a dropped collection's deletes and calls stay in the store. Fingerprints changed, so a call that applied before the upgrade is not recognised after it, though its keys' tombstones are.
+
+## Review
+
+See the [independent review](record-of-last-writes.md#review) of this fix.

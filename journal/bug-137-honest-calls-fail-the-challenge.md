@@ -37,3 +37,7 @@ That page lists [what remains](record-of-last-writes.md#what-remains): a call th
 ## Cost
 
 [Space that only grows, and digests that are never erased](record-of-last-writes.md#what-it-costs). The store has two new kinds of object. Speed was not measured.
+
+## Review
+
+See the [independent review](record-of-last-writes.md#review) of this fix.

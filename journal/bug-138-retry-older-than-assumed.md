@@ -30,3 +30,7 @@ A stalled client could resend a drop in the same way, so a drop with a timeout i
 
 A pymilvus call that lists a deleted key again is challenged however old the delete is, and with a timeout too. It fails if it cannot answer, or if it really is a retry.
 The record has [costs of its own](record-of-last-writes.md#what-it-costs).
+
+## Review
+
+See the [independent review](record-of-last-writes.md#review) of this fix.

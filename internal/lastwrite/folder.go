@@ -16,7 +16,7 @@ import (
 
 const (
 	// nameFormat gives the format's version, the fields of a header, and the number of a part.
-	nameFormat = "v1-%d-%d-%d-%d-%x.%d"
+	nameFormat = "v1-%d-%d-%d-%d-%x-%x.%d"
 	// partBytes is the most that one object holds, and so what a transfer keeps in memory.
 	partBytes = 4 << 20
 	// readsAtOnce hides the store's latency, since each seal adds a small run.
@@ -35,11 +35,11 @@ type folder struct {
 }
 
 func (f *folder) objectName(h header, part int64) string {
-	return f.path + fmt.Sprintf(nameFormat, uint64(h.after), uint64(h.through), uint64(h.lost), h.count, h.checksum, part)
+	return f.path + fmt.Sprintf(nameFormat, uint64(h.after), uint64(h.through), uint64(h.lost), h.count, h.checksum, h.nonce, part)
 }
 
 func parseName(object string) (h header, ok bool) {
-	_, err := fmt.Sscanf(path.Base(object), nameFormat, &h.after, &h.through, &h.lost, &h.count, &h.checksum, new(int))
+	_, err := fmt.Sscanf(path.Base(object), nameFormat, &h.after, &h.through, &h.lost, &h.count, &h.checksum, &h.nonce, new(int))
 	return h, err == nil && h.count >= 0
 }
 
@@ -69,6 +69,20 @@ func (f *folder) put(ctx context.Context, r *run) error {
 			}
 		}
 		if err := f.store.Put(ctx, f.objectName(r.header, offset/partBytes), data); err != nil && !errors.Is(err, blob.ErrExists) {
+			// Nobody else writes a run that has a nonce, so it can never be whole unless that was its last part.
+			if r.nonce != 0 && offset+partBytes < r.size() {
+				err = errors.Join(err, f.removeParts(ctx, r.header, offset/partBytes))
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// removeParts deletes a run's parts up to last. They may have taken all the room that seals had.
+func (f *folder) removeParts(ctx context.Context, h header, last int64) error {
+	for part := range last + 1 {
+		if err := f.store.Delete(ctx, f.objectName(h, part)); err != nil {
 			return err
 		}
 	}
@@ -112,7 +126,7 @@ type coverage struct {
 func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through hlc.Timestamp) {
 	slices.SortFunc(all, func(a, b header) int {
 		return cmp.Or(cmp.Compare(min(a.through, 1), min(b.through, 1)), cmp.Compare(a.after, b.after), cmp.Compare(b.through, a.through),
-			cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.lost, b.lost))
+			cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.lost, b.lost), cmp.Compare(a.nonce, b.nonce))
 	})
 	for _, h := range slices.Compact(all) {
 		switch {

@@ -125,9 +125,42 @@ func (s Shard) AddSealed(ctx context.Context, after, through hlc.Timestamp, chan
 	return puts.Wait()
 }
 
-// AddTail stores the changes later than after, in a shard whose log has committed a drop.
+// RemoveEarlierAttempts keeps only the longest of the stored runs that begin at after. Each attempt at a
+// seal reaches further than the last, so while seals keep failing their runs would otherwise fill the store.
+func (s Shard) RemoveEarlierAttempts(ctx context.Context, after hlc.Timestamp) error {
+	for _, f := range []*folder{s.lasting(), s.written()} {
+		objects, err := s.Store.List(ctx, f.path)
+		if err != nil {
+			return err
+		}
+		longest := header{after: after}
+		for _, h := range wholeRuns(objects) {
+			if h.after == after {
+				longest.through = max(longest.through, h.through)
+			}
+		}
+		if err := f.removeReplaced(ctx, objects, longest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddTail stores the changes later than after, in a shard whose log has committed a drop. A drop may be the only way to free
+// a full store. So if the run is refused twice, it leaves out the calls, and the name's next collection sees a gap.
 func (s Shard) AddTail(ctx context.Context, after hlc.Timestamp, changes []*growing.Change) error {
-	return s.lasting().put(blob.UsingReserve(ctx), newRun(after, hlc.Max, deletesAndCalls(changes)))
+	ctx, entries := blob.UsingReserve(ctx), deletesAndCalls(changes)
+	tail := newRun(after, hlc.Max, slices.Clone(entries))
+	err := s.lasting().put(ctx, tail)
+	if err != nil {
+		err = s.lasting().put(ctx, tail)
+	}
+	if err == nil || len(changes) == 0 {
+		return err
+	}
+	tail = newRun(after, hlc.Max, slices.DeleteFunc(entries, func(e entry) bool { return e.digest&callBit != 0 }))
+	tail.lost = changes[len(changes)-1].Time
+	return s.lasting().put(ctx, tail)
 }
 
 // Record is one replica's access to its shard's record. It is safe for concurrent use.
@@ -265,7 +298,7 @@ type Answer struct {
 	// Inherits says that the name has had an earlier collection, whose record may lack something up to InheritedLost.
 	Inherits      bool
 	InheritedLost hlc.Timestamp
-	// Failed says that the record could not be read as far as was needed.
+	// Failed says that the record could not be read as far as was needed. The rest of the answer holds as far as its coverage says.
 	Failed bool
 }
 
@@ -287,7 +320,7 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	if !ok {
 		return Answer{Failed: true}
 	}
-	a.OfDeletesAndCalls, a.InheritedLost = Coverage{true, c.lost, c.through}, c.inheritedLost
+	a.OfDeletesAndCalls, a.InheritedLost, a.Failed = Coverage{true, c.lost, c.through}, c.inheritedLost, c.through < q.Need
 	a.Inherits = len(c.runs) > 0 && c.runs[0].inherited()
 	if q.Fingerprint != 0 {
 		a.Applied, a.AppliedHarmlessly = probes[len(keys)].time, probes[len(keys)+1].time
@@ -300,7 +333,7 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 		probes = append(keys, probesOf(q.Deleted, len(keys))...)
 		slices.SortFunc(probes, byDigest)
 		c, ok = r.written.lookUp(ctx, &q, q.NeedWritten, probes)
-		a.Failed = !ok
+		a.Failed = a.Failed || !ok || c.through < q.NeedWritten
 		if ok {
 			a.OfWritten = Coverage{true, c.lost, c.through}
 		}
@@ -331,7 +364,8 @@ func probesOf(keys []schema.Key, first int) []probe {
 	return probes
 }
 
-// lookUp fills in the times of sorted probes, and reports whether it could read all the writes up to need.
+// lookUp fills in the times of sorted probes, and reports whether it could read the runs that it returns.
+// Those fall short of need if the store fails, and may still be all that a verdict depends on.
 func (t *tree) lookUp(ctx context.Context, q *Query, need hlc.Timestamp, probes []probe) (coverage, bool) {
 	for ctx.Err() == nil {
 		c, ok := t.cover(ctx, q.Segment, need, q.Patience)

@@ -26,6 +26,14 @@ type flakyStore struct {
 	blob.Store
 	down, hung atomic.Bool
 	beforeGet  func()
+	refuses    func(name string, size int) bool // a Put
+}
+
+func (s *flakyStore) Put(ctx context.Context, name string, data []byte) error {
+	if s.refuses != nil && s.refuses(name, len(data)) {
+		return errors.New("the store is full")
+	}
+	return s.Store.Put(ctx, name, data)
 }
 
 // fullStore has no room for written keys.
@@ -205,6 +213,63 @@ func TestALargeRunIsStoredInPartsAndKeptOnDisk(t *testing.T) {
 		}
 		if c, _ := r.record.lasting.current(); len(c.runs) != 1 || c.runs[0].file == nil {
 			t.Error("the run is in memory")
+		}
+	})
+}
+
+func TestSealsThatKeepFailingLeaveOneRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+		sealed := r.write(nil, keysOf(0, 1), 0)
+		r.seal(true)
+		for key := 1; key < 10; key++ {
+			r.write(nil, keysOf(key, 1), 0)
+			r.seal(false)
+			r.check(r.RemoveEarlierAttempts(t.Context(), sealed))
+		}
+		if lasting, written := r.objects(r.nameFolder()), r.objects("logs/"); len(lasting) != 2 || len(written) != 2 {
+			t.Errorf("the store has %v and %v", lasting, written)
+		}
+		r.segment.Trim(sealed + 5) // One of the attempts was published after all.
+		r.restart()
+		if got := r.ask(keysOf(0, 10), 0); got.OfDeletesAndCalls.Lost != 0 || got.OfWritten.Lost != 0 || len(got.Down) != 10 {
+			t.Errorf("the answer is %+v", got)
+		}
+	})
+}
+
+func TestAMergeThatDoesNotFitInTheStoreLeavesNoParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = partBytes / entryBytes
+		store := &flakyStore{Store: blob.NewMemory(), refuses: func(name string, _ int) bool { return strings.HasSuffix(name, ".1") }}
+		r := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		for i, n := range []int{each, each, 1} {
+			r.write(nil, keysOf(i*each, n), 0)
+			r.seal(true)
+		}
+		time.Sleep(refreshEvery + time.Second)
+		if objects := r.objects(r.nameFolder()); len(objects) != 3 {
+			t.Errorf("three seals have left %v", objects)
+		}
+	})
+}
+
+func TestADropNeedsNoRoomForItsCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &flakyStore{Store: blob.NewMemory(), refuses: func(_ string, size int) bool { return size > 10*entryBytes }}
+		first := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		first.write(nil, keysOf(1, 1), 0)
+		first.seal(true)
+		last := first.write(nil, keysOf(2, 1), 0)
+		for call := range uint64(20) {
+			last = first.write(keysOf(3, 1), nil, call+1)
+		}
+		floor, _ := first.segment.Bounds()
+		first.check(first.AddTail(t.Context(), floor, first.segment.Since(floor)))
+		time.Sleep(refreshEvery + time.Second) // A merge must not hide the gap.
+		first.stop()
+		if got := newReplica(t, shardOf(store, 2, 0, 1), 100).ask(keysOf(1, 3), 0); got.InheritedLost != last || len(got.Down) != 2 {
+			t.Errorf("the answer is %+v", got)
 		}
 	})
 }

@@ -44,10 +44,12 @@ func (e entry) appendTo(data []byte) []byte {
 type header struct {
 	// The run has the writes in (after, through]. Both are zero for an inherited run.
 	after, through hlc.Timestamp
-	// lost is the time up to which an inherited run may lack something.
+	// lost is the time up to which an inherited run, or the last run of a dropped collection, may lack something.
 	lost     hlc.Timestamp
 	count    int64
 	checksum uint64
+	// nonce tells one attempt at a merge from another. It is zero in other runs.
+	nonce uint32
 }
 
 func (h header) inherited() bool { return h.through == 0 }

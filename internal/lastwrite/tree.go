@@ -3,6 +3,7 @@ package lastwrite
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +53,7 @@ func (t *tree) current() (coverage, bool) {
 
 // cover returns runs that have the writes up to need. It gives up if ctx ends, or if the store must be read and
 // fails or has been awaited for longer than patience. Lookups share that wait, so a store that hangs delays few.
+// It then returns the runs that it has, or false if the store has never been read.
 func (t *tree) cover(ctx context.Context, segment *growing.Segment, need hlc.Timestamp, patience time.Duration) (coverage, bool) {
 	for {
 		c, read := t.current()
@@ -62,14 +64,14 @@ func (t *tree) cover(ctx context.Context, segment *growing.Segment, need hlc.Tim
 		switch {
 		case !read || c.through < floor:
 			if !t.worthAwaiting(patience) {
-				return c, false
+				return c, read
 			}
 		case newest >= need:
 			t.indexUnsealed(segment, need)
 			continue
 		}
 		if wait.Sleep(ctx, pollEvery) != nil {
-			return c, false
+			return c, read
 		}
 	}
 }
@@ -179,7 +181,9 @@ func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
 		for _, r := range inputs {
 			cursors, size = append(cursors, r.cursor()), size+r.size()
 		}
-		merged, err := merge(t.folder.dir, header{after: inputs[0].after, through: inputs[len(inputs)-1].through}, cursors, size)
+		last := inputs[len(inputs)-1]
+		h := header{after: inputs[0].after, through: last.through, lost: last.lost, nonce: rand.Uint32() | 1}
+		merged, err := merge(t.folder.dir, h, cursors, size)
 		if err != nil {
 			return err
 		}

@@ -2,17 +2,21 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/lastwrite"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/shardlog"
 )
 
 // recordedShard is a soloShard with a durable record.
@@ -27,11 +31,13 @@ func newRecordedShard(t *testing.T, earlier *recordedShard) *recordedShard {
 	s := &recordedShard{soloShard: newSoloShard(t)}
 	s.where = lastwrite.Shard{Store: s.store, ID: catalog.ShardID{Collection: 1}, Name: "c", Shards: 1}
 	if earlier != nil {
+		s.now.Wall, s.fs, s.store = earlier.now.Wall.Add(time.Second), shardlog.NewMemFS(), blob.NewMemory()
+		s.restart()
 		floor, _ := earlier.segment.Bounds()
 		if err := earlier.where.AddTail(t.Context(), floor, earlier.changes()); err != nil {
 			t.Fatal(err)
 		}
-		s.where.Store, s.where.ID.Collection = earlier.where.Store, 2
+		s.where.Store, s.where.ID.Collection = earlier.where.Store, earlier.where.ID.Collection+1
 	}
 	s.attach()
 	s.step()
@@ -236,5 +242,40 @@ func TestARetryIntoALaterCollectionOfTheSameName(t *testing.T) {
 		if got := s.try(c.write, c.guard); got != c.want {
 			t.Errorf("%s has the verdict %v, want %v", c.what, got, c.want)
 		}
+	}
+}
+
+// unlistableStore is down as far as a record can tell.
+type unlistableStore struct {
+	blob.Store
+	down atomic.Bool
+}
+
+func (s *unlistableStore) List(ctx context.Context, folder string) ([]blob.Object, error) {
+	if s.down.Load() {
+		return nil, errors.New("the store is down")
+	}
+	return s.Store.List(ctx, folder)
+}
+
+// A takedown depends on earlier calls, and not on the deletes that the tables have just forgotten.
+func TestANewTakedownIsNotChallengedAfterABulkDeleteDuringAnOutage(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	store := &unlistableStore{Store: s.store}
+	s.where.Store = store
+	s.try(wideRow(1, 1), s.pymilvus(1))
+	s.seal(true)
+	s.wait(2 * tombstoneLife)
+	s.attach()
+	s.try(wideRow(2, 1), s.pymilvus(2))
+	s.try(oneDelete(3), s.pymilvus(3))
+	s.seal(true) // The replica has yet to read this.
+	store.down.Store(true)
+	s.deleteMany(maxKeysPerWrite + 1)
+	if got := s.try(oneDelete(2), s.pymilvus(4)); got != protocol.Applied {
+		t.Errorf("a new takedown has the verdict %v", got)
+	}
+	if got := s.try(wideRow(3, 1), s.pymilvus(5)); got != protocol.Superseded {
+		t.Errorf("an insert of a key whose delete cannot be read has the verdict %v", got)
 	}
 }

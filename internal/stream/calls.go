@@ -108,7 +108,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	writes.Go(func() error {
 		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
 	})
-	writes.Go(func() error { return r.lastWrites.AddSealed(ctx, seal.After, seal.Through, changes) })
+	writes.Go(func() error { return r.recordLastWrites(ctx, seal, changes) })
 	writes.Go(func() error {
 		return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
 	})
@@ -116,6 +116,16 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 		return none, err
 	}
 	return none, failpoint.Hit("seal/after")
+}
+
+// recordLastWrites adds a seal's changes to the record of last writes.
+func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, changes []*growing.Change) error {
+	repeated := hlc.Timestamp(r.lastSealThrough.Swap(uint64(seal.Through))) > seal.After
+	err := r.lastWrites.AddSealed(ctx, seal.After, seal.Through, changes)
+	if repeated {
+		_ = r.lastWrites.RemoveEarlierAttempts(ctx, seal.After) // If this fails, the next attempt or merge removes them.
+	}
+	return err
 }
 
 func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -70,5 +71,5 @@ func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segmen
 	if err := r.lastWrites.AddTail(ctx, floor, changes); err != nil {
 		return err
 	}
-	return takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(ctx, r.id.Index, floor, takedowns(changes))
+	return takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(blob.UsingReserve(ctx), r.id.Index, floor, takedowns(changes))
 }

@@ -70,6 +70,8 @@ type runner struct {
 	record     atomic.Pointer[shardlog.Record] // as last read from the object store, or nil
 	recordDue  wait.Signal                     // raised when the log has new members to record
 
+	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
+
 	mu         sync.Mutex // guards the fields below
 	inbox      []event
 	inboxBytes int

@@ -643,3 +643,30 @@ def test_deletes_free_a_bucket_that_has_reached_its_quota(s3, up):
     assert eventually(lambda: client.flush("c", timeout=5) or True, 30), f"the deletes were not sealed: {last_warning(k, 'meta-1')}"
     assert eventually(lambda: used() < 2 << 20, 30), f"the bucket still holds {used()} bytes"
     assert count(client) == 0
+
+
+@bug(112)
+def test_failed_seals_leave_room_in_a_bucket_for_deletes(s3, up):
+    """The bucket has room for 300 kB more, and 2,000 rows need 500 kB. Ten seals fail on every replica, and each stores a record of
+    those rows' keys. Then every row is deleted. The deletes are sealed."""
+    used, refused = lambda: sum(len(data) for data in s3.objects.copy().values()), set()
+    quota = 1 << 30
+
+    class Quota(S3Request):
+        def do_PUT(self):
+            size = int(self.headers["Content-Length"])
+            if used() + size <= quota:
+                return super().do_PUT()
+            self.rfile.read(size)
+            refused.add(self.path)
+            self.refuse(403, "QuotaExceeded")
+
+    s3.RequestHandlerClass = Quota
+    up.__self__.env["TIDEWATER_SEAL"] = "20000,150ms"
+    k = up(store=s3.url, gateways=1)
+    create(client := k.client(), dimension=64)
+    quota = used() + 300_000
+    client.insert("c", rows(0, np.random.default_rng(0).normal(size=(2000, 64))), timeout=20)
+    assert eventually(lambda: sum(".seal" in path for path in refused.copy()) >= 30, 60), "set-up: too few seals failed"
+    client.delete("c", ids=list(range(2000)), timeout=20)
+    assert eventually(lambda: client.flush("c", timeout=5) or True, 30), f"the deletes were not sealed: {last_warning(k, 'meta-1')}"
