@@ -185,3 +185,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |
+| [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | open |
+| [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | open |

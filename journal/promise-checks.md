@@ -222,3 +222,46 @@ These runs used the check as it was at be6a994, without the changes above.
 
 - **`store` 67721.** Of the reads that failed for want of vectors, 187 got an error that names the store, and 12 ran out of time without one while it hung.
   The check printed three of the 13 other failures. In each, pymilvus could not connect to a gateway that had been restarted 2 s earlier. That looks like gRPC's backoff, as in `s3` 637133.
+
+## After the second round of fixes
+
+Each run lasted 90 s, plus its drills, on a random seed. `slow`, `zones`, `timing`, `slow-bulk` and `callers` get three cores, and the others two. The machine's other cores were busy.
+Of 18 runs, 12 kept every promise. No run gave a wrong answer or lost a write. Bugs 151 and 152 are new.
+
+There was no time for `clocks`, `balancer-auto`, `zones`, `timing`, `security`, `slow-bulk`, `callers`, `late`, `bulk`, `strings`, `auto-strings`, `network`, `back-to-back`, `machines`, `metrics`, `wide`, `calm`, `busy`, `long-outage` and `long-no-meta`.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 348d1ec | `balancer` | 857854 | 19,028 | 17 | **Times not judged** for one slow node: p99 of 0.17 s with no fault, mostly in the first seconds of the load. No promise was broken |
+| 348d1ec | `retries` | 627992 | 19,179 | 18 | held |
+| 348d1ec | `late-dated` | 934962 | 18,551 | 20 | held |
+| 348d1ec | `takedowns` | 121466 | 32,000 | 24 | held |
+| 348d1ec | `twins` | 508830 | 18,278 | 20 | held |
+| 348d1ec | `store` | 396365 | 20,159 | 13 | **P58.** 703 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| 348d1ec | `s3` | 259830 | 17,774 | 7 | **P54.** 328 bounded reads failed or waited, while reads of vectors kept the store saturated. [Bug 152](bug-152-saturated-store-after-a-pause.md), new. **P58**, for 458 reads that need vectors, with the cache at zero |
+| 348d1ec | `slow` | 390123 | 17,336 | 8 | **P56.** Beside a query node with slow reads, 5 of 33 queries with a limit were over 80 ms. [Bug 151](bug-151-query-node-with-slow-reads.md), new |
+| 348d1ec | `durability` | 603200 | 31,854 | 17 | held |
+| 348d1ec | `erasure` | 983238 | 42,436 | 32 | held |
+| 348d1ec | `store`, with the default vector cache | 737135 | 22,665 | 14 | held |
+| 348d1ec | `damage` | 299063 | 24,499 | 22 | held |
+| 348d1ec | `s3`, with pauses of the store only | 622057 |  |  | **No verdict, a fault of the check.** It chose SeaweedFS's port 8888 for a gateway, so the cluster did not start. It now avoids those ports |
+| be6a994 | `s3`, with pauses of the store only | 409048 | 16,187 | 3 | **P58**, for 2,619 reads that need vectors and 267 other calls. This run was made to see whether bug 152 is older than the fixes |
+| 348d1ec | `operations` | 460079 | 19,149 | 10 | held |
+| 348d1ec | `catalog` | 727990 | 19,386 | 13 | held |
+| 348d1ec | `storms` | 550957 | 18,991 | 42 | held |
+| ff720cd | `auto` | 699834 | 17,785 | 16 | held |
+
+### An independent review of the changes to the check
+
+This covers the six [changes](#changes-to-the-check-itself) above, and the cut in P64's drill. One was too lenient, and has been narrowed. None was found to have hidden a real breach.
+
+- **The excuse under P58 (3) was too wide.** pymilvus says "Fail connecting to server" for any failure of its first call, and not only during gRPC's backoff. Against a stub server that accepted
+  the connection, and then ignored or failed that call, the client still recorded grounds for the excuse. The outage itself could also count as the fault that had struck the gateway.
+  Now gRPC's own error must say that the connection was refused, and that fault must have ended. With the stub, a restart still gives those grounds, and the other two cases do not.
+- **The longer packet drop (4) stands.** The struck gateway's own clients were never held to P52 to P54 during that fault or just after it. The other gateways are now judged for longer, and the struck one must still answer
+  before the fault counts as over. In `strings` 449917 and `balancer-auto` 184989 it answered its first client within 0.4 s of the end of the drop, and its last after 3.6 and 4.3 s, which fits TCP's backoff.
+  Two things are lost: a gateway that was really slow in those seconds no longer fails the run as "times not judged", and the next fault comes about 4 s later. `back-to-back` has no such fault, so it is unchanged.
+- **P64's cut stands, because the first drill was wrong.** In `durability` 299400 the coordinator logged "cannot reach 127.0.0.1:17820: EOF". Under the failpoint the node accepted the connection and closed it, which a machine that is cut off
+  cannot do. docs/deployment.md drew the line between silence and refusal at 624ed7e already. The new cut keeps the failpoint, the 10 s and the rule, and adds the loss of packets.
+  Two limits remain. The scenario `brief-and-long-cuts` passes under the failpoint alone, probably because its busy collection meets the silence before the refusal. And without network namespaces the drill tries only the pause.
+- **Changes 1 and 5 are stricter. Changes 2 and 6 are as strict.** These were judged by reading them.

@@ -9,7 +9,7 @@ from pymilvus import DataType, MilvusException
 from pymilvus.grpc_gen import common_pb2, milvus_pb2, milvus_pb2_grpc, schema_pb2
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
+from scenarios import S3Request, background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
 
 pytestmark = pytest.mark.cores(6)
 
@@ -586,6 +586,77 @@ def test_slow_query_node_costs_no_more_than_a_dead_one(up, call):
     time.sleep(3)
     assert (dead := over_the_limit())[0] <= 0.02, f"set-up: the calls are slow with a dead node: {dead}"
     assert slow[0] <= 0.05, f"the share over the limit, and the median, were {slow} with a slow node, {dead} with a dead one and {before} before"
+
+
+@bug(151)
+def test_counts_pass_over_a_query_node_whose_reads_are_slow(up):
+    """P56. One query node of three takes 300 ms over each read, but answers pings at once. Every region has another copy.
+    From 3 s on, counts and queries with a limit are back within 80 ms."""
+    up.__self__.env["TIDEWATER_SEAL"] = "2000,500ms"
+    k = up(query=3)
+    create(client := k.client(), dimension=16)
+    k.load("c", np.random.default_rng(0).random((20_000, 16)), price=np.arange(20_000))
+
+    def share_over_the_limit(seconds):
+        times, end = [], time.monotonic() + seconds
+        while time.monotonic() < end:
+            client.search("c", [np.random.rand(16)], limit=10)
+            began, n = time.monotonic(), len(times)
+            client.query("c", f"price >= {n}", ["count(*)"]) if n % 2 else client.query("c", f"price >= {n}", ["id"], limit=10)
+            times.append(time.monotonic() - began)
+            time.sleep(0.02)
+        return float(np.mean(np.array(times) > 0.08))
+
+    share_over_the_limit(2)
+    before, shares = share_over_the_limit(5), {}
+    for node in "query-1", "query-2", "query-3":
+        k.failpoint([node], "query/read", "sleep 300ms")
+        share_over_the_limit(3)
+        shares[node] = round(share_over_the_limit(5), 2)
+        k.failpoint([node], "query/read", "")
+    assert max(shares.values()) <= before + 0.05, f"with each node slow in turn, these shares were over 80 ms: {shares}, against {before:.2f} before"
+
+
+@bug(152)
+def test_reads_of_vectors_recover_after_a_pause_of_the_store(s3, up):
+    """P57. Vectors are only in the store, which serves 100 ranged reads a second in their order of arrival, even if their callers have left.
+    Gets arrive at a steady rate that it can serve. It pauses for 8 s. From 10 s after that, most gets are answered again."""
+    turn, served = ThreadPoolExecutor(1), []
+
+    class Queued(S3Request):
+        def do_GET(self):
+            if self.headers["Range"]:
+                turn.submit(time.sleep, 0.01).result()
+                served.append(self.path)
+            super().do_GET()
+
+    up.__self__.env["TIDEWATER_VECTOR_CACHE_MB"] = "0"
+    k = up(store=s3.url, gateways=1)
+    create(k.client(), dimension=16)
+    k.load("c", np.random.default_rng(0).random((20_000, 16)))
+    stub, s3.RequestHandlerClass = stub_of(k), Queued
+    for node in "query-1", "query-2":  # Their open connections still have the old handler.
+        restart(k, node)
+    assert eventually(lambda: k.cli("status", "--brief"), 30), "set-up: the query nodes did not return"
+
+    def share_answered(seconds, rate):
+        calls, began = [], time.monotonic()
+        for i in range(int(seconds * rate)):
+            time.sleep(max(0, began + i / rate - time.monotonic()))
+            get = milvus_pb2.QueryRequest(collection_name="c", expr=f"id in {random.sample(range(20_000), 4)}", output_fields=["vector"])
+            calls.append(stub.Query.future(get, timeout=3))
+        return lambda: float(np.mean([not call.exception() and call.result().status.code == 0 for call in calls]))
+
+    share_answered(2, 5)()
+    served.clear()
+    share_answered(2, 10)()
+    rate = 80 / (len(served) / 20)
+    before = share_answered(5, rate)()
+    turn.submit(time.sleep, 8)
+    share_answered(18, rate)
+    after = share_answered(5, rate)()
+    turn.shutdown(wait=False, cancel_futures=True)
+    assert after >= before - 0.2, f"10 s after the pause, {after:.0%} of {rate:.0f} gets a second were answered, against {before:.0%} before it"
 
 
 @bug(48, case="query_node")
