@@ -30,3 +30,7 @@ A region that is loaded also lacks them until its reload has finished, if it was
 
 Where there is room, a row takes 524 bytes of a query node's disk in place of 160 at 128 dimensions, and 3,084 in place of 1,572 at 768. Loads write, and moves send, that much more,
 and less of the file fits in the page cache. The effect on speed was not measured. `TIDEWATER_VECTOR_CACHE_MB=512` restores the old sizes.
+
+## Review
+
+An [independent review](review-of-outages.md) filled a real disk that the logs shared. The fix held, and the review names one limit.

@@ -23,3 +23,7 @@ is [reloaded](../internal/query/reload.go) once there is room, as in [bug 85](bu
 ## Cost
 
 During a compaction the cache may reach twice its limit. A reload reads a region's files from the store again. Speed was not measured.
+
+## Review
+
+An [independent review](review-of-outages.md) found no fault in this fix.

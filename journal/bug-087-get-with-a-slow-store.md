@@ -25,3 +25,7 @@ Just before that deadline the gateway [fails the call](../internal/gateway/hedge
 ## Cost
 
 The protocol has a new message. While the store hangs, a read that needs it fails at its deadline, or after a minute, and no longer after 5 s. Speed was not measured.
+
+## Review
+
+An [independent review](review-of-outages.md) found that some reads still timed out without naming the store, and that a cancelled read could go on sending notices. Both are fixed.

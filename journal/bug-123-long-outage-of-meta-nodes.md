@@ -39,3 +39,7 @@ Five minutes in, it took over 8 s before the fix, and 0.011 s after it. No promi
 ## Cost
 
 One bit for each unsealed key, and one more lookup when a mirror first indexes it. A query node keeps up to two bits a row for each large mask. Speed was not measured otherwise.
+
+## Review
+
+An [independent review](review-of-outages.md) raced reads at old snapshots against appends and trims, and found no wrong answer.

@@ -27,3 +27,7 @@ the lease with the limit on time is let go, but no test waits for that limit. `T
 ## Cost
 
 The protocol has a new call. In such an outage a gateway's views are up to half a second late, and the meta or index node that it asks makes its reads. This was not measured.
+
+## Review
+
+An [independent review](review-of-outages.md) paused the nodes that make the reads, and found no fault.

@@ -220,7 +220,7 @@ These runs used the check as it was at be6a994, without the changes above.
 | 4fff58d | `store`, with the default vector cache | 352780 | 24,580 | 14 | held |
 | 4fff58d | `store`, with the cache at zero | 67721 | 20,484 | 16 | **P58.** 495 reads that need vectors failed or waited, as they must. 13 other calls failed; see below |
 
-- **`store` 67721.** Of the reads that failed for want of vectors, 187 got an error that names the store, and 12 ran out of time without one while it hung.
+- **`store` 67721.** Of the reads that failed for want of vectors, 187 got an error that names the store, and 12 ran out of time without one: see [the review](review-of-outages.md).
   The check printed three of the 13 other failures. In each, pymilvus could not connect to a gateway that had been restarted 2 s earlier. That looks like gRPC's backoff, as in `s3` 637133.
 
 ## After the second round of fixes

@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 )
 
 // fewNodes may stop at the same time. More than that are not to blame.
@@ -50,8 +51,9 @@ func (f *flight) chase(ctx context.Context, left int) error {
 		if f.stranded(l, now) {
 			return l.refusal
 		}
-		if l.peer.awaitsStore(now, quick.patience) && f.nearDeadline(ctx, age) {
-			return failure.Unavailable.Errorf("%w: %s is still waiting for vectors from it after %v", errStoreTooSlow, l.peer.addr, age.Round(time.Millisecond))
+		// A node sends no notice for a shorter wait, so an earlier one is about some other read.
+		if age >= protocol.StoreNoticeEvery && l.peer.awaitsStore(now, age-protocol.StoreNoticeEvery) {
+			noteReadAwaitsStore(ctx)
 		}
 		if l.waiting == 1 && silence > f.pace.patience && !l.peer.awaitsStore(now, f.pace.patience) {
 			return failure.Unavailable.Errorf("%s has not answered for %v", l.peer.addr, silence.Round(time.Millisecond))
@@ -60,15 +62,48 @@ func (f *flight) chase(ctx context.Context, left int) error {
 	return nil
 }
 
-// errStoreTooSlow ends a read just before its deadline, so that the caller learns why. No other view would be quicker.
-var errStoreTooSlow = errors.New("the object store is too slow for this call's timeout")
+// errStoreTooSlow ends a read just before its deadline, so that the caller learns why.
+var errStoreTooSlow = failure.Unavailable.Errorf("the object store is too slow for this call's timeout: a query node has had to wait for vectors from it")
 
-// nearDeadline reports whether a flight has run for a second, and this is about the last look at it from
-// which an error can still reach the caller.
-func (f *flight) nearDeadline(ctx context.Context, age time.Duration) bool {
-	const replyTime = 100 * time.Millisecond
+// maxReplyTime is the most of its timeout that a read gives up, so that errStoreTooSlow reaches the caller in time.
+const maxReplyTime = 500 * time.Millisecond
+
+// storeDeadline brings a read's deadline forward once the read has waited for the object store. The read may
+// be doing anything when its time runs out, as when the store has only just answered.
+type storeDeadline struct {
+	at     time.Time
+	cancel context.CancelCauseFunc
+	timer  atomic.Pointer[time.Timer]
+}
+
+type storeDeadlineKey struct{}
+
+// withStoreDeadline returns a context that ends, with errStoreTooSlow as its cause, shortly before
+// ctx's deadline, if noteReadAwaitsStore has been called with it. The caller must call stop.
+func withStoreDeadline(ctx context.Context) (_ context.Context, stop func()) {
 	deadline, ok := ctx.Deadline()
-	return ok && age > time.Second && time.Until(deadline) < f.pace.hedge+replyTime
+	if !ok {
+		return ctx, func() {}
+	}
+	d := &storeDeadline{at: deadline.Add(-min(time.Until(deadline)/10, maxReplyTime))}
+	ctx, d.cancel = context.WithCancelCause(ctx)
+	return context.WithValue(ctx, storeDeadlineKey{}, d), func() {
+		d.cancel(nil)
+		if timer := d.timer.Load(); timer != nil {
+			timer.Stop()
+		}
+	}
+}
+
+func noteReadAwaitsStore(ctx context.Context) {
+	d, ok := ctx.Value(storeDeadlineKey{}).(*storeDeadline)
+	if !ok || d.timer.Load() != nil {
+		return
+	}
+	timer := time.AfterFunc(time.Until(d.at), func() { d.cancel(errStoreTooSlow) })
+	if !d.timer.CompareAndSwap(nil, timer) {
+		timer.Stop()
+	}
 }
 
 // restartWithin is how long a slow read may have run and still be given up for an older view.

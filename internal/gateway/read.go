@@ -77,6 +77,13 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 	}
 	defer c.recoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
+	ctx, stop := withStoreDeadline(ctx)
+	defer func() {
+		if errors.Is(context.Cause(ctx), errStoreTooSlow) {
+			err = errStoreTooSlow
+		}
+		stop()
+	}()
 	if q.Page != nil {
 		q, err = c.startPage(ctx, q)
 		if err != nil {
@@ -138,7 +145,7 @@ func (c *collection) awaitRetry(ctx context.Context, pause time.Duration, deadli
 
 // passing reports whether another view or a later try could do better.
 func passing(err error) bool {
-	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable) && !errors.Is(err, errStoreTooSlow)
+	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable)
 }
 
 // failure explains why a query's last attempt failed, after the query had run for some time.

@@ -220,6 +220,14 @@ func TestASlowReadGivesUpAViewWhoseOnlyLoadedCopyHasStopped(t *testing.T) {
 	}
 }
 
+// deadlineOnly reports a deadline, but does not end at it.
+type deadlineOnly struct {
+	context.Context
+	at time.Time
+}
+
+func (c deadlineOnly) Deadline() (time.Time, bool) { return c.at, true }
+
 func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
 	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
 	network := listen(t)
@@ -231,12 +239,18 @@ func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
 	f.legs[0].peer.lastReply.Store(f.start)
 	must(t, f.chase(t.Context(), 1))
 
-	ending, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-	defer cancel()
-	if err := f.chase(ending, 1); !errors.Is(err, errStoreTooSlow) || passing(err) {
+	ending, stop := withStoreDeadline(deadlineOnly{t.Context(), time.Now()})
+	defer stop()
+	must(t, f.chase(ending, 1))
+	// The node sends no more notices, as when the store has answered too late.
+	f.legs[0].peer.storeNotice.Store(f.start)
+	select {
+	case <-ending.Done():
+	case <-time.After(time.Minute):
+	}
+	if err := context.Cause(ending); !errors.Is(err, errStoreTooSlow) {
 		t.Errorf("just before its deadline, the read got %v", err)
 	}
-	f.legs[0].peer.storeNotice.Store(f.start)
 	if err := f.chase(t.Context(), 1); !passing(err) {
 		t.Errorf("a minute after the node's last notice, the read got %v", err)
 	}

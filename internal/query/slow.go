@@ -53,7 +53,7 @@ func (r *reads) serveSlowly(t task, c *admission.Queue) {
 	held := slots{queues: &r.queues, class: c, requestBytes: len(t.request.Body)}
 	defer held.releaseStore()
 	if c == r.queues.Store {
-		defer r.sendStoreNotices(t.request.From)()
+		defer r.sendStoreNotices(ctx, t.request.From)()
 	}
 	err := r.attempt(ctx, &t, &held)
 	// Each of these errors comes at most once, because the next attempt begins with what this one lacked.
@@ -101,7 +101,7 @@ func (r *reads) attempt(ctx context.Context, t *task, held *slots) error {
 	}
 	w.reader.WaitForStore = func(fetch func() error) error {
 		if held.class != r.queues.Store {
-			defer r.sendStoreNotices(t.request.From)()
+			defer r.sendStoreNotices(ctx, t.request.From)()
 		}
 		f := r.follower(w.message.Collection)
 		defer time.AfterFunc(slowStoreAfter, func() { f.noteFailure(errSlowStore) }).Stop()
@@ -116,9 +116,10 @@ func (r *reads) attempt(ctx context.Context, t *task, held *slots) error {
 }
 
 // sendStoreNotices keeps telling a gateway that its read is waiting for the object store, until stop
-// is called. Otherwise the gateway could not tell this node from one that has stopped.
-func (r *reads) sendStoreNotices(gateway transport.Addr) (stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
+// is called. Otherwise the gateway could not tell this node from one that has stopped. The notices also end
+// with ctx, since a cancelled read that is stuck on a disk must not keep the gateway waiting for this node.
+func (r *reads) sendStoreNotices(ctx context.Context, gateway transport.Addr) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for wait.Sleep(ctx, protocol.StoreNoticeEvery) == nil {
 			r.net.Send(gateway, transport.Fast, protocol.KindAwaitingStore, nil)
