@@ -16,6 +16,10 @@ The cost is that last part of the timeout, and two contexts for each read that h
 **A cancelled read could go on sending notices.** They stopped only when the read returned. One that was stuck on a local disk would have kept its gateway waiting for that node, on every read with no other owner to ask.
 They now end when the read is cancelled. This was found by reading, and `TestACancelledReadSendsNoStoreNotices` shows it.
 
+**The original case.** `store` 67721 was run once more, with the cache at zero, and made 28,122 calls. Of the reads that failed for want of vectors, 333 got an error that names the store, and no gRPC or pymilvus read timed out without one.
+Two REST searches did, for the first reason below. One of them was an ordinary filtered search for 100 results, which the check counts as breaking P58 itself. It probably had results too close together to rank without
+their vectors. That was not confirmed, and the case was missing from the list in docs/operations.md.
+
 ## Limits that remain
 
 - The other two of that run's twelve unexplained timeouts were REST calls. Their client hung up after 8 s and had sent no `Request-Timeout`, so the gateway allowed them the default of 30 s.
