@@ -31,4 +31,4 @@ The catalog has a new optional field.
 
 ## Review
 
-See the [independent review](review-of-restores-and-auto-ids.md).
+See the [independent review](review-of-restores-and-auto-ids.md), and a [later one](review-of-the-gaps-in-restores.md) of the argument above.

@@ -14,7 +14,7 @@ That of [bug 109](bug-109-tiny-rows.md), whose fix refuses such rows only when t
 ## Fix
 
 The index still cannot rank such rows, but the gateway now [notices](../internal/gateway/exact.go) when an answer depends on them, and repeats that search as an exact one. No row under 1e-18
-scores more than 1e-18 times the query's length, and an ordinary row hardly ever scores so little unless it scores zero. So one such score in the answer, or such a radius, is the sign.
+scores more than 1e-18 times the query's length, and an ordinary row hardly ever scores so little unless it scores zero. So one such score in the answer is the sign.
 That needs no new file format, and holds however the rows came in.
 
 ## Tests
@@ -25,3 +25,7 @@ That needs no new file format, and holds however the rows came in.
 
 Such a search reads the original of every tiny row, so it is as slow as a scan of them. Writing the rows again with a norm of at least 1e-18 ends that. The recall metric still describes the
 approximate search that came first, so it can understate the recall of these. Other searches under IP sum the query's squares once more. Neither was measured.
+
+## Review
+
+See the [independent review](review-of-the-gaps-in-restores.md).

@@ -23,3 +23,7 @@ On Linux the kernel is first asked to drop its copy of the file, so that the rea
 ## Cost
 
 A folder store reads every object once as it is written. The time was not measured.
+
+## Review
+
+See the [independent review](review-of-the-gaps-in-restores.md).

@@ -26,3 +26,7 @@ A gateway that starts during the outage has no such block. It reads the keys fro
 
 Each gateway makes one scan for a range of keys when it opens a collection with auto IDs. Without the query nodes its first insert takes 2 s. If it started without them, that insert
 waits 5 s and then for one read of all the collection's files, since they keep keys beside vectors. For a very large collection that can outlast the outage. It was not measured.
+
+## Review
+
+See the [independent review](review-of-the-gaps-in-restores.md).

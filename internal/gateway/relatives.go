@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// orderPatience is how long a write waits for its checkpoint. It then goes on, so that a stalled relative stops no writes.
+	// orderPatience is how long a checkpoint waits for the logs, so that a stalled relative stops no writes.
 	orderPatience = time.Second
-	// savePatience is how much of that the store may take. The checkpoint is then stored in the background.
+	// savePatience is how long it then waits for the store, before it is stored in the background. A write waits for both at most.
 	savePatience = 500 * time.Millisecond
 	// maxWatchedDeletes bounds a relativeWatch, at about 2 MiB. After more deletes, any write needs a checkpoint.
 	maxWatchedDeletes = 1 << 16
@@ -37,7 +37,8 @@ var keySeed = maphash.MakeSeed()
 // in deleted, or covered by a checkpoint that this gateway has taken.
 type relativeWatch struct {
 	deletesIn, writesIn catalog.ID
-	shards              int // of the relative
+	shards              int           // of the relative
+	mirrored            hlc.Timestamp // of the last checkpoint that was taken from the mirrors; it belongs to serveWatch
 
 	mu      sync.Mutex // guards the fields below
 	read    []hlc.Timestamp
@@ -74,7 +75,7 @@ func (c *collection) orderAfterRelatives(ctx context.Context, keys []schema.Key)
 	if len(attempts) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(ctx, orderPatience+savePatience)
 	defer cancel()
 	for _, done := range attempts {
 		select {
@@ -246,8 +247,32 @@ func (g *Gateway) checkpointWatch(ctx context.Context, w *relativeWatch) error {
 	defer cancel()
 	deleted, err := g.logPosition(logsCtx, w.deletesIn)
 	if err != nil {
+		g.checkpointMirrors(ctx, w)
 		return err
 	}
+	return g.checkpointThrough(ctx, logsCtx, w, deleted)
+}
+
+// checkpointMirrors takes a checkpoint of the deletes that this gateway had from a relative before it stalled.
+func (g *Gateway) checkpointMirrors(ctx context.Context, w *relativeWatch) {
+	relative := (*g.open.Load())[w.deletesIn]
+	if relative == nil {
+		return
+	}
+	through := hlc.Max
+	for _, mirror := range relative.logs.Mirrors() {
+		_, newest := mirror.Bounds()
+		through = min(through, newest)
+	}
+	logsCtx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	if through > w.mirrored && through != hlc.Max && g.checkpointThrough(ctx, logsCtx, w, through) == nil {
+		w.mirrored = through
+	}
+}
+
+// checkpointThrough orders later writes after the deletes that the relative is known to have committed, up to a time.
+func (g *Gateway) checkpointThrough(ctx, logsCtx context.Context, w *relativeWatch, deleted hlc.Timestamp) error {
 	written, err := g.DeletesAfter(logsCtx, w.writesIn, hlc.Max)
 	if err != nil {
 		return err

@@ -91,7 +91,10 @@ func (p *Planner) collect() {
 	}
 	s.running = true
 	work := Collect{Collection: p.collection.ID, Keep: s.kept, Now: p.now, Holds: &s.holds, Idle: s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
+	work.Missing = new([]string)
 	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+		// Nobody reads a file that the query nodes have loaded, so its loss would otherwise show only when they restart.
+		p.noteDamage(*work.Missing)
 		if s.running = false; errors.Is(err, ErrOrphans) {
 			s.orphaned = work.Keep
 			return

@@ -54,3 +54,23 @@ func TestAViewIsNotPublishedWithoutItsNewFiles(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestCollectionReportsTheFilesThatAPublishedViewLacks(t *testing.T) {
+	ctx, store := t.Context(), blob.NewMemory()
+	base, delta := view.BaseFile(view.FilePrefix(1, 0, 8), 0), view.FilePrefix(1, 0, 7)+".delta"
+	views := view.NewLedger(store, 1)
+	next := &view.View{Collection: 1, Number: 1, Frontier: 5, LastRegion: 1,
+		Regions: []view.Region{{ID: 1, File: base, Owners: []transport.Addr{"query"}}},
+		Deltas:  []view.Delta{{File: delta, Through: 5}},
+	}
+	if err := errors.Join(store.Put(ctx, base, []byte("rows")), views.Publish(ctx, &view.View{Collection: 1}, next)); err != nil {
+		t.Fatal(err)
+	}
+	var missing []string
+	if err := (Collect{Collection: 1, Keep: 1, Holds: new(view.Holds), Missing: &missing}).Do(ctx, store, views); err != nil {
+		t.Fatal(err)
+	}
+	if len(missing) != 1 || missing[0] != delta {
+		t.Errorf("got %v, want only %s", missing, delta)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -73,6 +74,8 @@ type Collect struct {
 	// AtOnce is how many files may be deleted at a time. It is for the caller of Do to
 	// raise, since any but one at a time is not repeatable.
 	AtOnce int
+	// Missing, unless nil, receives the files that Keep names and the store lacks.
+	Missing *[]string
 }
 
 // Discard deletes seal files and remnants whose rows a published view has in its deltas. No view
@@ -128,6 +131,9 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	for i, object := range objects {
 		files[i] = object.Name
 	}
+	if w.Missing != nil {
+		*w.Missing = missingFiles(ctx, store, views, keep, files)
+	}
 	live, expired := w.Holds.Sort(w.Collection, files, w.Now)
 	for _, hold := range live {
 		switch from := view.HeldFrom(w.Collection, hold); {
@@ -164,6 +170,22 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return errors.Join(ErrOrphans, err)
 	}
 	return err
+}
+
+// missingFiles returns the files that a published view names, and that are neither in a later listing nor can be read.
+// It returns none if the store has lost the view too, since no mending can help then.
+func missingFiles(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View, listed []string) []string {
+	unlisted := v.Files()
+	for _, file := range listed {
+		delete(unlisted, file)
+	}
+	missing := slices.DeleteFunc(slices.Sorted(maps.Keys(unlisted)), func(file string) bool {
+		return !errors.Is(store.ReadAt(ctx, file, make([]byte, 1), 0), blob.ErrNotFound)
+	})
+	if len(missing) == 0 || views.Verify(ctx, v.Number) != nil {
+		return nil
+	}
+	return missing
 }
 
 // deleteFiles tries every file, and returns the first error.

@@ -527,3 +527,61 @@ def test_copy_catches_up_from_the_store_after_every_gateway_died(up):
     k.start("gateway-2")
     assert eventually(lambda: live(k, "copy", gateway=1), 20), "the copy cannot be read"
     assert set(range(100)) - set(live(k, "copy", gateway=1)) == {7}, "the copy has a row that was taken down, or lacks one that was written"
+
+
+def backup_and_copy(k):
+    """Makes c with keys 0 to 19, and restores it as `copy`."""
+    create(k.client())
+    k.client().insert("c", [row(key) for key in range(20)])
+    k.cli("backup", "c", k.dir / "backups")
+    k.cli("restore", "c", k.dir / "backups", "--as", "copy")
+
+
+def keys_after_restoring_the_copy_again(k):
+    """Backs up c, and restores it in place of `copy`."""
+    assert eventually(lambda: all(live(k, name, gateway=g) for name in ("c", "copy") for g in (0, 1)), 30), "set-up: the cluster did not come back"
+    k.cli("backup", "c", k.dir / "backups")
+    k.client().drop_collection("copy")
+    k.cli("restore", "c", k.dir / "backups", "--as", "copy")
+    return set(live(k, "copy"))
+
+
+@bug(141, case="gateway stays")
+@bug(149, case="gateway restarts")
+@pytest.mark.parametrize("case", ["gateway stays", "gateway restarts"])
+def test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stalled(up, case):
+    """Keys are deleted in a copy, whose shard then loses its majority. One of them is written to the original meanwhile.
+    A restore under the copy's name has that row, but not one that was written before its delete."""
+    k = up(stream=6)
+    backup_and_copy(k)
+    first, second = k.client(0), k.client(1)
+    stalled = sorted(set(k.replicas("copy/0")) - set(k.replicas("c/0")))
+    assert len(stalled) >= 2, "set-up: the two collections share a majority of their replicas"
+    second.upsert("c", [row(8, title="before its delete")], timeout=10)
+    first.delete("copy", ids=[8], timeout=10)
+    time.sleep(0.2)  # The gateway takes a checkpoint at once, and then none for a second.
+    first.delete("copy", ids=[7], timeout=10)
+    for node in stalled:
+        k.kill(node)
+    if case == "gateway restarts":
+        restart(k, "gateway-2")
+        assert eventually(lambda: live(k, gateway=1), 20), "set-up: the gateway did not come back"
+    assert rest(k, 1, "entities/upsert", collectionName="c", data=[row(7, title="listed again")])["code"] == 0, "set-up: the original took no write"
+    for node in stalled:
+        k.start(node)
+    kept = keys_after_restoring_the_copy_again(k)
+    assert 8 not in kept, "a takedown was undone"
+    assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+@bug(149)
+def test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_down_and_the_gateways_died(up):
+    """While the store takes no writes, a key is deleted in a copy and then written to the original. Both gateways die before the store is back."""
+    k = up()
+    backup_and_copy(k)
+    k.failpoint(k.nodes, "blob/write", "fail")
+    k.client(0).delete("copy", ids=[7], timeout=10)
+    k.client(1).upsert("c", [row(7, title="listed again")], timeout=10)
+    restart(k, "gateway-1", "gateway-2")
+    k.failpoint([node for node in k.nodes if not node.startswith("gateway")], "blob/write", "")
+    assert 7 in keys_after_restoring_the_copy_again(k), "the restore left out a row that was written after its key's delete was acknowledged"

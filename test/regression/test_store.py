@@ -596,6 +596,30 @@ def test_store_that_is_rolled_back_only_while_a_seal_is_uploaded(up):
     assert comes_back(k, list(range(200)), 8), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
 
 
+@bug(143, case="later")
+@bug(150, case="at once")
+@pytest.mark.parametrize("restarted", ["later", "at once"])
+def test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put(up, restarted):
+    """A view is published in a store that lacks its new file, as when that file was written and checked in a snapshot of the store.
+    Every node is restarted, either at once or when the cluster has had time to notice. Every acknowledged write is there."""
+    k = up()
+    client, deltas = k.client(), lambda: set((k.dir / "store").rglob("*.delta"))
+    sealed_file(k, client)
+    before = deltas()
+    client.insert("c", [row(key) for key in range(2000, 2010)])
+    client.flush("c", timeout=30)
+    assert eventually(lambda: all(metric(k, node, "tidewater_stream_backlog_bytes") == 0 for node in k.streams), 10), "set-up: the logs were not trimmed"
+    new, bases = deltas() - before, set((k.dir / "store").rglob("*.base"))
+    assert new, "set-up: the seal left no delta"
+    for file in new:
+        file.unlink()
+    if restarted == "later":
+        eventually(lambda: not bases & set((k.dir / "store").rglob("*.base")), 40)  # until the rows have new files, and the old ones have gone
+    stop_all(k)
+    start_all(k)
+    assert comes_back(k, list(range(2010)), 8), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
+
+
 @bug(65)
 def test_missing_delta_and_base_are_mended_for_every_role(up):
     """A region's file and the delta after it are both lost. One query node, the gateway and the index node are restarted.
