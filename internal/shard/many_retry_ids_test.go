@@ -39,9 +39,9 @@ func TestElectionAfterManyRetryIDs(t *testing.T) {
 	}
 
 	s.leader = nil // The next step takes office afresh, as after an election.
-	before := threadTime(t)
+	before := cpuTimeOfThread(t)
 	s.step()
-	took := threadTime(t) - before
+	took := cpuTimeOfThread(t) - before
 	if s.leader == nil {
 		t.Fatal("set-up: the replica did not take office again")
 	}
@@ -97,7 +97,7 @@ func TestAFloodOfRetryIDsSlowsDeletesButDoesNotStopThem(t *testing.T) {
 	}
 }
 
-func threadTime(t *testing.T) time.Duration {
+func cpuTimeOfThread(t *testing.T) time.Duration {
 	const thisThread = 1 // RUSAGE_THREAD
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(thisThread, &usage); err != nil {
