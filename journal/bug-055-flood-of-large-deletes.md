@@ -24,6 +24,10 @@ Large deletes also have their own window at the gateway, and share the inserts' 
 
 ## Cost
 
-While nothing is sealed, a shard takes two to sixteen million deleted keys in large calls, depending on its part of the backlog. A delete by filter that meets
-the limit ends with an error that says how many rows it deleted, and can be repeated. So can a delete that only some of its shards refused, whose outcome is unknown.
+While nothing is sealed, a shard takes two to sixteen million deleted keys in large calls, depending on its part of the backlog. Sealing that is healthy but slow can also bring a shard to the limit. A delete by filter that waits
+there for 30 s ends with an error that says how many rows it deleted, and can be repeated. So can a delete that only some of its shards refused, whose outcome is unknown.
 Deletes of up to 2 KiB still add to the backlog for as long as sealing is down, as P68 requires. No format changed. Speed was not measured.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

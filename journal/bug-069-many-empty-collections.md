@@ -24,3 +24,7 @@ The error names the node and the limit. Idle shards cost what they did: quiescin
 
 A cluster on two cores holds 256 shards, and three stream nodes of four cores hold 512. A restore counts as a new collection. Existing collections are not
 checked, so a cluster that an earlier build let grow past the limit, or that is restarted on fewer cores, is as slow as before until some are dropped.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

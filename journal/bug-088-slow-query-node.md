@@ -28,3 +28,7 @@ A node whose link is quick but whose reads are slow is not found in this way. Th
 
 A gateway measures at most 16 links at once, each for at least 2 s, with 20 to 100 pings a second on a connection of its own. The processor time was not measured.
 The reads that are sent before the first pings return still wait for the slow node.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

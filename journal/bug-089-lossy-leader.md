@@ -24,3 +24,7 @@ This also works under continuous staging, where discounting only the pings that 
 ## Cost
 
 One timer for each ping; not measured. While it stages writes, a leader with a steady delay of a few tens of milliseconds still keeps its lead.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

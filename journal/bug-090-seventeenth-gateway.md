@@ -23,3 +23,7 @@ The sample by which replicas compare themselves is unchanged.
 ## Cost
 
 Pings to those gateways; not measured. Such a gateway is found later than one in the sample, since its measurement begins only after it has held up a delete.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

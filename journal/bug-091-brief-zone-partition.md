@@ -32,3 +32,7 @@ The simulator's coordinator now resigns as the real one does.
 ## Cost
 
 Protocol: a gateway's request has one more byte, in version 30.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

@@ -26,3 +26,7 @@ Its pages and the copies of its filter are now charged to its budget. See also [
 
 If `max_length` is over 1,024, the first page is shorter, down to 256 rows, so a delete by filter may take one more scan. Keys of over 64 bytes take several writes
 for a full page. About a hundred deletes by filter that each have a full page fill a gateway's budget, and further large ones are refused as overloaded. Speed was not measured.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

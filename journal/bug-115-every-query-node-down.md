@@ -26,3 +26,7 @@ when the query nodes return. The limiter rations inserts only when it has closed
 
 Availability: the queue holds 4,096 reads. Beyond that the oldest fails with its last error, before its 5 s are over. At 4,000 failing
 searches a second on one gateway, that is after about one second.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

@@ -43,3 +43,7 @@ We tried other floods, once each, on the same three cores. The times are the hon
 
 In the last two the gateway's processors stay busy, with memory bounded and no honest call failing. Tokens have no quotas, so a flood of calls that are answered is ordinary overload.
 We think that the last comes to the same, because a connection that is read a frame at a time has its calls answered before their resets are seen.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

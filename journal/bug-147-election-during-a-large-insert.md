@@ -32,3 +32,7 @@ which looks like the machine. The Raft goroutine still has an occasional step of
 ## Cost
 
 One more function call for each string or list that is encoded, which was not measured. No format changed.
+
+## Review
+
+See [the independent review](review-of-bounds.md).

@@ -59,7 +59,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				p.deletes += deletes
 				l.proposedDeletes += deletes
 				l.upserts.note(&w.Change, s.Condition.AutoIDs)
-				w.staged = s.staged && w.Rows.Len() == s.Write.Rows.Len() // The chunks hold every row.
+				w.staged = s.staged && (len(w.skipped) == 0 || w.Rows.Len() > 0) // If every row is skipped, the chunks are not needed.
 				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
 			}
 		} else if s.Condition.Set() {

@@ -195,6 +195,9 @@ func partition(w *schema.Write, keep func(schema.Key) bool) (kept schema.Write, 
 			skipped = append(skipped, key)
 			continue
 		}
+		if kept.Rows.Vectors == nil { // Growing a large slice is a long copy, which cannot be preempted.
+			kept.Rows.Vectors = make([]float32, 0, (w.Rows.Len()-i)*w.Rows.Dim())
+		}
 		kept.Rows.Append(w.Rows.Row(i))
 		if len(w.Tags) > 0 {
 			kept.Tags = append(kept.Tags, w.Tags[i])

@@ -76,7 +76,7 @@ type write struct {
 	skipped      []schema.Key
 	clientExpiry bool   // see protocol.Attempt
 	fingerprint  uint64 // see protocol.Guard, and twinBit
-	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest
+	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest, skipped rows included
 }
 
 // follows reports whether the entry's times rise from t.

@@ -96,6 +96,37 @@ func (s *soloShard) runFor(d time.Duration) {
 }
 
 // submit sends a write as a gateway would.
+// Bug 147: if a row's auto ID had been taken by an upsert, all the other rows went into one entry.
+func TestAStagedInsertStaysStagedWhenItSkipsARow(t *testing.T) {
+	s := newSoloShard(t)
+	s.submit(1, oneDelete(9))
+	s.until(func() bool { return len(s.answered) == 1 })
+	autoIDs := protocol.Condition{UnchangedSince: s.newest, AutoIDs: true}
+	s.submit(2, wideRow(2, 10))
+	s.until(func() bool { return len(s.answered) == 2 })
+	var large schema.Write
+	for key := range int64(4) {
+		one := wideRow(key, 5<<20)
+		one.Rows.Vectors[0] = float32(key)
+		large.Rows.Append(one.Rows.Row(0))
+	}
+	s.submitAttempt(protocol.Attempt{Number: 3, Write: large, Condition: autoIDs})
+	s.until(func() bool {
+		if s.leader.proposedBytes > 2*maxEntryBytes {
+			t.Fatalf("%d bytes were proposed at once", s.leader.proposedBytes)
+		}
+		return len(s.answered) == 3
+	})
+	for _, when := range []string{"before", "after"} {
+		rows, skipped := s.changes()[2].Rows, s.retries[2].skipped
+		if !slices.Equal(rows.Keys, []schema.Key{{Int: 0}, {Int: 1}, {Int: 3}}) || !slices.Equal(rows.Vectors, []float32{0, 1, 3}) ||
+			!slices.Equal(rows.Attrs[2], large.Rows.Attrs[3]) || !slices.Equal(skipped, []schema.Key{{Int: 2}}) {
+			t.Errorf("%s a restart the write has the keys %v and the vectors %v, and skipped %v", when, rows.Keys, rows.Vectors, skipped)
+		}
+		s.restart()
+	}
+}
+
 func (s *soloShard) submit(number uint64, w schema.Write) {
 	s.submitAttempt(protocol.Attempt{Number: number, Write: w})
 }

@@ -158,6 +158,19 @@ func (l *leader) stagingBacklog() bool { return len(l.queue)-l.batchable() > 1 }
 // Staging reports whether the entries applied so far hold part of a write that has not applied yet.
 func (s *state) Staging() bool { return s.staged != nil || s.stagedKeys != nil }
 
+// without returns w less the rows and deletes of some keys.
+func without(w schema.Write, keys []schema.Key) schema.Write {
+	if len(keys) == 0 {
+		return w
+	}
+	dropped := make(map[schema.Key]bool, len(keys))
+	for _, key := range keys {
+		dropped[key] = true
+	}
+	kept, _ := partition(&w, func(key schema.Key) bool { return !dropped[key] })
+	return kept
+}
+
 // unstage fills in the write of e that earlier entries hold, if any, and then keeps e's chunk.
 func (s *state) unstage(e *entry) error {
 	for i := range e.writes {
@@ -176,7 +189,7 @@ func (s *state) unstage(e *entry) error {
 		if err := codec.UnmarshalInPlace(unsafe.Slice(unsafe.StringData(encoded), len(encoded)), &w); err != nil {
 			return err
 		}
-		e.writes[i].Write = w
+		e.writes[i].Write = without(w, e.writes[i].skipped)
 	}
 	switch c := e.chunk; {
 	case c.total == 0:

@@ -17,6 +17,8 @@ import (
 const (
 	// writeWait is how long a write is tried: an election, a lease, and room to spare.
 	writeWait = 5 * time.Second
+	// sealWait is how long a conditional delete is tried while its shards are busy, as they are until a backlog of deletes is sealed.
+	sealWait = 6 * writeWait
 	// retryLife is how long a shard must remember a write that the gateway named.
 	retryLife = writeWait + 2*time.Second
 	// resendAfter is how long the first attempt may go unanswered by a leader that
@@ -109,6 +111,7 @@ type part struct {
 	attempts      int
 	resendAt      time.Duration
 	busy          bool // the last outcome was Busy, or its window is full
+	refused       bool // some outcome has been Busy since the call's deadline was set
 }
 
 // Write starts w and calls done once, with its timestamp or an error. Any error
@@ -265,6 +268,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		fallthrough
 	default:
 		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause+protocol.TransferTime(p.size)/4
+		p.refused = p.refused || p.busy
 		if p.busy && p.largeDelete() {
 			p.resendAt += busyPause << min(p.attempts, 3) // The leader must decode it each time.
 		}
@@ -330,10 +334,31 @@ func (m *Machine) expireCalls(now time.Duration) time.Duration {
 			if now < c.deadline {
 				return min(c.deadline, m.resent+busyPause)
 			}
-			c.Abandon(c.whyStalled(now))
+			if c.extend(now) {
+				m.calls = append(m.calls, c)
+			} else {
+				c.Abandon(c.whyStalled(now))
+			}
 		}
 	}
 	return never
+}
+
+// extend gives more time to a conditional delete that only busy shards hold up, and reports whether it did. Such a write is
+// one step of a delete by filter or a restore, which would otherwise stop half done. Its condition makes it safe however late it applies.
+func (c *Call) extend(now time.Duration) bool {
+	if now >= c.started+sealWait {
+		return false
+	}
+	for i := range c.parts {
+		p := &c.parts[i]
+		if !p.ended && (!p.Condition.Set() || len(p.Write.Deletes) == 0 || !p.busy && !p.refused) {
+			return false
+		}
+		p.refused = false
+	}
+	c.deadline = now + writeWait
+	return true
 }
 
 // whyStalled names the shard that holds up the call.

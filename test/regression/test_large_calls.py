@@ -301,6 +301,27 @@ def test_takedowns_pass_while_large_deletes_are_refused(up):
     assert eventually(lambda: delete(200).code == 0, 60), "large deletes did not resume"
 
 
+@bug(55)
+@pytest.mark.cores(3)
+def test_delete_by_filter_waits_for_a_slow_seal(up):
+    """Unsealed deletes are over their limit when a seller's 20,000 rows are deleted by a filter, and the index node takes
+    ten seconds more to seal them. The call waits, and deletes every row."""
+    k = up(stream=1, gateways=1)
+    create(client := k.client())
+    client.insert("c", [row(key) for key in range(20_000)])
+    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    delete = lambda expr: stub.Delete(milvus_pb2.DeleteRequest(collection_name="c", expr=expr), timeout=40)
+    k.signal("index-1", SIGSTOP)
+    refused = any(delete(f"id in {list(range(n * 250_000, (n + 1) * 250_000))}").status.code for n in range(1, 41))
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(delete, "id < 20000")
+        time.sleep(10)
+        k.signal("index-1", SIGCONT)
+    assert refused, "set-up: the deletes did not reach their limit"
+    assert call.result().delete_cnt == 20_000, f"the delete by filter gave {call.result()}"
+    assert ids(client, among=[0, 19_999]) == []
+
+
 def keys_with_one_hash(n):
     """Integer keys whose hashes agree in their low 32 bits. The hash is SplitMix64's finaliser, which can be run backward."""
     def unshift(x, bits):
