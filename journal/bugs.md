@@ -189,3 +189,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | partly fixed |
 | [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | open |
 | [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | open |
+| [153](bug-153-resets-from-many-connections.md) | Calls that are reset from 900 connections can delay an honest client for seconds | partly fixed |

@@ -466,6 +466,19 @@ def test_read_token_that_floods_the_api(k, what):
     assert slowest < 2 and peak < 1000, f"a takedown and a search took {slowest:.1f} s, and the gateway reached {peak} MB"
 
 
+@bug(153)
+def test_read_token_that_resets_calls_from_many_connections(k):
+    """As above, but 900 connections reset each call at once. A takedown and a search still take under 2 s."""
+    headers = [(":method", "POST"), (":scheme", "https"), (":authority", "x"), (":path", SERVICE + "GetVersion"),
+               ("content-type", "application/grpc"), ("authorization", base64.b64encode(k.tokens["read"].encode()).decode())]
+    encoder = hpack.Encoder()
+    first, short = encoder.encode(headers, huffman=False), encoder.encode(headers, huffman=False)
+    reset = lambda stream: frame(3, 0, stream, struct.pack(">I", 8))
+    calls = b"".join(frame(1, 5, stream, short if stream > 1 else first) + reset(stream) for stream in range(1, 200_000, 2))
+    slowest = flood_beside_takedowns(k, 900, PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 0)), calls)
+    assert slowest < 2, f"a takedown and a search took {slowest:.1f} s"
+
+
 @bug(135)
 def test_read_token_that_resets_calls_after_they_have_begun(k):
     """As above, but each call sends no request, and is reset 300 calls later, when its handler is waiting for one."""
