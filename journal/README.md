@@ -111,6 +111,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of the takedown fixes](review-of-takedown-fixes.md)
 - [A review of the search path](review-of-the-search-path.md)
 - [A review of the reads that need the object store](review-of-reads-from-the-store.md)
+- [A review of damage and full disks](review-of-damage-and-full-disks.md)
 - [A review of what a busy node does differently](review-of-busy-nodes.md)
 - [Runs of the promise check](promise-checks.md)
 - [Review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md)

@@ -29,3 +29,7 @@ goroutine. That incarnation is cut off from its clients and peers, and a new one
 
 etcd's log files are 8 MiB instead of 64 MB. An abandoned incarnation keeps its goroutines, its memory and its database file, of about 8 MiB, until the process ends.
 So the pause before the next doubles, up to a minute, while failures follow one another. The memory was not measured.
+
+## Review
+
+See [the review of damage and full disks](review-of-damage-and-full-disks.md).

@@ -19,15 +19,21 @@ The status shows `file_damaged` for a file that is still not mended after 10 s.
 
 Meanwhile the [atlas](../internal/atlas/cache.go) leaves out a region whose centroids cannot be read. Searches visit that region whole, and seals and compactions
 route no row to it. A seal still fails if the damaged file is a compaction's output that has not been published, so that the sound input is kept.
+The view that a seal publishes meanwhile marks the region as damaged, so that nodes which still have its centroids leave it out too, until it has been rewritten.
 
 As before, a file cannot be mended if no owner holds its rows, or if it has the only copy of a [large collection's](../docs/operations.md#vectors-of-large-collections) vectors. That is reported.
 
 ## Tests
 
 `TestARegionWithADamagedFileIsAStrayUntilItCanBeRead`, `TestJobsDoWithoutOtherRegionsDamagedFilesAndNameThem`, `TestReportedFilesAreReplaced`,
-`TestASealDoesWithoutAPublishedBaseButNotANewOne` and `test_damaged_file_is_mended_whoever_finds_it`.
+`TestASealDoesWithoutAPublishedBaseButNotANewOne`, `TestASealMarksADamagedRegionUntilItIsRewritten`,
+`test_rows_sealed_while_a_region_is_damaged_are_found` and `test_damaged_file_is_mended_whoever_finds_it`.
 
 ## Cost
 
-The protocol's version rises, since five messages now list files. Until it is mended, a damaged region is scanned by every search through a gateway that
-lacks its centroids. A damaged delta has every older region rewritten, for as long as reports of it come at least once a minute. Neither was measured.
+The protocol's version rises, since five messages now list files. Until it is mended, a damaged region is scanned by every search. A view that marks one
+is stored as version 4, which older programs refuse. A damaged delta has every older region rewritten, for as long as reports of it come at least once a minute. Neither was measured.
+
+## Review
+
+See [the review of damage and full disks](review-of-damage-and-full-disks.md).

@@ -27,3 +27,7 @@ from an owner's rows or not at all, and the old files go only once a later view 
 ## Cost
 
 A store that wrongly says that a file is missing causes needless compactions. That was not measured.
+
+## Review
+
+See [the review of damage and full disks](review-of-damage-and-full-disks.md).

@@ -22,3 +22,7 @@ Both now do without the centroids that they cannot read, and report those files.
 ## Cost
 
 That of bug 64.
+
+## Review
+
+See [the review of damage and full disks](review-of-damage-and-full-disks.md).

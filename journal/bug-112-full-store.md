@@ -32,3 +32,7 @@ If a bucket is at its quota, or another program has filled the folder, the delet
 
 Inserts are refused earlier: when a folder store reaches its reserve, and not when the logs are full. The question about a shard's backlog and its answer each gain a field.
 While sealing fails, each such question reads up to one seal's worth of keys. A failed job costs a listing of the collection's files, and an outage of the store loses the compactions that had finished. None of this was measured.
+
+## Review
+
+See [the review of damage and full disks](review-of-damage-and-full-disks.md).

@@ -103,6 +103,19 @@ func (p *Planner) checkBases(damaged []string) error {
 	return nil
 }
 
+// markDamaged marks the regions of a draft whose base files a seal could not read, or any node has reported. Some
+// of the seal's rows may belong in their cells and yet lie elsewhere, where a search that used those cells would not look.
+func (p *Planner) markDamaged(next *view.View, unread []string) {
+	if len(p.damage) == 0 && len(unread) == 0 {
+		return
+	}
+	for i := range next.Regions {
+		r := &next.Regions[i]
+		_, reported := p.damage[r.File]
+		r.Damaged = r.Damaged || reported || slices.Contains(unread, r.File)
+	}
+}
+
 // mendingBase returns the time before which no region's base may lie, if the damaged deltas are to go.
 func (p *Planner) mendingBase() (base hlc.Timestamp) {
 	for _, report := range p.damage {

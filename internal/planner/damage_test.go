@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 // settledWorld has several regions and a delta, and no work left to do.
@@ -52,4 +53,23 @@ func TestASealDoesWithoutAPublishedBaseButNotANewOne(t *testing.T) {
 	published := w.view().Regions[0].File
 	w.expect(w.planner().checkBases([]string{published}) == nil, "a published base stops the seal")
 	w.expect(w.planner().checkBases([]string{published, published + ".new"}) != nil, "a damaged output would be published")
+}
+
+func TestASealMarksADamagedRegionUntilItIsRewritten(t *testing.T) {
+	w := settledWorld(t)
+	damaged := w.view().Regions[0]
+	w.fails = func(c Call) bool { return c.Kind == protocol.KindCompactJob }
+	w.planner().Upkeep(protocol.Upkeep{Damaged: []string{damaged.File}})
+	w.insert(301, 302)
+	w.untilSealed(damageExpiry / 2)
+	stored, err := view.NewLedger(w.store, 1).Get(t.Context(), w.view().Number)
+	w.expect(err == nil, "the view cannot be read: %v", err)
+	for _, r := range stored.Regions {
+		w.expect(r.Suits(w.collection.Metric) == (r.ID != damaged.ID), "region %d is marked wrongly", r.ID)
+	}
+	w.fails = nil
+	w.elect() // The new planner has had no report.
+	w.planners = w.planners[:1]
+	w.flights = nil
+	w.until("it is rewritten", time.Minute, func() bool { return w.view().Region(damaged.ID) == nil })
 }

@@ -188,6 +188,7 @@ func (p *Planner) applySeal(next *view.View) {
 		c.proposed, next.Frontier = true, c.through
 		next.Deltas = append(next.Deltas, c.sealed.Delta)
 		c.commit(next)
+		p.markDamaged(next, c.sealed.Damaged)
 		admit(next, c.sealed.Regions)
 		for _, section := range c.sealed.Sections {
 			next.Region(section.Region).Add(section.Rows, section.Bytes)

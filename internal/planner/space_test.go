@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +78,57 @@ func TestSealsThatKeepFailingLeaveNoFilesAndHoldBackCompactions(t *testing.T) {
 	w.fails = nil
 	w.untilSealed(2 * maxBackoff)
 	w.until("compaction resumes", time.Minute, func() bool { return len(w.started(protocol.KindCompactJob)) > len(compactions) })
+}
+
+// The store has no room for a view, so nothing but the discards can delete a file.
+func TestAFailedSealsFilesGoWithoutAView(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.run(time.Minute)
+	w.delete(0, 150)
+	w.untilSealed(time.Minute)
+	before := w.files()
+	w.fails = func(c Call) bool { return c.Kind == protocol.KindSealJob }
+	w.storeFails = func(work StoreWork) (fails, done bool) {
+		_, publishes := work.(Publish)
+		return publishes, !publishes
+	}
+	w.until("a compaction has written files", time.Minute, func() bool {
+		return slices.ContainsFunc(w.planner().compactions.all, func(c *compaction) bool { return c.finished })
+	})
+	w.insert(300, 310)
+	w.until("it gives up", time.Minute, w.planner().cannotWrite)
+	w.until("no new file is left", time.Minute, func() bool {
+		return !slices.ContainsFunc(w.files(), func(file string) bool { return !slices.Contains(before, file) })
+	})
+}
+
+// The world checks after every deletion that the published views have all their files.
+func TestDiscardsSpareAViewWhosePublicationIsInDoubt(t *testing.T) {
+	for seed := range *modelSeeds / 4 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.fill(600)
+			w.fails = func(c Call) bool { return c.Kind == protocol.KindSealJob && w.rand.IntN(4) == 0 }
+			w.storeFails = func(work StoreWork) (fails, done bool) {
+				_, publishes := work.(Publish)
+				fails = publishes && w.rand.IntN(4) > 0
+				return fails, !fails || w.rand.IntN(2) == 0
+			}
+			for range 40 {
+				from := w.rand.Int64N(900)
+				w.insert(from, from+w.rand.Int64N(400))
+				w.delete(from, from+w.rand.Int64N(100))
+				w.mischief()
+				w.run(500 * time.Millisecond)
+			}
+			for _, n := range w.nodes {
+				w.join(string(n.addr))
+			}
+			w.fails, w.storeFails, w.planners, w.flights = nil, nil, nil, nil
+			w.elect()
+			w.untilSealed(3 * time.Minute)
+		})
+	}
 }

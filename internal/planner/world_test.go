@@ -48,6 +48,8 @@ type world struct {
 	slow func(Call) time.Duration
 	// fails, unless nil, reports whether a call to a node is to fail.
 	fails func(Call) bool
+	// storeFails, unless nil, reports whether some store work is to fail, and whether it is done nevertheless.
+	storeFails func(StoreWork) (fails, done bool)
 	// probes returns how many of a region's cells each owner has scanned so far.
 	probes func(view.Region) uint64
 
@@ -186,7 +188,16 @@ func (w *world) finish(f *flight, late bool) {
 	var reply any
 	err := context.DeadlineExceeded
 	if work, ok := f.Request.(StoreWork); ok {
-		err = w.doStoreWork(work)
+		fails, done := false, true
+		if w.storeFails != nil {
+			fails, done = w.storeFails(work)
+		}
+		if done {
+			err = w.doStoreWork(work)
+		}
+		if fails {
+			err = failure.Unavailable
+		}
 	} else if n := w.node(f.To); n.dead || w.fails != nil && w.fails(f.Call) {
 		err = failure.Unavailable
 	} else if !late {

@@ -141,7 +141,23 @@ func (r *Region) grewFrom(o *Region) (growth, bool) {
 	rows := r.Added - o.Added
 	g := growth{rows, r.AddedBytes - o.AddedBytes - rows*r.usualWidth()}
 	return g, rows >= 0 && r.ID == o.ID && r.File == o.File && r.Base == o.Base && r.Rows == o.Rows && r.Bytes == o.Bytes &&
-		r.Normalized == o.Normalized && bytes.Equal(r.Sketch, o.Sketch) && slices.Equal(r.Owners, o.Owners)
+		r.flags() == o.flags() && bytes.Equal(r.Sketch, o.Sketch) && slices.Equal(r.Owners, o.Owners)
+}
+
+// These are the bits of a region's flags.
+const (
+	normalizedFlag = 1 << iota
+	damagedFlag
+)
+
+func (r *Region) flags() (flags byte) {
+	if r.Normalized {
+		flags |= normalizedFlag
+	}
+	if r.Damaged {
+		flags |= damagedFlag
+	}
+	return flags
 }
 
 func (r *Region) encode(w *codec.Writer) {
@@ -152,7 +168,7 @@ func (r *Region) encode(w *codec.Writer) {
 	w.Int(int64(r.Bytes))
 	w.Int(int64(r.Added))
 	w.Int(int64(r.AddedBytes))
-	w.Bool(r.Normalized)
+	w.Byte(r.flags())
 	w.Bytes(r.Sketch)
 	w.Count(len(r.Owners))
 	for _, owner := range r.Owners {
@@ -163,8 +179,11 @@ func (r *Region) encode(w *codec.Writer) {
 func (r *Region) decode(in *codec.Reader) {
 	*r = Region{
 		ID: RegionID(in.Uint()), File: in.Text(), Base: hlc.Timestamp(in.Uint64()), Rows: int(in.Int()), Bytes: int(in.Int()),
-		Added: int(in.Int()), AddedBytes: int(in.Int()), Normalized: in.Bool(), Sketch: append([]byte(nil), in.Bytes()...),
+		Added: int(in.Int()), AddedBytes: int(in.Int()),
 	}
+	flags := in.Byte()
+	r.Normalized, r.Damaged = flags&normalizedFlag != 0, flags&damagedFlag != 0
+	r.Sketch = append([]byte(nil), in.Bytes()...)
 	for range in.Count(1) {
 		r.Owners = append(r.Owners, transport.Addr(in.Text()))
 	}

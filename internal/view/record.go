@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 )
@@ -18,7 +19,9 @@ import (
 //	whole: the Diff from view 0
 const (
 	formatVersion = 3 // the first was JSON, and is still read
-	headBytes     = 9
+	// damagedVersion takes its place in a view with a damaged region, whose flags older programs would misread.
+	damagedVersion = 4
+	headBytes      = 9
 	// maxStep keeps a damaged length from being believed. A longer step saves nothing.
 	maxStep = 16 << 20
 )
@@ -26,7 +29,11 @@ const (
 func encodeRecord(prev, next *View) []byte {
 	step := next.Since(prev)
 	var w codec.Writer
-	w.Byte(formatVersion)
+	if slices.ContainsFunc(next.Regions, func(r Region) bool { return r.Damaged }) {
+		w.Byte(damagedVersion)
+	} else {
+		w.Byte(formatVersion)
+	}
 	w.Uint32(uint32(len(step)))
 	w.Uint32(crc32.ChecksumIEEE(step))
 	return append(append(w.Buf, step...), next.Since(&View{})...)
@@ -39,7 +46,7 @@ func (l *Ledger) readStep(ctx context.Context, prev *View) (*View, error) {
 		return nil, err
 	}
 	length := binary.LittleEndian.Uint32(head[1:])
-	if head[0] != formatVersion || length > maxStep {
+	if head[0] != formatVersion && head[0] != damagedVersion || length > maxStep {
 		return nil, prev.invalid("the next record has no step")
 	}
 	step := make(Diff, length)
@@ -61,8 +68,8 @@ func (l *Ledger) decode(n Number, data []byte) (*View, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: view %d of collection %d: %w", ErrInvalid, n, l.collection, err)
-	case version != 1 && version != formatVersion:
-		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1 and %d", n, l.collection, version, formatVersion)
+	case version != 1 && version != formatVersion && version != damagedVersion:
+		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1, %d and %d", n, l.collection, version, formatVersion, damagedVersion)
 	case v == nil || v.Number != n || v.Collection != l.collection:
 		return nil, fmt.Errorf("%w: the record is not view %d of collection %d", ErrInvalid, n, l.collection)
 	}
@@ -82,7 +89,7 @@ func decodeRecord(data []byte) (v *View, version int, err error) {
 		}
 		err = json.Unmarshal(data, &old)
 		return old.View, old.Version, err
-	case formatVersion:
+	case formatVersion, damagedVersion:
 		r.Take(int(r.Uint32()) + crc32.Size)
 		v, err = Diff(r.Take(r.Len())).Apply(&View{})
 	}

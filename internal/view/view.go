@@ -61,6 +61,9 @@ type Region struct {
 	AddedBytes int
 	// Normalized says that the cells were drawn around unit vectors, for COSINE.
 	Normalized bool
+	// Damaged says that File was reported as damaged, so rows may have been placed in other regions
+	// without regard to its cells. Those must never be routed to again, even by a node that has them.
+	Damaged bool
 	// Sketch is roughly where the region lies. Only placement reads it.
 	Sketch []byte
 	Owners []transport.Addr
@@ -94,8 +97,10 @@ func (r *Region) Add(rows, bytes int) {
 // usualWidth returns the mean size of a row in the base file.
 func (r *Region) usualWidth() int { return r.Bytes / max(r.Rows, 1) }
 
-// Suits reports whether the region's cells were drawn for a metric.
-func (r *Region) Suits(metric vector.Metric) bool { return r.Normalized == (metric == vector.Cosine) }
+// Suits reports whether rows and searches may be routed to the region's cells under a metric.
+func (r *Region) Suits(metric vector.Metric) bool {
+	return !r.Damaged && r.Normalized == (metric == vector.Cosine)
+}
 
 // Region returns the region with that ID, or nil.
 func (v *View) Region(id RegionID) *Region {

@@ -694,3 +694,31 @@ def test_failed_seals_leave_room_in_a_bucket_for_deletes(s3, up):
     assert eventually(lambda: sum(".seal" in path for path in refused.copy()) >= 30, 60), "set-up: too few seals failed"
     client.delete("c", ids=list(range(2000)), timeout=20)
     assert eventually(lambda: client.flush("c", timeout=5) or True, 30), f"the deletes were not sealed: {last_warning(k, 'meta-1')}"
+
+
+@bug(64)
+def test_rows_sealed_while_a_region_is_damaged_are_found(up):
+    """A region's file is damaged, and cannot be mended since the query nodes keep no exact vectors. The restarted index node seals rows
+    without that region's centroids, which the gateway still has. Searches for their own vectors find 99% of those rows (promise 22),
+    during the damage and once the file has been put back."""
+    up.__self__.env["TIDEWATER_VECTOR_CACHE_MB"] = "0"
+    k, rng = up(gateways=1), np.random.default_rng(0)
+    client, files = k.client(), lambda: sorted((k.dir / "store").glob("collections/*/files/*.base"))
+    create(client)
+    k.load("c", rng.normal(size=(100_000, 4)))
+    regions = lambda: int(re.search(r"(\d+) regions", k.cli("status", "--brief").stdout)[1])
+    assert eventually(lambda: len(files()) == regions() >= 2, 30, 1), "set-up: there are not two regions, or old files are left"
+    file = files()[0]
+    sound = file.read_bytes()
+    file.write_bytes(b"")
+    restart(k, "index-1")
+    new = rows(10**6, rng.normal(size=(300, 4)))
+    client.insert("c", new)
+    client.flush("c", timeout=20)
+    time.sleep(2)  # The gateway adopts the view.
+    found = lambda r: r["id"] in [hit["id"] for hit in client.search("c", [r["vector"]], limit=3, consistency_level="Strong")[0]]
+    during = sum(not found(r) for r in new)
+    file.write_bytes(sound)
+    time.sleep(10)
+    after = sum(not found(r) for r in new)
+    assert during <= 3 and after <= 3, f"of 300 rows, {during} were missed during the damage and {after} after it"
