@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // recordedShard is a soloShard with a durable record.
@@ -192,6 +193,20 @@ func TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder(t *testing.T) {
 	s.wait(2 * time.Hour)
 	if later := s.try(wideRow(1, 1), s.pymilvus(1)); first != protocol.Superseded || later != protocol.Applied {
 		t.Errorf("the verdict is %v at first, and %v later", first, later)
+	}
+}
+
+func TestAnOldRetryAcrossAGapInTheRecord(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	if s.try(wideRow(1, 1), s.pymilvus(1)) != protocol.Applied || s.try(oneDelete(1), s.pymilvus(2)) != protocol.Applied {
+		t.Fatal("set-up: the insert or its takedown did not apply")
+	}
+	s.deleteMany(maxKeysPerWrite + 1)
+	s.seal(false) // as a build that kept no record did
+	s.wait(25 * time.Hour)
+	s.deleteMany(1)
+	if s.try(wideRow(1, 1), s.pymilvus(1)) == protocol.Applied {
+		regression.Fatalf(t, 154, "the resent insert undid its takedown")
 	}
 }
 

@@ -172,6 +172,18 @@ def unchallenged(k):
     return lambda key: bool(attempt(lambda: Collection("c", using=alias).insert([[key], [row(key)["vector"]]], _async=True).result()))
 
 
+@bug(155)
+@pytest.mark.cores(2)
+def test_relisting_by_a_caller_that_cannot_be_challenged(up):
+    """A row is listed and taken down. pymilvus lists it again with `_async=True`, which sends no call twice. The row is there."""
+    k = up()
+    create(other := k.client(1))
+    insert = unchallenged(k)
+    assert insert(1), "set-up: the first listing failed"
+    other.delete("c", ids=[1])
+    assert insert(1) and ids(other) == [1], "the relisting failed"
+
+
 @bug(137)
 @pytest.mark.parametrize("event", ["restart", "election", "empty_disks", "restore", "new_collection"])
 def test_only_keys_that_were_taken_down_are_challenged(up, event):

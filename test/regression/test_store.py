@@ -669,6 +669,31 @@ def test_deletes_free_a_bucket_that_has_reached_its_quota(s3, up):
     assert count(client) == 0
 
 
+@bug(156)
+def test_deletes_free_a_bucket_of_narrow_rows(s3, up):
+    """The S3 store holds 3 MB at most. A client inserts 60,000 rows of 8 dimensions, so sealing stops, and then deletes every row.
+    The deletes are sealed."""
+    used = lambda: sum(len(data) for data in s3.objects.copy().values())
+
+    class Quota(S3Request):
+        def do_PUT(self):
+            size = int(self.headers["Content-Length"])
+            if used() + size <= 3 << 20:
+                return super().do_PUT()
+            self.rfile.read(size)
+            self.refuse(403, "QuotaExceeded")
+
+    s3.RequestHandlerClass = Quota
+    up.__self__.env["TIDEWATER_SEAL"] = "200,150ms"
+    k, rng = up(store=s3.url, gateways=1), np.random.default_rng(0)
+    create(client := k.client(), dimension=8)
+    for first in range(0, 60_000, 2000):
+        client.insert("c", rows(first, rng.normal(size=(2000, 8))), timeout=20)
+    assert not attempt(client.flush, "c", timeout=3), "set-up: every row was sealed"
+    client.delete("c", ids=list(range(60_000)), timeout=20)
+    assert eventually(lambda: client.flush("c", timeout=5) or True, 30), f"the deletes were not sealed: {last_warning(k, 'meta-1')}"
+
+
 @bug(112)
 def test_failed_seals_leave_room_in_a_bucket_for_deletes(s3, up):
     """The bucket has room for 300 kB more, and 2,000 rows need 500 kB. Ten seals fail on every replica, and each stores a record of
