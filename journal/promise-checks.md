@@ -226,9 +226,9 @@ These runs used the check as it was at be6a994, without the changes above.
 ## After the second round of fixes
 
 Each run lasted 90 s, plus its drills, on a random seed. `slow`, `zones`, `timing`, `slow-bulk` and `callers` get three cores, and the others two. The machine's other cores were busy.
-Of 18 runs, 12 kept every promise. No run gave a wrong answer or lost a write. Bugs 151 and 152 are new.
+Of 30 runs, 21 kept every promise. The only wrong answers were those of bug 40. Bugs 151, 152 and 157 are new, and all three are about time or availability.
 
-There was no time for `clocks`, `balancer-auto`, `zones`, `timing`, `security`, `slow-bulk`, `callers`, `late`, `bulk`, `strings`, `auto-strings`, `network`, `back-to-back`, `machines`, `metrics`, `wide`, `calm`, `busy`, `long-outage` and `long-no-meta`.
+There was no time for `network`, `back-to-back`, `machines`, `metrics`, `wide`, `calm`, `busy`, `long-outage` and `long-no-meta`.
 
 | Commit | Profile | Seed | Calls | Faults | Result |
 |---|---|---|---|---|---|
@@ -250,6 +250,18 @@ There was no time for `clocks`, `balancer-auto`, `zones`, `timing`, `security`, 
 | 348d1ec | `catalog` | 727990 | 19,386 | 13 | held |
 | 348d1ec | `storms` | 550957 | 18,991 | 42 | held |
 | ff720cd | `auto` | 699834 | 17,785 | 16 | held |
+| ff720cd | `clocks` | 32628 | 18,323 | 9 | held |
+| ff720cd | `balancer-auto` | 724803 | 18,275 | 20 | **Times not judged** for one slow node: p99 of 0.11 s with no fault. No promise was broken |
+| ff720cd | `zones` | 126945 | 20,868 | 19 | held |
+| ff720cd | `timing` | 317639 | 14,464 | 14 | held |
+| ff720cd | `security` | 347673 | 23,100 | 18 | held |
+| ff720cd | `slow-bulk` | 775767 | 16,456 | 9 | held |
+| ff720cd | `callers` | 288231 | 23,464 | 24 | held |
+| ff720cd | `late` | 460630 | 19,717 | 1 | **P42**, 573 times, all from held REST inserts with no send time. Bug 40. **P21 and P31** follow: with those inserts counted as concurrent with their takedowns, nothing was broken |
+| ff720cd | `bulk` | 239698 | 15,651 | 24 | **P54.** Four bounded counts took 1.1 to 1.5 s just after a delete of 239,000 keys. [Bug 157](bug-157-first-count-after-a-bulk-delete.md), new |
+| ff720cd | `strings` | 409043 | 22,515 | 17 | held |
+| ff720cd | `auto-strings` | 762327 | 20,979 | 18 | held |
+| e20af0f | `retries` | 151592 | 18,366 | 20 | held |
 
 ### An independent review of the changes to the check
 

@@ -118,6 +118,23 @@ def test_count_behind_a_bulk_delete(up):
     assert np.median(times) < 1, f"counts took {times} s, against {usual} before"
 
 
+@bug(157)
+def test_first_count_after_a_bulk_delete(up):
+    """As above, but the first count after the deletes is judged too (P54)."""
+    k = up()
+    create(client := k.client())
+    k.load("c", np.random.rand(20_000, 4))
+    k.signal("index-1", SIGSTOP)
+    for first in range(10**6, 4 * 10**6, 100_000):
+        body = {"collectionName": "c", "filter": f"id in {list(range(first, first + 100_000))}"}
+        assert eventually(lambda: k.rest("entities/delete", body), 60)
+    began = time.monotonic()
+    answered = attempt(client.query, "c", "", ["count(*)"], consistency_level="Bounded", timeout=20)
+    took = time.monotonic() - began
+    k.signal("index-1", SIGCONT)
+    assert answered and took < 1, f"the first count {'took' if answered else 'failed after'} {took:.2f} s"
+
+
 def string_keys(k, max_length):
     client = k.client()
     schema = client.create_schema().add_field("id", DataType.VARCHAR, is_primary=True, max_length=max_length)
