@@ -226,7 +226,7 @@ These runs used the check as it was at be6a994, without the changes above.
 ## After the second round of fixes
 
 Each run lasted 90 s, plus its drills, on a random seed. `slow`, `zones`, `timing`, `slow-bulk` and `callers` get three cores, and the others two. The machine's other cores were busy.
-Of 30 runs, 21 kept every promise. The only wrong answers were those of bug 40. Bugs 151, 152 and 157 are new, and all three are about time or availability.
+Of 31 runs, 22 kept every promise. The only wrong answers were those of bug 40. Bugs 151, 152 and 157 are new, and all three are about time or availability.
 
 There was no time for `network`, `back-to-back`, `machines`, `metrics`, `wide`, `calm`, `busy`, `long-outage` and `long-no-meta`.
 
@@ -262,6 +262,7 @@ There was no time for `network`, `back-to-back`, `machines`, `metrics`, `wide`, 
 | ff720cd | `strings` | 409043 | 22,515 | 17 | held |
 | ff720cd | `auto-strings` | 762327 | 20,979 | 18 | held |
 | e20af0f | `retries` | 151592 | 18,366 | 20 | held |
+| e20af0f | `takedowns` | 704195 | 31,197 | 23 | held |
 
 ### An independent review of the changes to the check
 
