@@ -27,8 +27,8 @@ regression: ## each known bug's test on a real cluster, side by side; ONLY="1-20
 	test/regression/run $(ONLY)
 
 SUITE ?= full
-faults: ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
-	cd test/faults && go test -timeout 90m -suite $(SUITE)
+faults: $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
+	cd test/faults && go test -timeout 120m -suite $(SUITE)
 
 DURATION ?= 10m
 SEED ?= 0

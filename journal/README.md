@@ -107,6 +107,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Planted bugs: do the checks work?](planted-bugs.md)
 - [The API fuzzer](api-fuzzer.md)
 - [Tests that failed now and then](flaky-tests.md)
+- [Four leads that nobody had reproduced](leads.md)
+- [The fault scenarios on S3](fault-suite-on-s3.md)
 - [What a fresh pair of eyes found](review.md)
 - [A review of the takedown fixes](review-of-takedown-fixes.md)
 - [A review of the search path](review-of-the-search-path.md)

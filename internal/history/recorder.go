@@ -32,6 +32,12 @@ type Config struct {
 	Command func(ctx context.Context, args ...string) error
 	// Scratch is a folder for the backups.
 	Scratch string
+	// Slowdown, unless zero, makes the sellers, shoppers and probes act so many times less often.
+	Slowdown int
+	// Quiet puts one unhurried seller in place of the usual clients, so that a machine can keep dozens of collections busy.
+	Quiet bool
+	// Heavy gives the rows a text field, and adds clients that write tens of megabytes a second to it.
+	Heavy bool
 }
 
 // Recorder keeps a cluster under load, and records every call.
@@ -43,6 +49,7 @@ type Recorder struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	beats    []beat
+	heavy    heavyCounts
 
 	mu      sync.Mutex // guards the rest
 	history History
@@ -66,26 +73,34 @@ func Record(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, fmt.Errorf("preparing the collection: %w", err)
 	}
 	start := func(loop func(context.Context)) { r.running.Go(func() { loop(background) }) }
+	if config.Heavy {
+		start(r.writeHeavyRows)
+	}
+	if config.Quiet {
+		start(every(quietPace, r.newSession().sell))
+		return r, nil
+	}
+	slowdown := time.Duration(max(1, config.Slowdown))
 	for g := seat.Index; g < len(r.gateways); g += seat.Count {
 		for _, tracksReads := range []bool{false, true} {
 			s := r.newSession()
 			s.tracksReads = tracksReads
-			start(every(pace, s.sell))
+			start(every(slowdown*pace, s.sell))
 		}
 		for _, levels := range [][]Level{{Strong}, {Bounded}, {Session, Bounded, Eventually}} {
 			s := r.newSession()
-			start(every(pace, func(ctx context.Context) { s.shop(ctx, g, levels) }))
+			start(every(slowdown*pace, func(ctx context.Context) { s.shop(ctx, g, levels) }))
 		}
 		for service := range services {
 			s := r.newSession()
-			start(every(probePace, func(ctx context.Context) { s.probe(ctx, g, service) }))
+			start(every(slowdown*probePace, func(ctx context.Context) { s.probe(ctx, g, service) }))
 		}
 	}
 	forgetful := r.newSession() // as stock clients are: no token covers its reads
 	forgetful.tracksReads = false
-	start(every(pace, func(ctx context.Context) { forgetful.shop(ctx, 0, []Level{Session}) }))
+	start(every(slowdown*pace, func(ctx context.Context) { forgetful.shop(ctx, 0, []Level{Session}) }))
 	s := r.newSession()
-	start(every(pace, func(ctx context.Context) { s.sellByLibrary(ctx, listings) }))
+	start(every(slowdown*pace, func(ctx context.Context) { s.sellByLibrary(ctx, listings) }))
 	start(r.shopInBands())
 	start(r.sellOverREST())
 	start(r.clearOut())
@@ -106,6 +121,7 @@ func (r *Recorder) prepare(ctx context.Context) (listings *client.Collection[int
 		if err != nil {
 			return nil, err
 		}
+		g.hasText = r.config.Heavy
 		r.gateways = append(r.gateways, g)
 	}
 	if r.library, err = client.DialTLS(r.config.Caller.TLS, r.config.Caller.Token, r.config.Gateways...); err != nil {

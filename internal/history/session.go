@@ -13,6 +13,8 @@ const (
 	// pace is how often a seller or a shopper acts. All of them together load a
 	// two-core machine that also runs the cluster, and do not swamp it.
 	pace = 30 * time.Millisecond
+	// quietPace is how often a quiet collection is written to, and so about how often it is sealed.
+	quietPace = 10 * time.Second
 	// probePace is the resolution of the gaps.
 	probePace = 50 * time.Millisecond
 	// probeKeys makes a write all but sure to span every shard.

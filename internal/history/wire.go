@@ -29,6 +29,7 @@ type gateway struct {
 	api        milvuspb.MilvusServiceClient
 	collection string
 	rest       rest
+	hasText    bool // the collection has textField
 }
 
 func dial(address, collection string, caller access.Caller) (*gateway, error) {
@@ -37,7 +38,7 @@ func dial(address, collection string, caller access.Caller) (*gateway, error) {
 		MinConnectTimeout: 2 * time.Second,
 	}
 	conn, err := grpc.NewClient(address, append(caller.DialOptions(), grpc.WithConnectParams(eager), grpc.WithNoProxy())...)
-	return &gateway{conn, milvuspb.NewMilvusServiceClient(conn), collection, newREST(address, collection, caller)}, err
+	return &gateway{conn: conn, api: milvuspb.NewMilvusServiceClient(conn), collection: collection, rest: newREST(address, collection, caller)}, err
 }
 
 func pairs(words ...string) (list []*commonpb.KeyValuePair) {
@@ -56,11 +57,15 @@ func failed(status *commonpb.Status, err error) error {
 }
 
 func (g *gateway) createEmpty(ctx context.Context, shards int) (*commonpb.Status, error) {
-	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: g.collection, Fields: []*schemapb.FieldSchema{
+	fields := []*schemapb.FieldSchema{
 		{Name: "id", DataType: schemapb.DataType_Int64, IsPrimaryKey: true},
 		{Name: "version", DataType: schemapb.DataType_Int64},
 		{Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: pairs("dim", strconv.Itoa(dim))},
-	}})
+	}
+	if g.hasText {
+		fields = append(fields, textField)
+	}
+	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: g.collection, Fields: fields})
 	if err != nil {
 		return nil, err
 	}
@@ -126,9 +131,9 @@ func (g *gateway) write(ctx context.Context, c *Call) codes.Code {
 	case c.Kind == Delete:
 		reply, err = g.api.Delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.collection, Expr: c.filter()})
 	case c.Version%2 == 0:
-		reply, err = g.api.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: g.collection, FieldsData: c.columns(), NumRows: rows})
+		reply, err = g.api.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: g.collection, FieldsData: g.columns(c), NumRows: rows})
 	default:
-		reply, err = g.api.Insert(ctx, &milvuspb.InsertRequest{CollectionName: g.collection, FieldsData: c.columns(), NumRows: rows})
+		reply, err = g.api.Insert(ctx, &milvuspb.InsertRequest{CollectionName: g.collection, FieldsData: g.columns(c), NumRows: rows})
 	}
 	c.fold(reply.GetStatus(), err)
 	if c.Outcome == OK {

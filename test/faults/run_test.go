@@ -39,6 +39,8 @@ type run struct {
 	admin  access.Caller
 	web    *http.Client // for status ports
 	load   *history.Recorder
+	others []*history.Recorder // of further collections
+	s3     *s3Setting          // or nil
 	rand   *rand.Rand
 	faults int
 	// goesOn names the faults through which queries and writes must go on.
@@ -61,6 +63,9 @@ func perform(t *testing.T, s scenario, totals *totals) {
 	r.start(s)
 	defer r.check(s, totals)
 	defer watchMachine(r)()
+	if s.s3 {
+		r.addCollections()
+	}
 	time.Sleep(calm)
 	s.play(r)
 	for n := range r.retired {
@@ -85,6 +90,9 @@ func (r *run) start(s scenario) {
 	if s.noVectorCache {
 		s.options.Env = append(s.options.Env, "TIDEWATER_VECTOR_CACHE_MB=0")
 	}
+	if s.s3 {
+		r.startS3(&s.options)
+	}
 	if *secure {
 		s.options.Security = filepath.Join(dir, "security")
 		r.must(access.Create(s.options.Security, nil))
@@ -99,7 +107,7 @@ func (r *run) start(s scenario) {
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
 	r.load, err = history.Record(ctx, history.Config{
-		Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards,
+		Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards, Slowdown: s.slowdown,
 		Workloads: s.workloads, Command: r.command(s.options.Security), Scratch: filepath.Join(dir, "backups"),
 	})
 	r.must(err)
@@ -184,12 +192,23 @@ func (r *run) heal() {
 	clear(r.mayDie)
 	ctx, cancel := context.WithTimeout(r.Context(), recoveryTime)
 	defer cancel()
-	if err := r.load.Audit(ctx); err != nil {
+	if err := r.audit(ctx); err != nil {
 		r.Fatalf("BROKEN %v: no service after %q was healed: %v", r.stuck(), r.current.Name, err)
 	}
 	r.note("audited")
 	r.checkDuplicates()
 	time.Sleep(calm)
+}
+
+// audit reads back every row of every recorded collection.
+func (r *run) audit(ctx context.Context) error {
+	err := r.load.Audit(ctx)
+	for _, other := range r.others {
+		if err == nil {
+			err = other.Audit(ctx)
+		}
+	}
+	return err
 }
 
 // release wakes paused nodes, and undoes what else can be undone.

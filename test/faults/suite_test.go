@@ -43,7 +43,7 @@ const manyCalls = 30_000
 type scenario struct {
 	name    string
 	quick   bool // CI runs it
-	alone   bool // it judges a 99th percentile, so no other cluster may run beside it
+	alone   bool // it judges a 99th percentile or a rate, so no other cluster may run beside it
 	options local.Options
 	seal    string     // a value for TIDEWATER_SEAL; tinySeals if empty
 	rows    int        // live in the collection; a few thousand if zero
@@ -52,6 +52,10 @@ type scenario struct {
 	play    func(*run)
 	// noVectorCache has the query nodes treat the collection as a large one, whose vectors are only in the store.
 	noVectorCache bool
+	// s3 gives the cluster an S3 store with latency, dozens of quiet collections and a heavy one. See s3_test.go.
+	s3 bool
+	// slowdown makes the usual clients act so many times less often, to leave processor time for other load.
+	slowdown int
 	// workloads run beside the usual clients.
 	workloads []history.Workload
 }

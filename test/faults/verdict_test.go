@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/history"
@@ -34,11 +36,31 @@ func (r *run) check(s scenario, totals *totals) {
 			}
 		}
 	}
+	r.checkOthers()
 	r.checkCoverage(s.workloads, report.Coverage)
 	r.checkLatency(h)
 	r.checkLogs()
 	if r.Failed() {
 		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))
+	}
+}
+
+// checkOthers stops the further collections' clients, and judges their records.
+func (r *run) checkOthers() {
+	var stopping sync.WaitGroup
+	for _, other := range r.others {
+		stopping.Go(other.Stop) // A quiet client stops only at its next turn.
+	}
+	stopping.Wait()
+	for i, other := range r.others {
+		h := other.Finish()
+		report := history.Check(h)
+		if report.Broken() != 0 {
+			r.Errorf("in further collection %d: %v", i, report)
+		}
+		if r.Failed() {
+			r.must(h.Save(filepath.Join(r.dir, fmt.Sprintf("history-%d.json.gz", i))))
+		}
 	}
 }
 
