@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
@@ -254,4 +255,22 @@ func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
 	if err := f.chase(t.Context(), 1); !passing(err) {
 		t.Errorf("a minute after the node's last notice, the read got %v", err)
 	}
+}
+
+func TestAReadThatAwaitsTheStoreEndsJustBeforeItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, timeout := range []time.Duration{3 * time.Second, time.Minute} {
+			caller, cancel := context.WithTimeout(t.Context(), timeout)
+			ctx, stop := withStoreDeadline(caller)
+			noteReadAwaitsStore(ctx)
+			<-ctx.Done()
+			deadline, _ := caller.Deadline()
+			left := time.Until(deadline)
+			if !errors.Is(context.Cause(ctx), errStoreTooSlow) || left < 100*time.Millisecond || left > maxReplyTime {
+				t.Errorf("with %v left of %v, the read got %v", left, timeout, context.Cause(ctx))
+			}
+			stop()
+			cancel()
+		}
+	})
 }
