@@ -69,14 +69,19 @@ func (f *folder) put(ctx context.Context, r *run) error {
 			}
 		}
 		if err := f.store.Put(ctx, f.objectName(r.header, offset/partBytes), data); err != nil && !errors.Is(err, blob.ErrExists) {
-			// Nobody else writes a run that has a nonce, so it can never be whole unless that was its last part.
-			if r.nonce != 0 && offset+partBytes < r.size() {
+			// Nobody else writes a run that has a nonce, so it is not whole unless that was its last part, and was stored after all.
+			if r.nonce != 0 && (offset+partBytes < r.size() || offset > 0 && f.lacks(ctx, r.header, offset/partBytes)) {
 				err = errors.Join(err, f.removeParts(ctx, r.header, offset/partBytes))
 			}
 			return err
 		}
 	}
 	return nil
+}
+
+// lacks reports whether the store says that it does not have a part.
+func (f *folder) lacks(ctx context.Context, h header, part int64) bool {
+	return errors.Is(f.store.ReadAt(ctx, f.objectName(h, part), make([]byte, 1), 0), blob.ErrNotFound)
 }
 
 // removeParts deletes a run's parts up to last. They may have taken all the room that seals had.

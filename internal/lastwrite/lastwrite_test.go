@@ -254,6 +254,33 @@ func TestAMergeThatDoesNotFitInTheStoreLeavesNoParts(t *testing.T) {
 	})
 }
 
+func TestAMergeWhoseLastPartDoesNotFitLeavesNoParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each, capacity = partBytes / entryBytes, 3*partBytes + 1024
+		store := &flakyStore{Store: blob.NewMemory()}
+		r := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		used := func() (bytes int) {
+			objects, _ := store.Store.List(context.Background(), r.nameFolder())
+			for _, object := range objects {
+				bytes += int(object.Size)
+			}
+			return bytes
+		}
+		store.refuses = func(_ string, size int) bool { return used()+size > capacity }
+		for i := range 2 {
+			r.write(nil, keysOf(i*each, each), 0)
+			r.seal(true)
+		}
+		before := used()
+		time.Sleep(refreshEvery + time.Second)
+		floor, _ := r.segment.Bounds()
+		newest := r.write(nil, keysOf(2*each, 100), 0)
+		if err := r.AddSealed(t.Context(), floor, newest, r.segment.Since(floor)); err != nil {
+			t.Errorf("the free bytes went from %d to %d, and 100 deletes cannot be sealed: %v", capacity-before, capacity-used(), err)
+		}
+	})
+}
+
 func TestADropNeedsNoRoomForItsCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &flakyStore{Store: blob.NewMemory(), refuses: func(_ string, size int) bool { return size > 10*entryBytes }}
