@@ -12,6 +12,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -87,7 +88,19 @@ func (c *Claims) Release() {
 // Loopback returns the address of a port.
 func Loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
+// canListen binds the port as a listener would, but does not listen. A socket can outlive its Close for
+// a moment, as when this process is starting another, and one that listened would keep the port's taker out.
 func canListen(port int) bool {
-	l, err := net.Listen("tcp", Loopback(port))
-	return err == nil && l.Close() == nil
+	syscall.ForkLock.RLock() // No child may inherit it for good.
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fd)
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return false
+	}
+	defer syscall.Close(fd)
+	return syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
+		syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}) == nil
 }

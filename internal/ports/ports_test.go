@@ -1,6 +1,10 @@
 package ports
 
-import "testing"
+import (
+	"net"
+	"os/exec"
+	"testing"
+)
 
 func TestBlocksEndBelowTheOutgoingPorts(t *testing.T) {
 	for outgoing, want := range map[string]int{
@@ -12,5 +16,45 @@ func TestBlocksEndBelowTheOutgoingPorts(t *testing.T) {
 		if got := blockPorts * lastBlockBelow(outgoing); got != want {
 			t.Errorf("with outgoing ports %q the blocks end at %d, want %d", outgoing, got, want)
 		}
+	}
+}
+
+// A child process has copies of its parent's sockets until it has started its program.
+func TestATakenPortIsFreeWhileProcessesStart(t *testing.T) {
+	var claimed Claims
+	defer claimed.Release()
+	port := claimed.Take(1, func(int) bool { return false })
+	started := make(chan struct{})
+	go func() {
+		defer close(started)
+		for range 50 {
+			_ = exec.Command("true").Run()
+		}
+	}()
+	defer func() { <-started }()
+	for {
+		select {
+		case <-started:
+			return
+		default:
+			if !canListen(port) {
+				t.Fatal("trying the port left it in use")
+			}
+		}
+	}
+}
+
+func TestAPortWithAListenerIsNotTaken(t *testing.T) {
+	var claimed Claims
+	defer claimed.Release()
+	none := func(int) bool { return false }
+	port := claimed.Take(1, none)
+	l, err := net.Listen("tcp", Loopback(port))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if claimed.Take(1, none) == port {
+		t.Errorf("port %d was taken while something listened on it", port)
 	}
 }
