@@ -194,3 +194,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | open |
 | [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | open |
 | [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | open |
+| [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | open |

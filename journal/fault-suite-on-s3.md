@@ -23,6 +23,6 @@ Once it took 27 MiB in the minute after a pause of the store, but the whole mach
 - The endpoints now answer the polls for missing objects and the reads of the cluster's ID themselves. With 26 collections, the nodes send hundreds of those a second.
 - There are 24 quiet collections instead of 30, each written every 10 s instead of every 0.4. The usual clients act a quarter as often, and the heavy ones pause for a second after a failure.
 - The heavy rows that are live went from 64 MiB to 8, and the time for 512 MiB from one minute to two.
-- Index nodes may use 4 GiB, as [the deployment guide](../docs/deployment.md) allows for each core, instead of 1. With 64 MiB of live rows, one grew to 543, 1,110 and 1,504 MiB in three faults. We did not see where that would have ended. With 8 MiB it stayed under 460.
+- Index nodes were allowed 4 GiB instead of 1. An independent review rejected that, and the limit is 1 GiB again. It also opened [bug 158](bug-158-unbounded-compaction.md). With 64 MiB of live rows, one grew to 543, 1,110 and 1,504 MiB in three faults. We did not see where that would have ended. With 8 MiB it stayed under 460.
 
 SeaweedFS still adds 17 to 41 ms to the gets that reach it, and each fault's log line says how much.

@@ -21,3 +21,13 @@ Each of these ran once on real processes.
 
 The rest was only read. A slow query node is still asked about regions that have no other copy (88). A feed is rewound for a gap only once until its gateway
 makes progress, and the gateway applies only what follows on from what it has (91). Nothing was run against the fixes of 69, 89 and 90.
+
+## A reading of the reviews' own fixes
+
+Somebody who had written none of them then read the fixes that these reviews had made, from 348d1ec to d07a76f, and tried unit tests but no clusters. They found no lost write or undone takedown.
+
+- A merge of the record of last writes left its parts in a full bucket if only the last one was refused (bug 112). That is fixed: `TestAMergeWhoseLastPartDoesNotFitLeavesNoParts`.
+- Garbage collection timed out, and reported nothing, when a thousand files were missing (bug 143). It now reports a hundred at a time: `TestCollectionReportsSomeOfManyMissingFiles`.
+- Two failed puts during a drop leave a gap in the record, which is part of open bug 154. Bug 158 is new, and open.
+- A staged insert's entry now skips rows without a new version of its format (bug 147). So a build from before would apply them, and [the guide](../docs/deployment.md) says not to go back.
+- A changed test of bug 87 no longer showed that the error comes before the deadline. `TestAReadThatAwaitsTheStoreEndsJustBeforeItsDeadline` does.

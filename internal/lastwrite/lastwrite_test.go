@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // flakyStore can refuse to list, or hang.
@@ -299,6 +300,23 @@ func TestADropNeedsNoRoomForItsCalls(t *testing.T) {
 			t.Errorf("the answer is %+v", got)
 		}
 	})
+}
+
+func TestABriefOutageDuringADropLeavesNoGap(t *testing.T) {
+	var got Answer
+	synctest.Test(t, func(t *testing.T) {
+		failures := 0
+		store := &flakyStore{Store: blob.NewMemory(), refuses: func(string, int) bool { failures--; return failures >= 0 }}
+		first := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		first.write(keysOf(1, 1), nil, 7)
+		first.write(nil, keysOf(1, 1), 0)
+		failures = 2
+		first.drop()
+		got = newReplica(t, shardOf(store, 2, 0, 1), 100).ask(nil, 7)
+	})
+	if got.InheritedLost != 0 || got.Applied == 0 {
+		regression.Fatalf(t, 154, "the answer is %+v", got)
+	}
 }
 
 func TestALostOrDamagedRunIsAGapThatNoMergeHides(t *testing.T) {

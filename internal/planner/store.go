@@ -172,14 +172,18 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	return err
 }
 
-// missingFiles returns the files that a published view names, and that are neither in a later listing nor can be read.
+// maxMissingAtOnce keeps a collection within its timeout. Later ones report the rest, as those files are mended.
+const maxMissingAtOnce = 100
+
+// missingFiles returns some of the files that a published view names, and that are neither in a later listing nor can be read.
 // It returns none if the store has lost the view too, since no mending can help then.
 func missingFiles(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View, listed []string) []string {
 	unlisted := v.Files()
 	for _, file := range listed {
 		delete(unlisted, file)
 	}
-	missing := slices.DeleteFunc(slices.Sorted(maps.Keys(unlisted)), func(file string) bool {
+	suspects := slices.Sorted(maps.Keys(unlisted))
+	missing := slices.DeleteFunc(suspects[:min(len(suspects), maxMissingAtOnce)], func(file string) bool {
 		return !errors.Is(store.ReadAt(ctx, file, make([]byte, 1), 0), blob.ErrNotFound)
 	})
 	if len(missing) == 0 || views.Verify(ctx, v.Number) != nil {

@@ -33,8 +33,6 @@ const (
 	// memoryLimit bounds a node's resident memory. It is the 3 times the backlog that
 	// docs/deployment.md allows a gateway, and 256 MiB for everything else.
 	memoryLimit = 3*backlogLimit + 256<<20
-	// indexMemoryLimit takes its place on index nodes. With S3, docs/deployment.md allows them this much for each core.
-	indexMemoryLimit = 4 << 30
 )
 
 // s3Setting is what these scenarios add to a run.
@@ -236,12 +234,8 @@ func (r *run) checkMemory(during string) {
 		kib, err := strconv.Atoi(string(match[1]))
 		r.must(err)
 		peaks[n.Roles[0]] = max(peaks[n.Roles[0]], kib>>10)
-		limit := memoryLimit
-		if n.Roles[0] == "index" {
-			limit = indexMemoryLimit
-		}
-		if kib<<10 > limit {
-			r.Errorf("BROKEN memory: %s grew to %d MiB during %q, and the limit is %d", n.Name, kib>>10, during, limit>>20)
+		if kib<<10 > memoryLimit {
+			r.Errorf("BROKEN memory: %s grew to %d MiB during %q, and the limit is %d", n.Name, kib>>10, during, memoryLimit>>20)
 		}
 		// This resets the peak. Where it fails, a later fault shares the blame for this one's.
 		_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", n.PID), []byte("5"), 0)
