@@ -1,6 +1,10 @@
 # Bug 89: a lossy leader keeps its lead under large inserts
 
-State: fixed
+State: partly fixed, and still open
+
+The test passed four times, and then failed in a run of CI: the lossy leader kept its lead, and 13 of 200 strong reads took over 150 ms. So it is expected to fail again, unchanged.
+The cause has not been confirmed. A leader's loss of about 20 ms must exceed three times a follower's whole delay, plus 8 ms. Large inserts may raise that delay too,
+and a follower that has lately handed over goes on reporting its old figure for a minute. The next thing to try is to compare the leader's loss with the follower's loss.
 
 ## How it showed
 
@@ -19,7 +23,7 @@ This also works under continuous staging, where discounting only the pings that 
 
 ## Tests
 
-`test_lossy_leader_under_large_inserts`, `TestStagingDoesNotExcuseLostPackets` and `TestALatePingCountsAsLossOnlyIfItsSenderKeptRunning`.
+`test_lossy_leader_under_large_inserts` is expected to fail. These pass: `TestStagingDoesNotExcuseLostPackets` and `TestALatePingCountsAsLossOnlyIfItsSenderKeptRunning`.
 
 ## Cost
 

@@ -143,7 +143,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [86](bug-086-vector-cache-does-not-refill.md) | A collection that fitted the vector cache needed the store after a compaction | fixed |
 | [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout failed if the store took 3 s | fixed |
 | [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | fixed |
-| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | fixed |
+| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | partly fixed |
 | [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | fixed |
 | [91](bug-091-brief-zone-partition.md) | After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100 | fixed |
 | [92](bug-092-delete-that-matches-nothing.md) | A delete that matched nothing kept deleted bytes in the logs | fixed |
