@@ -36,7 +36,7 @@ fuzz: ## send random valid calls to a real cluster for DURATION, and check each 
 	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED)
 
 SECONDS ?= 90
-promises: build $(TOOLS)/weed ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
+promises: build $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
 	TIDEWATER=bin/tidewater WEED=$(TOOLS)/weed test/promises/run suite $(SEED) $(SECONDS) $(PROFILE)
 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks

@@ -278,3 +278,7 @@ This covers the six [changes](#changes-to-the-check-itself) above, and the cut i
   cannot do. docs/deployment.md drew the line between silence and refusal at 624ed7e already. The new cut keeps the failpoint, the 10 s and the rule, and adds the loss of packets.
   Two limits remain. The scenario `brief-and-long-cuts` passes under the failpoint alone, probably because its busy collection meets the silence before the refusal. And without network namespaces the drill tries only the pause.
 - **Changes 1 and 5 are stricter. Changes 2 and 6 are as strict.** These were judged by reading them.
+
+## aa893e9
+
+The runs are still being added.

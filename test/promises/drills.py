@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from pymilvus import MilvusClient
 from pymilvus.grpc_gen import milvus_pb2 as pb
 
-import secured
+import loads, programs, secured
 from apis import Failed, Raw, post
 from clients import Relay
 from faults import BINARY, eventually
@@ -569,3 +569,13 @@ class Drills:
 
     def security(self):
         secured.drill(self)
+
+    # Loads, and other programs.
+
+    recall_metric, steady_churn, backfill, saturation, build = loads.recall_metric, loads.steady_churn, loads.backfill, loads.saturation, programs.build
+
+    def sdk_iterators(self):
+        programs.sdk_iterators(self, rows)
+
+    def versions(self):
+        programs.versions(self, rows)

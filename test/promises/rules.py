@@ -23,6 +23,10 @@ def probes_kept(o, limits):
     return all(o["slowest"].get(kind, float("inf")) <= limit for kind, limit in limits.items())
 
 
+def within_limits(o):
+    return all(seconds <= (0.15 if kind in ("Insert", "Delete") else 0.08) for kind, seconds in o["p99"].items())
+
+
 RULES = [Rule(*rule) for rule in [
     ("P51", "erasure", "erasure", "a row's bytes leave every file within the limit of 5 minutes", lambda o: o["last_seen"] <= 300 and not o["left"], [{"last_seen": 301}, {"left": "a.base"}]),
     ("P51", "erasure", "erasure", "they leave logs and seal files within a couple of minutes, taken as 150 s", lambda o: o["last_in_log"] <= 150, [{"last_in_log": 151}]),
@@ -66,6 +70,24 @@ RULES = [Rule(*rule) for rule in [
     ("P86", "security", "rotation", "a rolling restart changes the tokens and the certificate, and keeps its hosts", lambda o: o["renewed"] and o["keeps_host"] and not o["old_tokens_work"],
      [{"renewed": False}, {"keeps_host": False}, {"old_tokens_work": True}]),
     ("P86", "security", "rotation", "it loses no write, and writes never stop for 5 s", lambda o: o["written"] and not o["lost"] and o["longest_gap"] < 5, [{"lost": 1}, {"longest_gap": 6}]),
+    ("P35", "sdk_iterators", "SDK iterator", "an iterator repeats no key, and skips no lasting row unless it ends with an error", lambda o: not o["repeated"] and (o["error"] or not o["skipped"]),
+     [{"repeated": 1}, {"skipped": 1, "error": ""}]),
+    ("P35", "sdk_iterators", "SDK iterator", "it ends with no error while its shards are served", lambda o: not o["error"] or o["meanwhile"] == "a stalled shard", [{"error": "refused", "meanwhile": "inserts"}]),
+    ("P36", "recall_metric", "recall metric", "a kind of search averages the recall asked for", lambda o: o["true"] + 3 * o["error"] >= o["target"], [{"true": 0.7}]),
+    ("P37", "recall_metric", "recall metric", "it has one series, which is within 0.03 of the truth, or of three standard errors of that",
+     lambda o: len(o["reported"]) == 1 and abs(o["reported"][0] - o["true"]) <= 0.03 + 3 * o["error"], [{"reported": []}, {"reported": [0.95], "true": 0.85}]),
+    ("P75", "saturation", "saturation", "every call is answered, or refused with code 8", lambda o: set(o["codes"]) == {"0", "8"}, [{"codes": {"0": 1, "8": 1, "None": 1}}, {"codes": {"8": 1}}]),
+    ("P75", "saturation", "saturation", "refusals come at once, taken as 0.25 s at the median, or within 1.5 s if searches wait for query nodes",
+     lambda o: o["median_wait"] <= 0.25 and o["p90_wait"] <= 1.5, [{"median_wait": 0.3}, {"p90_wait": 2}]),
+    ("P75", "saturation", "saturation", "they stop within 2 s of the burst", lambda o: o["last_refusal"] <= 2, [{"last_refusal": 3}]),
+    ("P72", "saturation", "saturation", "no delete fails, or waits 3 s, in a burst of searches", lambda o: probes_kept(o, {"delete": 3}), [{"during": [0, 0]}]),
+    ("P87", "build", "build", "the program builds with no cgo or flags, for the machine asked for, and names its commit", lambda o: o["status"] == 0 and o["right"], [{"status": 1}, {"right": False}]),
+    ("P98", "versions", "other version", "another version is refused, and both versions are named", lambda o: o["refused"] and o["names_both"], [{"refused": False}, {"names_both": False}]),
+    ("P100", "steady_churn", "churn", "under churn each p99 is within its limit, at a recall of 0.95", lambda o: within_limits(o) and o["recall"] + 3 * o["error"] >= 0.95,
+     [{"p99": {"Session": 0.081}}, {"p99": {"Delete": 0.151}}, {"recall": 0.9}]),
+    ("P102", "backfill", "backfill", "searches and small writes keep their limits beside a backfill", within_limits, [{"p99": {"Bounded": 0.081}}, {"p99": {"Insert": 0.151}}]),
+    ("P102", "backfill", "backfill", "the backfill goes on, at no more than a quarter over 2 MiB a second for each core, and is refused only as overload",
+     lambda o: 0 < o["mib_a_second"] <= 2.5 * o["cores"] and set(o["codes"]) <= {0, 8}, [{"mib_a_second": 999}, {"mib_a_second": 0}, {"codes": [0, 5]}]),
 ]]
 
 

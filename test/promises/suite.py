@@ -7,9 +7,9 @@ from threading import Condition
 from record import PROFILES
 
 # These profiles judge latency or have five times the load. They get three cores, and the others get two.
-DEMANDING = {"timing", "zones", "slow", "slow-bulk", "busy", "callers"}
+DEMANDING = {"timing", "zones", "slow", "slow-bulk", "busy", "callers", "loads"}
 # These have a fault that lasts for minutes, so they start first.
-LONG = {"long-outage", "long-no-meta", "clocks", "erasure"}
+LONG = {"long-outage", "long-no-meta", "clocks", "erasure", "loads", "programs"}
 
 
 def summarize(record, status):
@@ -44,7 +44,9 @@ def main(profiles, seed, seconds):
                 changed.notify_all()
         print(f"{profile}, seed {run_seed}: {summarize(record, status)}" + (f"; see {log}" if status else ""), flush=True)
         if status == 0:
-            shutil.rmtree(record)
+            for file in record.iterdir():
+                if file.name not in ("config.json", "verdict.json"):
+                    shutil.rmtree(file) if file.is_dir() else file.unlink()
             log.unlink()
         return status == 0
 
@@ -52,7 +54,5 @@ def main(profiles, seed, seconds):
     isolated = subprocess.run("unshare -Urn nft add table inet t", shell=True, capture_output=True).returncode == 0
     with ThreadPoolExecutor(max(1, total // 2) if isolated else 1) as pool:
         passed = list(pool.map(run, sorted(profiles or PROFILES, key=lambda profile: profile not in LONG)))
-    print(f"{sum(passed)} of {len(passed)} runs kept every promise.")
-    if all(passed):
-        records.rmdir()
+    print(f"{sum(passed)} of {len(passed)} runs kept every promise. To record the results in docs/promises.md: test/promises/run results {records}")
     return all(passed)
