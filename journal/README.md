@@ -121,6 +121,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Review of the fixes for bugs 47 to 52, 56, 66 and 110](review-of-progress.md)
 - [Review of the fixes to restores, backups and auto IDs](review-of-restores-and-auto-ids.md)
 - [An independent review of the fixes for bugs 41 to 45, 108 and 109](review-of-the-fixes-to-recall.md)
+- [A review of how the fixes work together](review-of-the-round.md)
 - [Review of the fixes to the log and to force-recover](review-of-the-log.md)
 - [An independent review of the retry guard](review-of-the-retry-guard.md)
 - [Review of the fixes for the object store and node folders](review-of-the-store.md)

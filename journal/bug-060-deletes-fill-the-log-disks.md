@@ -29,3 +29,4 @@ a 64th of the disk or 16 MiB, whichever is less.
 ## Review
 
 See the [review of the log](review-of-the-log.md).
+A [later review](review-of-the-round.md) filled the disks with the deletes of eight shards, beside an idle collection, and restarted every stream node while they were full. Both collections took deletes once sealing resumed.

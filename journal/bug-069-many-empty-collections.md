@@ -28,3 +28,4 @@ checked, so a cluster that an earlier build let grow past the limit, or that is 
 ## Review
 
 See [the independent review](review-of-bounds.md).
+A [later review](review-of-the-round.md) reached the limit with eight concurrent callers and two gateways, and restarted every stream node. A delete worked after 1.1 s, and a collection could be dropped and restored.

@@ -28,3 +28,4 @@ None beyond that of bug 5.
 ## Review
 
 See the [review of the log](review-of-the-log.md).
+A [later review](review-of-the-round.md) paused the node instead of killing it, and stopped its former peers. It also kept a node away while the collection was dropped and created 150 times. Both gave up their old logs.

@@ -27,3 +27,4 @@ Pings to those gateways; not measured. Such a gateway is found later than one in
 ## Review
 
 See [the independent review](review-of-bounds.md).
+A [later review](review-of-the-round.md) slowed the last three of 20 gateways, with three shards, and then killed a leader. From 3 s after each event, none of 394 deletes took over 30 ms.

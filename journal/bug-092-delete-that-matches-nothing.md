@@ -27,3 +27,4 @@ An idle collection makes one empty seal after such a write. This was not measure
 ## Review
 
 See the [review of the log](review-of-the-log.md).
+A [later review](review-of-the-round.md) sent such deletes to three shards while nothing could be sealed, and restarted a leader and the coordinator. The row's bytes left the logs within a minute.

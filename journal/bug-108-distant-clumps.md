@@ -29,3 +29,4 @@ the figures for [bug 41](bug-041-new-market.md).
 ## Review
 
 See the [independent review](review-of-the-fixes-to-recall.md).
+A [later review](review-of-the-round.md) inserted 80,000 rows clump by clump, in 2, 7 and 40 clumps, under L2 and COSINE. It deleted a third, compacted them, and restarted the query nodes. Each of 5,982 searches found its row among the first ten.

@@ -25,3 +25,4 @@ None.
 ## Review
 
 See the [independent review](review-of-restores-and-auto-ids.md).
+A [later review](review-of-the-round.md) found the same mistake in the sweep of dropped collections, which is [bug 164](bug-164-undeletable-file-of-a-dropped-collection.md).

@@ -29,3 +29,4 @@ A snapshot and two entries are decoded once more at each start. This was not mea
 ## Review
 
 See the [review of the log](review-of-the-log.md).
+A [later review](review-of-the-round.md) started this build on three machines' folders from 5685f9e, and ran force-recover. It refused, no log file changed, and 5685f9e then served every row again.

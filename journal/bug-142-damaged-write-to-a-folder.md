@@ -27,3 +27,4 @@ A folder store reads every object once as it is written. The time was not measur
 ## Review
 
 See the [independent review](review-of-the-gaps-in-restores.md).
+A [later review](review-of-the-round.md) flipped a bit in 12 drafts of over 2 MiB while a cluster loaded 40,000 rows, and then restarted the query nodes. The nodes logged four failed read-backs, and an export had every vector intact.

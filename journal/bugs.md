@@ -197,3 +197,6 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | open |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | open |
 | [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | open |
+| [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
+| [165](bug-165-damaged-copy-of-the-last-writes.md) | A damaged local copy of the record of last writes forgot takedowns | fixed |
+| [166](bug-166-failed-merge-stops-later-merges.md) | One merge that could not finish stopped all merges of the record of last writes | fixed |

@@ -11,7 +11,7 @@ of a SHA-256 digest. With a billion entries, about one fresh key in nine billion
 
 - **Writing.** Each seal stores its interval as sorted runs, and a drop stores the unsealed rest. So the log is never trimmed past what the store has. The leader merges
   runs every 20 s, until their number is logarithmic in the entries. Nothing is added to the log or to its snapshot.
-- **Reading.** A replica keeps runs of over 1 MB on its disk, and one digest in 256 in memory. Unsealed writes are indexed from the growing segment, if the tables have forgotten them.
+- **Reading.** A replica keeps runs of over 1 MB on its disk, and a digest and a checksum for every 256 entries in memory. Unsealed writes are indexed from the growing segment, if the tables have forgotten them.
 - **Deciding.** Only the leader consults the record, before it proposes, so replicas stay deterministic. The write [leaves the queue](../internal/shard/lookup.go) while another goroutine reads.
 - **Failing.** A record that cannot be read leaves the low-water mark to decide, at any age. A takedown waits for it for under half a second, and an insert for 3 s.
 - **Inheriting.** Deletes and calls are filed under the collection's name. Each shard of a later collection merges them into one run, whatever the number of shards was.
@@ -28,7 +28,9 @@ A filter of fixed size would do the latter as it filled. Only the written keys c
 ## What it costs
 
 - **Space that only grows.** Each distinct deleted key, written key, and call with no idempotency key takes 16 bytes in the store. Each replica's disk has a copy of the deletes and calls, and the leader's of the written keys.
-  At 2,000 deletes of one key a second, that is 5.5 GB a day for a collection, and 11 MB of memory. [Operations](../docs/operations.md#the-record-of-last-writes) says how to discard the oldest part.
+  At 2,000 deletes of one key a second, that is 5.5 GB a day for a collection, and 22 MB of memory. [Operations](../docs/operations.md#the-record-of-last-writes) says how to discard the oldest part.
+- **A new number of shards multiplies it.** A digest does not say which shard its key belongs to, so each new shard inherits everything. 20 million deletes took 306 MB in one shard,
+  and 2.4 GB once the collection had been dropped and created with eight.
 - **Erasure.** A deleted key's digest used to go after 7 days. This shorter one stays, even after a drop. It confirms a guessed key, as any record that can stop the retry must. A call's digest likewise confirms a guess at its whole content.
 - **A timeout no longer spares a pymilvus call.** One that lists a deleted key again, or repeats a call whose rows have changed, is challenged however long ago that was.
 - Each seal writes two more objects for each shard. We did not measure throughput.

@@ -22,5 +22,5 @@ An independent review tried to break the fixes of bugs 5, 6, 7, 59, 60, 61, 70, 
 
 ## What it only read
 
-It tried no variants of bugs 59, 60, 70, 92 and 120 on real processes. It accepted three limits that their files state. An interrupted force-recover
+It tried no variants of bugs 59, 60, 70, 92 and 120 on real processes, which [a later review](review-of-the-round.md) did. It accepted three limits that their files state. An interrupted force-recover
 needs `--accept-data-loss` the next time, logs of 624ed7e have no record until they have a leader, and a checkpoint must fit in the free and reserved space.

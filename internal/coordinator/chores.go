@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -106,6 +107,7 @@ const (
 
 // sweepDropped deletes what dropped collections have left in the object store.
 func (s *Server) sweepDropped(ctx context.Context, catalogChanged wait.Signal) {
+	defer s.unswept.Store(nil) // The next coordinator finds out for itself.
 	for due := sweepEvery; ; {
 		select {
 		case <-catalogChanged:
@@ -118,16 +120,27 @@ func (s *Server) sweepDropped(ctx context.Context, catalogChanged wait.Signal) {
 			return
 		}
 		due = sweepEvery
-		if err := sweep(ctx, s.node.Store, c); err != nil && ctx.Err() == nil {
+		if err := sweep(ctx, s.node.Store, c); err == nil {
+			s.unswept.Store(nil)
+		} else if ctx.Err() == nil {
 			s.node.Log.Warn("cannot delete a dropped collection's files", "error", err)
+			if errors.Is(err, planner.ErrUndeleted) {
+				s.unswept.CompareAndSwap(nil, &undeleted{err, time.Now()})
+			}
 			due = retryPause
+			if u := s.unswept.Load(); u != nil { // A hold can last for months, and each round lists every file.
+				due = min(max(due, time.Since(u.since)), undeletedGrace)
+			}
 		}
 	}
 }
 
+// sweep tries every file of every dropped collection. It may take long, since
+// the files that cannot be deleted come first in each round.
 func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
 	defer cancel()
+	var dropped []blob.Object
 	for _, root := range []string{"collections/", "logs/"} {
 		objects, err := store.List(ctx, root)
 		if err != nil {
@@ -136,11 +149,12 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 		for _, object := range objects {
 			var id catalog.ID // the next part of the name, under both roots
 			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) {
-				if err := store.Delete(ctx, object.Name); err != nil {
-					return err
-				}
+				dropped = append(dropped, object)
 			}
 		}
+	}
+	if err := blob.DeleteAll(ctx, store, dropped); err != nil {
+		return fmt.Errorf("%w: %w", planner.ErrUndeleted, err)
 	}
 	return nil
 }

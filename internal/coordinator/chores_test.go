@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/planner"
 )
 
 func TestSweepTakesOnlyDroppedCollections(t *testing.T) {
@@ -28,5 +31,33 @@ func TestSweepTakesOnlyDroppedCollections(t *testing.T) {
 		if _, err := store.Get(t.Context(), name); (err == nil) != want {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// holdingStore refuses to delete one object.
+type holdingStore struct {
+	blob.Store
+	held string
+}
+
+func (s holdingStore) Delete(ctx context.Context, name string) error {
+	if name == s.held {
+		return errors.New("it is under a legal hold")
+	}
+	return s.Store.Delete(ctx, name)
+}
+
+func TestAFileThatCannotBeDeletedKeepsNoOtherOfADroppedCollection(t *testing.T) {
+	store := holdingStore{blob.NewMemory(), catalog.ID(1).Folder() + "files/a"}
+	for _, name := range []string{store.held, catalog.ID(1).Folder() + "files/b", catalog.ID(2).Folder() + "files/a", "logs/2/0/a"} {
+		if err := store.Put(t.Context(), name, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := sweep(t.Context(), store, &catalog.Catalog{Version: 5})
+	files, _ := store.List(t.Context(), "collections/")
+	logs, _ := store.List(t.Context(), "logs/")
+	if !errors.Is(err, planner.ErrUndeleted) || len(files) != 1 || len(logs) != 0 {
+		t.Errorf("the sweep left %v and %v, and returned %v", files, logs, err)
 	}
 }

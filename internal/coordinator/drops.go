@@ -42,6 +42,7 @@ func (s *Server) Problems() []protocol.Problem {
 	for _, detail := range s.stuckDrops.Range {
 		problems = append(problems, protocol.Problem{Kind: "drop_stuck", Detail: detail.(string)})
 	}
+	problems = append(problems, s.unswept.Load().problems("a dropped collection", time.Now())...)
 	s.mu.Lock()
 	for _, d := range s.drivers {
 		problems = append(problems, d.erasureProblems(time.Now())...)
@@ -55,9 +56,13 @@ func (s *Server) Problems() []protocol.Problem {
 
 // erasureProblems reports a file that the store has kept refusing to delete.
 func (d *driver) erasureProblems(now time.Time) []protocol.Problem {
-	u := d.undeleted.Load()
+	return d.undeleted.Load().problems(fmt.Sprintf("collection %q", d.collection.Name), now)
+}
+
+// problems reports u, which may be nil, once it has lasted. The owner is whoever had the file.
+func (u *undeleted) problems(owner string, now time.Time) []protocol.Problem {
 	if u == nil || now.Sub(u.since) <= undeletedGrace {
 		return nil
 	}
-	return []protocol.Problem{{Kind: "erasure_stuck", Detail: fmt.Sprintf("collection %q: %v", d.collection.Name, u.err)}}
+	return []protocol.Problem{{Kind: "erasure_stuck", Detail: fmt.Sprintf("%s: %v", owner, u.err)}}
 }

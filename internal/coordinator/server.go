@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,6 +46,8 @@ type Server struct {
 	embeddedEtcd bool
 
 	stuckDrops sync.Map // from catalog.ID to a sentence on why its drop has not finished
+
+	unswept atomic.Pointer[undeleted] // nil unless the last sweep left some file of a dropped collection behind
 
 	mu      sync.Mutex // guards the rest
 	drivers map[catalog.ID]*driver

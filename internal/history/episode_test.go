@@ -118,6 +118,19 @@ func TestHandMadeEpisodes(t *testing.T) {
 	}
 }
 
+// The times are written out, so that the checker cannot drift from docs/compatibility.md.
+func TestTheCheckerAllowsOnlyTheDocumentedRace(t *testing.T) {
+	for sdk, race := range map[SDK]time.Duration{PythonClient: 200, PythonORM: 200, GoSDK: 200, NodeSDK: 250} {
+		for _, lead := range []time.Duration{race - 1, race + 1} {
+			insert := with(put(10, 8, 1), func(c *Call) { c.SDK, c.Returned = sdk, 900*ms })
+			report := Check(&History{Episodes: []*Episode{{SDKRetries, []*Call{insert, call(Delete, 10+lead, 7, 1), get(Strong, 950, 9, 10)}}}})
+			if broken := report.Broken() != 0; broken != (lead > race) {
+				t.Errorf("an insert by %s undid a takedown that was sent %d ms after it, and the verdict is:\n%v", sdk, lead, report)
+			}
+		}
+	}
+}
+
 func TestCoverageNamesWhatNeverSucceeded(t *testing.T) {
 	h := &History{Episodes: []*Episode{{Backups, []*Call{with(call(Restore, 10, 0), unknown)}}}}
 	if missing := coverageOf(h).Missing([]Workload{Backups}); len(missing) != 1 {

@@ -32,6 +32,8 @@ type folder struct {
 	path  string
 	dir   string // for large copies
 	held  map[header]*run
+	// spoiled are copies that the local disk has damaged. They stay open until lookups have been given others.
+	spoiled []*run
 }
 
 func (f *folder) objectName(h header, part int64) string {
@@ -150,10 +152,16 @@ func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through 
 	return chosen, lost, through
 }
 
-// load reads the listed runs that are not held yet. A run that is damaged counts as lost.
+// load reads the listed runs that are not held yet, or whose copies are spoiled. A run that is damaged in the store counts as lost.
 func (f *folder) load(ctx context.Context, objects []blob.Object, sealed hlc.Timestamp) (c coverage, err error) {
 	if f.held == nil {
 		f.held = map[header]*run{}
+	}
+	for h, r := range f.held {
+		if r.spoiled.Load() {
+			f.spoiled = append(f.spoiled, r)
+			delete(f.held, h)
+		}
 	}
 	candidates := slices.AppendSeq(wholeRuns(objects), maps.Keys(f.held))
 	for {
@@ -219,19 +227,23 @@ func (f *folder) keepOnly(runs []*run) {
 			r.close()
 		}
 	}
-	f.held = kept
+	for _, r := range f.spoiled {
+		r.close()
+	}
+	f.held, f.spoiled = kept, nil
 }
 
-// removeReplaced deletes the objects of runs whose intervals lie within that of a run which is whole in the store.
-func (f *folder) removeReplaced(ctx context.Context, objects []blob.Object, by header) error {
+// removeReplaced deletes the objects of runs whose intervals lie within that of one of some runs which are whole in the store.
+func (f *folder) removeReplaced(ctx context.Context, objects []blob.Object, by ...header) error {
+	var replaced []blob.Object
 	for _, object := range objects {
 		h, ok := parseName(object.Name)
-		within := h.after >= by.after && h.through <= by.through && (h.after != by.after || h.through != by.through)
-		if ok && within && !h.inherited() {
-			if err := f.store.Delete(ctx, object.Name); err != nil {
-				return err
-			}
+		replaces := func(other header) bool {
+			return h.after >= other.after && h.through <= other.through && (h.after != other.after || h.through != other.through)
+		}
+		if ok && !h.inherited() && slices.ContainsFunc(by, replaces) {
+			replaced = append(replaced, object)
 		}
 	}
-	return nil
+	return blob.DeleteAll(ctx, f.store, replaced)
 }

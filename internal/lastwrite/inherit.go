@@ -167,12 +167,9 @@ func (s Shard) removeInherited(ctx context.Context) error {
 	if err != nil || own < 0 || slices.ContainsFunc(namesakes[own].byShard, func(objects []blob.Object) bool { return !hasInherited(objects) }) {
 		return err
 	}
+	var earlier []blob.Object
 	for _, n := range namesakes[own+1:] {
-		for _, object := range slices.Concat(n.byShard...) {
-			if err := s.Store.Delete(ctx, object.Name); err != nil {
-				return err
-			}
-		}
+		earlier = append(earlier, slices.Concat(n.byShard...)...)
 	}
-	return nil
+	return blob.DeleteAll(ctx, s.Store, earlier)
 }

@@ -377,9 +377,13 @@ func (t *tree) lookUp(ctx context.Context, q *Query, need hlc.Timestamp, probes 
 			}
 			err = c.runs[i].find(probes, limit)
 		}
-		if !errors.Is(err, os.ErrClosed) { // Otherwise a refresh has just replaced that run.
-			return c, ok && err == nil
+		if errors.Is(err, os.ErrClosed) {
+			continue // A refresh has just replaced that run.
 		}
+		if err != nil {
+			t.demand.Raise() // A refresh reads the spoiled copy again.
+		}
+		return c, ok && err == nil
 	}
 	return coverage{}, false
 }

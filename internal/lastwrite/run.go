@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,7 +21,7 @@ import (
 
 const (
 	entryBytes = 16
-	// blockEntries is how many entries one read fetches. Memory holds the first digest of each block.
+	// blockEntries is how many entries one read fetches. Memory holds the first digest and the checksum of each block.
 	blockEntries = 256
 	// maxInMemory is the size of the largest stored run that is not kept on disk.
 	maxInMemory = 1 << 20
@@ -61,7 +63,15 @@ type run struct {
 	header
 	data   io.ReaderAt
 	file   *os.File // nil if the data is in memory
-	firsts []uint64 // of each block
+	blocks []block
+	// spoiled says that this copy could not be read back as it was written.
+	spoiled atomic.Bool
+}
+
+// block is what memory holds of blockEntries entries.
+type block struct {
+	first    uint64 // digest
+	checksum uint32
 }
 
 // close frees the run's disk space. Reads of it then fail with os.ErrClosed.
@@ -90,7 +100,7 @@ type builder struct {
 	file   *os.File
 	memory []byte
 	count  int64
-	firsts []uint64
+	blocks []block
 }
 
 // newBuilder returns a builder for up to size bytes. A large run goes to a file in dir. The file
@@ -127,20 +137,24 @@ func (b *builder) write(data []byte) error {
 
 func (b *builder) index(data []byte) {
 	_, _ = b.hash.Write(data) // It cannot fail.
-	n := len(data) / entryBytes
-	for i := int((blockEntries - b.count%blockEntries) % blockEntries); i < n; i += blockEntries {
-		b.firsts = append(b.firsts, entryAt(data, i).digest)
+	for len(data) >= entryBytes {
+		if b.count%blockEntries == 0 {
+			b.blocks = append(b.blocks, block{first: entryAt(data, 0).digest})
+		}
+		n := min(int64(len(data)/entryBytes), blockEntries-b.count%blockEntries)
+		last := &b.blocks[len(b.blocks)-1]
+		last.checksum = crc32.Update(last.checksum, crc32.IEEETable, data[:n*entryBytes])
+		b.count, data = b.count+n, data[n*entryBytes:]
 	}
-	b.count += int64(n)
 }
 
 // finish returns the run, with the count and the checksum of what was written.
 func (b *builder) finish(h header) *run {
 	h.count, h.checksum = b.count, b.hash.Sum64()
 	if b.file == nil {
-		return &run{header: h, data: bytes.NewReader(b.memory), firsts: b.firsts}
+		return &run{header: h, data: bytes.NewReader(b.memory), blocks: b.blocks}
 	}
-	return &run{header: h, data: b.file, file: b.file, firsts: b.firsts}
+	return &run{header: h, data: b.file, file: b.file, blocks: b.blocks}
 }
 
 // probe is a digest that is being looked up, and the latest time found for it so far.
@@ -156,14 +170,19 @@ func (r *run) find(probes []probe, limit hlc.Timestamp) error {
 	loaded, n := -1, 0
 	for i := range probes {
 		p := &probes[i]
-		block := sort.Search(len(r.firsts), func(i int) bool { return r.firsts[i] > p.digest }) - 1
+		block := sort.Search(len(r.blocks), func(i int) bool { return r.blocks[i].first > p.digest }) - 1
 		if block < 0 {
 			continue
 		}
 		if block != loaded {
 			first := int64(block) * blockEntries
 			loaded, n = block, int(min(blockEntries, r.count-first))
-			if _, err := r.data.ReadAt(buffer[:n*entryBytes], first*entryBytes); err != nil {
+			_, err := r.data.ReadAt(buffer[:n*entryBytes], first*entryBytes)
+			if err == nil && r.file != nil && crc32.ChecksumIEEE(buffer[:n*entryBytes]) != r.blocks[block].checksum {
+				err = errDamaged
+			}
+			if err != nil {
+				r.spoiled.Store(true)
 				return err
 			}
 		}
@@ -187,6 +206,9 @@ func (r *run) cursor() cursor {
 		_, err := io.ReadFull(in, buffer[:])
 		if errors.Is(err, io.EOF) && hash.Sum64() != r.checksum {
 			err = errDamaged
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			r.spoiled.Store(true)
 		}
 		return entryAt(buffer[:], 0), err
 	}

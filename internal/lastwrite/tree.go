@@ -1,8 +1,10 @@
 package lastwrite
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -153,47 +155,67 @@ func (t *tree) refresh(ctx context.Context, sealed hlc.Timestamp) ([]blob.Object
 	}
 }
 
-// compact merges the newest runs until each is larger than all the later ones together, so that
-// their number is logarithmic in the entries. It then removes what has been replaced.
+// compact merges the newest runs until each is larger than all the later ones together, so that their number is
+// logarithmic in the entries. It then removes what has been replaced. If a merge fails, as when it does not fit in the
+// store or on the disk, a smaller one is tried. Otherwise the runs of all later seals would pile up.
 func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
 	c, _ := t.storedSoFar()
-	first, later := len(c.runs), int64(0)
-	for i, r := range slices.Backward(c.runs) {
-		if r.inherited() || i+1 < len(c.runs) && r.through < c.runs[i+1].after {
+	inUse := slices.DeleteFunc(wholeRuns(objects), func(h header) bool { return t.folder.held[h] == nil })
+	failure := t.folder.removeReplaced(ctx, objects, inUse...) // This comes first, since the merge may need the room.
+	for limit := int64(math.MaxInt64); ctx.Err() == nil; {
+		first, size := dueForMerging(c.runs, limit)
+		if len(c.runs)-first < 2 {
+			break
+		}
+		merged, err := t.storeMerged(ctx, c.runs[first:], size)
+		if err == nil {
+			c.runs = append(c.runs[:first:first], merged)
+			t.publish(c)
+			return cmp.Or(failure, t.folder.removeReplaced(ctx, objects, merged.header))
+		}
+		failure = cmp.Or(failure, err)
+		if size == 0 {
+			break
+		}
+		limit = size / 2
+	}
+	return cmp.Or(failure, ctx.Err())
+}
+
+// dueForMerging returns the first of the runs that should be merged with all the later ones, and their size, which is at most limit.
+func dueForMerging(runs []*run, limit int64) (first int, size int64) {
+	first = len(runs)
+	var later int64
+	for i, r := range slices.Backward(runs) {
+		if r.inherited() || i+1 < len(runs) && r.through < runs[i+1].after {
 			break // A merged run must not hide a gap.
 		}
-		if r.count <= max(later, smallRun) {
-			first = i
+		if later+r.size() > limit {
+			break
 		}
-		later += r.count
+		if r.size() <= max(later, smallRun*entryBytes) {
+			first, size = i, later+r.size()
+		}
+		later += r.size()
 	}
-	whole := wholeRuns(objects)
-	for _, r := range c.runs { // This comes first, since the merge may need the room.
-		if slices.Contains(whole, r.header) {
-			if err := t.folder.removeReplaced(ctx, objects, r.header); err != nil {
-				return err
-			}
-		}
+	return first, size
+}
+
+// storeMerged merges consecutive runs, which have size bytes, and stores the result.
+func (t *tree) storeMerged(ctx context.Context, inputs []*run, size int64) (*run, error) {
+	var cursors []cursor
+	for _, r := range inputs {
+		cursors = append(cursors, r.cursor())
 	}
-	if inputs := c.runs[first:]; len(inputs) > 1 {
-		var cursors []cursor
-		var size int64
-		for _, r := range inputs {
-			cursors, size = append(cursors, r.cursor()), size+r.size()
-		}
-		last := inputs[len(inputs)-1]
-		h := header{after: inputs[0].after, through: last.through, lost: last.lost, nonce: rand.Uint32() | 1}
-		merged, err := merge(t.folder.dir, h, cursors, size)
-		if err != nil {
-			return err
-		}
-		if err := t.folder.put(blob.Gently(ctx), merged); err != nil {
-			merged.close()
-			return err
-		}
-		c.runs = append(c.runs[:first:first], merged)
-		t.publish(c)
-		return t.folder.removeReplaced(ctx, objects, merged.header)
+	last := inputs[len(inputs)-1]
+	h := header{after: inputs[0].after, through: last.through, lost: last.lost, nonce: rand.Uint32() | 1}
+	merged, err := merge(t.folder.dir, h, cursors, size)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if err := t.folder.put(blob.Gently(ctx), merged); err != nil {
+		merged.close()
+		return nil, err
+	}
+	return merged, nil
 }

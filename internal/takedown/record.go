@@ -190,11 +190,11 @@ func (r Record) read(ctx context.Context, f file) ([]Entry, bool) {
 // which allows for clocks.
 func Prune(ctx context.Context, store blob.Store, now time.Time) error {
 	objects, err := store.List(ctx, root)
-	for _, object := range objects {
-		f, ok := parseFile(object.Name)
-		if err == nil && ok && f.Through < hlc.At(now.Add(-Retention-time.Hour)) {
-			err = store.Delete(ctx, object.Name)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return blob.DeleteAll(ctx, store, slices.DeleteFunc(objects, func(object blob.Object) bool {
+		f, ok := parseFile(object.Name)
+		return !ok || f.Through >= hlc.At(now.Add(-Retention-time.Hour))
+	}))
 }

@@ -1,0 +1,25 @@
+# Bug 164: one file that could not be deleted kept every dropped collection in the store
+
+State: fixed
+
+## How it showed
+
+The store refused to delete one file of a dropped collection. The rows of that collection, and of others that had been dropped, then stayed in the store, and no problem was reported.
+
+## Cause
+
+As in [bug 117](bug-117-undeletable-file-stops-erasure.md), the first failure ended the round, and that file came early in every round. The expiry of the record of
+takedowns and the removal of inherited records had the same mistake.
+
+## Fix
+
+They all [try every file](../internal/blob/delete.go). A [sweep](../internal/coordinator/chores.go) may take ten minutes instead of 30 s, so that many held files cannot use up its time.
+If sweeps have left a file behind for a minute, the coordinator reports `erasure_stuck`. The pause between them grows to a minute.
+
+## Tests
+
+`TestAFileThatCannotBeDeletedKeepsNoOtherOfADroppedCollection`. The report was checked by hand on real processes, with an S3 store that answered 403.
+
+## Cost
+
+A sweep that meets a store which hangs takes longer to give up. It was not measured.

@@ -1,0 +1,48 @@
+# A review of how the fixes work together
+
+Each batch of fixes since 624ed7e had been reviewed alone. An independent review of aa893e9 looked for what those reviews could not see:
+interactions, state that only grows, and ordinary operations that a new check might refuse.
+
+## What it found and fixed
+
+- One file that could not be deleted kept every dropped collection in the store: [bug 164](bug-164-undeletable-file-of-a-dropped-collection.md).
+- A damaged local copy of the record of last writes forgot takedowns: [bug 165](bug-165-damaged-copy-of-the-last-writes.md).
+- One merge of that record which could not finish stopped all the others: [bug 166](bug-166-failed-merge-stops-later-merges.md).
+
+## What it found and left
+
+- A collection that is created again with another number of shards [multiplies its record](record-of-last-writes.md#what-it-costs) by that number. Removing that needs a new format.
+- A restore does not warn of deletes that `force-recover --accept-data-loss` gave up, because the next seal covers their interval. This was found by reading.
+  The operator is told to repeat those deletes, and a restore then honours them. [Operations](../docs/operations.md#backup-and-restore) now says so.
+- A log file that gives an error other than `EIO` or `EBADMSG` is reported, and is not copied afresh.
+
+## What held on real processes
+
+Each scenario ran once, on two cores, or four for bug 90. The first four used machines with every role, and a client that inserted, deleted, and read each deleted key back.
+
+- Folders from 624ed7e were upgraded under load. They then went through a rolling restart, growth to five machines, the replacement of one with an empty folder,
+  drains, a moved folder, a new address and a moved store. No acknowledged write was lost and no takedown undone. Deletes paused for 1.2 s at most, apart from the move of the store.
+- A backup by 624ed7e was restored after all that, without the rows deleted since. A new cluster refused a later backup until it had consent, and restored its own without.
+- A copy of the store alone was brought back by force-recover, both on new addresses and on the old ones with empty folders. Auto IDs stayed distinct, and a restore and a rolling restart worked.
+- After a power cut, one meta node had an empty folder and the store was not mounted. That node wrote a new ID into the empty mount point, and answered "collection not found".
+  The others refused to start. With the store mounted again, all three came back and had lost nothing.
+- A resent insert did not undo its takedown across force-recover, whether every replica was lost, a gateway supplied the delete, or the collection was then created anew. Nor did a restore.
+- Nor did it after two million more deletes, a restart of every stream node, and a new collection with four shards.
+- After 20 million deletes, an insert succeeded 1.2 s after every stream node had restarted. While a new collection inherited them, an insert and a delete together took up to 3 s.
+  The retry in that run gave up before it could be resent, so it was tried again at the smaller size above.
+- 150 drops and creations of one name left one run for each shard.
+- Variants of bugs 59, 60, 69, 70, 90, 92, 108, 120 and 142 are in those bugs' files.
+
+## Changes to existing checks
+
+| Change | Verdict |
+|---|---|
+| `takedownDelay` went from 550 to 350 ms | Stricter. The takedown comes sooner after the insert, and is still beyond the race that the checker allows. The retry that is held for 11 s remains |
+| A call counts as delayed after 350 ms instead of 500 | As strict. It is now exactly the time after which its takedown is sent. Before, a call of 500 to 550 ms counted although no takedown had overtaken it |
+| The simulator calls `machine.Check` | As strict. That is the code under test, which the real gateway calls too. It only adds time spent suspended, and is the same when there is none |
+| `canListen` binds without listening | As strict. On Linux the bind fails beside any listener, as `net.Listen` did, and `TestAPortWithAListenerIsNotTaken` shows it. It judges no promise |
+
+The checker allows a race of 200 ms, and 250 ms for Node. Those are the two times in [the documents](../docs/compatibility.md#what-cannot-be-told-apart), and
+`TestTheCheckerAllowsOnlyTheDocumentedRace` now pins them. The documents allow 250 ms only while no gateway has measured the client's clock. A client cannot see that, so
+the checker allows it for every Node call. It holds only the stock clients' inserts to these times. By hand, upserts were held for 240 ms and their keys deleted after 210 ms.
+None of 15 came back with pymilvus, and none of 15 with Node's headers.
