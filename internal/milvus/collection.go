@@ -161,10 +161,13 @@ func withCurrentDefinition[Reply any](ctx context.Context, read func() (Reply, e
 // run again, because it may have been meant for the old collection.
 func (s *server) explainDrop(ctx context.Context, c *collection, err error) error {
 	if errors.Is(err, snapshot.ErrDropped) && !errors.Is(err, failure.Unknown) {
-		// The logs have told of the drop before the catalog has. If the name is now free, a retry is of no use.
-		_, lookupErr := s.described(ctx, c.Name)
+		// The logs have told of the drop before the catalog has. If the name is now free, or is about to be, a retry is of no use.
+		current, lookupErr := s.described(ctx, c.Name)
 		if errors.Is(lookupErr, failure.NotFound) {
 			return lookupErr
+		}
+		if lookupErr == nil && current.Dropping() {
+			err = gateway.ErrDropped
 		}
 	}
 	if !errors.Is(err, gateway.ErrDropped) {

@@ -47,3 +47,22 @@ func TestAWriteThatMeetsADropInTheLogs(t *testing.T) {
 		t.Errorf("a write that may have applied fails with %v", err)
 	}
 }
+
+// The catalog goes on listing a collection, marked as being dropped, until every shard has committed the drop.
+func TestAWriteThatMeetsAnUnfinishedDrop(t *testing.T) {
+	g, s := newStub(t)
+	c, err := s.collection(t.Context(), "items")
+	if err != nil {
+		t.Fatal(err)
+	}
+	marked := *c.Collection
+	marked.Epoch = catalog.DropEpoch
+	g.catalog.Collections = []*catalog.Collection{&marked}
+	if err := s.explainDrop(t.Context(), c, snapshot.ErrDropped); !errors.Is(err, failure.NotFound) {
+		t.Errorf("the write fails with %v; want not found", err)
+	}
+	marked.ID++
+	if err := s.explainDrop(t.Context(), c, snapshot.ErrDropped); errors.Is(err, failure.NotFound) {
+		t.Errorf("while another collection has the name, the write fails with %v", err)
+	}
+}
