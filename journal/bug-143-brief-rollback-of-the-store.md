@@ -1,6 +1,6 @@
 # Bug 143: rows are lost if the store is rolled back only while their seal is uploaded
 
-State: partly fixed; the rest is bug 150
+State: fixed
 
 ## How it showed
 
@@ -16,13 +16,13 @@ This is what remains of [bug 116](bug-116-store-rolled-back.md). The snapshot ha
 Just before it [publishes](../internal/planner/store.go) a view, the coordinator looks in the store for each file that the view is the first to name. If one is missing it
 gives up its work in progress, as after any rollback, and seals those rows again from the logs. Those are trimmed only for a published view.
 
-A store that is replaced between that check and the put of the view, a few requests later, has lost files that a view names. So each round of garbage collection also looks in its
-listing for the files of a published view, and has any that is missing made again from the query nodes. The time until then is [bug 150](bug-150-store-put-back-just-before-a-view.md).
+A store that is replaced between that check and the put of the view, a few requests later, is [bug 150](bug-150-store-put-back-just-before-a-view.md). Each round of garbage collection also looks in its
+listing for the files of a published view, and has any that is missing made again from the query nodes.
 
 ## Tests
 
 `TestAViewIsNotPublishedWithoutItsNewFiles`, `TestCollectionReportsTheFilesThatAPublishedViewLacks`, `test_store_that_is_rolled_back_only_while_a_seal_is_uploaded` and
-`test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put`.
+`test_file_that_a_published_view_lacks_is_made_again`.
 
 ## Cost
 

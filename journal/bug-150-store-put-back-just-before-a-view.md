@@ -1,28 +1,40 @@
 # Bug 150: rows are lost if the store is swapped just before a view's put, and the query nodes then restart
 
-State: partly fixed
+State: fixed
 
 ## How it showed
 
 A view was published in a store that lacked its new file. That happens if the file is written and checked in a snapshot of the store, and the current store is put back
-in the moment before the view's put. Every node was then restarted at once, and the collection could not be read. The test makes that state by deleting the file.
+in the moment before the view's put. Every node was then restarted, and the collection could not be read.
 
 ## Cause
 
-This is what remains of [bug 143](bug-143-brief-rollback-of-the-store.md). The logs are trimmed as soon as the view is published, so only the query nodes and the snapshot then have the rows.
+This is what remained of [bug 143](bug-143-brief-rollback-of-the-store.md). A view raised the floor to its own frontier, so the logs were trimmed as soon as it was published.
+No check before the put can justify that, since the swap can follow the last check.
 
 ## Fix
 
-The coordinator now finds the file missing in a later round of garbage collection, and has it made again from the query nodes. That takes some tens of seconds. If every copy of a region is lost
-before then, the file must be copied over from the snapshot.
+- A view with new files no longer [raises](../internal/planner/publish.go) the floor or the oldest view to itself. The logs and the garbage collector keep all that it replaces, until a later view lets go.
+- A [publication](../internal/planner/store.go) looks for the new files again after the put, and then for the view. No later view is proposed until it has seen both. A new coordinator makes the same check before it plans.
+- If a file is missing, the coordinator publishes a view that [reverts](../internal/view/view.go) to the one before. The frontier falls, and the rows are sealed again from the logs.
+  It does so only if the store has every file of that earlier view. Otherwise the file is mended from the query nodes, as before.
+- Every later view carries the number of that revert. A query node, gateway or key directory that sees the number change discards what it has for the collection, even if it missed the revert itself.
+  A hold on the undone view cannot condemn the files that were brought back.
 
-A further check before the put cannot help, since the swap can follow the last check. A check after it comes too late, since any node that has seen the view may act on it.
-A full fix would let a view be withdrawn, and would trim the logs only for one that has been confirmed. That changes the protocol of views, and has not been tried.
+The check is several requests. A store that is swapped twice more between those few requests could still pass it.
 
 ## Tests
 
-The case `at once` of `test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put` is expected to fail.
+`test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put` swaps the store at the put itself, for a seal's delta and for a compaction's base file. Its four cases fail at aa893e9.
+It replaces a case that deleted the file after the logs had been trimmed, and killed every node. No swap does that, and no copy of the rows is then left to recover.
+The other case of that test is now `test_file_that_a_published_view_lacks_is_made_again`.
+
+`TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles`, `TestAViewThatLacksANewFileIsUndone`, `TestAViewIsNotUndoneForOneThatLacksAFileToo` and
+`TestAHoldOnAnUndoneViewCondemnsNothingThatWasBroughtBack`.
 
 ## Cost
 
-See bug 143.
+- The logs, the gateways' mirrors and the replaced files are kept for one view longer: until the next seal, or for 1 s in an idle collection.
+- A collection that falls idle, or whose logs are filling, publishes one more small view after a seal. A publication with new files takes two more round trips to the store. Throughput was not measured.
+- After a revert the collection cannot be read until the query nodes have loaded it again, and its open iterators end.
+- A view gains a field, so the protocol's version rises. From its first revert on, a collection's views are stored as version 5, which older programs refuse. Other views are stored as before.

@@ -179,14 +179,14 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [140](bug-140-stalled-opening.md) | A copy whose opening was stalled shows a deleted row until the next replay | fixed |
 | [141](bug-141-write-just-after-a-takedown.md) | A restore leaves out a row that was written just after a namesake's takedown | partly fixed |
 | [142](bug-142-damaged-write-to-a-folder.md) | A write to a folder store succeeds although a bit has flipped | fixed |
-| [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | partly fixed |
+| [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | fixed |
 | [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | fixed |
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |
 | [149](bug-149-order-of-write-and-takedown-unrecorded.md) | A restore leaves out a relisted row if its order after the takedown could not be recorded | partly fixed |
-| [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | partly fixed |
+| [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | fixed |
 | [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | open |
 | [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | open |
 | [153](bug-153-resets-from-many-connections.md) | Calls that are reset from 900 connections can delay an honest client for seconds | partly fixed |

@@ -97,10 +97,7 @@ func (d *driver) plan() (err error) {
 	defer d.node.Panics.Recover(d.collection.Name, "the planning", &err)
 	ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
 	defer cancel()
-	latest, err := d.views.Latest(ctx)
-	if err == nil {
-		err = d.views.Verify(ctx, latest.Number) // No job may write its files to a store that was rolled back.
-	}
+	latest, err := planner.Resume(ctx, d.node.Store, d.views, rand.Uint64(), d.log)
 	if err != nil {
 		return err
 	}
@@ -110,7 +107,7 @@ func (d *driver) plan() (err error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
 	})
 	d.drive(p)
-	return fmt.Errorf("view %d is another coordinator's, or the store has lost the one before", p.View().Number+1)
+	return fmt.Errorf("view %d is another coordinator's, or the store lacks its files or the view before", p.View().Number+1)
 }
 
 // drive feeds events to p until it is deposed, or the driver is stopped.

@@ -37,6 +37,8 @@ type directory struct {
 	tracks map[view.RegionID]*track
 	slots  slots
 	built  bool // there was a time when every region had been read, if not up to date
+
+	reverted view.Number // of the views from which the tracks were read
 }
 
 // edition says that the table has every key of a view, but for those of some regions.

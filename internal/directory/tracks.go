@@ -59,11 +59,12 @@ func (d *directory) plan(v *view.View, now time.Time) (errands []errand) {
 func (d *directory) forget(v *view.View) {
 	var gone []view.RegionID
 	for id := range d.tracks {
-		if v.Region(id) == nil {
+		if v.Region(id) == nil || v.Reverted != d.reverted { // One frontier may now stand for other rows in a region.
 			gone = append(gone, id)
 		}
 	}
 	slices.Sort(gone)
+	d.reverted = v.Reverted
 	for _, id := range gone {
 		d.restart(d.tracks[id], v)
 		delete(d.tracks, id)

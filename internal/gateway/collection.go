@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,6 +110,13 @@ func (c *collection) lacks(v *view.View) bool {
 
 // adopt makes v the view that reads try first. Calls must not overlap.
 func (c *collection) adopt(ctx context.Context, v *view.View) error {
+	if held := c.views(); len(held) > 0 && held[0].Reverted != v.Reverted {
+		// The frontier has fallen, perhaps below what the mirrors hold.
+		err := fmt.Errorf("view %d has been undone", v.Reverted-1)
+		c.scheduleRestart(err)
+		c.logs.Close()
+		return err
+	}
 	def := c.def.Load()
 	cells, err := c.openAtlas(ctx, v, def)
 	if err != nil {

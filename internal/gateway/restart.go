@@ -12,8 +12,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// All that a gateway keeps for a collection is derived from the logs and the store. After a panic
-// it therefore discards the whole of it, leases included, and opens the collection afresh.
+// All that a gateway keeps for a collection is derived from the logs and the store. After a panic, or when
+// a view is undone, it therefore discards the whole of it, leases included, and opens the collection afresh.
 
 // restartPause is short and does not grow, because the collection's deletes wait for it too.
 const restartPause = 250 * time.Millisecond
@@ -41,10 +41,14 @@ func (c *collection) recoverPanic(work string, err *error) {
 // abort stops the collection from being used, and schedules its restart.
 func (c *collection) abort(work string, recovered any) error {
 	err := c.g.Panics.Report(c.name, work, recovered)
-	if c.crashed.CompareAndSwap(nil, &crash{err, time.Now()}) {
+	c.scheduleRestart(err)
+	return err
+}
+
+func (c *collection) scheduleRestart(cause error) {
+	if c.crashed.CompareAndSwap(nil, &crash{cause, time.Now()}) {
 		time.AfterFunc(restartPause, c.g.wake.Raise)
 	}
-	return err
 }
 
 // errCrashed returns the refusal of a call for a collection that has panicked, or nil if it has not.

@@ -46,7 +46,7 @@ func TestADeadNodesCopiesAreRemadeWithoutStallingSeals(t *testing.T) {
 		w.insert(key, key+1)
 		w.untilSealed(2 * time.Second)
 	}
-	w.expect(!w.replicated() && w.view().Oldest == w.view().Number, "the loads should be running, and hold nothing back")
+	w.expect(!w.replicated() && w.view().Oldest == w.view().Number-1, "the loads should be running, and hold nothing back")
 	w.until("every region has two copies", 5*time.Minute, w.replicated)
 }
 

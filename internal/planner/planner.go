@@ -30,7 +30,7 @@ import (
 // Config is what a Planner starts from.
 type Config struct {
 	Collection *catalog.Collection
-	View       *view.View // the newest published
+	View       *view.View // the newest published, as Resume returns it
 	Policy     Policy
 	// Rand names files and stamps views, so no two planners may share a seed.
 	Rand *rand.Rand

@@ -28,7 +28,7 @@ type publishing struct {
 	notBefore time.Time // of the next proposal or put
 
 	last    time.Time   // when a view was last published
-	changed view.Number // the last view that changed a region, an owner or the frontier
+	changed view.Number // the last view that changed a file, an owner or the frontier
 	stamps  []uint64    // of the last few published views
 }
 
@@ -64,11 +64,13 @@ func (p *Planner) propose() {
 }
 
 // caughtUp reports whether a view is needed just to say that older ones are not.
-// The next seal says so too, and is waited for unless the logs are filling and none is under way.
+// The next seal says so too, and is waited for unless the logs are filling, or no write awaits one.
 func (p *Planner) caughtUp() bool {
 	s := &p.publishing
 	pause := 2 * p.policy.SealAge
-	if p.sealing.crowded && len(p.sealing.cuts) == 0 {
+	if p.sealing.crowded {
+		pause = 0
+	} else if p.sealing.newest <= p.view.Frontier && len(p.sealing.cuts) == 0 {
 		pause = p.policy.SealAge / 2
 	}
 	if p.view.Oldest >= s.changed || !p.due(s.last.Add(pause)) {
@@ -123,7 +125,13 @@ func (p *Planner) finalise() bool {
 	}
 	final := *next
 	final.Cutoff = p.oldestWork(final.Number)
-	if slowest := p.slowest(next, maps.Keys(p.hosts.sharesOf(next))); slowest != nil && slowest.Number > final.Oldest {
+	slowest := p.slowest(next, maps.Keys(p.hosts.sharesOf(next)))
+	if slowest == next && len(next.FilesSince(p.view)) > 0 {
+		// Only after its put is a view known to be in the same store as its files. Until a
+		// later view says so, the logs and the old files must be kept, so that it can be undone.
+		slowest = p.view
+	}
+	if slowest != nil && slowest.Number > final.Oldest {
 		final.Oldest, final.Floor = slowest.Number, slowest.Frontier
 	}
 	if err := final.Follows(p.view); err != nil {
@@ -203,7 +211,7 @@ func (p *Planner) published() {
 	p.view, s.last = v, p.now
 	p.logWave()
 	s.stamps = append(s.stamps[max(0, len(s.stamps)-recentViews):], v.Stamp)
-	if v.Frontier != prev.Frontier {
+	if v.Frontier != prev.Frontier || p.merging.proposed {
 		s.changed = v.Number
 	}
 	for before, after := range v.Pairs(prev) {

@@ -1,8 +1,13 @@
 package planner
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"path"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -72,5 +77,110 @@ func TestCollectionReportsTheFilesThatAPublishedViewLacks(t *testing.T) {
 	}
 	if len(missing) != 1 || missing[0] != delta {
 		t.Errorf("got %v, want only %s", missing, delta)
+	}
+}
+
+// swappedAtPut is a snapshot of a store, until the current one is put back just as a view is put.
+type swappedAtPut struct {
+	blob.Store
+	current blob.Store
+}
+
+func (s *swappedAtPut) Put(ctx context.Context, name string, data []byte) error {
+	if strings.Contains(name, "/views/") {
+		s.Store = s.current
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+func TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles(t *testing.T) {
+	ctx, store := t.Context(), &swappedAtPut{blob.NewMemory(), blob.NewMemory()}
+	file := view.BaseFile(view.FilePrefix(1, 0, 8), 0)
+	if err := store.Put(ctx, file, []byte("rows")); err != nil {
+		t.Fatal(err)
+	}
+	next := &view.View{Collection: 1, Number: 1, Frontier: 5, LastRegion: 1, Regions: []view.Region{{ID: 1, File: file, Base: 5, Owners: []transport.Addr{"query"}}}}
+	if err := (Publish{&view.View{Collection: 1}, next}).Do(ctx, store, view.NewLedger(store, 1)); !errors.Is(err, blob.ErrRolledBack) {
+		t.Errorf("got %v, want %v", err, blob.ErrRolledBack)
+	}
+}
+
+// resume replaces the planners with one that starts as the coordinator's does.
+func (w *world) resume() {
+	v, err := Resume(w.t.Context(), w.store, view.NewLedger(w.store, 1), w.rand.Uint64(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if v.Number > w.view().Number {
+		w.published = append(w.published, v)
+	}
+	w.checkRows(v)
+	w.planners, w.flights = nil, nil
+	w.elect()
+}
+
+func TestAViewThatLacksANewFileIsUndone(t *testing.T) {
+	w := newWorld(t, 1)
+	undone := map[string]int{}
+	for round := range int64(60) {
+		before := w.view()
+		w.insert(20*round, 20*round+50)
+		w.delete(10*round, 10*round+5)
+		w.until("a view has new files", time.Minute, func() bool { return w.view().Frontier > before.Frontier })
+		v, prev := w.view(), w.published[w.view().Number-1]
+		w.expect(v.Oldest < v.Number && v.Floor <= prev.Frontier, "a view gave up what it replaces before it was put")
+		files := v.FilesSince(prev)
+		if round%3 == 1 {
+			w.resume()
+			w.expect(w.view() == v, "a whole view was undone")
+			continue
+		}
+		if err := w.store.Delete(t.Context(), files[0]); err != nil {
+			t.Fatal(err)
+		}
+		undone[path.Ext(files[0])]++
+		w.resume()
+		w.expect(w.view().Reverted == v.Number+1 && w.view().Frontier == prev.Frontier, "view %d was not undone", v.Number)
+		w.untilSealed(10 * time.Second)
+		w.run(time.Duration(round%4) * 50 * time.Millisecond)
+	}
+	w.expect(undone[".base"] > 1 && undone[".delta"] > 1, "too few kinds of file were lost: %v", undone)
+	w.untilTidy(5 * time.Minute)
+}
+
+func TestAViewIsNotUndoneForOneThatLacksAFileToo(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(50)
+	w.insert(50, 51)
+	w.untilSealed(5 * time.Second)
+	for file := range w.view().Files() {
+		if err := w.store.Delete(t.Context(), file); err != nil {
+			t.Fatal(err)
+		}
+	}
+	v, err := Resume(t.Context(), w.store, view.NewLedger(w.store, 1), 1, slog.New(slog.DiscardHandler))
+	w.expect(err == nil && v.Number == w.view().Number, "got %+v and %v", v, err)
+}
+
+func TestAHoldOnAnUndoneViewCondemnsNothingThatWasBroughtBack(t *testing.T) {
+	ctx, store := t.Context(), blob.NewMemory()
+	views := view.NewLedger(store, 1)
+	withRegion := func(n view.Number) *view.View {
+		r := view.Region{ID: view.RegionID(n), File: view.BaseFile(view.FilePrefix(1, n-1, 8), 0), Base: 5, Owners: []transport.Addr{"query"}}
+		return &view.View{Collection: 1, Number: n, Frontier: 5, Cutoff: n, LastRegion: r.ID, Regions: []view.Region{r}}
+	}
+	first, second := withRegion(1), withRegion(2)
+	err := errors.Join(
+		store.Put(ctx, first.Regions[0].File, []byte("rows")), store.Put(ctx, view.HoldFileFrom(1, 2, time.Unix(2e9, 0), 1), nil),
+		views.Publish(ctx, &view.View{Collection: 1}, first), views.Publish(ctx, first, second), views.Publish(ctx, second, second.Revert(first, 3)),
+	)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := (Collect{Collection: 1, Keep: 3, Holds: new(view.Holds)}).Do(ctx, store, views); !errors.Is(err, ErrHeld) {
+		t.Errorf("got %v, want %v", err, ErrHeld)
+	}
+	if _, err := store.Get(ctx, first.Regions[0].File); err != nil {
+		t.Error(err)
 	}
 }

@@ -18,7 +18,7 @@ func TestAnIdleCollectionPublishesNothing(t *testing.T) {
 	w.insert(0, 10)
 	w.untilSealed(2 * time.Second)
 	w.run(time.Minute)
-	w.expect(w.view().Number == 1 && w.view().Oldest == 1, "one write should need one view")
+	w.expect(w.view().Number == 2 && w.view().Oldest == 2, "one write should need one view, and one more to raise the floor")
 }
 
 func TestSealsWaitForAgeUnlessLargeOrFlushed(t *testing.T) {
@@ -50,7 +50,7 @@ func TestAFlushOfTheFutureDoesNotDragTheLogs(t *testing.T) {
 	w.planner().Upkeep(protocol.Upkeep{Seal: hlc.Max, Compact: hlc.Max})
 	written := w.clock
 	w.run(time.Minute)
-	w.expect(w.clock == written && w.view().Number == 1, "the flush moved the clock, or kept the planner busy")
+	w.expect(w.clock == written && w.view().Number == 2, "the flush moved the clock, or kept the planner busy")
 }
 
 func TestPausedNodesAreWorkedAroundBeforeEtcdNotices(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -23,7 +24,8 @@ type StoreWork interface {
 	Do(ctx context.Context, store blob.Store, views *view.Ledger) error
 }
 
-// Publish makes Next the newest view.
+// Publish makes Next the newest view, and succeeds only once it has seen that view and its new files in one store.
+// No check before the put can promise that, since the store may be replaced just after it.
 type Publish struct{ Prev, Next *view.View }
 
 // Do implements StoreWork.
@@ -31,24 +33,86 @@ func (w Publish) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	if err := failpoint.Hit("publish/before"); err != nil {
 		return err
 	}
-	if err := w.checkNewFiles(ctx, store); err != nil {
+	files := w.Next.FilesSince(w.Prev)
+	if err := checkFiles(ctx, store, files); err != nil {
 		return err
 	}
 	if err := views.Publish(ctx, w.Prev, w.Next); err != nil {
 		return err
 	}
-	return failpoint.Hit("publish/after")
+	if err := failpoint.Hit("publish/after"); err != nil || len(files) == 0 {
+		return err
+	}
+	if err := checkFiles(ctx, store, files); err != nil {
+		return err
+	}
+	return views.Verify(ctx, w.Next.Number)
+}
+
+// Resume returns the view from which a new planner must start. That is the newest, unless the store lacks
+// one of its new files while all that it replaced is still kept. Resume then publishes a view, with
+// that stamp, which undoes it, so that its rows are sealed again from the logs.
+func Resume(ctx context.Context, store blob.Store, views *view.Ledger, stamp uint64, log *slog.Logger) (*view.View, error) {
+	latest, err := views.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	prev, err := revertTarget(ctx, store, views, latest)
+	if err != nil {
+		return nil, err
+	}
+	// The files were checked, and jobs will write theirs, in a store that must have the view.
+	if err := views.Verify(ctx, latest.Number); err != nil || prev == nil {
+		return latest, err
+	}
+	log.Warn("undoing a view whose new files are not all in the store; its rows will be sealed again", "view", latest.Number)
+	next := latest.Revert(prev, stamp)
+	return next, views.Publish(ctx, latest, next)
+}
+
+// revertTarget returns the view before v if v should be undone, and otherwise nil.
+func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View) (*view.View, error) {
+	if v.Oldest == v.Number {
+		return nil, nil
+	}
+	prev, err := views.Get(ctx, v.Number-1)
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) {
+		return nil, nil // Only the query nodes could mend a missing file then.
+	} else if err != nil {
+		return nil, err
+	}
+	// Undoing a view has the whole collection loaded again, so one stray answer is not enough.
+	for range 2 {
+		if err := checkFiles(ctx, store, v.FilesSince(prev)); !errors.Is(err, blob.ErrRolledBack) {
+			return nil, err
+		}
+	}
+	// The query nodes give up their rows for the files of prev, and may be all that can mend one of those.
+	objects, err := store.List(ctx, view.FileFolder(v.Collection))
+	if err != nil {
+		return nil, err
+	}
+	lacking := prev.Files()
+	for _, object := range objects {
+		if object.Size > 0 {
+			delete(lacking, object.Name)
+		}
+	}
+	if len(lacking) > 0 {
+		return nil, nil
+	}
+	return prev, nil
 }
 
 // checksAtOnce hides the store's latency when a view has many new files.
 const checksAtOnce = 32
 
-// checkNewFiles fails with blob.ErrRolledBack if the store lacks a file that Next is the first to name.
+// checkFiles fails with blob.ErrRolledBack if the store lacks one of a view's new files.
 // That query nodes have loaded it proves nothing, since the store may have been replaced since it was written.
-func (w Publish) checkNewFiles(ctx context.Context, store blob.Store) error {
+func checkFiles(ctx context.Context, store blob.Store, files []string) error {
 	var checks errgroup.Group
 	checks.SetLimit(checksAtOnce)
-	for _, file := range w.Next.FilesSince(w.Prev) {
+	for _, file := range files {
 		checks.Go(func() error {
 			err := store.ReadAt(ctx, file, make([]byte, 1), 0)
 			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrShort) {
@@ -134,6 +198,8 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	if w.Missing != nil {
 		*w.Missing = missingFiles(ctx, store, views, keep, files)
 	}
+	// A held view may have been undone, and would then condemn files that Keep has brought back.
+	condemned := keep.Condemns(files)
 	live, expired := w.Holds.Sort(w.Collection, files, w.Now)
 	for _, hold := range live {
 		switch from := view.HeldFrom(w.Collection, hold); {
@@ -153,7 +219,7 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return err
 	}
 	// A file that cannot be deleted holds up nothing else.
-	err = deleteFiles(ctx, store, append(expired, keep.Condemns(files)...), w.AtOnce)
+	err = deleteFiles(ctx, store, append(expired, keep.Condemns(condemned)...), w.AtOnce)
 	err = cmp.Or(err, views.Prune(ctx, keep.Number))
 	if keep.Number < w.Keep {
 		return cmp.Or(err, ErrHeld)

@@ -44,7 +44,8 @@ type follower struct {
 	damagedFiles sync.Map       // the names of those met in the store since the coordinator last asked
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
-	// crashed says that the follower's work has panicked. It then serves nothing, and closes.
+	// crashed says that the follower's work has panicked, or that a view which it may have applied
+	// has been undone. It then serves nothing, and closes.
 	crashed atomic.Bool
 	// loadFailures and applyFailures count consecutive failures, to back off.
 	loadFailures  atomic.Int32
@@ -108,6 +109,14 @@ func (f *follower) notice(metric vector.Metric, v *view.View) {
 		f.wake.Raise()
 	}
 	if v != nil && v.Number > f.published.Number {
+		if f.published.Number > 0 && v.Reverted != f.published.Reverted {
+			// A region cannot give back a published delta, so a new follower loads them all afresh.
+			if !f.crashed.Swap(true) {
+				f.log.Warn("loading the collection again, since a view has been undone", "view", v.Reverted-1)
+			}
+			f.wake.Raise()
+			return
+		}
 		f.published = v
 		f.prepared = slices.DeleteFunc(f.prepared, func(p *view.View) bool { return p.Number <= v.Number })
 		f.wake.Raise()
@@ -124,6 +133,9 @@ func (f *follower) prepare(v *view.View, couriers []transport.Addr) error {
 		return nil
 	case v.Number <= f.published.Number:
 		return failure.NotServed.Errorf("asked to prepare view %d, but view %d is published", v.Number, f.published.Number)
+	case v.Reverted != f.published.Reverted && f.published.Number > 0:
+		f.node.State.Poll()
+		return failure.NotServed.Errorf("asked to prepare view %d, but this node's regions are from before view %d", v.Number, v.Reverted)
 	case v.Number > f.published.Number+1:
 		f.node.State.Poll()
 	}

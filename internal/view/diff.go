@@ -29,6 +29,9 @@ func (v *View) Since(old *View) Diff {
 	}
 	writeList(&w, old.Regions, v.Regions)
 	writeList(&w, old.Deltas, v.Deltas)
+	if v.Reverted != 0 {
+		w.Uint(uint64(v.Reverted))
+	}
 	return w.Buf
 }
 
@@ -43,6 +46,12 @@ func (d Diff) Apply(old *View) (*View, error) {
 		Collection: catalog.ID(r.Uint()), Number: Number(r.Uint()), Stamp: r.Uint(), Frontier: hlc.Timestamp(r.Uint()),
 		Oldest: Number(r.Uint()), Floor: hlc.Timestamp(r.Uint()), Cutoff: Number(r.Uint()), LastRegion: RegionID(r.Uint()),
 		Regions: readList(r, old.Regions), Deltas: readList(r, old.Deltas),
+	}
+	if r.Len() > 0 {
+		v.Reverted = Number(r.Uint())
+		if v.Reverted == 0 {
+			r.Fail("a byte is left over")
+		}
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: a difference from view %d: %w", ErrInvalid, old.Number, err)

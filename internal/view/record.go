@@ -21,7 +21,9 @@ const (
 	formatVersion = 3 // the first was JSON, and is still read
 	// damagedVersion takes its place in a view with a damaged region, whose flags older programs would misread.
 	damagedVersion = 4
-	headBytes      = 9
+	// revertedVersion takes the place of both once a view has been undone, which older programs would not notice.
+	revertedVersion = 5
+	headBytes       = 9
 	// maxStep keeps a damaged length from being believed. A longer step saves nothing.
 	maxStep = 16 << 20
 )
@@ -29,9 +31,12 @@ const (
 func encodeRecord(prev, next *View) []byte {
 	step := next.Since(prev)
 	var w codec.Writer
-	if slices.ContainsFunc(next.Regions, func(r Region) bool { return r.Damaged }) {
+	switch {
+	case next.Reverted != 0:
+		w.Byte(revertedVersion)
+	case slices.ContainsFunc(next.Regions, func(r Region) bool { return r.Damaged }):
 		w.Byte(damagedVersion)
-	} else {
+	default:
 		w.Byte(formatVersion)
 	}
 	w.Uint32(uint32(len(step)))
@@ -46,7 +51,7 @@ func (l *Ledger) readStep(ctx context.Context, prev *View) (*View, error) {
 		return nil, err
 	}
 	length := binary.LittleEndian.Uint32(head[1:])
-	if head[0] != formatVersion && head[0] != damagedVersion || length > maxStep {
+	if head[0] < formatVersion || head[0] > revertedVersion || length > maxStep {
 		return nil, prev.invalid("the next record has no step")
 	}
 	step := make(Diff, length)
@@ -68,8 +73,8 @@ func (l *Ledger) decode(n Number, data []byte) (*View, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: view %d of collection %d: %w", ErrInvalid, n, l.collection, err)
-	case version != 1 && version != formatVersion && version != damagedVersion:
-		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1, %d and %d", n, l.collection, version, formatVersion, damagedVersion)
+	case version != 1 && (version < formatVersion || version > revertedVersion):
+		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1, and %d to %d", n, l.collection, version, formatVersion, revertedVersion)
 	case v == nil || v.Number != n || v.Collection != l.collection:
 		return nil, fmt.Errorf("%w: the record is not view %d of collection %d", ErrInvalid, n, l.collection)
 	}
@@ -89,7 +94,7 @@ func decodeRecord(data []byte) (v *View, version int, err error) {
 		}
 		err = json.Unmarshal(data, &old)
 		return old.View, old.Version, err
-	case formatVersion, damagedVersion:
+	case formatVersion, damagedVersion, revertedVersion:
 		r.Take(int(r.Uint32()) + crc32.Size)
 		v, err = Diff(r.Take(r.Len())).Apply(&View{})
 	}

@@ -27,8 +27,8 @@ func (v *View) Validate() error {
 // validateLists checks all that Validate does, apart from the names of files.
 func (v *View) validateLists() error {
 	switch {
-	case v.Oldest > v.Number || v.Cutoff > v.Number:
-		return v.invalid("oldest %d or cutoff %d is in the future", v.Oldest, v.Cutoff)
+	case v.Oldest > v.Number || v.Cutoff > v.Number || v.Reverted > v.Number:
+		return v.invalid("oldest %d, cutoff %d or reverted %d is in the future", v.Oldest, v.Cutoff, v.Reverted)
 	case v.Floor > v.Frontier || v.Oldest == v.Number && v.Floor != v.Frontier:
 		return v.invalid("floor %v does not fit frontier %v", v.Floor, v.Frontier)
 	}
@@ -63,12 +63,19 @@ func repeats(owners []transport.Addr) bool {
 
 // Follows checks that v is valid, and may be published next after prev, which must be valid.
 func (v *View) Follows(prev *View) error {
+	reverts := v.Reverted == v.Number
 	switch {
 	case v.Collection != prev.Collection || v.Number != prev.Number+1:
 		return v.invalid("it does not follow view %d of collection %d", prev.Number, prev.Collection)
-	case v.Frontier < prev.Frontier || v.Floor < prev.Floor || v.Oldest < prev.Oldest ||
+	case v.Frontier < prev.Frontier && !reverts || v.Floor < prev.Floor || v.Oldest < prev.Oldest ||
 		v.Cutoff < prev.Cutoff || v.LastRegion < prev.LastRegion:
 		return v.invalid("a mark that only rises has fallen")
+	case reverts && prev.Oldest == prev.Number:
+		return v.invalid("view %d cannot be undone, since what it replaced may be gone", prev.Number)
+	case reverts:
+		return v.Validate() // It brings back the IDs and the files that prev retired.
+	case v.Reverted != prev.Reverted:
+		return v.invalid("it gives view %d as the last to revert, instead of %d", v.Reverted, prev.Reverted)
 	}
 	if err := v.validateLists(); err != nil {
 		return err

@@ -32,8 +32,8 @@ type View struct {
 	// prepared under the same number, and that was never published.
 	Stamp    uint64
 	Frontier hlc.Timestamp
-	// Oldest is the oldest view that must stay servable, because no later one is
-	// known to have all its copies loaded. Floor is that view's frontier: writes
+	// Oldest is the oldest view that must stay servable, because no later one is known to have all its
+	// copies loaded, and all its files in the store that took it. Floor is that view's frontier: writes
 	// above it must stay readable on the growing side. Neither ever falls.
 	Oldest Number
 	Floor  hlc.Timestamp
@@ -42,6 +42,9 @@ type View struct {
 	Cutoff Number
 	// LastRegion is the highest ID that any view so far has given out.
 	LastRegion RegionID
+	// Reverted is the number of the last view that undid the one before it, or 0. See Revert. Whatever
+	// a node has derived from a view with a lower value must not be used for this one.
+	Reverted Number
 
 	Regions []Region // by rising ID
 	Deltas  []Delta  // consecutive, from the oldest region's base to Frontier
@@ -78,6 +81,16 @@ type Delta struct {
 	Earliest       hlc.Timestamp // of the changes in the interval, or 0 if there were none
 	Bytes          int           // roughly
 	Tier           int           // how many merges deep it is
+}
+
+// Revert returns a successor to v that has the rows and files of prev, the view before v. It is the only
+// kind of view whose frontier may fall. The logs must still hold the writes in between, so v.Oldest must be below v.
+func (v *View) Revert(prev *View, stamp uint64) *View {
+	next := *v
+	next.Number, next.Stamp = v.Number+1, stamp
+	next.Frontier, next.Regions, next.Deltas = prev.Frontier, prev.Regions, prev.Deltas
+	next.Reverted, next.Oldest, next.Floor = next.Number, next.Number, next.Frontier
+	return &next
 }
 
 // Size returns roughly how many bytes the region's rows take, live or not.

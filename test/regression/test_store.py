@@ -596,12 +596,64 @@ def test_store_that_is_rolled_back_only_while_a_seal_is_uploaded(up):
     assert comes_back(k, list(range(200)), 8), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
 
 
-@bug(143, case="later")
-@bug(150, case="at once")
-@pytest.mark.parametrize("restarted", ["later", "at once"])
-def test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put(up, restarted):
-    """A view is published in a store that lacks its new file, as when that file was written and checked in a snapshot of the store.
-    Every node is restarted, either at once or when the cluster has had time to notice. Every acknowledged write is there."""
+@bug(150)
+@pytest.mark.parametrize("lacking, restarted", [("delta", "at the put"), ("delta", "once trimmed"), ("base", "at the put"), ("base", "once trimmed")])
+def test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put(s3, up, lacking, restarted):
+    """A snapshot of the store takes its place just as a seal's delta or a compaction's base file is written. The current store is back
+    just as the view that names that file is put. Every node is killed, either before that put is answered or as soon as the logs are
+    trimmed. Every acknowledged write is there after the restart, and no read before it gives a wrong answer."""
+    armed, put, answer = threading.Event(), threading.Event(), threading.Event()
+    current, lost = s3.objects, []
+
+    def swap(name, data):
+        if armed.is_set() and not lost and name.endswith("." + lacking):
+            lost.append(name)
+            s3.objects = current.copy()
+        elif len(lost) == 1 and "/views/records/" in name and lost[0].rpartition("/")[2].encode() in data:
+            s3.objects = current
+            lost.append(name)
+        return data
+
+    class HeldAnswer(S3Request):
+        def reply(self, status, *args, **headers):
+            if self.command == "PUT" and len(lost) > 1 and self.path.endswith(lost[1]):
+                put.set()
+                answer.wait(30)
+            super().reply(status, *args, **headers)
+
+    s3.on_the_way, s3.RequestHandlerClass = swap, HeldAnswer
+    k = up(store=s3.url, gateways=1)
+    client, trimmed = k.client(), lambda: all(metric(k, node, "tidewater_stream_backlog_bytes") == 0 for node in k.streams)
+    create(client)
+    client.insert("c", [row(key) for key in range(2000)])
+    client.flush("c", timeout=30)
+    assert eventually(trimmed, 10), "set-up: the logs were not trimmed"
+    expected = [key for key in range(2010) if key != 7]
+    client.delete("c", ids=[7])
+    if lacking == "base":
+        client.flush("c", timeout=30)
+        assert eventually(trimmed, 10), "set-up: the logs were not trimmed"
+    armed.set()
+    client.insert("c", [row(key) for key in range(2000, 2010)])
+    if lacking == "base":
+        threading.Thread(target=attempt, args=(k.client().compact, "c"), daemon=True).start()
+    assert put.wait(20) and lost[0] not in current, "set-up: no view was put in a store that lacks its file"
+    if restarted == "once trimmed":
+        answer.set()
+        answers = []
+        assert eventually(lambda: answers.append(live(k)) or trimmed(), 20), f"the logs were not trimmed: {last_warning(k, 'meta-1')}"
+        assert all(keys in (None, expected) for keys in answers), "a strong query gave a wrong answer"
+        assert comes_back(k, expected, 8), f"acknowledged rows cannot be read before the restart: {last_warning(k, 'query-1')}"
+    stop_all(k)
+    answer.set()
+    start_all(k)
+    assert comes_back(k, expected, 20), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
+
+
+@bug(143)
+def test_file_that_a_published_view_lacks_is_made_again(up):
+    """A view's new file is lost from the store after the logs have been trimmed. Every node is restarted when the cluster has had
+    time to notice. Every acknowledged write is there."""
     k = up()
     client, deltas = k.client(), lambda: set((k.dir / "store").rglob("*.delta"))
     sealed_file(k, client)
@@ -613,8 +665,7 @@ def test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put(u
     assert new, "set-up: the seal left no delta"
     for file in new:
         file.unlink()
-    if restarted == "later":
-        eventually(lambda: not bases & set((k.dir / "store").rglob("*.base")), 40)  # until the rows have new files, and the old ones have gone
+    eventually(lambda: not bases & set((k.dir / "store").rglob("*.base")), 40)  # until the rows have new files, and the old ones have gone
     stop_all(k)
     start_all(k)
     assert comes_back(k, list(range(2010)), 8), f"acknowledged rows cannot be read: {last_warning(k, 'query-1')}"
