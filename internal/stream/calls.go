@@ -99,16 +99,20 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	}
 	var writes panics.Group
 	sealed := takedown.Interval{After: seal.After, Through: seal.Through}
+	repeated, add := hlc.Timestamp(r.lastSealThrough.Swap(uint64(seal.Through))) > seal.After, takedown.Record.AddSealed
+	if repeated {
+		add = takedown.Record.AddRemainder
+	}
 	def := s.State.Catalog().Get(r.id.Collection)
 	if def != nil && def.HasRelatives() {
 		writes.Go(func() error {
-			return takedown.NewWriteRecord(s.Store, uint64(def.ID)).AddSealed(ctx, r.id.Index, sealed, writtenKeys(changes))
+			return add(takedown.NewWriteRecord(s.Store, uint64(def.ID)), ctx, r.id.Index, sealed, writtenKeys(changes))
 		})
 	}
 	writes.Go(func() error {
-		return takedown.NewRecord(s.Store, uint64(r.id.Collection)).AddSealed(blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
+		return add(takedown.NewRecord(s.Store, uint64(r.id.Collection)), blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
 	})
-	writes.Go(func() error { return r.recordLastWrites(ctx, seal, changes) })
+	writes.Go(func() error { return r.recordLastWrites(ctx, seal, changes, repeated) })
 	writes.Go(func() error {
 		return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
 	})
@@ -119,8 +123,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 }
 
 // recordLastWrites adds a seal's changes to the record of last writes.
-func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, changes []*growing.Change) error {
-	repeated := hlc.Timestamp(r.lastSealThrough.Swap(uint64(seal.Through))) > seal.After
+func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, changes []*growing.Change, repeated bool) error {
 	err := r.lastWrites.AddSealed(ctx, seal.After, seal.Through, changes)
 	if repeated {
 		_ = r.lastWrites.RemoveEarlierAttempts(ctx, seal.After) // If this fails, the next attempt or merge removes them.

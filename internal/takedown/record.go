@@ -28,6 +28,8 @@ const (
 	// A collection has a folder for each hour. An interval of up to hoursListedSingly is
 	// read by listing just its own folders, since a week has some 300,000 files for each shard.
 	hoursListedSingly = 24
+	// remainderTimeout keeps the listing of a large record from holding up a seal.
+	remainderTimeout = 2 * time.Second
 )
 
 // Record is the deletes of one collection, in the object store.
@@ -83,6 +85,28 @@ func (r Record) hourFolder(hour int64) string { return fmt.Sprintf("%s%d/", r.fo
 // repeated, and intervals may overlap.
 func (r Record) AddSealed(ctx context.Context, shard int, sealed Interval, entries []Entry) error {
 	return r.add(ctx, file{shard: shard, Interval: sealed}, entries)
+}
+
+// AddRemainder is AddSealed for a seal that has been tried before. It stores only what the earlier attempts did not.
+// Each reaches further than the last, so their copies of the same entries would otherwise fill the store for a week.
+func (r Record) AddRemainder(ctx context.Context, shard int, sealed Interval, entries []Entry) error {
+	listing, cancel := context.WithTimeout(ctx, remainderTimeout)
+	defer cancel()
+	files, _ := r.list(listing, sealed) // Without a listing, the whole interval is stored.
+	var stored []Interval
+	for _, f := range files {
+		// A file that ends later may lie in a folder which a scan up to this seal does not list.
+		if f.shard == shard && !f.tail && f.Through <= sealed.Through {
+			stored = append(stored, f.Interval)
+		}
+	}
+	missing := sealed.Without(stored)
+	if len(missing) == 0 {
+		return nil
+	}
+	sealed.After = missing[0].After
+	rest := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Time <= sealed.After })
+	return r.AddSealed(ctx, shard, sealed, rest)
 }
 
 // AddTail stores every delete later than after in a shard whose log has committed a drop.

@@ -55,6 +55,23 @@ func TestTheRecordIsExactAndExpiryLeavesAGap(t *testing.T) {
 	expect(0, recent, Interval{0, old[0].Time})
 }
 
+func TestARepeatedSealStoresEachDeleteOnce(t *testing.T) {
+	record := NewRecord(blob.NewMemory(), 1)
+	check(t, record.AddSealed(t.Context(), 1, Interval{0, 100}, nil))
+	var deletes []Entry
+	for through := hlc.Timestamp(10); through <= 100; through += 10 {
+		deletes = append(deletes, Entry{DigestOf(schema.Key{Int: int64(through)}), through - through%20/10})
+		for range 2 {
+			check(t, record.AddRemainder(t.Context(), 0, Interval{0, through}, deletes))
+		}
+	}
+	got, gaps := scan(t, record, Interval{0, 100}, 2)
+	slices.SortFunc(got, func(a, b Entry) int { return int(a.Time) - int(b.Time) })
+	if !slices.Equal(got, deletes) || len(gaps) > 0 {
+		t.Errorf("got %v with gaps %v, want %v", got, gaps, deletes)
+	}
+}
+
 func TestEveryLostOrDamagedFileIsAGap(t *testing.T) {
 	store := blob.NewMemory()
 	record := NewRecord(store, 1)

@@ -772,6 +772,32 @@ def test_failed_seals_leave_room_in_a_bucket_for_deletes(s3, up):
     assert eventually(lambda: client.flush("c", timeout=5) or True, 30), f"the deletes were not sealed: {last_warning(k, 'meta-1')}"
 
 
+@bug(167)
+def test_failed_seals_do_not_store_the_same_takedowns_again(s3, up):
+    """The store takes everything but seal files. A client deletes 10,000 keys, whose record takes 170 kB, and then one more
+    before each of five further attempts at the seal. The record does not grow by a copy for each attempt."""
+    refused = set()
+
+    class NoSeals(S3Request):
+        def do_PUT(self):
+            if not self.path.endswith(".seal"):
+                return super().do_PUT()
+            self.rfile.read(int(self.headers["Content-Length"]))
+            refused.add(self.path)
+            self.refuse(403, "QuotaExceeded")
+
+    s3.RequestHandlerClass = NoSeals
+    up.__self__.env["TIDEWATER_SEAL"] = "20000,150ms"
+    k = up(store=s3.url, gateways=1)
+    create(client := k.client())
+    client.delete("c", ids=list(range(10_000)), timeout=20)
+    for attempts in range(1, 7):
+        assert eventually(lambda: len(refused) >= 3 * attempts, 20), "set-up: too few seals failed"
+        client.delete("c", ids=[10_000 + attempts])
+    stored = sum(len(data) for name, data in s3.objects.copy().items() if "takedowns/" in name)
+    assert stored < 3.5 * 170_000, f"the record of takedowns has {stored} bytes"  # Each of three replicas may begin afresh.
+
+
 @bug(64)
 def test_rows_sealed_while_a_region_is_damaged_are_found(up):
     """A region's file is damaged, and cannot be mended since the query nodes keep no exact vectors. The restarted index node seals rows
