@@ -59,6 +59,8 @@ type compaction struct {
 	at    hlc.Timestamp // the frontier of the view that it works from
 	input view.Region
 	live  int // the input's rows then, as an owner counted them, or -1
+	// mending says that the input was known to be damaged, so that no centroid is traced to its own.
+	mending bool
 
 	prefixes []string // of every attempt at its job
 	finished bool
@@ -156,6 +158,8 @@ func (s *compactions) swamps(r view.Region) bool {
 func (p *Planner) beginCompaction(input view.Region) {
 	v := p.view
 	c := &compaction{born: p.birth(), at: v.Frontier, input: input, live: -1}
+	_, reported := p.damage[input.File]
+	c.mending = reported || input.Damaged
 	known := p.regions.of(input)
 	disputed := known.disputed
 	if known.stamp == v.Stamp && !disputed {

@@ -116,6 +116,16 @@ func (p *Planner) markDamaged(next *view.View, unread []string) {
 	}
 }
 
+// inheritDamage marks a compaction's outputs if its input has been marked since it began. Their centroids are
+// traced to the input's, which later seals did without. They are kept, since they may be the only sound copy.
+func (c *compaction) inheritDamage(input *view.Region) {
+	if input.Damaged && !c.mending {
+		for i := range c.outputs {
+			c.outputs[i].Damaged = true
+		}
+	}
+}
+
 // mendingBase returns the time before which no region's base may lie, if the damaged deltas are to go.
 func (p *Planner) mendingBase() (base hlc.Timestamp) {
 	for _, report := range p.damage {

@@ -1,10 +1,16 @@
 package planner
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/atlas"
+	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/router"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -72,4 +78,65 @@ func TestASealMarksADamagedRegionUntilItIsRewritten(t *testing.T) {
 	w.planners = w.planners[:1]
 	w.flights = nil
 	w.until("it is rewritten", time.Minute, func() bool { return w.view().Region(damaged.ID) == nil })
+}
+
+// storeWithout has lost one file.
+type storeWithout struct {
+	blob.Store
+	file string
+}
+
+func (s storeWithout) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if name == s.file {
+		return blob.ErrNotFound
+	}
+	return s.Store.ReadAt(ctx, name, p, offset)
+}
+
+// unreachable counts the rows that a search for their own vectors, with the least effort, would not scan.
+func (w *world) unreachable() (missed int) {
+	v := w.view()
+	a, err := atlas.NewCache(w.store).Open(w.t.Context(), v.Regions, testDim, w.collection.Metric)
+	w.expect(err == nil, "the atlas cannot be opened: %v", err)
+	holdings, err := w.replay(v, v.Regions)
+	w.expect(err == nil, "the view cannot be loaded: %v", err)
+	for i, h := range holdings {
+		for row := range h.Keys {
+			scans := func(p router.Probe) bool { return a.Regions[p.Region] == v.Regions[i].ID && p.Cell == h.Cells[row] }
+			if !slices.Contains(a.Strays, v.Regions[i].ID) && !slices.ContainsFunc(a.Table.Route(h.Row(row).Vector, 1, nil), scans) {
+				missed++
+			}
+		}
+	}
+	return missed
+}
+
+func TestRowsSealedDuringTheCompactionOfADamagedRegionAreFound(t *testing.T) {
+	w := settledWorld(t)
+	before, input := w.unreachable(), w.view().Regions[0]
+	w.delay(protocol.KindPreload, "", 10*time.Second)
+	w.planner().beginCompaction(input)
+	w.think(w.planner())
+	w.until("the job ends", time.Second, func() bool { return w.planner().compactions.all[0].finished })
+
+	w.fails = func(c Call) bool { return c.Kind == protocol.KindCompactJob }
+	w.worker = indexer.NewWorker(storeWithout{w.store, input.File})
+	holdings, _ := w.replay(w.view(), []view.Region{input})
+	for i := range holdings[0].Keys {
+		w.write(int64(1000+i), holdings[0].Row(i).Vector)
+	}
+	w.untilSealed(5 * time.Second)
+	w.expect(w.view().Region(input.ID).Damaged, "the seal did not meet the damage")
+	w.until("the compaction is committed", time.Minute, func() bool { return w.view().Region(input.ID) == nil })
+	if missed := w.unreachable(); missed > before {
+		t.Errorf("%d rows are missed, of which %d were before; %d were written", missed, before, holdings[0].Len())
+	}
+
+	w.fails, w.slow = nil, func(Call) time.Duration { return 0 }
+	w.until("no region is marked", time.Minute, func() bool {
+		return !slices.ContainsFunc(w.view().Regions, func(r view.Region) bool { return r.Damaged })
+	})
+	if missed := w.unreachable(); missed > before {
+		t.Errorf("after the rewriting %d rows are missed, of which %d were before", missed, before)
+	}
 }

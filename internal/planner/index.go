@@ -68,6 +68,7 @@ func (p *Planner) index() {
 	for _, done := range p.compactions.all {
 		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.sealBytes() {
 			done.cut, first.commits, load = first, append(first.commits, done), load+p.remnantBytes(done)
+			done.inheritDamage(next.Region(done.input.ID))
 		}
 	}
 	next.Regions = slices.Clone(next.Regions)

@@ -64,7 +64,7 @@ type Region struct {
 	AddedBytes int
 	// Normalized says that the cells were drawn around unit vectors, for COSINE.
 	Normalized bool
-	// Damaged says that File was reported as damaged, so rows may have been placed in other regions
+	// Damaged says that File, or the file that it was compacted from, was reported as damaged, so rows may have been placed in other regions
 	// without regard to its cells. Those must never be routed to again, even by a node that has them.
 	Damaged bool
 	// Sketch is roughly where the region lies. Only placement reads it.
