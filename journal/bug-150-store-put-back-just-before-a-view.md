@@ -29,8 +29,8 @@ The check is several requests. A store that is swapped twice more between those 
 It replaces a case that deleted the file after the logs had been trimmed, and killed every node. No swap does that, and no copy of the rows is then left to recover.
 The other case of that test is now `test_file_that_a_published_view_lacks_is_made_again`.
 
-`TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles`, `TestAViewThatLacksANewFileIsUndone`, `TestAViewIsNotUndoneForOneThatLacksAFileToo` and
-`TestAHoldOnAnUndoneViewCondemnsNothingThatWasBroughtBack`.
+`TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles`, `TestAViewThatLacksANewFileIsUndone`, `TestAViewIsNotUndoneForOneThatLacksAFileToo`,
+`TestAHoldOnAnUndoneViewCondemnsNothingThatWasBroughtBack`, `TestNoRowOfAnUndoneViewIsServedAgain` and `TestKeysAreReadAgainAfterAViewIsUndone`.
 
 ## Cost
 

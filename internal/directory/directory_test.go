@@ -206,6 +206,20 @@ func (w *world) requireFewGuesses(t *testing.T) {
 	}
 }
 
+func TestKeysAreReadAgainAfterAViewIsUndone(t *testing.T) {
+	w := newWorld(1)
+	w.round(false)
+	// The same frontier is sealed again, and a row lands in a region that lacked it.
+	v := *w.view
+	v.Number, v.Stamp, v.Reverted = 3, 3, 2
+	clear(w.copies)
+	w.addRow(v.Regions[0], 8)
+	w.view, w.past = &v, []moment{{v.Stamp, map[uint64]view.RegionID{8: v.Regions[0].ID}}}
+	if !w.round(false) || w.check(t) != 1 {
+		t.Error("the directory does not answer for the new view")
+	}
+}
+
 func TestEveryPartitionKeepsAHolderWhenAGatewayComesOrGoes(t *testing.T) {
 	for n := 1; n < len(nodes); n++ {
 		few, more := assign(nodes[:n]), assign(nodes[:n+1])

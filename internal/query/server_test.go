@@ -120,6 +120,26 @@ func TestAFailedDeltaIsTriedAgain(t *testing.T) {
 	h.check(next)
 }
 
+func TestNoRowOfAnUndoneViewIsServedAgain(t *testing.T) {
+	for _, hearsOfTheRevert := range []bool{true, false} {
+		h := startWithRows(t)
+		before := h.now
+		h.publish(h.seal(h.draft()))
+		reverted := &world{h.now.Revert(before.View, h.rand.Uint64()), before.rows}
+		h.now = reverted
+		if hearsOfTheRevert {
+			h.publish(reverted)
+			h.check(reverted)
+		}
+		next := h.seal(h.draft())
+		if _, err := h.askPrepare(next); !hearsOfTheRevert && !errors.Is(err, failure.NotServed) {
+			t.Errorf("preparing a view from regions that have been undone: %v", err)
+		}
+		h.publish(next)
+		h.check(next)
+	}
+}
+
 func TestAReplacedRegionGoesWithItsLastViewAndRead(t *testing.T) {
 	h := startWithRows(t)
 	before, next := h.now, h.compact(h.draft())
