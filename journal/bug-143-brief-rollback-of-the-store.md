@@ -18,6 +18,7 @@ gives up its work in progress, as after any rollback, and seals those rows again
 
 A store that is replaced between that check and the put of the view, a few requests later, is [bug 150](bug-150-store-put-back-just-before-a-view.md). Each round of garbage collection also looks in its
 listing for the files of a published view, and has any that is missing made again from the query nodes.
+It confirms them side by side for up to 10 s, in random order, so that files which cannot be mended do not hide others.
 
 ## Tests
 

@@ -47,7 +47,7 @@ func TestCollectionReportsSomeOfManyMissingFiles(t *testing.T) {
 		defer cancel()
 		var missing []string
 		err := Collect{Collection: 1, Keep: 1, Holds: new(view.Holds), Missing: &missing}.Do(ctx, store, views)
-		if err != nil || len(missing) == 0 {
+		if err != nil || len(missing) != len(next.Regions) {
 			t.Errorf("it reported %d files, and ended with %v", len(missing), err)
 		}
 	})

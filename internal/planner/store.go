@@ -76,7 +76,7 @@ func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *
 		return nil, nil
 	}
 	prev, err := views.Get(ctx, v.Number-1)
-	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) {
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, view.ErrInvalid) {
 		return nil, nil // Only the query nodes could mend a missing file then.
 	} else if err != nil {
 		return nil, err
@@ -238,8 +238,8 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	return err
 }
 
-// maxMissingAtOnce keeps a collection within its timeout. Later ones report the rest, as those files are mended.
-const maxMissingAtOnce = 100
+// missingFilesTimeout leaves a round of garbage collection time to finish, however many files are missing.
+const missingFilesTimeout = storeTimeout / 3
 
 // missingFiles returns some of the files that a published view names, and that are neither in a later listing nor can be read.
 // It returns none if the store has lost the view too, since no mending can help then.
@@ -248,10 +248,22 @@ func missingFiles(ctx context.Context, store blob.Store, views *view.Ledger, v *
 	for _, file := range listed {
 		delete(unlisted, file)
 	}
-	suspects := slices.Sorted(maps.Keys(unlisted))
-	missing := slices.DeleteFunc(suspects[:min(len(suspects), maxMissingAtOnce)], func(file string) bool {
-		return !errors.Is(store.ReadAt(ctx, file, make([]byte, 1), 0), blob.ErrNotFound)
-	})
+	checking, cancel := context.WithTimeout(ctx, missingFilesTimeout)
+	defer cancel()
+	// The order is random, so that files which cannot be mended do not hide the rest from every round.
+	suspects := slices.Collect(maps.Keys(unlisted))
+	var checks errgroup.Group
+	checks.SetLimit(checksAtOnce)
+	for i, file := range suspects {
+		checks.Go(func() error {
+			if checking.Err() != nil || !errors.Is(store.ReadAt(checking, file, make([]byte, 1), 0), blob.ErrNotFound) {
+				suspects[i] = ""
+			}
+			return nil
+		})
+	}
+	_ = checks.Wait()
+	missing := slices.DeleteFunc(suspects, func(file string) bool { return file == "" })
 	if len(missing) == 0 || views.Verify(ctx, v.Number) != nil {
 		return nil
 	}
