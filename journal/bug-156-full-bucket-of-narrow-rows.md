@@ -8,11 +8,21 @@ This is what remains of [bug 112](bug-112-full-store.md), and [an independent re
 
 ## Cause
 
-Sealing a delete writes several records for its key. A folder store keeps room for them, but no node can measure a bucket's quota.
+- Sealing a delete takes about 43 bytes: 17 in the record of takedowns, 16 in that of last writes, and 5 each in the seal file and the delta. The first 33 stay.
+  For that test this is 2.6 of the 3 MB, before any row is freed. A folder store keeps room for them, but no node can measure a bucket's quota.
+- Inserts are taken after the bucket is full, and the logs are sealed in order. They are skipped only if the whole backlog, less its deleted rows, fits one seal.
+  The deleted keys count toward that size, so after many deletes any room that appears goes to rows that are already deleted.
+- Each failed seal also stored its takedowns again. That was [bug 167](bug-167-failed-seals-repeat-their-takedowns.md), and is fixed.
 
 ## Fix
 
-None was tried. Raise the quota for a while. A placeholder object that is removed when deletes need its room would stand in for the folder's reserve.
+There is none yet. Raise the quota for a while, or drop the collection.
+
+A placeholder object, removed when deletes need its room, was tried only by imitating it: the test's bucket withheld 1.0, 2.0 or 2.6 MB of its quota until the delete was acknowledged.
+The deletes were not sealed in any of the three runs. The room went to deltas and written keys of the deleted rows. No placeholder was built.
+
+So a placeholder is not enough. It must also be sized for the unsealed rows, and inserts must be refused while it is not whole, as they are for a folder's reserve. That needs
+a sure way to tell a quota from an outage, during which inserts must go on. The tests of this bug and of bug 112 also insert past the quota, and would have to change.
 
 ## Tests
 
