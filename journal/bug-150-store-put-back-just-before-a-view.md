@@ -22,6 +22,7 @@ No check before the put can justify that, since the swap can follow the last che
   A hold on the undone view cannot condemn the files that were brought back.
 
 The check is several requests. A store that is swapped twice more between those few requests could still pass it.
+If a whole view was published while the snapshot was in place, the current store lacks that view, and the snapshot must be put back: see [bug 116](bug-116-store-rolled-back.md).
 
 ## Tests
 

@@ -18,8 +18,8 @@ This is what remains of [bug 112](bug-112-full-store.md), and [an independent re
 
 There is none yet. Raise the quota for a while, or drop the collection.
 
-A placeholder object, removed when deletes need its room, was tried only by imitating it: the test's bucket withheld 1.0, 2.0 or 2.6 MB of its quota until the delete was acknowledged.
-The deletes were not sealed in any of the three runs. The room went to deltas and written keys of the deleted rows. No placeholder was built.
+A placeholder object, removed when deletes need its room, was tried only by imitating it: the test's bucket withheld 1.0, 2.0, 2.6 or 2.9 MB of its quota until the delete was acknowledged.
+The deletes were not sealed in any of the four runs. The room went to deltas and written keys of the deleted rows. No placeholder was built.
 
 So a placeholder is not enough. It must also be sized for the unsealed rows, and inserts must be refused while it is not whole, as they are for a folder's reserve. That needs
 a sure way to tell a quota from an outage, during which inserts must go on. The tests of this bug and of bug 112 also insert past the quota, and would have to change.

@@ -612,6 +612,8 @@ def test_store_that_is_put_back_between_the_check_of_a_views_files_and_its_put(s
         elif len(lost) == 1 and "/views/records/" in name and lost[0].rpartition("/")[2].encode() in data:
             s3.objects = current
             lost.append(name)
+        elif len(lost) == 1 and "/views/" in name:
+            current[name] = data  # A view that only raises the floor may come between. To lose a view would be bug 116.
         return data
 
     class HeldAnswer(S3Request):
