@@ -1,19 +1,21 @@
 # Bug 68: compacting identical vectors takes quadratic time, and stopped inserts for 30 s
 
-State: partly fixed
+State: fixed
 
 ## How it showed
 
 Compacting identical vectors takes quadratic time, and stopped inserts for 30 s. It broke P57 of [the
-promises](../docs/promises.md).
+promises](../docs/promises.md). After a first fix, a backfill of 1.5 million rows, 99.5% of them identical, still stopped inserts for 10 s now and then.
 
 ## Cause
 
-The copies of one vector fill many cells with the same centroid. The last round of `twoLevels` looked up every row's nearest cell,
-and a lookup scores every centroid that ties. That took time in proportion to rows times cells.
+The copies of one vector fill many cells with the same centroid. That had three effects.
 
-The review also once saw such a region fail to split. If a few other rows were mixed in, they pulled the centroids slightly apart, and
-`moveToNearest` then gathered every copy in the one nearest cell. A region is split by whole cells.
+1. The last round of `twoLevels` looked up every row's nearest cell, and a lookup scored every centroid that tied. That took time in proportion to rows times cells.
+   If a few other rows were mixed in, they also pulled the centroids slightly apart, and `moveToNearest` gathered every copy in one cell, so that the region could not split.
+2. `Table.Nearest` scored those ties for each new row too. In a profile of the backfill that was 48% of the index node's time and 58% of the gateway's. The coordinator was idle.
+3. Every copy went to the first of the tied cells, and so to one region. What that region gained during its compaction was routed again, all to one output, which was then due at once and larger than before.
+   Seals wait for a compaction whose region has gained 320 MiB, and the backlog filled meanwhile. This was the main cause: with only the second removed, a backfill stopped for 6, 6, 19 and 16 s in turn.
 
 ## Fix
 
@@ -30,16 +32,19 @@ For 400,000 rows of 32 dimensions, in one run each on a busy machine:
 | 99% identical | 11.0 s | 0.6 s |
 | Three groups of near-duplicates | 6.5 s | 4.1 s |
 
-**What remains.** On a real cluster of four cores, a backfill of 1.5 million rows, 99.5% of them identical, still stopped inserts for 10.3 s,
-against 0.1 s for distinct rows (one run each). A second run with identical rows had no pause of 5 s.
-The region did split. The cause has not been found. `Table.Nearest` and the lookups in `evict` still score
-every tied centroid for each row, and all the rows go to one region; a profile of the index node is the next step.
+A routing table now [maps each repeated centroid to its cells](../internal/router/copies.go). `Table.Assign` places a copy in one of them by a hash of its key, and scores nothing.
+So the regions of copies grow and split evenly, as those of distinct rows do. Other rows, and `evict`, score a repeated centroid once in each region. Searches probe all the tied cells, as before.
 
 ## Tests
 
-`test_inserts_go_on_during_a_backfill_of_identical_vectors` is expected to fail. These pass:
-`TestIdenticalRowsAreClusteredAsFastAsOthers` and `TestCopiesOfAVectorDoNotGatherInOneCell`.
+`test_inserts_go_on_during_a_backfill_of_identical_vectors` allows a gap of 5 s. In five runs on four cores, the longest gaps were 0.2, 0.3, 0.1, 1.5 and 0.1 s.
+On three cores of a busy machine, 3 million rows had gaps of up to 4.9 s, which did not grow as the load went on. In a traced run on those cores, compactions were
+of the usual size, and the gaps came while single seals took several seconds.
+
+`TestIdenticalRowsAreClusteredAsFastAsOthers`, `TestCopiesOfAVectorDoNotGatherInOneCell`,
+`TestCopiesOfAVectorAreSpreadOverItsCellsAndSearchesLookInAll` and `TestARowScoresARepeatedCentroidOnceInEachRegion`.
 
 ## Cost
 
-Each oversized cluster costs two more passes over its rows. No format changed.
+Each oversized cluster costs two more passes over its rows. Preparing a region for routing hashes each of its centroids, and in a collection with repeated centroids each
+lookup hashes its vector. Those were not measured. No format changed.

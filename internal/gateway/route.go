@@ -62,7 +62,7 @@ func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
 	}
 	tags := make([]schema.Tag, rows.Len())
 	for i := range tags {
-		tags[i] = v.atlas.Tag(v.atlas.Table.Nearest(rows.Row(i).Vector))
+		tags[i] = v.atlas.Tag(v.atlas.Table.Assign(rows.Row(i).Vector, rows.Keys[i].Hash()))
 	}
 	return tags
 }

@@ -130,7 +130,7 @@ func route(a *atlas.Atlas, rows []arrival, dim int) []segment.Section {
 			for i := from; i < min(from+share, len(rows)); i++ {
 				var tagged bool
 				if cells[i], tagged = a.Find(rows[i].tag); !tagged {
-					cells[i] = a.Table.Nearest(rows[i].Vector)
+					cells[i] = a.Table.Assign(rows[i].Vector, rows[i].Key.Hash())
 				}
 			}
 			return nil

@@ -41,6 +41,9 @@ type descent struct {
 	byProduct bool      // scores are distances less |c|²
 	scale     float32   // by which the query was multiplied, if byProduct
 
+	copyOf []tiedCells // if the query is a repeated centroid, and otherwise nil
+	hidden []float32   // see hideRepeats
+
 	skip []bool // by position, the regions that must not be opened; it may be nil
 
 	// These serve a table with a level above it, where regions holds the scores of above.found only.
@@ -77,10 +80,11 @@ var descents = sync.Pool{New: func() any { return new(descent) }}
 
 func (t *Table) beginDescent(vec []float32) *descent {
 	d := descents.Get().(*descent)
-	d.table, d.byProduct = t, false
+	d.table, d.byProduct, d.copyOf = t, false, nil
 	d.query, d.scratch = vector.Resize(d.query, t.width), vector.Resize(d.scratch, t.width)
 	if vec != nil {
 		t.metric.Place(d.query, vec)
+		d.copyOf = t.repeated[bitsOf(d.query)]
 		t.rotation.Apply(d.query, d.scratch)
 	}
 	return d
@@ -104,8 +108,10 @@ func (d *descent) end() {
 func (d *descent) home() Probe {
 	d.scoreRegions(nil)
 	d.open(d.table.homeRegions())
+	d.hideRepeats()
 	d.rerank(kernel.Cutoff(d.bounds, homeReranks, homeReranks/4))
 	d.rerank(kernel.Min(d.scores))
+	d.restoreRepeats()
 	d.chosen = vector.Resize(d.chosen, len(d.scores))
 	return d.probe(argMin(d.scores, d.chosen))
 }
@@ -115,6 +121,9 @@ func (d *descent) home() Probe {
 // tie, so a burst of near-duplicates is recognised here, while the scores are distances.
 func (d *descent) homes() []Probe {
 	d.tied = append(d.tied[:0], d.home())
+	if d.copyOf != nil {
+		d.tied[0] = chooseCell(d.copyOf, 0)
+	}
 	if d.table.metric == vector.IP {
 		d.rerank(d.blur())
 		tied := d.below(d.scores, d.blur())

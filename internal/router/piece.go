@@ -26,12 +26,18 @@ type Piece struct {
 	// exact has the rotated centres, end to end, if their bytes are too coarse to tell them apart. That
 	// happens when a region spans clumps that lie much farther apart than the cells within each.
 	exact []float32
+
+	// These are nil unless several cells have the same centroid. See copies.go.
+	repeated []repeatedCentroid
+	repeats  []cellRange // the cells whose centroid an earlier cell has too
 }
 
 // NewPiece prepares a region's cell centres, which lie end to end, for
 // routing. It does not keep the slice.
 func NewPiece(dim int, centres []float32) *Piece {
-	return newPiece(matrix{dim, centres}, vector.RotationOf(vector.CodeWidth(dim)).Apply)
+	p := newPiece(matrix{dim, centres}, vector.RotationOf(vector.CodeWidth(dim)).Apply)
+	p.findRepeats(matrix{dim, centres})
+	return p
 }
 
 func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {

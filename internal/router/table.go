@@ -5,7 +5,8 @@
 // Invariant: Route includes the cell that Nearest gives for the same vector, so a
 // search for a row's own vector looks where the row went. On one Table that is
 // exact. It also holds for the cell that an earlier Table gave, for as long as the
-// cell exists and as far as Nearest finds the nearest cell: see Lineage.
+// cell exists and as far as Nearest finds the nearest cell: see Lineage. Assign differs
+// from Nearest only among cells with the same centroid, which tie in every search.
 package router
 
 import (
@@ -34,6 +35,8 @@ type Table struct {
 	rotation *vector.Rotation
 	length   float32 // of a typical centre, for IP
 
+	repeated map[string][]tiedCells // by each centroid that a region repeats, or nil; see copies.go
+
 	ages          []age // by position, or nil; see SetLineages
 	oldestHorizon uint32
 
@@ -55,8 +58,9 @@ func NewTable(metric vector.Metric, pieces []*Piece) *Table {
 // region, a large table takes time in proportion to the regions that have come or gone.
 func (t *Table) Update(pieces []*Piece, previous []int32) *Table {
 	next := &Table{metric: t.metric, pieces: slices.Clone(pieces)}
-	for _, p := range pieces {
+	for r, p := range pieces {
 		next.cells += p.cells
+		next.listRepeated(r)
 	}
 	if next.cells == 0 {
 		return next
@@ -189,10 +193,18 @@ func position(probes []Probe, cell Probe) int {
 	return slices.IndexFunc(probes, func(p Probe) bool { return p.Region == cell.Region && p.Cell == cell.Cell })
 }
 
-// Nearest returns the cell for a new row. The table must have a cell.
-func (t *Table) Nearest(vec []float32) Probe {
+// Nearest returns the cell nearest to a vector, or the first of those whose centroid
+// is that very vector. The table must have a cell.
+func (t *Table) Nearest(vec []float32) Probe { return t.Assign(vec, 0) }
+
+// Assign returns the cell for a new row. That is the nearest one, and a hash of the row's key
+// chooses among those whose centroid is the row's very vector. The table must have a cell.
+func (t *Table) Assign(vec []float32, keyHash uint64) Probe {
 	d := t.beginDescent(vec)
 	defer d.end()
+	if d.copyOf != nil {
+		return chooseCell(d.copyOf, keyHash)
+	}
 	return d.home()
 }
 

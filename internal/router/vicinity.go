@@ -37,6 +37,7 @@ func (v *Vicinity) Reset(t *Table, point []float32) {
 	defer d.end()
 	d.home()
 	d.open(t.regionsHolding(vicinityBreadth))
+	d.hideRepeats()
 	d.rerank(kernel.Cutoff(d.bounds, 2*vicinityCells, vicinityCells/8))
 	v.table, v.point, v.cells = t, append(v.point[:0], d.query...), v.cells[:0]
 	v.edge = kernel.Cutoff(d.scores, vicinityCells-kernel.Lanes, kernel.Lanes)

@@ -861,13 +861,15 @@ def test_inserts_go_on_during_a_backfill_of_identical_vectors(up):
     vector.vectors.dim = dimension
     vector.vectors.float_vector.data.extend(values.ravel().tolist())
     began = last = time.monotonic()
-    sent = 0
+    sent = longest = 0
     while sent < 1_500_000 and time.monotonic() < began + 50:
         key = schema_pb2.FieldData(field_name="id", type=schema_pb2.Int64)
         key.scalars.long_data.data.extend(range(sent, sent + batch))
         reply = attempt(stub.Insert, milvus_pb2.InsertRequest(collection_name="c", fields_data=[key, vector], num_rows=batch), timeout=10)
+        longest = max(longest, time.monotonic() - last)
         assert time.monotonic() - last < 5, f"after {sent} rows, no insert was taken for 5 s: {reply.status.reason if reply else 'no reply'}"
         if reply and reply.status.code == 0:
             sent, last = sent + batch, time.monotonic()
         else:
             time.sleep(0.05)
+    print(f"the longest gap was {longest:.1f} s, over {sent} rows")
