@@ -17,7 +17,7 @@ type Atlas struct {
 	Table *router.Table
 	// Regions holds the ID that each router.Probe's Region stands for. They rise.
 	Regions []view.RegionID
-	// Strays are the regions whose cells were drawn for another metric, or whose files are damaged.
+	// Strays are the regions whose cells were drawn for another metric, and those that are damaged or overgrown.
 	// Nothing is routed to them, and a search must visit each of them whole.
 	Strays []view.RegionID
 	// Damaged has the base files of the strays whose cells cannot be read, sorted.

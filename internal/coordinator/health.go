@@ -68,9 +68,9 @@ func (s *Server) longestSealWait() (seconds float64) {
 }
 
 // healthProblems reports the collections that cannot be sealed, the query nodes that cannot follow them,
-// and the damaged files that have not been mended.
+// the damaged files that have not been mended, and the regions that take no more rows.
 func healthProblems(healths map[*catalog.Collection]*planner.Health, now time.Time) []protocol.Problem {
-	var stalled, lagging, damaged []string
+	var stalled, lagging, damaged, overgrown []string
 	for c, h := range healths {
 		if waited := waitedFor(h, now); waited >= stallReportAfter {
 			stalled = append(stalled, fmt.Sprintf("collection %q has not been sealed for %v, and waits for %s%s", c.Name, waited.Round(time.Second), h.Stage, because(h.Err)))
@@ -81,13 +81,18 @@ func healthProblems(healths map[*catalog.Collection]*planner.Health, now time.Ti
 					file, c.Name, age.Round(time.Second)))
 			}
 		}
+		for _, r := range h.Overgrown {
+			overgrown = append(overgrown, fmt.Sprintf("region %d of collection %q has grown to %d MiB, and every search scans it whole until it has been compacted%s",
+				r.ID, c.Name, r.Bytes>>20, because(r.Err)))
+		}
 		for _, l := range h.Lagging {
 			if behind := now.Sub(l.Since); behind >= lagReportAfter {
 				lagging = append(lagging, fmt.Sprintf("query node %s has lacked the newest view of collection %q for %v%s", l.Node, c.Name, behind.Round(time.Second), because(l.Err)))
 			}
 		}
 	}
-	return slices.Concat(summarise("sealing_stalled", stalled), summarise("query_node_behind", lagging), summarise("file_damaged", damaged))
+	return slices.Concat(summarise("sealing_stalled", stalled), summarise("query_node_behind", lagging), summarise("file_damaged", damaged),
+		summarise("region_overgrown", overgrown))
 }
 
 func because(err error) string {

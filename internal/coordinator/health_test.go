@@ -26,6 +26,15 @@ func TestLongWaitsAreReportedWithTheirCauses(t *testing.T) {
 	}
 }
 
+// Bug 158.
+func TestAnOvergrownRegionIsReportedWithItsCause(t *testing.T) {
+	overgrown := []planner.OvergrownRegion{{ID: 7, Bytes: 1 << 30, Err: errors.New("access denied")}}
+	problems := healthProblems(map[*catalog.Collection]*planner.Health{{Name: "c"}: {Overgrown: overgrown}}, time.Unix(1e9, 0))
+	if len(problems) != 1 || problems[0].Kind != "region_overgrown" || !strings.HasSuffix(problems[0].Detail, "access denied") {
+		t.Errorf("it reports %v", problems)
+	}
+}
+
 func TestAFileThatStaysUndeletedIsReported(t *testing.T) {
 	d := &driver{collection: &catalog.Collection{Name: "c"}}
 	d.noteCollected(planner.ErrUndeleted)

@@ -50,6 +50,8 @@ type compactions struct {
 	credit    float64                // bytes that may be rewritten early; see earnCredit
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 	placing   placing
+	// overgrownAt is the frontier of the last proposed view in which a region became overgrown.
+	overgrownAt hlc.Timestamp
 }
 
 // compaction goes from its job, to the loading of its outputs, to a seal job
@@ -304,6 +306,7 @@ func (p *Planner) dropCompaction(c *compaction, err error) {
 	s.notBefore = p.now.Add(retryPause)
 	if !errors.Is(err, failure.Overloaded) {
 		p.log.Warn("compaction failed", "region", c.input.ID, "error", err)
+		p.regions.of(c.input).failure = err
 		p.regions.of(c.input).notBefore = p.now.Add(shunTime) // others get their turn
 		s.notBefore = p.now.Add(s.backoff.next())
 		p.noteOrphans()

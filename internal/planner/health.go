@@ -20,6 +20,8 @@ type Health struct {
 	// Damaged has the files that await mending, and when each was first reported.
 	Damaged map[string]time.Time
 
+	Overgrown []OvergrownRegion
+
 	Lagging []Laggard
 	// Silent says that some query node does not answer, although etcd lists it as alive.
 	Silent bool
@@ -34,7 +36,7 @@ type Laggard struct {
 
 // Health describes the planner as of its last Step.
 func (p *Planner) Health() Health {
-	health := Health{Waiting: p.sealing.due, Err: p.sealing.err, Damaged: p.damagedSince()}
+	health := Health{Waiting: p.sealing.due, Err: p.sealing.err, Damaged: p.damagedSince(), Overgrown: p.overgrownRegions()}
 	for _, h := range p.hosts.all {
 		health.Silent = health.Silent || h.silent && !h.unlisted
 		if !h.behind.IsZero() && !h.down && slices.Contains(p.losses.owners, h.addr) {

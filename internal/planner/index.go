@@ -64,6 +64,7 @@ func (p *Planner) index() {
 		p.sealing.flooded = p.now
 	}
 	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.crew()))]
+	p.dropOutdatedCompactions()
 	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
 		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.sealBytes() {
@@ -185,6 +186,7 @@ func (p *Planner) applySeal(next *view.View) {
 	if !p.sealReady() {
 		return
 	}
+	overgrown := false
 	for _, c := range p.sealing.wave() {
 		c.proposed, next.Frontier = true, c.through
 		next.Deltas = append(next.Deltas, c.sealed.Delta)
@@ -192,7 +194,12 @@ func (p *Planner) applySeal(next *view.View) {
 		p.markDamaged(next, c.sealed.Damaged)
 		admit(next, c.sealed.Regions)
 		for _, section := range c.sealed.Sections {
-			next.Region(section.Region).Add(section.Rows, section.Bytes)
+			r := next.Region(section.Region)
+			r.Add(section.Rows, section.Bytes)
+			overgrown = overgrown || r.Overgrown()
 		}
+	}
+	if overgrown {
+		p.compactions.overgrownAt = next.Frontier
 	}
 }

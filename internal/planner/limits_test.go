@@ -2,6 +2,7 @@ package planner
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // distantStore takes 40 ms over each read.
@@ -62,6 +62,66 @@ func TestSealsStopAddingToARegionThatCannotBeCompacted(t *testing.T) {
 	w.insert(400, 700)
 	w.run(time.Minute)
 	if gained := w.view().Regions[0].Added - before; gained > 0 {
-		regression.Fatalf(t, 158, "a region at 100 times its limit gained %d rows", gained)
+		t.Fatalf("a region at 100 times its limit gained %d rows", gained)
 	}
+}
+
+// setAddedBytes makes the first region seem to have gained so much, and returns it.
+func (w *world) setAddedBytes(bytes int) view.Region {
+	w.view().Regions[0].AddedBytes = bytes
+	w.planner().view.Regions[0].AddedBytes = bytes
+	return w.view().Regions[0]
+}
+
+// Bug 158. The world checks the rows of every view.
+func TestWritesAreSealedBesideAnOvergrownRegionUntilItIsCompacted(t *testing.T) {
+	for name, rows := range map[string]int64{"among others": 300, "alone": 20} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.fill(rows)
+			w.run(time.Minute)
+			w.fails = func(c Call) bool { return c.Kind == protocol.KindCompactJob }
+			r := w.setAddedBytes(1 << 30)
+			w.insert(1000, 1300)
+			w.untilSealed(time.Minute)
+			full := *w.view().Region(r.ID)
+			w.expect(full.Overgrown(), "the region should have passed its limit")
+
+			w.insert(1300, 1600)
+			w.delete(0, rows/2)
+			w.untilSealed(5 * time.Second)
+			w.run(time.Minute)
+			w.expect(w.view().Region(r.ID).Added == full.Added, "it gained more rows")
+			listed := w.planner().Health().Overgrown
+			w.expect(len(listed) == 1 && listed[0].ID == r.ID && listed[0].Err != nil, "the planner reports %v", listed)
+
+			w.fails = nil
+			w.until("it is compacted", time.Minute, func() bool { return w.view().Region(r.ID) == nil })
+			w.expect(len(w.planner().Health().Overgrown) == 0, "it is still reported")
+		})
+	}
+}
+
+// Bug 158. The first job traces its centroids to those of the region, which later rows are not compared with.
+func TestACompactionIsRepeatedIfARegionBecomesOvergrownMeanwhile(t *testing.T) {
+	w := settledWorld(t)
+	w.delay(protocol.KindCompactJob, "", 8*time.Second)
+	r := w.setAddedBytes(1 << 30)
+	before := len(w.started(protocol.KindCompactJob))
+	w.insert(1000, 1300)
+	w.until("a job is sent", 5*time.Second, func() bool { return len(w.started(protocol.KindCompactJob)) > before })
+	w.until("the region is overgrown", 5*time.Second, func() bool { return w.view().Region(r.ID).Overgrown() })
+	outdated := func(file string) bool {
+		return slices.ContainsFunc(w.started(protocol.KindCompactJob)[before:], func(c Call) bool {
+			job := c.Request.(protocol.CompactJob)
+			input := job.View.Region(r.ID)
+			return file == view.BaseFile(job.Prefix, 0) && input != nil && !input.Overgrown()
+		})
+	}
+	w.until("it is compacted", 2*time.Minute, func() bool {
+		for _, region := range w.view().Regions {
+			w.expect(!outdated(region.File), "region %d came from a job that took no account of it", region.ID)
+		}
+		return w.view().Region(r.ID) == nil
+	})
 }

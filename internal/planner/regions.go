@@ -39,6 +39,7 @@ type region struct {
 	disputed  bool                       // two owners have had different rows in one view, so only its files can be trusted
 	due       bool                       // for compaction, when that was last considered
 	notBefore time.Time                  // of another attempt to compact it
+	failure   error                      // of the last attempt that failed
 }
 
 func (s regions) of(r view.Region) *region {

@@ -110,9 +110,17 @@ func (r *Region) Add(rows, bytes int) {
 // usualWidth returns the mean size of a row in the base file.
 func (r *Region) usualWidth() int { return r.Bytes / max(r.Rows, 1) }
 
+// A compaction holds the whole of its region, dead rows included, about three times over. These limits on
+// what a region may gain are well above what makes it due. A query node can number 16 million rows in one.
+const maxAddedBytes, maxAddedRows = 1 << 30, 8 << 20
+
+// Overgrown reports whether the region has gained so much that it must take no more rows until it
+// has been compacted. Rows that belong in its cells then lie elsewhere, as for a damaged region.
+func (r *Region) Overgrown() bool { return r.AddedBytes > maxAddedBytes || r.Added > maxAddedRows }
+
 // Suits reports whether rows and searches may be routed to the region's cells under a metric.
 func (r *Region) Suits(metric vector.Metric) bool {
-	return !r.Damaged && r.Normalized == (metric == vector.Cosine)
+	return !r.Damaged && !r.Overgrown() && r.Normalized == (metric == vector.Cosine)
 }
 
 // Region returns the region with that ID, or nil.
