@@ -1,6 +1,6 @@
 # Bug 157: the first counts after a bulk delete can wait over a second
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -9,13 +9,29 @@ sent just afterwards took 1.1 to 1.5 s. That breaks P54 of [the promises](../doc
 
 ## Cause
 
-This is probably what the fix of [bug 54](bug-054-count-behind-a-bulk-delete.md) left: the first count after a delete still has every unsealed key looked up, and counts that arrive meanwhile wait too.
-The two cores were also busy with the node's restart. The run was not profiled, and no change was tried.
+The fix of [bug 54](bug-054-count-behind-a-bulk-delete.md) left all the work to the first count. In a profile on two cores, after three million keys, that count took 1.5 s.
+A query node fetched and looked up the keys a page at a time (0.35 s of processor time), and then the gateway indexed them in its mirror (0.43 s).
+The second count went to the other query node, and took 0.55 s. Each new view began the lookups again, even a view that changed no row.
+
+The run that first showed it was not profiled. At these rates its keys account for only a tenth of a second, so most of its delay may have come from sharing two cores with a restart.
 
 ## Fix
 
-None yet. The lookups could begin when the delete arrives, and not when the first count does.
+- While more than 65,536 deletes are unsealed, a gateway [indexes them in the background](../internal/gateway/prefetch.go), and has every query node look them up. No write or read waits for a turn to end,
+  unless it needs the same keys. After a turn the gateway waits as long again for each other gateway, so a query node works for about one of them at a time.
+- A view with the very same rows as the one before shares its lookups. Such views are published while seals are stalled, which is when the backlog is largest.
+- A query node fetches the next page while it looks up the last, and the gateway makes room for all of the new keys at once.
+
+A view that seals something still begins again, with the keys that remain. With many gateways, each gets fewer turns. A count then does what is left, as it did before.
 
 ## Tests
 
-`test_first_count_after_a_bulk_delete`, which is expected to fail. After three million keys, the first count took 2.75 s on two cores, in one run.
+`test_first_count_after_a_bulk_delete` allows 1 s. In five runs on four cores the count took 0.11, 0.07, 0.05, 0.07 and 0.05 s, against 1.3 s in two runs before the fix.
+With the background work alone, and no sharing between views, five runs had taken 0.44 to 0.84 s.
+
+`TestAViewWithTheSameRowsFetchesNoChangesAgain`.
+
+## Cost
+
+During a bulk delete, each query node spends up to about one core on lookups that no count may ever use, mostly at low priority. A gateway that serves no reads now indexes those keys too, at 40 to 60 bytes each.
+Deleting three million keys on four cores, with every node on them, took 5.3 and 5.1 s against 4.2 and 4.0 s. No message or file changed its format.

@@ -120,6 +120,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.watchStuckViews(ctx) })
 	helpers.Go(func() { g.followByProxy(ctx) })
 	helpers.Go(func() { g.keepReportingDamage(ctx) })
+	helpers.Go(func() { g.keepPrefetchingMasks(ctx) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {

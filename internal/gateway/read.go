@@ -16,7 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/recall"
 	"github.com/parcelbright/tidewater/internal/snapshot"
-	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -250,13 +249,7 @@ func filterCopies(v *view.View, requests []read.Request) (atOnce int, bytes int6
 	if len(requests) == 0 || !requests[0].Filter.Costly() {
 		return requestsAtOnce, 0
 	}
-	nodes := map[transport.Addr]bool{}
-	for i := range v.Regions {
-		for _, owner := range v.Regions[i].Owners {
-			nodes[owner] = true
-		}
-	}
-	perRequest := int64(requests[0].Filter.Size()) * int64(1+len(nodes))
+	perRequest := int64(requests[0].Filter.Size()) * int64(1+len(ownersOf(v)))
 	atOnce = min(len(requests), requestsAtOnce, max(1, int(filterBytesAtOnce/perRequest)))
 	return atOnce, int64(atOnce) * perRequest
 }

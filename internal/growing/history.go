@@ -61,11 +61,18 @@ func (s *Segment) history() *history {
 	return h
 }
 
+// IndexKeys brings the history up to date, so that the next read need not.
+func (s *Segment) IndexKeys() { s.history().mu.RUnlock() }
+
 func (h *history) catchUp(s *Segment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	first := len(h.entries)
-	for _, c := range s.Since(h.through) {
+	first, changes, keys := len(h.entries), s.Since(h.through), 0
+	for _, c := range changes {
+		keys += len(c.Deletes) + c.Rows.Len()
+	}
+	h.entries = slices.Grow(h.entries, keys)
+	for _, c := range changes {
 		change := h.droppedChanges + uint32(len(h.changes))
 		for i, key := range c.Deletes {
 			h.entries = append(h.entries, entry{hash: key.SeededHash(), change: change, place: ^int32(i)})

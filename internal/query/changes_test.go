@@ -70,3 +70,38 @@ func TestNamedChangesAreFetchedOnceAndHideTheirRows(t *testing.T) {
 		t.Errorf("with changes that cannot be fetched: got %v", err)
 	}
 }
+
+// Bug 157: each view had a whole backlog fetched again, even a view that changed no row.
+func TestAViewWithTheSameRowsFetchesNoChangesAgain(t *testing.T) {
+	h := start(t, 1, schema.Int64, vector.L2)
+	h.publish(h.seal(h.draft()))
+	w := h.seal(h.draft())
+	h.publish(w)
+	run := protocol.KeyRun{Time: w.Frontier + 1<<40, Deleted: true}
+	for i := range keySpace / 2 {
+		run.Keys = append(run.Keys, h.key(i))
+	}
+	var pages atomic.Int64
+	h.node.Net.Serve(protocol.KindChangedKeys, 1, func(context.Context, []byte) ([]byte, error) {
+		pages.Add(1)
+		return codec.Marshal(&protocol.ChangedKeys{Runs: []protocol.KeyRun{run}, Next: protocol.KeyPosition{Through: run.Time}}), nil
+	})
+	count := func(wantPages int64) {
+		t.Helper()
+		masked := []read.Changes{{Mirror: 7, Snapshot: run.Time, Through: run.Time}}
+		got, err := h.read(w, w.owned(), read.Request{Mode: read.Count, Masked: masked})
+		h.must(err)
+		listed := read.Request{Mode: read.Count, Exclude: run.Keys}
+		h.must(compare(&listed, got, h.matching(w, w.owned(), &listed)))
+		if n := pages.Load(); n != wantPages {
+			t.Fatalf("%d pages have been fetched, want %d", n, wantPages)
+		}
+	}
+	count(1)
+	w = h.draft()
+	h.publish(w)
+	count(1)
+	w = h.seal(h.draft())
+	h.publish(w)
+	count(2)
+}

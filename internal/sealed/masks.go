@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cpu"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -100,14 +101,28 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 			clear(m.deleted)
 		}
 	}()
+	var fetched protocol.ChangedKeys
+	var fetching panics.Group
+	defer func() { _ = fetching.Wait() }()
+	fetchFrom := func(from protocol.KeyPosition) {
+		if from.Through < c.Through {
+			fetching.Go(func() (err error) {
+				fetched, err = fetch(protocol.AskChangedKeys{Mirror: c.Mirror, From: from})
+				return err
+			})
+		}
+	}
+	fetchFrom(m.next)
 	for m.next.Through < c.Through { // Only the read whose turn it is changes m.next.
-		page, err := fetch(protocol.AskChangedKeys{Mirror: c.Mirror, From: m.next})
+		err := fetching.Wait()
 		if err != nil {
 			return err
 		}
+		page := fetched
 		if page.Next == m.next {
 			return failure.NotServed.Errorf("the gateway has no change after %v, though its read named %v", m.next.Through, c.Through)
 		}
+		fetchFrom(page.Next) // while this page is looked up
 		var runs []staleRows
 		kept = false
 		err = cpu.Run(cpu.LongRead, func() error {

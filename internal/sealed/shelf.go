@@ -75,6 +75,8 @@ type Shelf struct {
 	// cachedBytes is how much of Host.VectorCache the regions use.
 	cachedBytes atomic.Int64
 	ownedBytes  atomic.Int64 // what the owned regions would use; see SetOwned
+	// lastSnapshot is kept so that the next can share its masks.
+	lastSnapshot atomic.Pointer[Snapshot]
 
 	mu    sync.Mutex // guards the fields below
 	taken []bool     // by slot

@@ -23,7 +23,7 @@ type Snapshot struct {
 	// deltas are the lists in which to look for a row's file; see NotePublished.
 	deltas    atomic.Pointer[[][]view.Delta]
 	published bool
-	masks     masks
+	masks     *masks // shared with the snapshot before, if that has the very same rows
 }
 
 // NotePublished gives the snapshot the deltas of a published view. A view that is only being prepared
@@ -70,6 +70,12 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 	for i := range snap.parts {
 		snap.byID[snap.parts[i].id] = &snap.parts[i]
 	}
+	// Views are still published while seals are stalled, which is when the masks are largest.
+	snap.masks = new(masks)
+	if last := s.lastSnapshot.Load(); last != nil && last.frontier == snap.frontier && slices.Equal(last.parts, snap.parts) {
+		snap.masks = last.masks
+	}
+	s.lastSnapshot.Store(snap)
 	return snap
 }
 

@@ -132,6 +132,7 @@ def test_first_count_after_a_bulk_delete(up):
     answered = attempt(client.query, "c", "", ["count(*)"], consistency_level="Bounded", timeout=20)
     took = time.monotonic() - began
     k.signal("index-1", SIGCONT)
+    print(f"the first count took {took:.2f} s")
     assert answered and took < 1, f"the first count {'took' if answered else 'failed after'} {took:.2f} s"
 
 
