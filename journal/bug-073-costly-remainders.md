@@ -22,7 +22,7 @@ On real processes, in test/regression: `test_costly_remainders_stop_no_seal`, `t
 
 ## Cost
 
-None known. An index is still built without a meter, for an operand of at most 32 nodes.
+None known. An index was still built without a meter, which became [bug 170](bug-170-scalar-indexes-hold-up-seals.md).
 
 ## Review
 

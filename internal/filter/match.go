@@ -37,7 +37,7 @@ type row struct {
 	meter    *Meter // or nil
 	operands int    // evaluated so far; the meter is told at the end of the row
 
-	// An index is built with no meter, so it sets avoidBig. Arithmetic that needs math/big
+	// No caller pays for building an index, so that sets avoidBig. Arithmetic that needs math/big
 	// then sets neededBig instead, and its result means nothing.
 	avoidBig, neededBig bool
 }

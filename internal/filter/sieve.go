@@ -12,8 +12,8 @@ const (
 	maxTests  = 8
 	maxListed = 4096
 	maxMeshes = 512
-	// An operand is evaluated for every row of a region under a lock, and again for each
-	// new row, with no Meter to stop it. So only a small one is indexed.
+	// An operand is evaluated for every row of a region, and for each new row, after
+	// the read that asked for it has ended. So only a small one is indexed.
 	maxOperandWeight = 4 * scanWeight
 	maxOperandBytes  = 1024
 )
@@ -125,8 +125,11 @@ func (s *Sieve) collect(m *mesh) {
 }
 
 // Rank returns the rank of the test's operand in a row.
-func (t *Test) Rank(key schema.Key, attrs []byte) Rank {
-	r := row{key: key, attrs: attrs, avoidBig: true}
+func (t *Test) Rank(key schema.Key, attrs []byte) Rank { return (*Meter)(nil).Rank(t, key, attrs) }
+
+// Rank is Test.Rank, with its work counted.
+func (m *Meter) Rank(t *Test, key schema.Key, attrs []byte) Rank {
+	r := row{key: key, attrs: attrs, meter: m, avoidBig: true}
 	rank := rankOf(r.value(t.operand))
 	r.release()
 	if r.neededBig {

@@ -50,8 +50,9 @@ func (s *Shelf) Advance(ctx context.Context, regions []*Region, v *view.View, pu
 		}
 		return nil // regions that are past this delta can carry on
 	})
+	ranker := newRanker(&a.pacer)
 	for _, r := range climbers {
-		r.extendIndexes(&a.pacer)
+		r.extendIndexes(ranker)
 	}
 	return err
 }

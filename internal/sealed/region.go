@@ -33,9 +33,10 @@ type Region struct {
 	buried     int // dead rows that its files have, and that it was lent without
 
 	columns        columns
-	shed           int      // rows that have no codes any more
-	probesAtRepack uint64   // what probes was when the codes were last repacked
-	spent          []*codes // replaced, but perhaps still being searched; oldest first
+	ranked         ranksByOperand // the first rows, for the scalar indexes that Index has yet to finish
+	shed           int            // rows that have no codes any more
+	probesAtRepack uint64         // what probes was when the codes were last repacked
+	spent          []*codes       // replaced, but perhaps still being searched; oldest first
 	// settled is the newest version that every view to come descends from.
 	settled *version
 	// tentative are later versions, oldest first, for views that may never be published.

@@ -89,28 +89,85 @@ func (s scalars) specs() (specs []indexSpec) {
 // has more to do.
 func (s *Shelf) Index(regions ...*Region) (more bool) {
 	specs, pacer, total := s.demand.specs(), s.host.newUpkeepPacer(), 0
-	for _, r := range regions {
+	ranker := newRanker(&pacer)
+	// The indexes that are furthest on are finished first.
+	progress := func(a, b *Region) int { return b.ranked.count() - a.ranked.count() }
+	for _, r := range slices.SortedStableFunc(slices.Values(regions), progress) {
 		if total > indexRows {
 			return true
 		}
-		c := r.codes.Load()
-		outgrown := func(x *scalar) bool { return r.columns.rows > x.sampled+x.sampled/renewShare }
-		if slices.ContainsFunc(c.scalars, outgrown) || !slices.EqualFunc(c.scalars.specs(), specs, indexSpec.equal) {
-			b := indexBuilder{Index: c.Index, columns: &r.columns, pacer: &pacer}
-			r.replaceCodes(c.Index, b.build(specs, slices.DeleteFunc(slices.Clone(c.scalars), outgrown)))
-			total += b.added
-		}
+		added, done := r.index(specs, ranker)
+		total, more = total+added, more || !done
 	}
-	return false
+	return more
 }
 
-// extendIndexes adds the region's newest rows to the scalar indexes that it has.
-func (r *Region) extendIndexes(pacer *pacer) {
+// index is Index for one region. It returns how many rows it has added to indexes, and whether it has made them all.
+func (r *Region) index(specs []indexSpec, ranker *ranker) (added int, done bool) {
 	c := r.codes.Load()
-	if len(c.scalars) > 0 && c.scalars[0].rows < r.columns.rows {
-		b := indexBuilder{Index: c.Index, columns: &r.columns, pacer: pacer}
-		r.replaceCodes(c.Index, b.build(c.scalars.specs(), c.scalars))
+	b := indexBuilder{Index: c.Index, columns: &r.columns, pacer: ranker.pacer}
+	kept, begun := c.scalars, r.ranked
+	r.ranked = nil
+	if !c.CanList(int(r.columns.rows)) {
+		specs = nil
 	}
+	for _, spec := range specs {
+		operand := spec.test.Operand
+		old := c.scalars.find(operand)
+		if old != nil && r.columns.rows <= old.sampled+old.sampled/renewShare {
+			continue
+		}
+		ranks, complete := ranker.rank(spec.test, &r.columns, 0, begun[operand])
+		if complete {
+			b.ranks.set(operand, ranks)
+			kept = slices.DeleteFunc(slices.Clone(kept), func(x *scalar) bool { return x == old })
+			continue
+		}
+		r.ranked.set(operand, ranks)
+		if old == nil {
+			specs = withoutOperand(specs, operand)
+		}
+	}
+	if b.ranks != nil || !slices.EqualFunc(c.scalars.specs(), specs, indexSpec.equal) {
+		r.replaceCodes(c.Index, b.build(specs, kept))
+	}
+	return b.added, r.ranked == nil
+}
+
+// extendIndexes adds the region's newest rows to the scalar indexes that it has. It drops
+// those for which that is too much work, and Index makes them again.
+func (r *Region) extendIndexes(ranker *ranker) {
+	c := r.codes.Load()
+	if len(c.scalars) == 0 || c.scalars[0].rows == r.columns.rows {
+		return
+	}
+	b, specs := indexBuilder{Index: c.Index, columns: &r.columns, pacer: ranker.pacer}, c.scalars.specs()
+	for _, x := range c.scalars {
+		ranks, complete := ranker.rank(x.test, &r.columns, x.rows, nil)
+		if complete {
+			b.ranks.set(x.test.Operand, ranks)
+		} else {
+			specs = withoutOperand(specs, x.test.Operand)
+		}
+	}
+	r.replaceCodes(c.Index, b.build(specs, c.scalars))
+}
+
+// ranksByOperand holds the ranks of consecutive rows.
+type ranksByOperand map[string][]filter.Rank
+
+func (m ranksByOperand) count() (n int) {
+	for _, ranks := range m {
+		n += len(ranks)
+	}
+	return n
+}
+
+func (m *ranksByOperand) set(operand string, ranks []filter.Rank) {
+	if *m == nil {
+		*m = ranksByOperand{}
+	}
+	(*m)[operand] = ranks
 }
 
 // indexBuilder makes the scalar indexes of one set of codes.
@@ -118,7 +175,8 @@ type indexBuilder struct {
 	*cell.Index
 	columns *columns
 	pacer   *pacer
-	added   int // rows, to any index
+	ranks   ranksByOperand // of all the rows that each index lacks
+	added   int            // rows, to any index
 }
 
 // build returns indexes of all the rows. It extends those of old that it can, and makes the rest.
@@ -147,13 +205,9 @@ func (b *indexBuilder) build(specs []indexSpec, old scalars) (built scalars) {
 	return built
 }
 
-// create ranks the rows in their own order, which is that of their attributes in memory.
+// create returns a new index of all the rows.
 func (b *indexBuilder) create(test *filter.Test) *scalar {
-	ranks, sizes := make([]filter.Rank, b.columns.rows), make([]int, b.Cells())
-	for row := range ranks {
-		ranks[row] = test.Rank(b.columns.row(uint32(row)))
-		b.pacer.step()
-	}
+	ranks, sizes := b.ranks[test.Operand], make([]int, b.Cells())
 	for cell := range sizes {
 		sizes[cell] = b.Rows(cell)
 	}
@@ -177,7 +231,8 @@ func (b *indexBuilder) extend(old *scalar) *scalar {
 	x.rows, x.byList = b.columns.rows, old.byList[:1:1]
 	if old.rows < x.rows {
 		x.byCell = old.byCell.Fork()
-		entries := b.markNewRows(x.byCell, func(row uint32) filter.Rank { return x.test.Rank(b.columns.row(row)) })
+		ranks := b.ranks[x.test.Operand]
+		entries := b.markNewRows(x.byCell, func(row uint32) filter.Rank { return ranks[row-old.rows] })
 		b.addToLists(&x, old.byList[0].Fork(), entries)
 	}
 	return &x

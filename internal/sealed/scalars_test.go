@@ -1,6 +1,8 @@
 package sealed
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -58,4 +60,65 @@ func TestIndexesAreMadeAfterTheFirstSearchUnlessDeclaredAndDroppedWhenIdle(t *te
 			use.lastUsed -= idleSeconds
 		}
 	}
+}
+
+// Bug 170: the next view waited until every row had been ranked, for every operand that a search had named.
+func TestACostlyIndexIsMadeInStepsAndHoldsUpNoDelta(t *testing.T) {
+	const base, added = 1200, 1200 // Each is over twice the work of one step.
+	def := &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: dim, Attrs: []schema.Field{{Name: "j", Type: schema.JSON}}}
+	wide := func(from, to int) segment.Block {
+		block := rows(from, to)
+		for i, key := range block.Keys {
+			document := fmt.Appendf(nil, `{"n":%d,"text":"%s"}`, key.Int, strings.Repeat("x", 60_000))
+			block.Attrs[i] = schema.AppendAttrs(nil, []schema.Value{{Type: schema.JSON, Bytes: document}})
+		}
+		return block
+	}
+	store, v := blob.NewMemory(), view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "a", Base: 1}}}
+	must(t, segment.WriteBase(t.Context(), store, "a", &segment.Region{Centres: rows(0, 4).Vectors, Block: wide(0, base)}))
+	shelf := NewHost(store, t.TempDir()).NewShelf(def)
+	region, err := shelf.Load(t.Context(), &v.Regions[0], vector.L2)
+	must(t, err)
+	regions := []*Region{region}
+	defer shelf.Close(regions)
+	check := func(when string, key int64, wantIndexes int) {
+		t.Helper()
+		e, err := filter.Parse(fmt.Sprintf(`j["n"] == %d and id >= 0`, key), def, nil)
+		must(t, err)
+		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: rows(0, 1).Vectors, Limit: 2, Filter: e}}
+		result, err := (&Reader{Patient: true}).Read(t.Context(), shelf.Snapshot(regions, &v), m)
+		if err != nil || len(result.Hits) != 1 || result.Hits[0].Key.Int != key {
+			t.Fatalf("%s, the search gives %v, %v", when, result.Hits, err)
+		}
+		if indexes := len(region.codes.Load().scalars); indexes != wantIndexes {
+			t.Fatalf("%s, there are %d indexes, want %d", when, indexes, wantIndexes)
+		}
+	}
+	finish := func() {
+		for steps := 0; shelf.Index(region); steps++ {
+			if steps > 10 {
+				t.Fatal("the index is never finished")
+			}
+		}
+	}
+	advance := func(from, to int) {
+		delta := view.Delta{File: fmt.Sprint("d", from), After: v.Frontier, Through: v.Frontier + 1}
+		must(t, segment.WriteDelta(t.Context(), store, delta.File, nil, []segment.Section{{Region: 1, Block: wide(from, to)}}))
+		v.Frontier, v.Deltas = delta.Through, append(v.Deltas, delta)
+		must(t, shelf.Advance(t.Context(), regions, &v, v.Frontier))
+	}
+	check("at first", 5, 0)
+	if !shelf.Index(region) {
+		t.Fatal("one step did all the work")
+	}
+	check("after one step", 5, 1)
+	advance(base, base+5)
+	finish()
+	check("once it is finished", base+4, 2)
+	advance(base+5, base+10)
+	check("after a small delta", base+9, 2)
+	advance(base+10, base+added)
+	check("after a large delta", base+added-1, 1)
+	finish()
+	check("once it has been made again", base+added-1, 2)
 }
