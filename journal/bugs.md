@@ -105,7 +105,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | fixed |
 | [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
 | [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
-| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | partly fixed |
+| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | fixed |
 | [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards blocked deletes and drops | fixed |
 | [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
 | [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |
@@ -193,8 +193,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | open |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | open |
 | [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | open |
-| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | open |
-| [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | open |
+| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | fixed |
+| [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | open |
 | [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | open |
 | [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
@@ -203,3 +203,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [167](bug-167-failed-seals-repeat-their-takedowns.md) | Failed seals store the same takedowns again at every attempt | fixed |
 | [168](bug-168-damage-found-during-a-compaction.md) | Rows are missed if they are sealed while a region is compacted and found damaged | fixed |
 | [169](bug-169-write-during-a-drop.md) | A write that raced a drop was refused as unavailable, and not as not found | fixed |
+| [170](bug-170-scalar-indexes-hold-up-seals.md) | One search's scalar indexes held up a collection's seals | fixed |
