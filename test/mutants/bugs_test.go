@@ -111,7 +111,7 @@ var bugs = []bug{
 	{7, "show a sealed row that was replaced", "handoff-races", in("gateway/merge.go", "|| sealed && fate.Changed", "")},
 	{7, "skip a gap in the feed", simulator, in("snapshot/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
 
-	{8, "tag a whole call by its first row", "handoff-races", in("gateway/route.go", "Nearest(rows.Row(i).Vector)", "Nearest(rows.Row(0).Vector)")},
+	{8, "tag a whole call by its first row", "handoff-races", in("gateway/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
 	{8, "trust the tag of a rewritten region", "handoff-races", in("gateway/route.go", "if found ||", "if found || true ||")},
 
 	{9, "hold elections after 2 s", "time-tick-stall", in("shardlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
