@@ -10,8 +10,10 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/panics"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 const (
@@ -34,6 +36,8 @@ type folder struct {
 	held  map[header]*run
 	// spoiled are copies that the local disk has damaged. They stay open until lookups have been given others.
 	spoiled []*run
+	// owner is set in a folder of deletes and calls, which is mended if the store loses part of it.
+	owner *catalog.ShardID
 }
 
 func (f *folder) objectName(h header, part int64) string {
@@ -63,22 +67,34 @@ func wholeRuns(objects []blob.Object) (whole []header) {
 
 // put stores a run. It may be repeated.
 func (f *folder) put(ctx context.Context, r *run) error {
+	_, err := f.putParts(ctx, r)
+	return err
+}
+
+// putParts stores a run, or returns the number of the part that failed.
+func (f *folder) putParts(ctx context.Context, r *run) (int64, error) {
 	for offset := int64(0); offset == 0 || offset < r.size(); offset += partBytes {
 		data := make([]byte, min(partBytes, r.size()-offset))
 		if len(data) > 0 {
 			if _, err := r.data.ReadAt(data, offset); err != nil {
-				return err
+				return offset / partBytes, err
 			}
 		}
 		if err := f.store.Put(ctx, f.objectName(r.header, offset/partBytes), data); err != nil && !errors.Is(err, blob.ErrExists) {
-			// Nobody else writes a run that has a nonce, so it is not whole unless that was its last part, and was stored after all.
-			if r.nonce != 0 && (offset+partBytes < r.size() || offset > 0 && f.lacks(ctx, r.header, offset/partBytes)) {
-				err = errors.Join(err, f.removeParts(ctx, r.header, offset/partBytes))
-			}
-			return err
+			return offset / partBytes, err
 		}
 	}
-	return nil
+	return 0, nil
+}
+
+// putMerged stores a run that has just been given its nonce, and leaves no parts behind if it cannot.
+func (f *folder) putMerged(ctx context.Context, r *run) error {
+	part, err := f.putParts(ctx, r)
+	// Nobody else has the run, so it is not whole unless that was its last part, and was stored after all.
+	if err != nil && ((part+1)*partBytes < r.size() || part > 0 && f.lacks(ctx, r.header, part)) {
+		err = errors.Join(err, f.removeParts(ctx, r.header, part))
+	}
+	return err
 }
 
 // lacks reports whether the store says that it does not have a part.
@@ -121,23 +137,41 @@ func (f *folder) get(ctx context.Context, h header) (*run, error) {
 
 // coverage is a set of runs, and what they are known to hold.
 type coverage struct {
-	runs []*run // the inherited ones, and then the others by rising time
+	runs []*run // the inherited ones, the recovered ones, and then the others by rising time
 	// The runs have every write in (lost, through].
 	lost, through hlc.Timestamp
 	// inheritedLost is the time up to which the record of the earlier collections may lack something.
 	inheritedLost hlc.Timestamp
 }
 
+// unrecovered returns the gaps whose deletes have not been looked for elsewhere.
+func (c coverage) unrecovered() []takedown.Interval {
+	var held []takedown.Interval
+	for _, r := range c.runs {
+		held = append(held, takedown.Interval{After: r.after, Through: r.through})
+	}
+	return takedown.Interval{Through: c.lost}.Without(held)
+}
+
 // choose returns the runs that are worth reading, and the interval that they cover without a gap. Every write up to
 // sealed has been stored, so a gap before that time is a loss. A later one is a seal that is still running.
 func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through hlc.Timestamp) {
+	rank := func(h header) int {
+		switch {
+		case h.inherited():
+			return 0
+		case h.recovered():
+			return 1
+		}
+		return 2
+	}
 	slices.SortFunc(all, func(a, b header) int {
-		return cmp.Or(cmp.Compare(min(a.through, 1), min(b.through, 1)), cmp.Compare(a.after, b.after), cmp.Compare(b.through, a.through),
-			cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.lost, b.lost), cmp.Compare(a.nonce, b.nonce))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.after, b.after), cmp.Compare(b.through, a.through),
+			cmp.Compare(a.lost, b.lost), cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.nonce, b.nonce))
 	})
 	for _, h := range slices.Compact(all) {
 		switch {
-		case h.inherited():
+		case h.inherited(), h.recovered():
 			chosen = append(chosen, h)
 		case h.through > through && h.after <= max(through, sealed):
 			if h.after > through {
@@ -179,7 +213,10 @@ func (f *folder) load(ctx context.Context, objects []blob.Object, sealed hlc.Tim
 			continue
 		}
 		for _, h := range chosen {
-			c.runs, c.inheritedLost = append(c.runs, f.held[h]), max(c.inheritedLost, h.lost)
+			c.runs = append(c.runs, f.held[h])
+			if !h.recovered() {
+				c.inheritedLost = max(c.inheritedLost, h.lost)
+			}
 		}
 		return c, nil
 	}
@@ -239,9 +276,9 @@ func (f *folder) removeReplaced(ctx context.Context, objects []blob.Object, by .
 	for _, object := range objects {
 		h, ok := parseName(object.Name)
 		replaces := func(other header) bool {
-			return h.after >= other.after && h.through <= other.through && (h.after != other.after || h.through != other.through)
+			return !other.recovered() && h.after >= other.after && h.through <= other.through && (h.after != other.after || h.through != other.through)
 		}
-		if ok && !h.inherited() && slices.ContainsFunc(by, replaces) {
+		if ok && !h.inherited() && !h.recovered() && slices.ContainsFunc(by, replaces) {
 			replaced = append(replaced, object)
 		}
 	}

@@ -52,6 +52,7 @@ func hasInherited(objects []blob.Object) bool {
 
 // source is the record of one shard of an earlier collection.
 type source struct {
+	id      catalog.ShardID
 	path    string
 	objects []blob.Object
 }
@@ -70,7 +71,8 @@ func (s Shard) sources(ctx context.Context) (found []source, err error) {
 			}
 			sufficient = sufficient && hasInherited(objects)
 			if n.id < s.ID.Collection {
-				found = append(found, source{s.nameFolder() + fmt.Sprintf(shardFolderFormat, n.id, index, len(n.byShard)), objects})
+				path := s.nameFolder() + fmt.Sprintf(shardFolderFormat, n.id, index, len(n.byShard))
+				found = append(found, source{catalog.ShardID{Collection: n.id, Index: index}, path, objects})
 			}
 		}
 		if sufficient {
@@ -103,9 +105,15 @@ func (s Shard) inherit(ctx context.Context, dir string) (*run, error) {
 		}
 	}()
 	for _, source := range sources {
-		f := &folder{store: s.Store, path: source.path, dir: dir}
+		f := &folder{store: s.Store, path: source.path, dir: dir, owner: &source.id}
 		folders = append(folders, f)
 		c, err := f.load(ctx, source.objects, hlc.Max)
+		if err == nil {
+			err = f.recoverDeletes(ctx, c)
+		}
+		if err == nil {
+			c, err = f.load(ctx, source.objects, hlc.Max)
+		}
 		if err != nil {
 			return nil, err
 		}

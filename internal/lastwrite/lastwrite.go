@@ -7,6 +7,7 @@
 //
 // Invariant: every interval of a shard's log is in a run of deletes and calls, even if it has none, before a view that has it is published,
 // or its dropped collection leaves the catalog. A reader therefore sees a lost or damaged run as a gap, and says so.
+// It takes the gap's deletes from the record that restores use, for as far back as that reaches.
 package lastwrite
 
 import (
@@ -45,14 +46,15 @@ const (
 	refreshEvery = 20 * time.Second
 	// retryPause follows a failure.
 	retryPause = 500 * time.Millisecond
+	// A drop tries its last run tailTries times in a row, tailPause apart.
+	tailTries, tailPause = 3, 20 * time.Millisecond
 	// refreshTimeout bounds a refresh and its merge. The runs that it has read by then are kept for the next.
 	refreshTimeout = 30 * time.Minute
 )
 
-func keyDigest(key schema.Key) uint64 {
-	digest := takedown.DigestOf(key)
-	return binary.LittleEndian.Uint64(digest[:]) &^ callBit
-}
+func keyDigest(key schema.Key) uint64 { return shorten(takedown.DigestOf(key)) }
+
+func shorten(digest takedown.Digest) uint64 { return binary.LittleEndian.Uint64(digest[:]) &^ callBit }
 
 // callDigest hides a fingerprint, from which the key of a call with only one could be worked out.
 func callDigest(fingerprint uint64) uint64 {
@@ -97,7 +99,7 @@ func (s Shard) nameFolder() string {
 
 // lasting returns the folder of deletes and calls, which outlives the collection.
 func (s Shard) lasting() *folder {
-	return &folder{store: s.Store, path: s.nameFolder() + fmt.Sprintf(shardFolderFormat, s.ID.Collection, s.ID.Index, s.Shards)}
+	return &folder{store: s.Store, path: s.nameFolder() + fmt.Sprintf(shardFolderFormat, s.ID.Collection, s.ID.Index, s.Shards), owner: &s.ID}
 }
 
 // written returns the folder of written keys, which is removed with the collection's logs.
@@ -135,7 +137,7 @@ func (s Shard) RemoveEarlierAttempts(ctx context.Context, after hlc.Timestamp) e
 		}
 		longest := header{after: after}
 		for _, h := range wholeRuns(objects) {
-			if h.after == after {
+			if h.after == after && !h.recovered() {
 				longest.through = max(longest.through, h.through)
 			}
 		}
@@ -147,20 +149,28 @@ func (s Shard) RemoveEarlierAttempts(ctx context.Context, after hlc.Timestamp) e
 }
 
 // AddTail stores the changes later than after, in a shard whose log has committed a drop. A drop may be the only way to free
-// a full store. So if the run is refused twice, it leaves out the calls, and the name's next collection sees a gap.
+// a full store. So it leaves out the calls, and the name's next collection sees a gap, if the store refuses the
+// whole run both before and after it has taken the deletes alone. A store that was merely down takes it then.
 func (s Shard) AddTail(ctx context.Context, after hlc.Timestamp, changes []*growing.Change) error {
 	ctx, entries := blob.UsingReserve(ctx), deletesAndCalls(changes)
-	tail := newRun(after, hlc.Max, slices.Clone(entries))
-	err := s.lasting().put(ctx, tail)
-	if err != nil {
-		err = s.lasting().put(ctx, tail)
-	}
-	if err == nil || len(changes) == 0 {
+	whole := newRun(after, hlc.Max, slices.Clone(entries))
+	putWhole := func() error {
+		err := s.lasting().put(ctx, whole)
+		for tries := 1; err != nil && tries < tailTries && wait.Sleep(ctx, tailPause) == nil; tries++ {
+			err = s.lasting().put(ctx, whole)
+		}
 		return err
 	}
-	tail = newRun(after, hlc.Max, slices.DeleteFunc(entries, func(e entry) bool { return e.digest&callBit != 0 }))
-	tail.lost = changes[len(changes)-1].Time
-	return s.lasting().put(ctx, tail)
+	if err := putWhole(); err == nil || len(changes) == 0 {
+		return err
+	}
+	deletes := newRun(after, hlc.Max, slices.DeleteFunc(entries, func(e entry) bool { return e.digest&callBit != 0 }))
+	deletes.lost = changes[len(changes)-1].Time
+	if err := s.lasting().put(ctx, deletes); err != nil {
+		return err
+	}
+	_ = putWhole() // Readers prefer it if it is there.
+	return nil
 }
 
 // Record is one replica's access to its shard's record. It is safe for concurrent use.
@@ -251,13 +261,18 @@ func (r *Record) update(ctx context.Context, t *tree, sealed hlc.Timestamp, comp
 		t.folder.keepOnly([]*run{inherited})
 	}
 	objects, err := t.refresh(ctx, sealed)
+	var unstored error // It must not stop a merge, which may make room.
+	if err == nil && t == r.lasting {
+		c, _ := t.storedSoFar()
+		unstored = t.folder.putMissing(ctx, c.runs, objects)
+	}
 	if err == nil && inherited != nil {
 		err = r.shard.removeInherited(ctx) // If this fails, the name's next collection removes them.
 	}
 	if err == nil && compact {
 		err = cpu.Run(cpu.Compaction, func() error { return t.compact(ctx, objects) })
 	}
-	return err
+	return errors.Join(err, unstored)
 }
 
 // Query asks about the keys and the call of one write.

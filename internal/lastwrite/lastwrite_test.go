@@ -19,13 +19,14 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
-	"github.com/parcelbright/tidewater/test/regression"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 // flakyStore can refuse to list, or hang.
 type flakyStore struct {
 	blob.Store
 	down, hung atomic.Bool
+	unreadable atomic.Bool // Get fails
 	beforeGet  func()
 	refuses    func(name string, size int) bool // a Put
 }
@@ -50,6 +51,9 @@ func (s fullStore) Put(ctx context.Context, name string, data []byte) error {
 func (s *flakyStore) Get(ctx context.Context, name string) ([]byte, error) {
 	if s.beforeGet != nil {
 		s.beforeGet()
+	}
+	if s.unreadable.Load() {
+		return nil, errors.New("the store is down")
 	}
 	return s.Store.Get(ctx, name)
 }
@@ -315,8 +319,129 @@ func TestABriefOutageDuringADropLeavesNoGap(t *testing.T) {
 		got = newReplica(t, shardOf(store, 2, 0, 1), 100).ask(nil, 7)
 	})
 	if got.InheritedLost != 0 || got.Applied == 0 {
-		regression.Fatalf(t, 154, "the answer is %+v", got)
+		t.Errorf("the answer is %+v", got)
 	}
+}
+
+// However long the outage, the drop either fails, and is repeated, or stores its calls.
+func TestNoOutageDuringADropLeavesAGap(t *testing.T) {
+	for outage := range 4 * tailTries {
+		synctest.Test(t, func(t *testing.T) {
+			failures := 0
+			store := &flakyStore{Store: blob.NewMemory(), refuses: func(string, int) bool { failures--; return failures >= 0 }}
+			first := newReplica(t, shardOf(store, 1, 0, 1), 10)
+			first.write(keysOf(1, 1), nil, 7)
+			first.write(nil, keysOf(1, 1), 0)
+			failures = outage
+			for first.AddTail(t.Context(), 0, first.segment.Since(0)) != nil {
+			}
+			first.stop()
+			if got := newReplica(t, shardOf(store, 2, 0, 1), 100).ask(nil, 7); got.InheritedLost != 0 || got.Applied == 0 {
+				t.Errorf("after %d failed puts the answer is %+v", outage, got)
+			}
+		})
+	}
+}
+
+// recordForRestores stores the unsealed deletes as every seal does, and did before there was a record of last writes.
+func (r *replica) recordForRestores() {
+	floor, newest := r.segment.Bounds()
+	var entries []takedown.Entry
+	for _, c := range r.segment.Since(floor) {
+		for _, key := range c.Deletes {
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
+		}
+	}
+	sealed := takedown.Interval{After: floor, Through: newest}
+	r.check(takedown.NewRecord(r.Store, uint64(r.ID.Collection)).AddSealed(r.t.Context(), r.ID.Index, sealed, entries))
+}
+
+func (r *replica) remove(objects ...blob.Object) {
+	for _, object := range objects {
+		r.check(r.Store.Delete(r.t.Context(), object.Name))
+	}
+}
+
+// Bug 154.
+func TestDeletesFromBeforeAnUpgradeAreRecoveredAndKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &flakyStore{Store: blob.NewMemory()}
+		r := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		r.stop()
+		r.write(nil, keysOf(1, 2), 0)
+		upgraded := r.write(nil, keysOf(100, 2*maxInMemory/entryBytes), 0)
+		r.recordForRestores()
+		r.segment.Trim(upgraded)
+
+		store.unreadable.Store(true)
+		r.restart()
+		if got := r.ask(keysOf(1, 3), 0); !got.Failed {
+			t.Errorf("while the deletes cannot be read, the answer is %+v", got)
+		}
+		store.unreadable.Store(false)
+		time.Sleep(2 * retryPause)
+		r.write(keysOf(2, 1), nil, 0)
+		for range 3 {
+			r.write(nil, keysOf(50, 1), 0)
+			r.seal(true)
+			time.Sleep(refreshEvery + time.Second)
+			if got := r.ask(keysOf(1, 3), 0); len(got.Down) != 1 || got.Deleted != 11 || got.OfDeletesAndCalls.Lost != upgraded || got.Inherits || got.InheritedLost != 0 {
+				t.Errorf("the answer is %+v", got)
+			}
+			r.remove(r.objects("takedowns/")...) // as after a week
+			r.restart()
+		}
+		r.drop()
+		if got := newReplica(t, shardOf(store, 2, 0, 1), 100).ask(keysOf(1, 1), 0); len(got.Down) != 1 {
+			t.Errorf("in a later collection the answer is %+v", got)
+		}
+	})
+}
+
+// Bug 154.
+func TestTheDeletesOfLostRunsAreRecovered(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+			r.stop()
+			for key := range 5 {
+				r.write(nil, keysOf(key, 1), 0)
+				r.recordForRestores()
+				r.seal(true)
+			}
+			runs := r.objects(r.nameFolder())
+			r.remove(runs[3])
+			r.restart()
+			r.stop()
+			r.remove(runs[1]) // This gap is earlier than one that has been mended.
+			if dropped {
+				r.drop()
+				r = newReplica(t, shardOf(r.Store, 2, 0, 1), 100)
+			}
+			r.restart()
+			if got := r.ask(keysOf(0, 6), 0); len(got.Down) != 5 || max(got.OfDeletesAndCalls.Lost, got.InheritedLost) != 14 {
+				t.Errorf("dropped %v: the answer is %+v", dropped, got)
+			}
+		})
+	}
+}
+
+// Bug 154.
+func TestAReplicaStoresALostRunAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+		r.write(nil, keysOf(1, 2*smallRun), 7) // too large to be merged with the next
+		r.seal(true)
+		time.Sleep(refreshEvery + time.Second)
+		r.remove(r.objects(r.nameFolder())...)
+		r.write(nil, keysOf(0, 1), 0)
+		r.seal(true)
+		time.Sleep(refreshEvery + time.Second)
+		r.restart()
+		if got := r.ask(keysOf(1, 1), 7); len(got.Down) != 1 || got.Applied == 0 || got.OfDeletesAndCalls.Lost != 0 {
+			t.Errorf("the answer is %+v", got)
+		}
+	})
 }
 
 func TestALostOrDamagedRunIsAGapThatNoMergeHides(t *testing.T) {

@@ -46,7 +46,7 @@ func (e entry) appendTo(data []byte) []byte {
 type header struct {
 	// The run has the writes in (after, through]. Both are zero for an inherited run.
 	after, through hlc.Timestamp
-	// lost is the time up to which an inherited run, or the last run of a dropped collection, may lack something.
+	// lost is the time up to which an inherited run, a recovered one, or the last run of a dropped collection, may lack something.
 	lost     hlc.Timestamp
 	count    int64
 	checksum uint64
@@ -55,6 +55,9 @@ type header struct {
 }
 
 func (h header) inherited() bool { return h.through == 0 }
+
+// recovered reports whether the run has only those deletes of a gap that could be found elsewhere. The gap remains.
+func (h header) recovered() bool { return h.through != 0 && h.lost == h.through }
 
 func (h header) size() int64 { return h.count * entryBytes }
 

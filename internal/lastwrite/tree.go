@@ -148,6 +148,10 @@ func (t *tree) refresh(ctx context.Context, sealed hlc.Timestamp) ([]blob.Object
 			return nil, err
 		case c.lost > suspected: // A listing during a merge can miss both its inputs and its output.
 			suspected = c.lost
+		case t.folder.owner != nil && len(c.unrecovered()) > 0:
+			if err := t.folder.recoverDeletes(ctx, c); err != nil {
+				return nil, err
+			}
 		default:
 			t.publish(c)
 			return objects, nil
@@ -187,7 +191,7 @@ func dueForMerging(runs []*run, limit int64) (first int, size int64) {
 	first = len(runs)
 	var later int64
 	for i, r := range slices.Backward(runs) {
-		if r.inherited() || i+1 < len(runs) && r.through < runs[i+1].after {
+		if r.inherited() || r.lost != 0 || i+1 < len(runs) && r.through < runs[i+1].after {
 			break // A merged run must not hide a gap.
 		}
 		if later+r.size() > limit {
@@ -207,13 +211,12 @@ func (t *tree) storeMerged(ctx context.Context, inputs []*run, size int64) (*run
 	for _, r := range inputs {
 		cursors = append(cursors, r.cursor())
 	}
-	last := inputs[len(inputs)-1]
-	h := header{after: inputs[0].after, through: last.through, lost: last.lost, nonce: rand.Uint32() | 1}
+	h := header{after: inputs[0].after, through: inputs[len(inputs)-1].through, nonce: rand.Uint32() | 1}
 	merged, err := merge(t.folder.dir, h, cursors, size)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.folder.put(blob.Gently(ctx), merged); err != nil {
+	if err := t.folder.putMerged(blob.Gently(ctx), merged); err != nil {
 		merged.close()
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/shardlog"
+	takedowns "github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/test/regression"
 )
 
@@ -193,6 +194,24 @@ func TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder(t *testing.T) {
 	s.wait(2 * time.Hour)
 	if later := s.try(wideRow(1, 1), s.pymilvus(1)); first != protocol.Superseded || later != protocol.Applied {
 		t.Errorf("the verdict is %v at first, and %v later", first, later)
+	}
+}
+
+// Bug 154. Earlier builds did record their deletes for restores.
+func TestAnOldRetryAcrossAnUpgrade(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	s.try(wideRow(1, 1), s.pymilvus(1))
+	s.try(oneDelete(1), s.pymilvus(2))
+	deletes := []takedowns.Entry{{Key: takedowns.DigestOf(schema.Key{Int: 1}), Time: s.newest}}
+	if err := takedowns.NewRecord(s.where.Store, 1).AddSealed(t.Context(), 0, takedowns.Interval{Through: s.newest}, deletes); err != nil {
+		t.Fatal(err)
+	}
+	s.deleteMany(maxKeysPerWrite + 1)
+	s.seal(false)
+	s.wait(25 * time.Hour)
+	s.deleteMany(1)
+	if retry, fresh := s.try(wideRow(1, 1), s.pymilvus(1)), s.try(wideRow(2, 1), s.pymilvus(3)); retry != protocol.Superseded || fresh != protocol.Applied {
+		t.Errorf("the verdict is %v for the retry, and %v for a fresh key", retry, fresh)
 	}
 }
 

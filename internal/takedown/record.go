@@ -142,7 +142,7 @@ func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit fun
 		var reads errgroup.Group
 		for i, f := range some {
 			reads.Go(func() error {
-				batches[i], good[i] = r.read(ctx, f)
+				batches[i], good[i], _ = r.read(ctx, f) // A file that cannot be read is a gap.
 				return ctx.Err()
 			})
 		}
@@ -172,6 +172,35 @@ func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit fun
 	return wanted.Without(wanted.Without(gaps)), nil
 }
 
+// ScanShard passes to visit, in batches, all that is left of one shard's deletes in an interval. Some may come twice.
+// Unlike Scan it fails if the store does, so whatever it leaves out has expired, or is lost or damaged.
+func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit func([]Entry) error) error {
+	// The file that has the interval's end may reach beyond it, and be in a later hour's folder.
+	files, err := r.list(ctx, Interval{wanted.After, hlc.Max})
+	if err != nil {
+		return err
+	}
+	files = slices.DeleteFunc(files, func(f file) bool { return f.shard != shard || f.count == 0 || f.After >= wanted.Through })
+	for some := range slices.Chunk(files, readsAtOnce) {
+		batches := make([][]Entry, len(some))
+		var reads errgroup.Group
+		for i, f := range some {
+			reads.Go(func() (err error) {
+				batches[i], _, err = r.read(ctx, f)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		outside := func(e Entry) bool { return e.Time <= wanted.After || e.Time > wanted.Through }
+		if err := visit(slices.DeleteFunc(slices.Concat(batches...), outside)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // list returns the files that may hold deletes in an interval.
 func (r Record) list(ctx context.Context, wanted Interval) (files []file, err error) {
 	folders := []string{r.folder}
@@ -198,16 +227,20 @@ func (r Record) list(ctx context.Context, wanted Interval) (files []file, err er
 }
 
 // read returns a file's entries, and whether it is intact. The name alone proves that a file is empty.
-func (r Record) read(ctx context.Context, f file) ([]Entry, bool) {
+// An error means that the store did not say.
+func (r Record) read(ctx context.Context, f file) ([]Entry, bool, error) {
 	if f.count == 0 {
-		return nil, f.checksum == f.sum(Marshal(nil))
+		return nil, f.checksum == f.sum(Marshal(nil)), nil
 	}
 	data, err := r.store.Get(ctx, f.object)
+	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return nil, false, err
+	}
 	if err != nil || f.checksum != f.sum(data) {
-		return nil, false
+		return nil, false, nil
 	}
 	entries, err := Unmarshal(data)
-	return entries, err == nil
+	return entries, err == nil, nil
 }
 
 // Prune deletes the files of all collections that have outlived Retention by an hour,
