@@ -17,22 +17,34 @@ is in exactly the state of the new call. A schema mismatch makes a thread echo a
 
 ## Fix
 
-The gateway waits for A, and no wait is long enough for a thread that never returns. These remain exposed:
+The gateway waits for A, and no wait is long enough for a thread that never returns. But B used to take A's place in any round, and so inherit its failures. Two rules now stop that.
 
-- A gives up, as when its timeout passes, and B arrives in the next 10 s. B then looks like a new call that was slow once.
-- B arrives while A sleeps between two later rounds, and that sleep is longer than half B's timeout.
-- B arrives within about 160 ms of A's first challenge, and A stays away for over 120 ms, as when it had lost three attempts or more, or its process stalls. A longer hold would keep a new insert past the 200 ms after which any takedown stops it.
-- The log had seen the insert apply twice, and A stays away for over 4 s, or half its timeout.
+- An attempt that returns too early for the failures counted so far is some other call, and the count begins again.
+- A call that passes in the third round or later is sent back once more, and must stay away for as long as its failures require.
+
+In each case that is left, the gateway sees the same as for an honest call.
+
+| The retry B passes if | The honest history that looks the same |
+|---|---|
+| A gives up after one round, and B arrives in the next 10 s | A new call is slow once |
+| A gives up after two rounds, and B arrives 30 to 90 ms later | The same. Another round would keep it past the 200 ms after which any takedown stops it |
+| A gives up after any round, and B arrives 10 to 30 ms later | A gave up earlier, and a new call that was first seen in that round returns at once |
+| A gives up later, and B has lost as many attempts as A was sent back, or is delayed by as much | A new call is slow several times |
+| A gives up later, B arrives when a new call would, and half its timeout has gone | The same, and another round might outlast that call's timeout |
+| A is asleep for longer than half B's timeout, or for over 4 s | A new call that is slow, and must be answered within its timeout |
+| B arrives within about 160 ms of A's first challenge, and A stays away for over 120 ms | A new call returns at once, and must apply within 200 ms |
 
 A retry also applies along with an identical call that really is new. A retry ID, or a client for each thread, avoids all of this.
 
 ## Tests
 
 The case `never returns` of `test_retry_that_arrives_when_a_challenged_twin_is_due` is expected to fail. The first test of this bug, `test_identical_upserts_that_two_threads_lost`, must now pass.
+So must `TestARetryDoesNotInheritTheRoundsOfATwinThatGaveUp`, `TestANewCallPassesAfterATwinThatGaveUp` and `TestASlowNewCallPassesItsConfirmation`.
 
 ## Cost
 
-See bug 32.
+See bug 32. A new call that was over 60 ms late twice is sent once more, which takes 0.3 to 2.4 s and the time to encode it.
+A new call can fail if it is over 20 ms late, and an identical one gave up after two rounds or more within the last 10 s.
 
 ## Review
 

@@ -1,26 +1,51 @@
 # Bug 154: an old retry undoes a takedown that is missing from the record of last writes
 
-State: open
+State: partly fixed
 
 ## How it showed
 
 This is what remains of [bug 138](bug-138-retry-older-than-assumed.md). A row is taken down under a build that kept no [record of last writes](record-of-last-writes.md), and the cluster is upgraded.
 Over an hour later pymilvus resends the row's insert, and the row comes back. With a timeout, that timeout and 15 s are enough.
 The record also has a gap if the store loses part of it, and after a restore from another cluster.
-Two failed puts during a drop are taken for a full store, and leave a gap in the calls, though not in the deletes.
+Two failed puts during a drop were taken for a full store, and left a gap in the calls.
 
 ## Cause
 
-A shard cannot know which keys were deleted in a gap. It challenges every call for as long as a call is likely to be that old, and then stops.
+A shard did not know which keys were deleted in a gap. It challenged every call for as long as a call is likely to be that old, and then stopped.
 
 ## Fix
 
-None was tried. Challenging for ever would bring back [bug 137](bug-137-honest-calls-fail-the-challenge.md) for every upgraded collection. The deletes that restores replay are kept for seven days, and could fill part of an upgrade's gap.
+- **A replica stores a lost run again** from its own copy, at its next refresh. That brings back deletes and calls of any age.
+- **Failing that, the gap's deletes are [recovered](../internal/lastwrite/mend.go)** from the record that restores use, which 624ed7e wrote too. It reaches back a week, and what is
+  recovered is kept for ever. A replica does this before it answers from the record. Unsealed writes were already read from the log.
+- **A Go client's identifier now has the day of its `Connect`.** That SDK never changes it, so none of its calls is older. A gap stops its retries of inserts, at any age, if it connected before the gap ended.
+- **A drop leaves out its calls** only if the store refuses them three times, then takes the deletes alone, and then refuses them three times more. After a plain outage the drop has stored them, or fails and is repeated.
+
+### What is left
+
+The cluster has no record of deletes from over a week before the gap was found, from another cluster, or in a collection that was dropped before the upgrade, and none of a gap's calls.
+So a pymilvus retry that is over an hour late can still undo such a takedown. It can also repeat a call from the gap, which brings back an auto-ID row, or erases or overwrites a later write. So can a Go retry of a delete.
+
+These two histories leave the same data, and send the same request.
+
+1. A key was never used. A client connects and inserts it with `_async=True`. It must apply at this attempt, since there will be no other.
+2. The key was inserted and taken down in the gap, and the reply to the insert was lost. Its client connects and resends it. It must not apply.
+
+A gap cannot go on challenging only those callers who will answer, since that [shows only afterwards](bug-155-relisting-that-cannot-be-challenged.md). Nor does anything date a pymilvus call. Its send time is renewed, its schema's timestamp comes from a cache
+that is read again, and `MilvusClient` gets a new identifier between two attempts. Challenging every write for ever would stop the retry, and would fail every `_async=True` write and every slow batch in an upgraded collection.
+That is [bug 137](bug-137-honest-calls-fail-the-challenge.md), so we did not. Go's deletes are left out by choice: a gap would stop that client's resent takedowns for as long as it stayed connected.
 
 ## Tests
 
-`TestAnOldRetryAcrossAGapInTheRecord` and `TestABriefOutageDuringADropLeavesNoGap` are expected to fail.
+`TestAnOldRetryAcrossAnUpgrade`, `TestDeletesFromBeforeAnUpgradeAreRecoveredAndKept`, `TestTheDeletesOfLostRunsAreRecovered`, `TestAReplicaStoresALostRunAgain`, `TestABriefOutageDuringADropLeavesNoGap`,
+`TestNoOutageDuringADropLeavesAGap`, `TestAGoRetryIsDatedByItsClientsConnect` and `TestAGapCountsAtAnyAgeForAClientThatConnectedBeforeIt`.
+
+`TestAnOldRetryAcrossAGapInTheRecord` is the second history, and is expected to fail. `TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder` is the first.
 
 ## Cost
 
-None.
+- After an upgrade each replica lists its collection's record for restores once, and pymilvus writes are challenged until it has read it. The time was not measured.
+- Nothing says whether a recovered key was listed again within the gap. So its next pymilvus write is challenged, and fails with `_async=True`.
+- A Go client's retries of inserts get "outcome unknown" after a gap, until it connects anew on a later day. That includes every client that connected to an earlier build, if the collection has a gap.
+- Discarding old runs now needs the shard's replicas to be stopped.
+- The store has a new kind of run, whose name says that it may lack something up to its own end. The messages between nodes changed.

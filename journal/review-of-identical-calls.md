@@ -18,7 +18,7 @@ Two coordinators would have gone on for as long as the store stayed slow. The ch
 
 - [Bug 127](bug-127-twins-that-never-applied.md) is wider than was said. If the first thread gives up, the second need not come 10 to 30 ms later: any time in the next 10 s will do.
   After a first round that looks exactly like a new call that was slow once. After later rounds some of these histories could be told apart, at the price of more failures
-  of the kind in bug 148. That has not been tried.
+  of the kind in bug 148. That has since been done.
 - [Bug 148](bug-148-identical-calls-from-several-threads.md) is not rare on a busy machine. With six clusters on four cores, 4 and 10 calls of 1,200 failed in `test_ordinary_work_with_identical_calls_at_once`.
   The model above shows that takedowns fail too, once threads are often over 100 ms late.
 - A held call keeps its request in the gateway's memory budget. It takes none of the limiter's slots.

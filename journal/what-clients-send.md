@@ -17,7 +17,7 @@ also recorded by a stub server, and the two differ in nothing below but the last
 | Timeout sent | The whole, each time | The same | The whole, each time | What is left | | None |
 | Identifier | New after `UNAVAILABLE` with `MilvusClient`; kept by the ORM | New after `UNAVAILABLE` | Kept; the first call may lack it | Kept | | None |
 | A retry is marked by | **Nothing** | **Nothing** | Its old send time | `x-retry-attempty` | Its retry ID | |
-| Other | No resend after code 8 with `_async=True` or `retry_on_rate_limit=False` | Differs only in its user agent. 3.0.2 ignores a delete's Status | A retry does not end its stream | | | |
+| Other | No resend at all with `_async=True`, and none after code 8 with `retry_on_rate_limit=False` | Differs only in its user agent. 3.0.2 ignores a delete's Status | A retry does not end its stream | | | |
 
 So a server can know this much.
 

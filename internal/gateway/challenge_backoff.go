@@ -21,6 +21,8 @@ const (
 	maxTrial = time.Second
 	// cappedFailures is the failure after which pymilvus sleeps so long that the next sleep is hardly longer.
 	cappedFailures = 6
+	// confirmedFrom is the first round whose result is confirmed by another. An earlier one may still end within protocol.RaceWindow.
+	confirmedFrom = 3
 	// maxRounds ends a test that other calls keep joining.
 	maxRounds = 12
 )
@@ -34,6 +36,7 @@ const (
 //
 // An early arrival may instead be another thread's retry, seen for the first time. The call that was sent back
 // then returns later, and is one arrival too many. So no call passes until that one has had time to return.
+// If it never does, the newcomer must not inherit its failures. The count begins again whenever the absences are too short for it.
 type backoffTest struct {
 	// Challenge is the calls' common record. Its Answers counts the rounds, and its times are those of one of the first calls.
 	protocol.Challenge
@@ -44,6 +47,7 @@ type backoffTest struct {
 	departed       int       // attempts that arrived in this round, and ended without a ruling
 	touched        time.Time // when an attempt last arrived, or asked for its ruling
 	closing        time.Time // when lastLook began, or zero
+	confirming     bool      // see needsConfirmation
 }
 
 // heldAttempt is an attempt that has arrived in the current round.
@@ -159,19 +163,32 @@ func (t *backoffTest) judge(now time.Time) (decision protocol.Ruling, due time.T
 			absences = append(absences, absence)
 		}
 	}
-	if len(absences) < t.owed {
+	// In the worst case, the attempts that were owed are those that came last.
+	slices.Sort(absences)
+	absences = absences[max(len(absences)-t.owed, 0):]
+	known, shown := t.tally(absences)
+	replaced := shown < known // Some arrival is too early to be the call whose place it has.
+	if t.confirming && len(absences) == t.owed && !replaced {
+		return protocol.Pass, due
+	}
+	if replaced {
+		known = len(absences)
+	}
+	mayAllBeRetries := shown >= known+len(absences) // Each has then failed once more than it was sent back.
+	if len(absences) < t.owed || replaced && mayAllBeRetries {
 		due = t.answered.Add(maxHold)
-		if len(absences)+t.departed >= t.owed {
+		if t.departed >= max(t.owed-len(absences), 1) {
 			due = t.answered.Add(minHold) // Those that departed may have been other calls.
 		}
 		if now.Before(due) {
 			return protocol.Undecided, due
 		}
 	}
-	// In the worst case, the attempts that were owed are those that came last.
-	slices.Sort(absences)
-	absences = absences[max(len(absences)-t.owed, 0):]
-	if t.mayAllBeRetries(absences) {
+	if mayAllBeRetries {
+		t.confirming = false
+		if replaced {
+			t.failures = 0
+		}
 		hopeless := t.Answers > 1 && len(absences) == len(t.arrivals) && absences[0] >= protocol.Backoff(cappedFailures)
 		if hopeless || t.Answers >= maxRounds {
 			return protocol.Stop, due
@@ -189,15 +206,26 @@ func (t *backoffTest) judge(now time.Time) (decision protocol.Ruling, due time.T
 	if now.Before(due) {
 		return protocol.Undecided, due
 	}
+	t.confirming = !replaced && t.needsConfirmation(now)
+	if t.confirming {
+		return protocol.SendBack, due
+	}
 	return protocol.Pass, due
 }
 
-// mayAllBeRetries reports whether every call that was sent back can have failed once more than the test knows of.
-func (t *backoffTest) mayAllBeRetries(absences []time.Duration) bool {
+// needsConfirmation reports whether a call that was slow at first, and has now returned in time, must return once more.
+// It may have given up, and have been replaced by a retry. That one has failed less often, and would return too early.
+// The round is left out if it might outlast the call's timeout.
+func (t *backoffTest) needsConfirmation(now time.Time) bool {
+	alone := !t.Shared && t.owed == 1 && len(t.arrivals) == 1
+	return alone && t.Answers >= confirmedFrom && now.Sub(t.began)+protocol.Backoff(t.failures+1) < t.arrivals[0].maxHold
+}
+
+// tally returns how often the calls that have returned were sent back at least, and how often their absences say that they failed at most.
+func (t *backoffTest) tally(absences []time.Duration) (known, shown int) {
 	// A call that is missing may have been in every round, and one that is too many in every round but the last.
 	missing, surplus := t.owed-len(absences), max(len(t.arrivals)-t.owed, 0)
-	known := max(t.failures-missing*t.Answers-surplus*(t.Answers-1), len(absences))
-	shown := 0
+	known = max(t.failures-missing*t.Answers-surplus*(t.Answers-1), len(absences))
 	for _, absence := range absences {
 		failures := 1
 		for failures <= t.Answers && absence >= protocol.Backoff(failures+1) {
@@ -205,7 +233,7 @@ func (t *backoffTest) mayAllBeRetries(absences []time.Duration) bool {
 		}
 		shown += failures
 	}
-	return shown >= known+len(absences)
+	return known, shown
 }
 
 // hold returns how long after the answer a call that is still owed may return.
@@ -218,12 +246,14 @@ func (t *backoffTest) hold() time.Duration {
 		// A retry's last sleep was no longer than the test, and this one is three times that.
 		hold = min(4*t.answered.Sub(t.began), maxHold)
 	}
+	var upload time.Duration // An attempt is counted only once it has been read.
 	for _, a := range t.arrivals {
+		upload = max(upload, a.counted.Sub(a.arrived))
 		if !a.asked.IsZero() {
-			hold = min(hold, a.maxHold)
+			hold = min(hold, a.arrived.Sub(t.answered)+a.maxHold)
 		}
 	}
-	return max(hold, shortest)
+	return max(hold, shortest) + upload
 }
 
 // endRound gives every attempt that is held the same ruling, and begins the next round if there is one.

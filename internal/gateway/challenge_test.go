@@ -18,6 +18,8 @@ type pythonThread struct {
 	twins  bool
 	// hurried has a timeout that allows no hold but the shortest.
 	hurried bool
+	// leaves, unless zero, is how often it is sent back before it gives up.
+	leaves int
 }
 
 func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
@@ -36,7 +38,7 @@ func (p pythonThread) play(t *testing.T, table *ChallengeTable) protocol.Ruling 
 		for ask.Op = protocol.AwaitRuling; found.Ruling == protocol.Undecided; found = table.Answer(t.Context(), ask) {
 			ask.Ago = time.Since(arrived)
 		}
-		if found.Ruling != protocol.SendBack {
+		if found.Ruling != protocol.SendBack || failures-p.lost == p.leaves {
 			return found.Ruling
 		}
 		time.Sleep(protocol.Backoff(failures) + p.delay())
@@ -86,6 +88,49 @@ func TestATwinThatPassesForAnotherIsFoundOut(t *testing.T) {
 					t.Errorf("with a gap of %v, a delay of %v and %d lost attempts, a retry passed", gap, delay, lost)
 				}
 			}
+		}
+	}
+}
+
+// Bug 127. One retry gives up after some rounds, and the other is first seen at any time after that. It passes only if it
+// comes just when a new call would that had been sent back once, or twice if that is as often as the first was.
+func TestARetryDoesNotInheritTheRoundsOfATwinThatGaveUp(t *testing.T) {
+	for leaves := 2; leaves <= 5; leaves++ {
+		var left time.Duration
+		for failures := 2; failures <= leaves; failures++ {
+			left += protocol.Backoff(failures)
+		}
+		for gap := time.Millisecond; gap < 11*time.Second; gap += time.Millisecond + gap/10 {
+			if gap >= protocol.Backoff(1) && (gap < protocol.Backoff(2) || leaves == 2 && gap < protocol.Backoff(3)) {
+				continue
+			}
+			if passes(t, pythonThread{lost: 1, delay: always(0), leaves: leaves}, pythonThread{starts: left + gap, lost: 1, delay: always(0)}) > 0 {
+				t.Errorf("a retry passed that came %v after its twin had left in round %d", gap, leaves)
+			}
+		}
+	}
+}
+
+// An identical call has given up, as one with _async=True does after its first round.
+func TestANewCallPassesAfterATwinThatGaveUp(t *testing.T) {
+	for leaves := 1; leaves <= 4; leaves++ {
+		for starts := 400 * time.Millisecond; starts < 11*time.Second; starts += starts / 5 {
+			if leaves > 1 && starts >= protocol.Backoff(cappedFailures) {
+				break // It is then exactly like the twin's last retry, which is stopped.
+			}
+			for _, hurried := range []bool{false, true} {
+				if passes(t, pythonThread{lost: 1, delay: always(0), leaves: leaves}, pythonThread{starts: starts, delay: always(0), hurried: hurried}) != 1 {
+					t.Errorf("a new call failed that began at %v, after its twin had left in round %d", starts, leaves)
+				}
+			}
+		}
+	}
+}
+
+func TestASlowNewCallPassesItsConfirmation(t *testing.T) {
+	for delay := time.Millisecond; delay < 1600*time.Millisecond; delay += time.Millisecond + delay/10 {
+		if passes(t, pythonThread{delay: always(delay)}) != 1 {
+			t.Errorf("a new call failed that was late by %v each time", delay)
 		}
 	}
 }

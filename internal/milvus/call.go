@@ -27,6 +27,7 @@ type call struct {
 	context.Context
 	cancel  context.CancelFunc
 	budgets *admission.Budgets
+	opened  time.Time // when a gRPC call's headers had arrived
 
 	request admission.Hold // for the request, and what is decoded or built from it
 	charged int64          // to request, before any cap that the budget applies

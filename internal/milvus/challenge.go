@@ -3,6 +3,7 @@ package milvus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 //   - Node's attempts share an idempotency key, so it does not matter.
 //   - pymilvus carries only its backoff from attempt to attempt. It sleeps 10 ms before a call's
 //     first retry, and three times longer before each of the next, whether the cause was a broken
-//     connection or a rate limit. Answered with a rate limit, a new call returns after 10 ms. One that
+//     connection or a rate limit. Sent back once, a new call returns after 10 ms. One that
 //     had already lost an attempt cannot return in less than 30 ms.
 //
 // Delay can only make a new pymilvus call look like a retry, never the reverse. To allow for it the challenge is
@@ -31,10 +32,9 @@ const goBackoff = 180 * time.Millisecond
 // errResend is sent as the gRPC status Unavailable, after which the Go and Node SDKs resend a call.
 var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
 
-// errResendDelete is sent as the gRPC status Aborted, which pymilvus treats as it does a rate limit. Behind some proxies
-// AsyncMilvusClient passes for the synchronous client. It never resends a delete, and 3.0.2 does not report a Status.
-var errResendDelete = errors.New("outcome unknown: this delete may be a retry, and is sent back so that pymilvus's backoff shows whether it is; " +
-	"AsyncMilvusClient needs a retry ID, or a proxy that passes on its user agent as user-agent or x-user-agent")
+// errSentBack is sent as the gRPC status Aborted, after which pymilvus backs off and resends a call, even with retry_on_rate_limit=False.
+// A Status would not do for a delete either. Behind some proxies AsyncMilvusClient passes for the synchronous client, and 3.0.2 does not report one.
+var errSentBack = errors.New("outcome unknown: this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is")
 
 // challengedRequests remembers which requests this gateway has challenged lately. It waits for the record
 // of such a request before it tries the write, and for that of any other only if the write fails.
@@ -58,7 +58,7 @@ func (r *challengedRequests) has(client, request uint64) bool {
 
 // asking returns an operation on the records of this attempt's call.
 func (c *writeCall) asking(op protocol.ChallengeOp) protocol.AskChallenge {
-	return protocol.AskChallenge{Client: c.client.key, Request: c.request, Op: op, Attempt: c.attempt, Ago: time.Since(c.arrived)}
+	return protocol.AskChallenge{Client: c.client.key, Request: c.request, Op: op, Attempt: c.attempt, Ago: time.Since(c.opened)}
 }
 
 // takeRecord starts to fetch the record of the challenge that this attempt may answer. The attempt must end with leave.
@@ -70,7 +70,7 @@ func (c *writeCall) takeRecord(ctx context.Context) {
 	}
 	go func() { // The gateway bounds each wait.
 		ctx := context.WithoutCancel(ctx)
-		ask.Ago = time.Since(c.arrived)
+		ask.Ago = time.Since(c.opened)
 		found := c.server.gateway.Challenge(ctx, ask)
 		c.record <- found
 		if ask.Op != protocol.NoteArrival || !found.Found {
@@ -99,7 +99,7 @@ func (c *writeCall) recall(ctx context.Context) {
 		c.takeRecord(ctx)
 	}
 	found := <-c.record
-	c.recalled, c.challenge, c.absence = true, found.Challenge, found.Absence
+	c.recalled, c.challenge, c.absence = true, found.Challenge, found.Absence+c.arrived.Sub(c.opened)
 	// Only a ruling shows that a pymilvus call is new.
 	c.challenge.New = found.Found && (c.sdk == nodeSDK || c.sdk == goSDK && c.challenge.Answers == c.retries)
 }
@@ -157,7 +157,7 @@ func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
 		found := c.server.gateway.Challenge(ctx, ask)
 		if found.Ruling == protocol.Pass {
 			found.Challenge.Reason, found.Challenge.Refusal = c.challenge.Reason, c.challenge.Refusal
-			c.challenge, c.absence = found.Challenge, found.Absence
+			c.challenge, c.absence = found.Challenge, found.Absence+c.arrived.Sub(c.opened)
 		}
 		if found.Ruling != protocol.Undecided {
 			return found.Ruling
@@ -173,11 +173,11 @@ func (c *writeCall) testBackoff(ctx context.Context) error {
 		return nil
 	case protocol.SendBack:
 		if c.takedown {
-			return errResendDelete
+			return fmt.Errorf("%w; _async=True needs a retry ID, and so does AsyncMilvusClient unless a proxy passes on its user agent as user-agent or x-user-agent", errSentBack)
 		}
-		err := failure.Unknown.Errorf("this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is; "+
-			"a call with _async=True or retry_on_rate_limit=False needs a retry ID instead: %s", c.challenge.Reason)
-		return coded{err, milvusCodes[failure.Overloaded]}
+		return fmt.Errorf("%w; a call with _async=True needs a retry ID instead: %.1000s", errSentBack, c.challenge.Reason)
+	case protocol.Stop:
+		c.challenge.Reason += "; if the call is new, it took too long to come back, and needs a smaller batch or a retry ID"
 	}
 	return c.stop()
 }

@@ -67,9 +67,11 @@ type clientFacts struct {
 // A client repeats its identifier to every gateway, so the identifier carries the offset of its
 // clock, in milliseconds and modulo zoneUnit. From the top, its 53 bits (as many as a JavaScript
 // number holds) are a tag that says so and names the SDK, 24 random bits, and 20 for the offset.
+// The Go SDK holds 63 bits, and never changes its identifier. The top ten give the day of its Connect, modulo dayCycle and plus one.
 const (
 	offsetTag, offsetTagShift = 0x1d5, 44 // the tag of otherSDK, which the others follow
 	offsetBits                = 20
+	dayShift, dayCycle        = 53, 1023
 	// maxClockLead is how far ahead of this gateway's clock a corrected send time may be.
 	// The rest of zoneUnit is left for delays.
 	maxClockLead = time.Minute
@@ -108,6 +110,9 @@ func (t *clientTable) connect(ctx context.Context, kind sdk, sent hlc.Timestamp,
 		offset := withinZoneUnit(state.clock.arrived.UnixMilli() - state.clock.sent.UnixMilli())
 		identifier = (offsetTag+int64(kind))<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
 	}
+	if kind == goSDK {
+		identifier |= (dayOf(a.at)%dayCycle + 1) << dayShift
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.clients.put(xxhash.Sum64String(strconv.FormatInt(identifier, 10)), state)
@@ -135,10 +140,25 @@ func (t *clientTable) measureConnection(ctx context.Context, a arrival) {
 // parseIdentifier returns an identifier's number, and its SDK if it has the tag.
 func parseIdentifier(identifier string) (n int64, kind sdk, tagged bool) {
 	n, _ = strconv.ParseInt(identifier, 10, 64)
-	if tag := n>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) {
+	if tag := n%(1<<dayShift)>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) {
 		return n, sdk(tag), true
 	}
 	return n, otherSDK, false
+}
+
+const day = 24 * time.Hour
+
+func dayOf(t time.Time) int64 { return t.Unix() / int64(day/time.Second) }
+
+// connectedSince returns a time before a Go client's first call. For an identifier of an earlier build that is the start of time.
+func connectedSince(identifier string) hlc.Timestamp {
+	n, _, _ := parseIdentifier(identifier)
+	if n>>dayShift <= 0 {
+		return 1
+	}
+	tomorrow := dayOf(time.Now()) + 1 // The gateway that issued it may have a clock that is ahead.
+	issued := tomorrow - (tomorrow-(n>>dayShift-1))%dayCycle
+	return hlc.At(time.Unix(0, 0).Add(time.Duration(issued)*day - unknownAge))
 }
 
 // correctSendTime moves a send time onto the clock of the gateway that issued an identifier.

@@ -41,6 +41,7 @@ type endpoint struct {
 func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	start, ctx := time.Now(), stream.Context()
 	c := ctx.Value(grpcCallKey{}).(*grpcCall)
+	c.opened = start
 	c.reply.meter.charge(&c.handler) // until send has finished with the reply
 	defer c.end()
 	var reply proto.Message
@@ -73,8 +74,8 @@ func resendStatus(err error) error {
 	switch {
 	case errors.Is(err, errResend):
 		return status.Error(codes.Unavailable, errResend.Error())
-	case errors.Is(err, errResendDelete):
-		return status.Error(codes.Aborted, errResendDelete.Error())
+	case errors.Is(err, errSentBack):
+		return status.Error(codes.Aborted, err.Error())
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge(t *testing.T) {
 				return err
 			}
 			err := drop()
-			for failures := c.lost + 1; err != nil && statusOf(err, true).Code == milvusCodes[failure.Overloaded].code; failures++ {
+			for failures := c.lost + 1; pymilvusResends(err); failures++ {
 				time.Sleep(protocol.Backoff(failures))
 				err = drop()
 			}

@@ -50,6 +50,7 @@ type writeCall struct {
 	snapshot.Retry
 	server   *server
 	arrived  time.Time
+	opened   time.Time     // when it began to arrive, and so had ended any sleep
 	sendTime hlc.Timestamp // by the client's clock, or 0
 	client   clientFacts
 	sdk      sdk // otherSDK unless it resends this call by itself
@@ -58,11 +59,12 @@ type writeCall struct {
 	lateSince time.Time
 	// resentSince, unless zero, says that the call may have had other attempts, and since when.
 	resentSince time.Time
-	anyAge      bool   // see protocol.GuardFlags
-	retries     int    // the Go SDK's count of earlier attempts
-	nodeCall    uint64 // a hash of the Node SDK's identifier and send time; 0 for other clients
-	waiting     bool   // the Node SDK cannot have given the call up, so a challenge would show nothing
-	timedOut    bool   // its caller's timeout had passed when it arrived
+	anyAge      bool          // see protocol.GuardFlags
+	connected   hlc.Timestamp // see protocol.GuardFlags.GapsSince
+	retries     int           // the Go SDK's count of earlier attempts
+	nodeCall    uint64        // a hash of the Node SDK's identifier and send time; 0 for other clients
+	waiting     bool          // the Node SDK cannot have given the call up, so a challenge would show nothing
+	timedOut    bool          // its caller's timeout had passed when it arrived
 
 	request   uint64                       // a hash that is the same for every attempt at the call
 	attempt   uint64                       // see protocol.AskChallenge
@@ -72,7 +74,7 @@ type writeCall struct {
 	recalled  bool                         // challenge has been looked up
 	awaited   bool                         // a ruling has been asked for
 	challenge protocol.Challenge
-	absence   time.Duration // see protocol.ChallengeFound
+	absence   time.Duration // from the last answer until arrived
 	// stopped says that the call was ended as a retry that conflicts with something newer.
 	stopped bool
 }
@@ -80,6 +82,10 @@ type writeCall struct {
 // beginWrite reads what a call's metadata and connection say about when it was sent.
 func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	call.server, call.arrived, call.attempt = s, time.Now(), rand.Uint64()
+	call.opened = call.arrived
+	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
+		call.opened = c.opened
+	}
 	call.Retry, err = retryIDOf(ctx)
 	if err != nil {
 		return call, err
@@ -111,6 +117,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	case goSDK:
 		if call.retries > 0 {
 			call.resentSince, call.anyAge = call.arrived.Add(-unknownAge), true
+			call.connected = connectedSince(identifier)
 		}
 	case nodeSDK:
 		call.nodeCall = xxhash.Sum64String(identifier + " " + sendTime)
@@ -193,6 +200,9 @@ func (c *writeCall) worstCase() snapshot.Retry {
 	retry := c.Retry
 	if !c.resentSince.IsZero() {
 		retry.ResentSince, retry.AnyAge = c.resentSince, c.anyAge
+	}
+	if !c.takedown { // A gap must not stop takedowns for as long as their client stays connected.
+		retry.GapsSince = c.connected
 	}
 	if !c.lateSince.IsZero() {
 		retry.Earliest, retry.Late = earlier(retry.Earliest, c.lateSince), true

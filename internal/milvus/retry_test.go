@@ -40,12 +40,16 @@ func conflicting(m gateway.Mutation) error {
 	return nil
 }
 
+func pymilvusResends(err error) bool {
+	return errors.Is(err, errSentBack) || err != nil && statusOf(err, true).Code == milvusCodes[failure.Overloaded].code
+}
+
 // playPymilvus makes a call that has already lost some attempts, and sleeps for longer than it must.
 func playPymilvus(t *testing.T, s *server, lost int, delay time.Duration) error {
 	attempt := sdkCall(t, s, pythonSDK)
 	for failures := lost + 1; ; failures++ {
 		_, err := s.insert(attempt(0), validInsert(nil))
-		if err == nil || statusOf(err, true).Code != milvusCodes[failure.Overloaded].code {
+		if !pymilvusResends(err) {
 			return err
 		}
 		time.Sleep(protocol.Backoff(failures) + delay)
@@ -72,6 +76,52 @@ func TestBackoffTellsARetryFromANewCall(t *testing.T) {
 				t.Errorf("%s ended with %v", name, err)
 			}
 		})
+	}
+}
+
+// Bug 155. Each attempt takes 3 s to upload, which is no part of its sleep.
+func TestTheUploadOfABatchDoesNotCountAsItsSleep(t *testing.T) {
+	for lost := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			g.onWrite = conflicting
+			attempt, err := sdkCall(t, s, pythonSDK), errSentBack
+			for failures := lost + 1; pymilvusResends(err); failures++ {
+				c := &call{opened: time.Now()}
+				c.init(attempt(0), maxCallTime, s.budgets)
+				c.request.Use(&s.budgets.Results)
+				time.Sleep(3 * time.Second)
+				_, err = s.insert(c, validInsert(nil))
+				c.release()
+				time.Sleep(protocol.Backoff(failures))
+			}
+			if (err == nil) != (lost == 0) {
+				t.Errorf("a call that had lost %d attempts ended with %v", lost, err)
+			}
+		})
+	}
+}
+
+// Bug 154.
+func TestAGoRetryIsDatedByItsClientsConnect(t *testing.T) {
+	for _, age := range []time.Duration{0, 23 * time.Hour, 400 * day} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newStub(t)
+			var since hlc.Timestamp
+			g.onWrite = func(m gateway.Mutation) error { since = m.Retry.GapsSince; return nil }
+			attempt, connected := sdkCall(t, s, goSDK), time.Now()
+			time.Sleep(age)
+			_, err := s.insert(attempt(0, "x-retry-attempty", "1"), validInsert(nil))
+			if early := connected.Sub(since.Time()); err != nil || early <= 0 || early > day+time.Hour {
+				t.Errorf("after %v, gaps count from %v before the Connect: %v", age, early, err)
+			}
+			if _, err := s.insert(attempt(0), validInsert(nil)); err != nil || since != 0 {
+				t.Errorf("for a first attempt, gaps count from %v: %v", since, err)
+			}
+		})
+	}
+	if since := connectedSince(strconv.FormatInt((offsetTag+int64(goSDK))<<offsetTagShift, 10)); since != 1 {
+		t.Errorf("for an identifier of an earlier build, gaps count from %v", since)
 	}
 }
 
@@ -103,10 +153,10 @@ func resendTwice(t *testing.T, kind string, gap time.Duration) {
 	sentBack := func() bool {
 		if kind == "delete" {
 			_, err := s.delete(attempt(0), &milvuspb.DeleteRequest{CollectionName: "items", Expr: "id in [1]"})
-			return errors.Is(err, errResendDelete)
+			return errors.Is(err, errSentBack)
 		}
 		_, err := s.insert(attempt(0), validInsert(nil))
-		return err != nil && statusOf(err, true).Code == milvusCodes[failure.Overloaded].code
+		return pymilvusResends(err)
 	}
 	resend := func() {
 		for failures := 2; sentBack(); failures++ {

@@ -49,6 +49,8 @@ type GuardFlags struct {
 	// AnyAge says that nothing bounds the age of the earlier attempts. Every earlier write then counts, except a delete
 	// before ResentSince whose key has been written again, and a gap before that time in the shard's durable record.
 	AnyAge bool
+	// GapsSince, unless zero, is a time before which the call cannot have begun. A gap counts from then on, even before ResentSince.
+	GapsSince hlc.Timestamp
 	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
 	New bool
 	// Unkeyed says that any repetition does harm, since it would write other keys: the
@@ -78,6 +80,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 		}
 	}
 	w.Byte(bits)
+	w.Uint(uint64(g.GapsSince))
 }
 
 // Decode implements codec.Decoder.
@@ -87,4 +90,5 @@ func (g *Guard) Decode(r *codec.Reader) {
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}
+	g.GapsSince = hlc.Timestamp(r.Uint())
 }

@@ -224,6 +224,7 @@ func (c *lateCheck) forgotten(which table, since hlc.Timestamp) bool {
 
 // unknown reports whether some writes after since are neither in a table nor in the record's answer. Those that the record has lost
 // for good count only after likely, the earliest time at which the call is likely to have begun, or no write could ever pass again.
+// If something does date the call, they count from then.
 func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
 	lost := min(c.coverage(which).Lost, c.mark(which))
 	if c.past != nil {
@@ -232,7 +233,7 @@ func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
 	if c.flags.Restored {
 		lost = max(lost, c.leader.firstEntry())
 	}
-	if lost > likely {
+	if lost > likely || c.flags.GapsSince != 0 && lost > max(c.flags.GapsSince, since) {
 		return true
 	}
 	unread := c.unread(which)

@@ -197,6 +197,25 @@ func TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder(t *testing.T) {
 	}
 }
 
+// Bug 154.
+func TestAGapCountsAtAnyAgeForAClientThatConnectedBeforeIt(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	before := hlc.At(s.now.Wall.Add(-time.Second))
+	s.try(wideRow(2, 1), s.pymilvus(100))
+	s.deleteMany(maxKeysPerWrite + 1)
+	s.seal(false)
+	s.wait(2 * tombstoneLife)
+	for _, autoIDs := range []bool{false, true} {
+		for i, connected := range []hlc.Timestamp{before, before.Add(time.Hour)} {
+			g := s.pymilvus(uint64(len(s.answered)))
+			g.GapsSince, g.Unkeyed = connected, autoIDs
+			if got, want := s.try(wideRow(1, 1), g), []protocol.Verdict{protocol.Superseded, protocol.Applied}[i]; got != want {
+				t.Errorf("auto IDs %v: the verdict is %v, want %v", autoIDs, got, want)
+			}
+		}
+	}
+}
+
 // Bug 154. Earlier builds did record their deletes for restores.
 func TestAnOldRetryAcrossAnUpgrade(t *testing.T) {
 	s := newRecordedShard(t, nil)

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymilvus import AsyncMilvusClient, Collection, connections
+from pymilvus.client.prepare import Prepare
 
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import metric
@@ -182,6 +183,35 @@ def test_relisting_by_a_caller_that_cannot_be_challenged(up):
     assert insert(1), "set-up: the first listing failed"
     other.delete("c", ids=[1])
     assert insert(1) and ids(other) == [1], "the relisting failed"
+
+
+@pytest.mark.cores(2)
+def test_relisting_by_a_caller_that_does_not_retry_rate_limits(up):
+    """A row is listed and taken down. pymilvus lists it again with `retry_on_rate_limit=False`. The row is there (bug 155)."""
+    k = up()
+    create(client := k.client())
+    collection = Collection("c", using=(alias := orm(k.gateways[0])))
+    relistings = [lambda key: client.insert("c", [row(key)], retry_on_rate_limit=False), lambda key: client.upsert("c", [row(key)], retry_on_rate_limit=False),
+                  lambda key: collection.insert([[key], [row(key)["vector"]]], retry_on_rate_limit=False)]
+    for key, relist in enumerate(relistings):
+        client.insert("c", [row(key)])
+        client.delete("c", ids=[key])
+        relist(key)
+    connections.disconnect(alias)
+    assert ids(client) == [0, 1, 2]
+
+
+@bug(155)
+@pytest.mark.cores(2)
+def test_relisting_in_a_batch_that_is_slow_to_encode(up, monkeypatch):
+    """A row is listed and taken down. pymilvus lists it again, and takes 2.5 s to encode each attempt. The row is there."""
+    k = up()
+    create(client := k.client())
+    client.insert("c", [row(1)])
+    client.delete("c", ids=[1])
+    encode = Prepare.row_insert_param
+    monkeypatch.setattr(Prepare, "row_insert_param", lambda *args, **options: time.sleep(2.5) or encode(*args, **options))
+    assert attempt(client.insert, "c", [row(1)]) and ids(client) == [1], "the relisting failed"
 
 
 @bug(137)

@@ -1152,9 +1152,10 @@ class TwinProxy(CallProxy):
                 time.sleep(0.015)
             if n == 4:
                 time.sleep(1.5) if self.returns else context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "upstream timed out")
-            reply = forward.unary_unary(request, context)
-            self.answered.set()
-            return reply
+            try:
+                return forward.unary_unary(request, context)
+            finally:
+                self.answered.set()
         return grpc.unary_unary_rpc_method_handler(play)
 
 
