@@ -23,7 +23,7 @@ A shard did not know which keys were deleted in a gap. It challenged every call 
 
 ### What is left
 
-The cluster has no record of deletes from over a week before the gap was found, from another cluster, or in a collection that was dropped before the upgrade, and none of a gap's calls.
+The cluster has no record of deletes from over a week before the gap was found, or from another cluster, and none of a gap's calls.
 So a pymilvus retry that is over an hour late can still undo such a takedown. It can also repeat a call from the gap, which brings back an auto-ID row, or erases or overwrites a later write. So can a Go retry of a delete.
 
 These two histories leave the same data, and send the same request.
@@ -34,6 +34,14 @@ These two histories leave the same data, and send the same request.
 A gap cannot go on challenging only those callers who will answer, since that [shows only afterwards](bug-155-relisting-that-cannot-be-challenged.md). Nor does anything date a pymilvus call. Its send time is renewed, its schema's timestamp comes from a cache
 that is read again, and `MilvusClient` gets a new identifier between two attempts. Challenging every write for ever would stop the retry, and would fail every `_async=True` write and every slow batch in an upgraded collection.
 That is [bug 137](bug-137-honest-calls-fail-the-challenge.md), so we did not. Go's deletes are left out by choice: a gap would stop that client's resent takedowns for as long as it stayed connected.
+
+One part could be closed, and has not been. A collection that was dropped before the upgrade passes nothing on to a later one of its name, though its last week of deletes is on record.
+Only the catalog's history links the two, and every stream node would have to read all of that before it could answer a lookup.
+
+### Review of commit 2040e1f
+
+It removes a merge's parts if the last one fails and the store says that it lacks that one. That is sound: the merge's inputs are removed only after it is whole. If the store does not answer,
+the parts stay until a longer merge covers them. The removal assumed that nobody else stores a merged run, which replicas now do, so it is limited to the leader's first attempt.
 
 ## Tests
 
