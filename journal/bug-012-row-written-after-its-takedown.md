@@ -17,9 +17,10 @@ Once a restore links a collection to another, each [seal](../internal/stream/cal
 row that was written after the namesake's delete, in the collection that was backed up or in those that it was [restored from](../internal/admin/rewrites.go).
 
 The times in two logs cannot be compared, so they are ordered by [checkpoints](../internal/takedown/checkpoint.go). After a delete or a drop, the
-[gateway](../internal/gateway/checkpoint.go) notes how far that log has got, then takes a strong snapshot of each related collection, and stores the pair.
+gateway notes how far that log has got, then takes a strong snapshot of each related collection, and stores the pair.
 A write that is later than such a snapshot certainly followed the delete. In any other case the delete wins, with a warning if the clocks put
 the write later or the record has a gap. Backups copy the record and the checkpoints ([bug 126](bug-126-record-of-writes-expires.md)).
+[Bug 149](bug-149-order-of-write-and-takedown-unrecorded.md) has since replaced the checkpoints, and their cost, with positions that each change carries.
 
 ## Tests
 

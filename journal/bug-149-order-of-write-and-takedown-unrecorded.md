@@ -1,37 +1,70 @@
 # Bug 149: a restore leaves out a relisted row if its order after the takedown could not be recorded
 
-State: partly fixed
+State: partly fixed; the rest is shown impossible
 
 ## How it showed
 
-A key was deleted in a copy, and then written to the original. A new backup of the original, restored under the copy's name, lacked the row. That takes one of these faults,
-beginning before the delete has its own checkpoint, which is within about a second of it:
+A key was deleted in a copy, and then written to the original. A new backup of the original, restored under the copy's name, lacked the row. It took one of these faults, within a second of the delete:
 
-- The store takes no writes, and the gateway that took the write dies before it does again.
-- A shard of the copy is stalled, and the gateway that takes the write has not mirrored all the copy's shards up to the delete. It may have started during
-  the stall, or the delete may have been made in another shard after the stall began.
-
-The backup still has the row, and a restore under any other name keeps it. The restore warns if the clocks put the write later.
+1. The store took no writes, and the gateway that took the write died before it did again.
+2. One shard of the copy was stalled, and the delete was made in another.
+3. The copy was stalled, and the gateway that took the write had started during the stall.
 
 ## Cause
 
-This is what remains of [bug 141](bug-141-write-just-after-a-takedown.md). Only a checkpoint in the store orders the two. It needs one position for all the copy's shards.
+Only a checkpoint in the store ordered the two ([bug 141](bug-141-write-just-after-a-takedown.md)). It was stored apart from the changes that it ordered, and had one position for all the copy's shards.
 
 ## Fix
 
-A checkpoint is now taken from the gateway's mirrors when the copy does not answer. That closes the plain case of a stall, and none of those above.
+All three cases are fixed. Every change to a collection that has relatives now carries [their positions](../internal/gateway/relatives.go) in its own log entry. The seal copies them to the record of deletes or of writes,
+and backups copy those. Gateways take no more checkpoints, though a restore still reads the old ones. A [restore](../internal/backup/rewrites.go) keeps the row if either change shows the order:
 
-For a gateway that starts during the stall, no fix can both take the write and order it. The gateway sees the same whether the delete was committed before the write, or is still on
-its way and commits when the copy resumes. Only clocks could tell, and a wrong guess would undo a takedown. Refusing the write would stop all writes to a healthy collection while its copy is down.
+- **The write saw the delete.** A write carries how far the gateway's mirror of the key's shard had got. If that covers the delete, the delete was committed before the write was sent. This fixes cases 1 and 2.
+- **The delete did not see the write.** A delete first takes a barrier in each relative, which covers every write acknowledged there. A later write was not acknowledged when the delete was
+  sent, so it is concurrent with the delete or follows it, and may be ordered after it. This fixes case 3. An earlier version of this entry called that case impossible, because it looked only at what the write could know.
 
-The other cases can be fixed, and that has not been tried. A write would carry its checkpoint, with a position for each shard, in its own log entry, and the seal would store that. This changes
-the formats of the log, the record of writes and the backups.
+Neither rule uses a clock, and a missing position can only leave a row out.
+
+### What remains, and why
+
+The order is unknown only if the delete's gateway got no barrier from the original within 200 ms, **and** the write's gateway could not reach the copy and had seen neither the delete nor a view that has it.
+The delete then wins. The restore now **lists the keys** of all such rows in its warning, whatever the clocks say. The backup still has them, and a restore under another name keeps them.
+
+No protocol can order that case and still take both changes. Split the cluster into side A, with gateway GA and a majority of the original's replicas, and side B, with gateway GB and a majority of the copy's.
+No message passes between the sides, directly or through the store or etcd, until step 3.
+
+| Step | History 1 | History 2 |
+|---|---|---|
+| 1 | GB takes `delete(copy, k)`, and acknowledges it | GA takes `upsert(original, k)`, and acknowledges it |
+| 2 | GA takes `upsert(original, k)`, and acknowledges it | GB takes `delete(copy, k)`, and acknowledges it |
+| 3 | The sides rejoin, the original is backed up, and that is restored under the copy's name | The same |
+| Right result | `k` is present | `k` is absent |
+
+The client sends step 2 only after step 1 is acknowledged, and the calls carry nothing from each other. Choose the clocks' offsets so that each side sees its call at the same local time in both histories.
+Every node then receives the same messages at the same readings of its clocks in both, so it has the same state, and the restore gives the same result. That result is wrong in one of them.
+So one of three things must go: writes to a healthy collection while a relative is out of reach, takedowns likewise, or independence from clocks, where an error would undo a takedown. Leaving the row out and naming it does the least harm.
+
+A barrier when the copy resumes does not help. It covers the delete in both histories, and so would undo the takedown in history 2. Nor does the start of the copy's next term, since its leader need not change.
+A restore could refuse instead of warning, but the operator could then only give the same consent, and can already see the keys with `--dry-run`.
 
 ## Tests
 
-`test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_down_and_the_gateways_died` and the case `gateway restarts` of
-`test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stalled` are expected to fail. The case of several shards was found by reading, and has no test.
+These are marked with bug 141, so that CI requires them:
+
+- Case 1: `test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_down_and_the_gateways_died`, and `test_restore_keeps_a_row_written_after_a_takedown_that_could_not_reach_the_original`, in which only the write has a position.
+- Case 2: `test_restore_keeps_a_row_written_after_its_takedown_while_another_shard_of_the_namesake_is_stalled`.
+- Case 3: `test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stalled`, in whose case `gateway restarts` only the delete has one.
+- The remainder: `test_restore_names_the_rows_whose_order_nobody_could_know_and_undoes_no_takedown`.
+
+`TestAWriteAndADeleteAreOrderedByTheirPositionsAndNotByTheirTimes` and `TestAStalledShardOfARelativeHoldsBackOnlyItsOwnPosition` check the rules.
+`test_restore_keeps_a_row_written_after_its_takedown_though_neither_collection_could_reach_the_other` is expected to fail.
 
 ## Cost
 
-See bug 141.
+A collection that no restore links to another pays one byte for each change in messages, and nothing in its log or in the store. For the others:
+
+- A delete waits for a barrier in each live relative. In one run of 1,000 single-key deletes each way, on a local cluster with three cores, the median rose from 5.1 to 6.8 ms, and the slowest took 18 ms.
+  When a relative stalls, changes wait 200 ms for it, until the first has given up. Writes used to wait up to 1.5 s.
+- A change takes about 10 more bytes for each live relative, in the log and in the records.
+- Log entries with positions have version 3, and records with them version 2. Older programs cannot read either. The protocol's version is 31.
+- If a contested delete has no position, a restore reads the whole record of writes and all the backups' copies of it.

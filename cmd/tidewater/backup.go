@@ -123,9 +123,13 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	if p.Rewritten > 0 {
 		say(cmd, "%d rows are kept although an earlier collection of this name deleted their keys, since they were written afterwards.", p.Rewritten)
 	}
-	if p.Undecided > 0 {
+	if len(p.Undecided) > 0 {
 		say(cmd, "WARNING: %d rows are left out because an earlier collection of this name deleted their keys, but they may have been written "+
-			"afterwards: the two came too close together, or the record of writes has a gap or has expired. A restore under a new name has them.", p.Undecided)
+			"afterwards: neither collection could be reached when the other was changed, or the record of writes has a gap or has expired. "+
+			"A restore under a new name has them. Their keys are:", len(p.Undecided))
+		for _, key := range p.Undecided {
+			say(cmd, "  %v", key)
+		}
 	}
 	if p.Until != hlc.Max {
 		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))

@@ -14,7 +14,7 @@ type WritesQuery struct {
 	In catalog.GlobalID
 	// No write later than Through is wanted. With 0, only the checkpoints are.
 	Through hlc.Timestamp
-	// DeletedIn is the other collection, and Deleted the time there of the earliest delete.
+	// DeletedIn is the other collection, and Deleted is no later than the earliest delete there, nor than its position here.
 	// With no such collection, the query is for all the writes later than Deleted.
 	DeletedIn catalog.ID
 	Deleted   hlc.Timestamp

@@ -35,8 +35,10 @@ type Plan struct {
 	// TakenDown counts the rows that are left out, by the name of a collection that deleted them.
 	TakenDown map[string]int64
 	// Rewritten counts the rows that are kept although an earlier collection of the target's name deleted their keys,
-	// because they were written afterwards. Undecided counts those left out for want of a record that would tell.
-	Rewritten, Undecided int64
+	// because they were written afterwards.
+	Rewritten int64
+	// Undecided has the keys of those that are left out for want of a record that would tell, in order.
+	Undecided []schema.Key
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []Gap
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
@@ -80,8 +82,8 @@ type source struct {
 	hasDeletes bool
 	// excused means that an earlier restore found no delete in it, so its record need not be complete.
 	excused bool
-	// contested has the keys in kept that it deleted before the backup, with the time of the last such delete.
-	contested map[takedown.Digest]hlc.Timestamp
+	// contested has the keys in kept that it deleted before the backup, with those deletes.
+	contested map[takedown.Digest][]takedown.Entry
 }
 
 // Kept returns how many of the backup's rows are not known to have been deleted.
@@ -179,7 +181,7 @@ func (p *Plan) source(r admin.Relative) *source {
 		return s
 	}
 	atBackup, known := p.position(r.GlobalID())
-	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r)), contested: map[takedown.Digest]hlc.Timestamp{}}
+	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r)), contested: map[takedown.Digest][]takedown.Entry{}}
 	if !known && r.Cluster != p.Cluster && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
 		s.start = max(r.Since, p.Time) // It merely has the same name, in another cluster, so only clocks can order the two.
 	}
@@ -230,7 +232,7 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 			continue
 		}
 		if e.Time <= s.atBackup && !p.loaded {
-			s.contested[e.Key] = max(s.contested[e.Key], e.Time)
+			s.contested[e.Key] = append(s.contested[e.Key], e)
 			continue
 		}
 		delete(p.kept, e.Key)
@@ -243,7 +245,7 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 
 // settleContested leaves out each contested row, unless it is known to have been written after all its deletes.
 func (j Job) settleContested(ctx context.Context, p *Plan) error {
-	rewritten, undecided := map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
+	rewritten, undecided := map[takedown.Digest]bool{}, map[takedown.Digest]schema.Key{}
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
 		s := p.sources[id]
 		newer, doubtful, err := j.findRewrites(ctx, p, s)
@@ -251,16 +253,18 @@ func (j Job) settleContested(ctx context.Context, p *Plan) error {
 			return err
 		}
 		for key := range s.contested {
-			_, kept := p.kept[key]
+			rowKey, kept := p.kept[key]
 			switch {
 			case newer[key]:
 				rewritten[key] = true
 			case kept:
 				delete(p.kept, key)
 				p.TakenDown[s.Name]++
-				undecided[key] = doubtful[key]
+				if doubtful[key] {
+					undecided[key] = rowKey
+				}
 			case !doubtful[key]:
-				undecided[key] = false
+				delete(undecided, key)
 			}
 		}
 		s.contested = nil
@@ -270,43 +274,8 @@ func (j Job) settleContested(ctx context.Context, p *Plan) error {
 			p.Rewritten++
 		}
 	}
-	for _, doubtful := range undecided {
-		if doubtful {
-			p.Undecided++
-		}
-	}
+	p.Undecided = slices.SortedFunc(maps.Values(undecided), schema.Key.Compare)
 	return nil
-}
-
-// findRewrites returns those of a source's contested keys that were certainly written after their deletes, in the collection
-// that was backed up or in one that it descends from. It also returns those that may have been. Clocks decide only the latter.
-func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubtful map[takedown.Digest]bool, err error) {
-	if len(s.contested) == 0 {
-		return nil, nil, nil
-	}
-	newer, doubtful = map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
-	q := admin.WritesQuery{In: p.subject().GlobalID(), Through: p.Time, DeletedIn: s.ID, Deleted: slices.Min(slices.Collect(maps.Values(s.contested)))}
-	for q.In != "" {
-		written := map[takedown.Digest]hlc.Timestamp{}
-		answer, err := j.readWrites(ctx, p, q, func(writes []takedown.Entry) error {
-			for _, w := range writes {
-				if _, ok := s.contested[w.Key]; ok {
-					written[w.Key] = max(written[w.Key], w.Time)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, nil, err
-		}
-		for key, deleted := range s.contested {
-			after := answer.Checkpoints.WritesAfter(deleted)
-			newer[key] = newer[key] || written[key] > after
-			doubtful[key] = doubtful[key] || max(written[key], answer.CompleteAfter) > min(deleted, after)
-		}
-		q.In, q.Through = answer.Parent, answer.BackupTime
-	}
-	return newer, doubtful, nil
 }
 
 // replayBackups replays the deletes that related backups have copied.

@@ -265,7 +265,6 @@ func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func
 		return failure.Unknown.Errorf("the drop has begun and will finish by itself, but some gateways may still show rows: %v", err)
 	}
 	g.broadcastCatalog(ctx)
-	g.checkpoint(ctx, def)
 	return nil
 }
 

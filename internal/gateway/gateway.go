@@ -61,7 +61,6 @@ type Gateway struct {
 	linkChecks  chan *peer // those whose links are to be measured
 	metrics     *metrics
 	readiness   readiness
-	checkpoints checkpointQueue
 	following   sync.Mutex // serialises follow
 	// newCollections says that open may have gained some.
 	newCollections wait.Signal
@@ -81,9 +80,7 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	}
 	g.linkChecks = make(chan *peer, maxLinkChecks)
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
-	g.checkpoints.wake, g.checkpoints.due = wait.NewSignal(), map[catalog.ID]*catalog.Collection{}
 	g.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
-	g.checkpoints.requested = wait.NewSignal()
 	g.newCollections, g.newSpares = wait.NewSignal(), wait.NewSignal()
 	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
@@ -114,8 +111,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	helpers.Go(func() { g.keepViews(ctx) })
 	helpers.Go(func() { g.keepSpareAutoIDs(ctx) })
 	helpers.Go(func() { g.keepCheckingSpareAutoIDs(ctx) })
-	helpers.Go(func() { g.keepCheckpointing(ctx) })
-	helpers.Go(func() { g.serveRelativeWatches(ctx) })
 	helpers.Go(func() { g.watchOutages(ctx) })
 	helpers.Go(func() { g.watchStuckViews(ctx) })
 	helpers.Go(func() { g.followByProxy(ctx) })

@@ -1,40 +1,19 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/growing"
-	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
-func TestOnlyAWriteOfAKeyThatARelativeMayHaveDeletedNeedsACheckpoint(t *testing.T) {
-	mirror, w := growing.New(10), &relativeWatch{shards: 1}
-	expect := func(key int64, want bool, when string) {
-		t.Helper()
-		if got := w.spares([]*growing.Segment{mirror}, []schema.Key{{Int: key}}); got != want {
-			t.Fatalf("%s, spares(%d) = %t", when, key, got)
-		}
+func TestAStalledShardOfARelativeHoldsBackOnlyItsOwnPosition(t *testing.T) {
+	mirrors := []*growing.Segment{growing.New(10), growing.New(90), growing.New(40)}
+	if got := committedByShard(mirrors, 20, 3); !slices.Equal(got, []hlc.Timestamp{20, 90, 40}) {
+		t.Errorf("the positions are %v", got)
 	}
-	remove := func(change growing.Change, keys ...schema.Key) {
-		change.Deletes = keys
-		mirror.Append(&change)
+	if got := committedByShard(mirrors, 20, 2); !slices.Equal(got, []hlc.Timestamp{20, 20}) {
+		t.Errorf("with another number of shards, the positions are %v", got)
 	}
-	expect(1, false, "before any checkpoint")
-	w.cover(10)
-	remove(growing.Change{Time: 11}, schema.Key{Int: 1})
-	remove(growing.Change{Time: 13}, schema.Key{Int: 2})
-	expect(1, false, "after its delete")
-	expect(3, true, "after the deletes of other keys")
-	w.cover(12)
-	expect(1, true, "after its checkpoint")
-	expect(2, false, "after a checkpoint that came before its delete")
-
-	remove(growing.Change{Time: 14}, make([]schema.Key, maxWatchedDeletes+1)...)
-	expect(3, false, "after too many deletes")
-	w.cover(14)
-	expect(3, true, "after the checkpoint of those")
-
-	mirror = growing.New(20)
-	remove(growing.Change{Time: 21}, schema.Key{Int: 1})
-	expect(3, false, "after a gap in the mirror")
 }

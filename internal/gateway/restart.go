@@ -90,7 +90,6 @@ func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memory
 	}
 	c.checkDefinition()
 	c.takeOverCatchUp(ctx, adoptions)
-	c.maintainRelativeWatches()
 	budget.longReads -= c.release(budget.longReads)
 	c.limitBacklog(budget)
 }

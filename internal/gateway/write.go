@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/vector"
 )
 
@@ -52,8 +53,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			}
 		}
 	}
-	if !m.Restore && !condition.AutoIDs {
-		c.orderAfterRelatives(ctx, m.Rows.Keys)
+	var positions []*takedown.Positions
+	if !m.Restore && len(m.Deletes)+m.Rows.Len() > 0 {
+		positions = c.relativePositions(ctx, len(m.Deletes) > 0)
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
@@ -66,10 +68,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	for i := range parts {
 		parts[i].Tags = newest.tag(&parts[i].Rows)
 	}
-	at, skipped, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
-	if len(m.Deletes) > 0 && !m.Restore {
-		g.checkpoints.add(c.def.Load())
-	}
+	at, skipped, err := c.logs.Write(ctx, snapshot.Write{Parts: parts, Positions: positions, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
 	return at, skipped, g.explain(id, err)
 }
 

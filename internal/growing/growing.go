@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 // Change is a write with the timestamp that the log gave it. It is immutable.
@@ -23,6 +24,8 @@ type Change struct {
 	schema.Write
 	// Call, unless zero, is the fingerprint of the call that made the change. It is not encoded, so only replicas have it.
 	Call uint64
+	// Positions order the change with those of related collections. Log entries and feeds encode them apart from the rest.
+	Positions *takedown.Positions
 }
 
 // Encode implements codec.Encoder.

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/growing"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 // Feed is every committed write to a shard in (After, Through]. Within one log epoch it is true
@@ -39,6 +40,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 	w.Count(len(m.Changes))
 	for _, c := range m.Changes {
 		c.Encode(w)
+		c.Positions.Encode(w)
 	}
 }
 
@@ -55,6 +57,7 @@ func (m *Feed) Decode(r *codec.Reader) {
 	for i := range changes {
 		c := &changes[i]
 		c.DecodeWith(r, &writes)
+		c.Positions = takedown.DecodePositions(r)
 		if c.Time <= last {
 			r.Fail("a feed's changes are out of order")
 		}

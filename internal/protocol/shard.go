@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -68,6 +69,8 @@ type Attempt struct {
 	Takedown  bool
 	Condition Condition
 	Write     schema.Write
+	// Positions become those of the growing.Change.
+	Positions *takedown.Positions
 	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
 	Encoded []byte
 }
@@ -97,6 +100,7 @@ func (m *Request) Encode(w *codec.Writer) {
 		w.Bool(a.ClientExpiry)
 		a.Guard.Encode(w)
 		a.Condition.Encode(w)
+		a.Positions.Encode(w)
 		a.Write.Encode(w)
 	}
 }
@@ -117,6 +121,7 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.ClientExpiry = r.Bool()
 		a.Guard.Decode(r)
 		a.Condition.Decode(r)
+		a.Positions = takedown.DecodePositions(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
 }

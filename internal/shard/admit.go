@@ -51,6 +51,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			if outcome.Verdict == protocol.Applied && !s.Guard.DryRun {
 				outcome.Time, e.time, l.proposedIDs[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
+				w.Positions = s.Positions
 				w.fingerprint = late.fingerprintOf(&s.Guard)
 				if s.Condition.Set() {
 					checked += l.applyCondition(&w, &s.Condition, e)

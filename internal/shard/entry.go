@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/shardlog"
+	records "github.com/parcelbright/tidewater/internal/takedown"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// revokingFormat begins instead an entry that revokes leases. It lists them before
 	// its writes, so that they can be read without those.
 	revokingFormat = 2
+	// positionsFormat is revokingFormat followed by the positions of each write. It begins an entry in which some write has any.
+	positionsFormat = 3
 	// callsFormat begins a snapshot that lists the fingerprints of calls apart from the tombstones.
 	callsFormat = 2
 )
@@ -93,9 +96,14 @@ func (e *entry) follows(t hlc.Timestamp) bool {
 
 // Encode implements codec.Encoder.
 func (e *entry) Encode(w *codec.Writer) {
-	if len(e.revoked) == 0 {
+	hasPositions := slices.ContainsFunc(e.writes, func(x write) bool { return x.Positions != nil })
+	switch {
+	case hasPositions:
+		w.Byte(positionsFormat)
+		encodeHolders(w, e.revoked)
+	case len(e.revoked) == 0:
 		w.Byte(format)
-	} else {
+	default:
 		w.Byte(revokingFormat)
 		encodeHolders(w, e.revoked)
 	}
@@ -122,11 +130,14 @@ func (e *entry) Encode(w *codec.Writer) {
 	encodeHolders(w, e.left)
 	e.chunk.Encode(w)
 	w.Uint(uint64(e.epoch))
+	for i := 0; hasPositions && i < len(e.writes); i++ {
+		e.writes[i].Positions.Encode(w)
+	}
 }
 
 // Decode implements codec.Decoder.
 func (e *entry) Decode(r *codec.Reader) {
-	e.decodeHead(r)
+	version := e.decodeHead(r)
 	if r.Err() != nil {
 		return
 	}
@@ -150,14 +161,19 @@ func (e *entry) Decode(r *codec.Reader) {
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
 	e.chunk.Decode(r)
 	e.epoch = catalog.Epoch(r.Uint())
+	for i := 0; version == positionsFormat && i < len(e.writes); i++ {
+		e.writes[i].Positions = records.DecodePositions(r)
+	}
 }
 
-// decodeHead reads the entry's revocations and its time.
-func (e *entry) decodeHead(r *codec.Reader) {
-	if decodeFormat(r, revokingFormat) == revokingFormat {
+// decodeHead reads the entry's revocations and its time, and returns its format.
+func (e *entry) decodeHead(r *codec.Reader) byte {
+	version := decodeFormat(r, positionsFormat)
+	if version >= revokingFormat {
 		e.revoked = decodeHolders(r)
 	}
 	e.time = hlc.Timestamp(r.Uint64())
+	return version
 }
 
 func decodeFormat(r *codec.Reader, newest byte) byte {

@@ -15,7 +15,7 @@ import (
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {
 	for _, v := range []codec.Decoder{&entry{}, &memory{}} {
-		if err := codec.Unmarshal([]byte{revokingFormat + 1}, v); err == nil || !strings.Contains(err.Error(), "has version 3") {
+		if err := codec.Unmarshal([]byte{positionsFormat + 1}, v); err == nil || !strings.Contains(err.Error(), "has version 4") {
 			t.Errorf("%T: %v", v, err)
 		}
 	}

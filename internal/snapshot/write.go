@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
 const (
@@ -32,6 +33,8 @@ const (
 type Write struct {
 	// Parts has an element for each shard. The caller must not change them again.
 	Parts []schema.Write
+	// Positions is nil, or also has an element for each shard.
+	Positions []*takedown.Positions
 	// Confirm makes every shard, even one whose part is empty, wait as for a
 	// delete. A delete by filter needs it: a row that did not match may have just
 	// been deleted by a call that is still waiting for some gateway.
@@ -128,6 +131,9 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], life: w.Retry.life(),
 			})
 			c.parts[len(c.parts)-1].Condition = w.Condition
+			if w.Positions != nil {
+				c.parts[len(c.parts)-1].Positions = w.Positions[i]
+			}
 		}
 	}
 	switch c.open = len(c.parts); {

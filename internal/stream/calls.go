@@ -134,7 +134,7 @@ func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, chang
 func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
 	for _, c := range changes {
 		for _, key := range c.Rows.Keys {
-			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
 		}
 	}
 	return entries
@@ -144,7 +144,7 @@ func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
 func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
 	for _, c := range changes {
 		for _, key := range c.Deletes {
-			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
 		}
 	}
 	return entries

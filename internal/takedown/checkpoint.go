@@ -13,6 +13,8 @@ import (
 // Checkpoint relates the logs of two collections without trusting any clock. Somebody saw that the first had
 // reached Deletes, and then took a strong snapshot of the second at Writes. So every write in the second that
 // is later than Writes was acknowledged after the first had committed all its deletes up to Deletes.
+//
+// Only older programs stored checkpoints. Each change now carries its Positions instead.
 type Checkpoint struct{ Deletes, Writes hlc.Timestamp }
 
 // Checkpoints are those of one pair of collections. Both fields rise from each to the next.
@@ -45,11 +47,6 @@ func (cs Checkpoints) WritesAfter(deleted hlc.Timestamp) hlc.Timestamp {
 // together with the record of the writes that it concerns.
 func checkpointRecord(store blob.Store, deletesIn, writesIn uint64) Record {
 	return Record{store, fmt.Sprintf("%s%d-before-%d/", root, deletesIn, writesIn)}
-}
-
-// AddCheckpoint stores a checkpoint of the collections with those IDs.
-func AddCheckpoint(ctx context.Context, store blob.Store, deletesIn, writesIn uint64, c Checkpoint) error {
-	return checkpointRecord(store, deletesIn, writesIn).add(ctx, file{Interval: Interval{c.Deletes, c.Writes}}, nil)
 }
 
 // ReadCheckpoints returns the intact checkpoints of the collections with those IDs.

@@ -10,7 +10,7 @@ import (
 func TestADeleteIsOrderedByTheEarliestCheckpointThatCoversIt(t *testing.T) {
 	store := blob.NewMemory()
 	for _, c := range []Checkpoint{{30, 700}, {10, 500}, {20, 800}, {30, 750}} {
-		if err := AddCheckpoint(t.Context(), store, 1, 2, c); err != nil {
+		if err := checkpointRecord(store, 1, 2).add(t.Context(), file{Interval: Interval{c.Deletes, c.Writes}}, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -12,13 +12,18 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-const version = 1
+const (
+	version = 1
+	// positionsVersion begins instead a file in which some entry has Positions.
+	positionsVersion = 2
+)
 
 // Digest stands for a key.
 type Digest [16]byte
@@ -34,16 +39,30 @@ func DigestOf(key schema.Key) Digest {
 type Entry struct {
 	Key  Digest
 	Time hlc.Timestamp
+	// Positions are those of the change. They are nil if it had none, or an older program made it.
+	Positions *Positions
 }
 
 // Marshal returns the entries as a file: a version, the entries, and a checksum.
 func Marshal(entries []Entry) []byte {
 	w, last := codec.Writer{Buf: append(make([]byte, 0, 16+18*len(entries)), version)}, hlc.Timestamp(0)
+	if slices.ContainsFunc(entries, func(e Entry) bool { return e.Positions != nil }) {
+		w.Buf[0] = positionsVersion
+	}
+	var positions *Positions // The entries of one change share theirs, so they are written once.
 	w.Count(len(entries))
 	for _, e := range entries {
 		w.Buf = append(w.Buf, e.Key[:]...)
 		w.Int(int64(e.Time - last))
 		last = e.Time
+		if w.Buf[0] != positionsVersion {
+			continue
+		}
+		w.Bool(e.Positions != positions)
+		if e.Positions != positions {
+			positions = e.Positions
+			positions.Encode(&w)
+		}
 	}
 	w.Uint32(crc32.ChecksumIEEE(w.Buf))
 	return w.Buf
@@ -52,14 +71,19 @@ func Marshal(entries []Entry) []byte {
 // Unmarshal reads what Marshal wrote.
 func Unmarshal(data []byte) ([]Entry, error) {
 	r, last := codec.NewReader(data), hlc.Timestamp(0)
-	if v := r.Byte(); r.Err() == nil && v != version {
-		return nil, fmt.Errorf("the record of takedowns has version %d, and this program reads only %d", v, version)
+	v := r.Byte()
+	if r.Err() == nil && v != version && v != positionsVersion {
+		return nil, fmt.Errorf("the record of takedowns has version %d, and this program reads only up to %d", v, positionsVersion)
 	}
+	var positions *Positions
 	entries := make([]Entry, r.Count(len(Digest{})+1))
 	for i := range entries {
 		copy(entries[i].Key[:], r.Take(len(Digest{})))
 		last += hlc.Timestamp(r.Int())
-		entries[i].Time = last
+		if v == positionsVersion && r.Bool() {
+			positions = DecodePositions(r)
+		}
+		entries[i].Time, entries[i].Positions = last, positions
 	}
 	if sum := crc32.ChecksumIEEE(data[:len(data)-r.Len()]); r.Uint32() != sum {
 		r.Fail("the record of takedowns fails its checksum")

@@ -33,7 +33,7 @@ func check(t *testing.T, err error) {
 func TestTheRecordIsExactAndExpiryLeavesAGap(t *testing.T) {
 	now, store := time.Now(), blob.NewMemory()
 	ago := func(key int64, d time.Duration) Entry {
-		return Entry{DigestOf(schema.Key{Int: key}), hlc.At(now.Add(-d))}
+		return Entry{Key: DigestOf(schema.Key{Int: key}), Time: hlc.At(now.Add(-d))}
 	}
 	record, end := NewRecord(store, 1), hlc.At(now)
 	old, recent := []Entry{ago(1, 2*Retention)}, []Entry{ago(2, Retention), ago(3, time.Minute)}
@@ -60,7 +60,7 @@ func TestARepeatedSealStoresEachDeleteOnce(t *testing.T) {
 	check(t, record.AddSealed(t.Context(), 1, Interval{0, 100}, nil))
 	var deletes []Entry
 	for through := hlc.Timestamp(10); through <= 100; through += 10 {
-		deletes = append(deletes, Entry{DigestOf(schema.Key{Int: int64(through)}), through - through%20/10})
+		deletes = append(deletes, Entry{Key: DigestOf(schema.Key{Int: int64(through)}), Time: through - through%20/10})
 		for range 2 {
 			check(t, record.AddRemainder(t.Context(), 0, Interval{0, through}, deletes))
 		}
@@ -123,8 +123,8 @@ func TestADroppedCollectionNeedsTheTailOfEveryShard(t *testing.T) {
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {
 	data := Marshal(nil)
-	data[0]++
-	if _, err := Unmarshal(data); err == nil || !strings.Contains(err.Error(), "version 2") {
+	data[0] = positionsVersion + 1
+	if _, err := Unmarshal(data); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Fatal(err)
 	}
 }

@@ -455,12 +455,6 @@ func TestARowThatIsWrittenBetweenATakedownAndADropIsKept(t *testing.T) {
 	s.run("backup", "a", place)
 	s.restoreAs("a", place, "b", all)
 	s.delete("b", 1, 2)
-	s.until(patience, func() []string {
-		if found, _ := filepath.Glob(filepath.Join(s.Dir, "store", "takedowns", "*-before-*", "*", "*")); len(found) > 0 {
-			return nil
-		}
-		return []string{"a checkpoint"}
-	})
 	_, err := s.open("a").Insert(t.Context(), row(1, 2))
 	s.check(err)
 	all[1] = 2

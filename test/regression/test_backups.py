@@ -1,5 +1,5 @@
 """Backup, export and restore."""
-import json, os, random, re, subprocess, time
+import contextlib, itertools, json, os, random, re, subprocess, time
 from signal import SIGCONT, SIGSTOP
 
 import numpy as np
@@ -503,7 +503,6 @@ def test_restore_keeps_a_row_written_just_after_its_takedown_through_a_fault(up,
         assert eventually(lambda: live(k, gateway=0) and live(k, gateway=1), 20), "set-up: the gateways did not come back"
     k.cli("backup", "c", place)
     k.client(0).drop_collection("copy")
-    time.sleep(2)  # for the checkpoints that waited for the store
     k.cli("restore", "c", place, "--as", "copy")
     kept = set(live(k, "copy"))
     assert 10 not in kept, "a takedown was undone"
@@ -529,25 +528,28 @@ def test_copy_catches_up_from_the_store_after_every_gateway_died(up):
     assert set(range(100)) - set(live(k, "copy", gateway=1)) == {7}, "the copy has a row that was taken down, or lacks one that was written"
 
 
-def backup_and_copy(k):
+def backup_and_copy(k, shards=1):
     """Makes c with keys 0 to 19, and restores it as `copy`."""
-    create(k.client())
+    create(k.client(), shards=shards)
     k.client().insert("c", [row(key) for key in range(20)])
     k.cli("backup", "c", k.dir / "backups")
     k.cli("restore", "c", k.dir / "backups", "--as", "copy")
 
 
-def keys_after_restoring_the_copy_again(k):
-    """Backs up c, and restores it in place of `copy`."""
+def restore_the_copy_again(k):
+    """Backs up c, and restores it in place of `copy`. Returns the copy's keys, and what the restore printed."""
     assert eventually(lambda: all(live(k, name, gateway=g) for name in ("c", "copy") for g in (0, 1)), 30), "set-up: the cluster did not come back"
     k.cli("backup", "c", k.dir / "backups")
     k.client().drop_collection("copy")
-    k.cli("restore", "c", k.dir / "backups", "--as", "copy")
-    return set(live(k, "copy"))
+    printed = k.cli("restore", "c", k.dir / "backups", "--as", "copy").stdout
+    return set(live(k, "copy")), printed
 
 
-@bug(141, case="gateway stays")
-@bug(149, case="gateway restarts")
+def keys_after_restoring_the_copy_again(k):
+    return restore_the_copy_again(k)[0]
+
+
+@bug(141)
 @pytest.mark.parametrize("case", ["gateway stays", "gateway restarts"])
 def test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stalled(up, case):
     """Keys are deleted in a copy, whose shard then loses its majority. One of them is written to the original meanwhile.
@@ -559,7 +561,7 @@ def test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stall
     assert len(stalled) >= 2, "set-up: the two collections share a majority of their replicas"
     second.upsert("c", [row(8, title="before its delete")], timeout=10)
     first.delete("copy", ids=[8], timeout=10)
-    time.sleep(0.2)  # The gateway takes a checkpoint at once, and then none for a second.
+    time.sleep(0.2)
     first.delete("copy", ids=[7], timeout=10)
     for node in stalled:
         k.kill(node)
@@ -574,7 +576,7 @@ def test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stall
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
 
-@bug(149)
+@bug(141)
 def test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_down_and_the_gateways_died(up):
     """While the store takes no writes, a key is deleted in a copy and then written to the original. Both gateways die before the store is back."""
     k = up()
@@ -585,3 +587,109 @@ def test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_dow
     restart(k, "gateway-1", "gateway-2")
     k.failpoint([node for node in k.nodes if not node.startswith("gateway")], "blob/write", "")
     assert 7 in keys_after_restoring_the_copy_again(k), "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+def majority_of(k, shard, *spared):
+    """Two of a shard's replicas, without which each of some other shards keeps its majority."""
+    others = [set(k.replicas(other)) for other in spared]
+    pairs = [pair for pair in itertools.combinations(sorted(k.replicas(shard)), 2) if not any(other >= set(pair) for other in others)]
+    assert pairs, f"set-up: {shard} cannot be stalled alone"
+    return pairs[0]
+
+
+@contextlib.contextmanager
+def paused(k, nodes):
+    for node in nodes:
+        k.signal(node, SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            k.signal(node, SIGCONT)
+
+
+def relist(k, key):
+    """Writes a key to c through the second gateway, as soon as c takes writes."""
+    assert eventually(lambda: rest(k, 1, "entities/upsert", collectionName="c", data=[row(key, title="listed again")])["code"] == 0, 20), "set-up: c took no write"
+
+
+def take_down(k, *keys):
+    """Deletes keys in the copy through the first gateway, as soon as the copy takes deletes."""
+    assert eventually(lambda: rest(k, 0, "entities/delete", collectionName="copy", filter=f"id in {list(keys)}")["code"] == 0, 20), "the copy took no delete"
+
+
+@bug(141)
+def test_restore_keeps_a_row_written_after_its_takedown_while_another_shard_of_the_namesake_is_stalled(up):
+    """One of a copy's two shards loses its majority. Keys of the other are then deleted, and all but one are written to the original.
+    A restore under the copy's name has those rows, but not the one that was last written before its delete."""
+    k = up(stream=7)
+    backup_and_copy(k, shards=2)
+    with paused(k, majority_of(k, "copy/0", "copy/1", "c/0", "c/1")):
+        for key in range(10):
+            relist(k, key)
+        assert eventually(lambda: any("copy/1" in k.status(node).get("leader_of", []) for node in k.streams if "(stopped)" not in k.proc(node, "status")))
+        first = k.client(0)
+        deleted = [key for key in range(10) if attempt(first.delete, "copy", ids=[key], timeout=1)]
+        assert 2 <= len(deleted) < 10, f"set-up: the deletes of {deleted} were acknowledged"
+        for key in deleted[1:]:
+            relist(k, key)
+    kept = keys_after_restoring_the_copy_again(k)
+    assert deleted[0] not in kept, "a takedown was undone"
+    assert kept >= set(deleted[1:]), "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+@bug(141)
+def test_restore_keeps_a_row_written_after_a_takedown_that_could_not_reach_the_original(up):
+    """The store takes no writes. Keys are deleted in a copy while the original is stalled. When that is back, one of them is written to it,
+    and both gateways die. A restore under the copy's name has that row, but not the one that was written before its delete."""
+    k = up(stream=6)
+    backup_and_copy(k)
+    original = majority_of(k, "c/0", "copy/0")
+    k.failpoint(k.nodes, "blob/write", "fail")
+    relist(k, 8)
+    with paused(k, original):
+        take_down(k, 7, 8)
+    relist(k, 7)
+    restart(k, "gateway-1", "gateway-2")
+    k.failpoint([node for node in k.nodes if not node.startswith("gateway")], "blob/write", "")
+    kept = keys_after_restoring_the_copy_again(k)
+    assert 8 not in kept, "a takedown was undone"
+    assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+def change_each_while_the_other_is_stalled(k):
+    """The store takes no writes. Key 7 is deleted in a copy and then written to the original, and key 8 is written and then deleted.
+    Each collection is stalled while the other is changed, and the gateway that takes the writes starts during the copy's stall."""
+    backup_and_copy(k)
+    original, copy = majority_of(k, "c/0", "copy/0"), majority_of(k, "copy/0", "c/0")
+    k.failpoint(k.nodes, "blob/write", "fail")
+    with paused(k, original):
+        take_down(k, 7)
+        for node in copy:  # before the original resumes, so that the two never run together
+            k.signal(node, SIGSTOP)
+    with paused(k, copy):
+        time.sleep(2)  # for a leader that is not among those to step down
+        restart(k, "gateway-2")
+        relist(k, 7)
+        relist(k, 8)
+        for node in original:
+            k.signal(node, SIGSTOP)
+    with paused(k, original):
+        take_down(k, 8)
+    k.failpoint(k.nodes, "blob/write", "")
+    return restore_the_copy_again(k)
+
+
+@bug(141)
+def test_restore_names_the_rows_whose_order_nobody_could_know_and_undoes_no_takedown(up):
+    """See change_each_while_the_other_is_stalled. The restore leaves out key 8, and either keeps key 7 or names it in its warning."""
+    kept, printed = change_each_while_the_other_is_stalled(up(stream=6))
+    assert 8 not in kept, "a takedown was undone"
+    assert 7 in kept or "WARNING" in printed and "  7" in printed.splitlines(), f"the restore left out a new row, and did not say which: {printed}"
+
+
+@bug(149)
+def test_restore_keeps_a_row_written_after_its_takedown_though_neither_collection_could_reach_the_other(up):
+    """See change_each_while_the_other_is_stalled. Only clocks tell key 7 from key 8."""
+    kept, _ = change_each_while_the_other_is_stalled(up(stream=6))
+    assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"

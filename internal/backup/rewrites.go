@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/takedown"
+)
+
+// findRewrites returns those of a source's contested keys that were certainly written after their deletes, in the collection
+// that was backed up or in one that it descends from. It also returns those that may have been. It uses up s.contested's lists.
+func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubtful map[takedown.Digest]bool, err error) {
+	if len(s.contested) == 0 {
+		return nil, nil, nil
+	}
+	newer, doubtful = map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
+	q := admin.WritesQuery{In: p.subject().GlobalID(), Through: p.Time, DeletedIn: s.ID}
+	for q.In != "" {
+		logs := newLogPair(s.Relative, q.In, p.subject().Root)
+		q.Deleted = logs.searchFrom(s.contested)
+		written := map[takedown.Digest]keyWrites{}
+		logs.WritesAnswer, err = j.readWrites(ctx, p, q, func(writes []takedown.Entry) error {
+			for _, w := range writes {
+				if _, ok := s.contested[w.Key]; ok {
+					written[w.Key] = logs.addWrite(written[w.Key], w)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		for key, deletes := range s.contested {
+			deletes = slices.DeleteFunc(deletes, func(d takedown.Entry) bool { return logs.follows(written[key], d) })
+			certain := slices.ContainsFunc(deletes, func(d takedown.Entry) bool { return !logs.mayFollow(written[key], d) })
+			s.contested[key], newer[key], doubtful[key] = deletes, len(deletes) == 0, doubtful[key] || !certain
+		}
+		q.In, q.Through = logs.Parent, logs.BackupTime
+	}
+	return newer, doubtful, nil
+}
+
+// logPair orders the deletes in one collection and the writes in another. A write follows a delete unless
+// it may have been acknowledged before the delete was sent. No clock decides that.
+type logPair struct {
+	// deletesIn and writesIn are zero unless the two have one root and are in one cluster. Positions say nothing of any others.
+	deletesIn, writesIn uint64
+	admin.WritesAnswer
+}
+
+func newLogPair(deletesIn admin.Relative, writesIn, root catalog.GlobalID) logPair {
+	number, sameCluster := strings.CutPrefix(string(writesIn), deletesIn.Cluster+"/")
+	id, err := strconv.ParseUint(number, 10, 64)
+	if !sameCluster || err != nil || deletesIn.Root != root {
+		return logPair{}
+	}
+	return logPair{deletesIn: uint64(deletesIn.ID), writesIn: id}
+}
+
+func positionIn(collection uint64, change takedown.Entry) takedown.Position {
+	if collection == 0 {
+		return takedown.Position{}
+	}
+	return change.Positions.Of(collection)
+}
+
+// searchFrom returns a time at or before which no write can follow any of some deletes.
+func (l *logPair) searchFrom(contested map[takedown.Digest][]takedown.Entry) hlc.Timestamp {
+	from := hlc.Max
+	for _, deletes := range contested {
+		for _, d := range deletes {
+			from = min(from, d.Time, positionIn(l.writesIn, d).Time)
+		}
+	}
+	return from
+}
+
+// keyWrites sums up the writes of one key.
+type keyWrites struct {
+	last hlc.Timestamp
+	// seen is the highest position of the deleting collection that any of them had.
+	seen hlc.Timestamp
+	// blind says that the last was sent by a gateway which could not tell what that collection had acknowledged.
+	blind bool
+}
+
+func (l *logPair) addWrite(k keyWrites, w takedown.Entry) keyWrites {
+	position := positionIn(l.deletesIn, w)
+	k.seen = max(k.seen, position.Time)
+	if w.Time > k.last {
+		k.last = w.Time
+		k.blind = w.Positions != nil && l.deletesIn != 0 && l.deletesIn <= w.Positions.Catalog && !position.Current
+	}
+	return k
+}
+
+// follows reports whether a key's last write certainly follows a delete.
+func (l *logPair) follows(k keyWrites, d takedown.Entry) bool {
+	position := positionIn(l.writesIn, d)
+	return k.seen >= d.Time || position.Current && k.last > position.Time || k.last > l.Checkpoints.WritesAfter(d.Time)
+}
+
+// mayFollow reports whether the operator must be told of a delete that no write is known to follow.
+// Clocks matter only here, and only if the delete has no current position.
+func (l *logPair) mayFollow(k keyWrites, d takedown.Entry) bool {
+	position := positionIn(l.writesIn, d)
+	if position.Current {
+		return l.CompleteAfter > position.Time
+	}
+	return k.blind && k.last > position.Time || max(k.last, l.CompleteAfter) > min(d.Time, l.Checkpoints.WritesAfter(d.Time))
+}
