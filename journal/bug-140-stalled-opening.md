@@ -33,7 +33,7 @@ A delete that is acknowledged after the opening is promised only if it is before
 
 A restore makes one more replay and one more write of the catalog, which has a new optional field. The time was not measured. During the last step every gateway keeps the
 related collections' changes, for a minute at most. A replay from the store reads all the copy's files, to find the keys of the digests. If a related collection stalls just at the opening, or the command is killed and that collection's
-record has a gap, the copy refuses reads until that is mended. It used to serve the deleted rows.
+record has a gap, the copy refuses reads until that is mended or accepted ([bug 163](bug-163-records-lost-as-a-copy-opens.md)). It used to serve the deleted rows.
 
 ## Review
 

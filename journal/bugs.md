@@ -203,4 +203,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [167](bug-167-failed-seals-repeat-their-takedowns.md) | Failed seals store the same takedowns again at every attempt | fixed |
 | [168](bug-168-damage-found-during-a-compaction.md) | Rows are missed if they are sealed while a region is compacted and found damaged | fixed |
 | [169](bug-169-write-during-a-drop.md) | A write that raced a drop was refused as unavailable, and not as not found | fixed |
+| [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
 | [170](bug-170-scalar-indexes-hold-up-seals.md) | One search's scalar indexes held up a collection's seals | fixed |

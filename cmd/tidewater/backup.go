@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,9 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/admin"
 	"github.com/parcelbright/tidewater/internal/backup"
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 func backupCommand() *cobra.Command {
@@ -47,6 +51,10 @@ func restoreCommand() *cobra.Command {
 	ignored := cmd.Flags().StringSlice("ignore-deletes-in", nil, "replay no delete made in the restored copies with these names, such as a test copy")
 	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	transfer(cmd, func(job backup.Job, place string) error {
+		target, err := job.Gateway.Describe(cmd.Context(), cmp.Or(*as, job.Collection))
+		if err == nil && target.CatchingUp() && target.Origin.CatchUp.Name == job.Collection && !*dry {
+			return resumeRestore(cmd, job.Gateway, target, *accepted)
+		}
 		store, err := blob.Open(place)
 		if err != nil {
 			return err
@@ -92,6 +100,33 @@ func restoreCommand() *cobra.Command {
 	return cmd
 }
 
+// resumeRestore finishes an earlier restore, whose collection has opened and takes writes but still serves no reads.
+func resumeRestore(cmd *cobra.Command, gateway admin.Client, target *catalog.Collection, accepted bool) error {
+	say(cmd, "%s has already been loaded from the backup of %s. Resuming that restore, with the options that it was given.", target.Name, when(target.Origin.BackupTime))
+	unreplayed, err := gateway.ResumeRestore(cmd.Context(), target.ID, accepted)
+	if err != nil {
+		return err
+	}
+	describeGaps(cmd, unreplayed.Gaps)
+	if len(unreplayed.Keys) > 0 {
+		say(cmd, "WARNING: %d keys were deleted in a related collection, but not in %s, whose record of writes has a gap. "+
+			"Delete those that have not been written to it since it opened:", len(unreplayed.Keys), target.Name)
+		listKeys(cmd, unreplayed.Keys)
+	}
+	if !unreplayed.None() && !accepted {
+		return fmt.Errorf("%s still serves no reads, because rows that were taken down could come back; "+
+			"close the gaps above, or give --accept-missing-takedowns and then repeat those deletes", target.Name)
+	}
+	say(cmd, "Restored %s.", target.Name)
+	return nil
+}
+
+func listKeys(cmd *cobra.Command, keys []schema.Key) {
+	for _, key := range keys {
+		say(cmd, "  %v", key)
+	}
+}
+
 // chooseBackup returns the backup with that name, or the newest.
 func chooseBackup(backups []*backup.Manifest, unreadable map[string]error, name string) (*backup.Manifest, error) {
 	var names []string
@@ -127,9 +162,7 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 		say(cmd, "WARNING: %d rows are left out because an earlier collection of this name deleted their keys, but they may have been written "+
 			"afterwards: neither collection could be reached when the other was changed, or the record of writes has a gap or has expired. "+
 			"A restore under a new name has them. Their keys are:", len(p.Undecided))
-		for _, key := range p.Undecided {
-			say(cmd, "  %v", key)
-		}
+		listKeys(cmd, p.Undecided)
 	}
 	if p.Until != hlc.Max {
 		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))
@@ -137,7 +170,11 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	for _, name := range p.Ignore {
 		say(cmd, "WARNING: as you asked, rows deleted only in a restored copy named %s come back.", name)
 	}
-	for _, gap := range p.Gaps {
+	describeGaps(cmd, p.Gaps)
+}
+
+func describeGaps(cmd *cobra.Command, gaps []admin.Gap) {
+	for _, gap := range gaps {
 		interval := "at any time"
 		if gap.After != 0 {
 			interval = "after " + when(gap.After)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/takedown"
@@ -18,8 +19,73 @@ import (
 
 var errCaughtUp = errors.New("another gateway has finished the opening")
 
+// Gap says that rows deleted from a collection in some interval may come back.
+type Gap struct {
+	Relative
+	takedown.Interval
+	Reason string
+}
+
+// Unreplayed describes the deletes that cannot be applied to a restored collection as it opens.
+type Unreplayed struct {
+	// Gaps are the intervals whose deletes cannot be read.
+	Gaps []Gap
+	// Keys were deleted in a related collection. Clients may have written them to the
+	// restored one since it opened, and its record of writes is too incomplete to tell.
+	Keys []schema.Key
+}
+
+// None reports whether every delete can be applied.
+func (u Unreplayed) None() bool { return len(u.Gaps) == 0 && len(u.Keys) == 0 }
+
+type resumeRequest struct {
+	Target catalog.ID
+	Accept bool
+}
+
+// ResumeRestore finishes the opening of a restored collection that is still catching up. If some
+// deletes cannot be applied, it returns them, and lets reads in only if the operator accepts that.
+func (c Client) ResumeRestore(ctx context.Context, target catalog.ID, accept bool) (u Unreplayed, err error) {
+	err = c.call(ctx, "resume-restore", resumeRequest{target, accept}, &u, nil)
+	return u, err
+}
+
+func (s *Server) resumeRestore(ctx context.Context, r resumeRequest, out reply) error {
+	current, _, err := s.allCollections(ctx)
+	if err != nil {
+		return err
+	}
+	def := current.Get(r.Target)
+	if def == nil {
+		return errDroppedDuringRestore
+	}
+	var unreplayed Unreplayed
+	if def.CatchingUp() {
+		unreplayed, err = s.finishOpening(ctx, def, r.Accept)
+	}
+	if err != nil {
+		return err
+	}
+	return out.answer(unreplayed)
+}
+
 // CatchUp finishes the opening of a restored collection, in place of the gateway that began it.
+// If only an operator can, the error says how.
 func (s *Server) CatchUp(ctx context.Context, def *catalog.Collection) error {
+	unreplayed, err := s.finishOpening(ctx, def, false)
+	if err != nil || unreplayed.None() {
+		return err
+	}
+	cause := "files of its record of writes, under takedowns/ in the object store, are missing or damaged"
+	if len(unreplayed.Gaps) > 0 {
+		cause = fmt.Sprintf("some deletes in collection %q cannot be read: %s", unreplayed.Gaps[0].Name, unreplayed.Gaps[0].Reason)
+	}
+	return fmt.Errorf("%s. If that cannot be mended, run 'tidewater restore %s PLACE --as %s' to see which rows may come back, "+
+		"and again with --accept-missing-takedowns to let reads in; the collection keeps its writes", cause, def.Origin.CatchUp.Name, def.Name)
+}
+
+// finishOpening is ResumeRestore, on the gateway.
+func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, accept bool) (Unreplayed, error) {
 	from := def.Origin.CatchUp
 	backedUp := &catalog.Collection{ID: from.ID, Name: from.Name, Origin: &catalog.Origin{Root: def.Origin.Root}}
 	f := Finish{
@@ -27,18 +93,21 @@ func (s *Server) CatchUp(ctx context.Context, def *catalog.Collection) error {
 		Positions: maps.Clone(from.Positions), Replayed: maps.Clone(def.Origin.Replayed), catchUpOnly: true,
 	}
 	err := s.catchUp(ctx, f)
-	if !errors.Is(err, errBehind) {
-		return err
+	if !errors.Is(err, errBehind) && !errors.Is(err, errWritesUnrecorded) {
+		return Unreplayed{}, err
 	}
 	f.Positions, f.Replayed = from.Positions, def.Origin.Replayed
-	err = s.replayRecorded(ctx, f)
-	if err == nil {
+	unreplayed, err := s.replayRecorded(ctx, f, accept)
+	if errors.Is(err, errCaughtUp) {
+		return Unreplayed{}, nil
+	}
+	if err == nil && (accept || unreplayed.None()) {
 		err = s.endCatchUp(ctx, def, f)
 	}
 	if errors.Is(err, errCaughtUp) {
-		return nil
+		err = nil
 	}
-	return err
+	return unreplayed, err
 }
 
 // catchUp applies the deletes that were made before the target opened, and then lets reads in.
@@ -90,10 +159,11 @@ func (s *Server) checkCatchingUp(ctx context.Context, target catalog.ID) error {
 }
 
 // replayRecorded is replayRecent for deletes that the mirrors no longer have. It leaves the positions as they are.
-func (s *Server) replayRecorded(ctx context.Context, f Finish) error {
+// If the record has gaps, it goes no further unless they are accepted, since the next step reads all the target's files.
+func (s *Server) replayRecorded(ctx context.Context, f Finish, accept bool) (u Unreplayed, err error) {
 	relatives, err := s.findRelatives(ctx, f.Backup)
 	if err != nil {
-		return err
+		return u, err
 	}
 	deleted := map[takedown.Digest]bool{}
 	for _, r := range relatives {
@@ -113,26 +183,36 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish) error {
 			return nil
 		})
 		if err != nil {
-			return err
+			return u, err
 		}
-		if len(reading.Gaps) > 0 {
-			return fmt.Errorf("some deletes in collection %q cannot be read: it is stalled, or files under takedowns/ are missing", r.Name)
+		for _, gap := range reading.Gaps {
+			reason := "files under takedowns/ in the object store are missing or damaged"
+			if reading.Through != hlc.Max && gap.Through == hlc.Max {
+				reason = "the collection is stalled; bring back its stream nodes"
+			}
+			if gap.After < f.Until {
+				u.Gaps = append(u.Gaps, Gap{r, gap, reason})
+			}
 		}
 	}
 	err = s.checkCatchingUp(ctx, f.Target)
-	if err != nil || len(deleted) == 0 {
-		return err
+	if err != nil || len(deleted) == 0 || len(u.Gaps) > 0 && !accept {
+		return u, err
 	}
 	keys, err := s.keysWithDigests(ctx, f.Target, deleted)
 	if err != nil {
-		return err
+		return u, err
 	}
+	slices.SortFunc(keys, schema.Key.Compare)
 	for batch := range slices.Chunk(keys, keysPerDelete) {
-		if err := s.deleteRestored(ctx, f.Target, batch); err != nil {
-			return err
+		err := s.deleteRestored(ctx, f.Target, batch)
+		if errors.Is(err, errWritesUnrecorded) {
+			u.Keys = append(u.Keys, batch...)
+		} else if err != nil {
+			return u, err
 		}
 	}
-	return nil
+	return u, nil
 }
 
 // keysWithDigests returns the keys of a collection's rows that have some digests. It reads all the collection's files.

@@ -33,6 +33,8 @@ const (
 // errBehind means that the caller of FinishRestore must replay more deletes from the store.
 var errBehind = errors.New("the gateway's mirrors lack some deletes that have not been replayed")
 
+var errWritesUnrecorded = errors.New("its record of writes has a gap, so the restore's rows cannot be told from those written since")
+
 var errStaleReplay = errors.New("the last replay of deletes is too old to open the collection on")
 
 var errDroppedDuringRestore = failure.NotFound.Errorf("the collection was dropped during its restore")
@@ -258,7 +260,7 @@ func (s *Server) unchangedSinceOpening(ctx context.Context, def *catalog.Collect
 			return nil, 0, err
 		}
 		if len(gaps) > 0 {
-			return nil, 0, failure.Invalid.Errorf("the record of writes to collection %q has a gap, so the restore's rows cannot be told from those written since", def.Name)
+			return nil, 0, failure.Invalid.Errorf("collection %q: %w", def.Name, errWritesUnrecorded)
 		}
 	}
 	return slices.Collect(maps.Keys(unchanged)), recent.Through, nil

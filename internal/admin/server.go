@@ -89,6 +89,7 @@ func (s *Server) Handler() http.Handler {
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
 	route("writes", s.Gateway != nil, decoded(s.writes))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
+	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)
 	})

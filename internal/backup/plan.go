@@ -40,7 +40,7 @@ type Plan struct {
 	// Undecided has the keys of those that are left out for want of a record that would tell, in order.
 	Undecided []schema.Key
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
-	Gaps []Gap
+	Gaps []admin.Gap
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
 	// related collection that is still live, up to when its deletes were certainly applied.
 	ReplayedThrough map[string]hlc.Timestamp
@@ -56,13 +56,6 @@ type Plan struct {
 	// Once the rows are loaded, a key that leaves kept must be deleted from the target too.
 	loaded           bool
 	deletedSinceLoad []schema.Key
-}
-
-// Gap says that rows deleted from a collection in some interval may come back.
-type Gap struct {
-	admin.Relative
-	takedown.Interval
-	Reason string
 }
 
 // source is a collection whose deletes a restore replays.
@@ -322,7 +315,7 @@ func (p *Plan) replayCopy(ctx context.Context, m *Manifest, r Related, s *source
 
 // replayCluster replays the deletes that the cluster's related collections, other than the
 // target, have made since the last call. It returns the gaps among those.
-func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gaps []Gap, err error) {
+func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gaps []admin.Gap, err error) {
 	_, relatives, err := j.Gateway.Relatives(ctx, p.Snapshot)
 	if err != nil {
 		return nil, err
@@ -345,7 +338,7 @@ func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gap
 		known := len(gaps)
 		for _, missing := range reading.Gaps {
 			for _, gap := range p.uncovered(s, missing) {
-				gaps = append(gaps, Gap{r, gap, explainGap(reading, missing)})
+				gaps = append(gaps, admin.Gap{Relative: r, Interval: gap, Reason: explainGap(reading, missing)})
 			}
 		}
 		if p.loaded && len(gaps) > known {
@@ -377,7 +370,7 @@ func explainGap(reading admin.Reading, missing takedown.Interval) string {
 }
 
 // gapsElsewhere returns the gaps of the collections in other clusters, of which only backups tell.
-func (p *Plan) gapsElsewhere() (gaps []Gap) {
+func (p *Plan) gapsElsewhere() (gaps []admin.Gap) {
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
 		s := p.sources[id]
 		if s.Cluster == p.cluster || s.abandoned {
@@ -385,7 +378,7 @@ func (p *Plan) gapsElsewhere() (gaps []Gap) {
 		}
 		reason := fmt.Sprintf("they, and any made in a later copy of it, are recorded in cluster %s, which is not this one", s.Cluster)
 		for _, gap := range p.uncovered(s, takedown.Interval{Through: hlc.Max}) {
-			gaps = append(gaps, Gap{s.Relative, gap, reason})
+			gaps = append(gaps, admin.Gap{Relative: s.Relative, Interval: gap, Reason: reason})
 		}
 		s.position = hlc.Max
 		if unread := (takedown.Interval{After: s.start, Through: hlc.Max}).Without(s.covered); len(unread) > 0 {

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -22,6 +24,7 @@ const keepForCatchUp = time.Minute
 type catchUp struct {
 	replayed atomic.Bool // this gateway has applied every delete from before the opening
 	running  atomic.Bool
+	failure  atomic.Pointer[error] // of this gateway's last attempt, or nil
 
 	// These are Gateway.Run's own.
 	due     time.Time // of the next attempt
@@ -49,7 +52,7 @@ func (c *collection) awaitCatchUp(ctx context.Context) error {
 		c.g.State.Poll()
 		if wait.Sleep(ctx, openingPollInterval) != nil || time.Now().After(deadline) {
 			return failure.Unavailable.Errorf("collection %q has opened, but may still lack the last deletes in its original; retry, "+
-				"and if this lasts see the gateway's log", def.Name)
+				"and if this lasts run 'tidewater status'", def.Name)
 		}
 	}
 }
@@ -71,9 +74,19 @@ func (c *collection) takeOverCatchUp(ctx context.Context, helpers *sync.WaitGrou
 		defer u.running.Store(false)
 		defer c.recoverPanic("the end of a restore", nil)
 		if err := c.g.CatchUp(ctx, def); err != nil && ctx.Err() == nil {
+			u.failure.Store(&err)
 			c.g.Log.Warn("cannot finish the opening of a restored collection", "collection", c.name, "error", err)
 		}
 	})
+}
+
+// catchUpProblems says why the collection serves no reads, if this gateway has tried to finish its opening and failed.
+func (c *collection) catchUpProblems() []protocol.Problem {
+	def, err := c.def.Load(), c.catchUp.failure.Load()
+	if err == nil || !def.CatchingUp() || c.catchUp.replayed.Load() {
+		return nil
+	}
+	return []protocol.Problem{{Kind: "restore_stuck", Detail: fmt.Sprintf("restored collection %q takes writes, but serves no reads: %v", def.Name, *err)}}
 }
 
 // keepRelativesChanges has the mirrors keep the deletes that a catch-up may need, while the collection is being opened.

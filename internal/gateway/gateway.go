@@ -151,6 +151,7 @@ const staleDefinitionAfter = 2 * time.Second
 func (g *Gateway) Problems() []protocol.Problem {
 	problems := g.outageProblems()
 	for _, c := range *g.open.Load() {
+		problems = append(problems, c.catchUpProblems()...)
 		since := c.supersededAt.Load()
 		if since != nil && time.Since(*since) > staleDefinitionAfter {
 			problems = append(problems, protocol.Problem{Kind: "catalog_stale", Detail: fmt.Sprintf(

@@ -693,3 +693,48 @@ def test_restore_keeps_a_row_written_after_its_takedown_though_neither_collectio
     """See change_each_while_the_other_is_stalled. Only clocks tell key 7 from key 8."""
     kept, _ = change_each_while_the_other_is_stalled(up(stream=6))
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+@bug(163)
+@pytest.mark.parametrize("lost", ["deletes", "deletes and writes", "mislaid"])
+def test_copy_whose_records_are_lost_as_it_opens_says_so_and_can_be_resumed(up, lost):
+    """Row 7 is taken down in the original just before the copy opens, and row 500 is written to the copy. The command and both gateways die
+    before the last replay, and the record of deletes is lost. Row 9 is taken down later. The copy serves no reads, and `status` says what to do.
+    It is served with row 500 once the files are back, or once the operator has been told what may come back and has accepted that."""
+    k = up()
+    job, records = restore_in_its_last_step(k), k.dir / "store/takedowns"
+    k.failpoint(k.nodes, "restore/replay", "sleep 60s")
+    k.client(1).delete("c", ids=[7])
+    assert eventually(lambda: not opening(k), 10, every=0.02), "set-up: the copy did not open"
+    assert eventually(lambda: rest(k, 1, "entities/upsert", collectionName="copy", data=[row(500)])["code"] == 0, 10), "set-up: the copy takes no writes"
+    job.kill()
+    for node in "gateway-1", "gateway-2":
+        k.kill(node)
+    time.sleep(10)  # for the seals, and the trimming of the logs
+    files = {file: file.read_bytes() for file in records.glob("*/*/[0-9]*") if lost == "deletes and writes" or "-writes" not in file.parts[-3]}
+    for file in files:
+        file.unlink()
+    for node in "gateway-1", "gateway-2":
+        k.start(node)
+    assert eventually(lambda: rest(k, 0, "entities/delete", collectionName="c", filter="id in [9]")["code"] == 0, 20), "set-up: c takes no deletes"
+    assert live(k, "copy") is None, "set-up: the copy did not need the lost records"
+    status = lambda: k.cli("status", check=False)
+    assert eventually(lambda: "restore c PLACE --as copy" in status().stdout, 15) and status().returncode, "status does not say why the copy serves no reads"
+
+    again = lambda *flags: k.cli("restore", "c", k.dir / "backups", "--as", "copy", *flags, check=False)
+    refused = again()
+    assert refused.returncode and "rows deleted in c " in refused.stdout, f"the operator was not told what may come back: {refused.stdout}"
+    assert live(k, "copy") is None, "the copy was served without consent, though it may have a row that was taken down"
+    gone = {7, 9}
+    if lost == "mislaid":
+        for file, data in files.items():
+            file.write_bytes(data)
+    else:
+        done = again("--accept-missing-takedowns")
+        assert done.returncode == 0 and "rows deleted in c " in done.stdout, f"the restore cannot be resumed: {done.stdout}"
+        gone = {9} if lost == "deletes" else set()
+        assert gone or "  9" in done.stdout.splitlines(), f"the operator was not told of a delete that was not applied: {done.stdout}"
+    for gateway in 0, 1:
+        assert eventually(lambda: live(k, "copy", gateway=gateway), 20), "the copy cannot be read"
+        assert set(live(k, "copy", gateway=gateway)) == {*range(100), 500} - gone, "the copy lacks a row, or has one whose takedown was known"
+    assert eventually(lambda: "restore_stuck" not in status().stdout, 10), "status still reports the restore"
