@@ -25,6 +25,9 @@ and backups copy those. Gateways take no more checkpoints, though a restore stil
 
 Neither rule uses a clock, and a missing position can only leave a row out.
 
+A fourth case turned up meanwhile. If the backup was made while the copy was stalled, the copy's unsealed deletes counted as later than the backup, and removed newer rows with no warning, under any name.
+The same two rules now judge every delete whose position in the backed-up collection is before the backup's time.
+
 ### What remains, and why
 
 The order is unknown only if the delete's gateway got no barrier from the original within 200 ms, **and** the write's gateway could not reach the copy and had seen neither the delete nor a view that has it.
@@ -54,6 +57,7 @@ These are marked with bug 141, so that CI requires them:
 - Case 1: `test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_down_and_the_gateways_died`, and `test_restore_keeps_a_row_written_after_a_takedown_that_could_not_reach_the_original`, in which only the write has a position.
 - Case 2: `test_restore_keeps_a_row_written_after_its_takedown_while_another_shard_of_the_namesake_is_stalled`.
 - Case 3: `test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stalled`, in whose case `gateway restarts` only the delete has one.
+- The fourth case: `test_restore_keeps_a_row_written_after_its_takedown_though_the_backup_was_made_while_the_namesake_was_stalled`.
 - The remainder: `test_restore_names_the_rows_whose_order_nobody_could_know_and_undoes_no_takedown`.
 
 `TestAWriteAndADeleteAreOrderedByTheirPositionsAndNotByTheirTimes` and `TestAStalledShardOfARelativeHoldsBackOnlyItsOwnPosition` check the rules.

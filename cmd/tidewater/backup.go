@@ -156,12 +156,12 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 		say(cmd, "  %d were deleted in %s.", p.TakenDown[name], name)
 	}
 	if p.Rewritten > 0 {
-		say(cmd, "%d rows are kept although an earlier collection of this name deleted their keys, since they were written afterwards.", p.Rewritten)
+		say(cmd, "%d rows are kept although a related collection deleted their keys, since they were written afterwards.", p.Rewritten)
 	}
 	if len(p.Undecided) > 0 {
-		say(cmd, "WARNING: %d rows are left out because an earlier collection of this name deleted their keys, but they may have been written "+
+		say(cmd, "WARNING: %d rows are left out because a related collection deleted their keys, but they may have been written "+
 			"afterwards: neither collection could be reached when the other was changed, or the record of writes has a gap or has expired. "+
-			"A restore under a new name has them. Their keys are:", len(p.Undecided))
+			"The backup still has them. Their keys are:", len(p.Undecided))
 		listKeys(cmd, p.Undecided)
 	}
 	if p.Until != hlc.Max {

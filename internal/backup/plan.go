@@ -34,7 +34,7 @@ type Plan struct {
 	Options
 	// TakenDown counts the rows that are left out, by the name of a collection that deleted them.
 	TakenDown map[string]int64
-	// Rewritten counts the rows that are kept although an earlier collection of the target's name deleted their keys,
+	// Rewritten counts the rows that are kept although a related collection deleted their keys,
 	// because they were written afterwards.
 	Rewritten int64
 	// Undecided has the keys of those that are left out for want of a record that would tell, in order.
@@ -75,7 +75,7 @@ type source struct {
 	hasDeletes bool
 	// excused means that an earlier restore found no delete in it, so its record need not be complete.
 	excused bool
-	// contested has the keys in kept that it deleted before the backup, with those deletes.
+	// contested has the keys in kept that it deleted before the backup, or may have, with those deletes.
 	contested map[takedown.Digest][]takedown.Entry
 }
 
@@ -218,13 +218,14 @@ func (p *Plan) namesakesForTarget() *catalog.Namesakes {
 }
 
 func (p *Plan) replay(s *source, entries []takedown.Entry) {
+	logs := newLogPair(s.Relative, p.subject().GlobalID(), p.subject().Root)
 	for _, e := range entries {
 		s.hasDeletes = s.hasDeletes || e.Time > s.start
 		key, kept := p.kept[e.Key]
 		if !kept || e.Time <= s.start || e.Time > p.Until {
 			continue
 		}
-		if e.Time <= s.atBackup && !p.loaded {
+		if !p.loaded && (e.Time <= s.atBackup || logs.mayPrecede(e, p.Time)) {
 			s.contested[e.Key] = append(s.contested[e.Key], e)
 			continue
 		}

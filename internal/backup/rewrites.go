@@ -69,6 +69,12 @@ func positionIn(collection uint64, change takedown.Entry) takedown.Position {
 	return change.Positions.Of(collection)
 }
 
+// mayPrecede reports whether a delete may have been sent before the other collection's log reached a time. A backup's own note
+// of how far a relative had got misses such a delete if the relative was stalled, or if the delete came while the backup ran.
+func (l *logPair) mayPrecede(d takedown.Entry, t hlc.Timestamp) bool {
+	return d.Positions != nil && l.writesIn != 0 && d.Positions.Of(l.writesIn).Time < t
+}
+
 // searchFrom returns a time at or before which no write can follow any of some deletes.
 func (l *logPair) searchFrom(contested map[takedown.Digest][]takedown.Entry) hlc.Timestamp {
 	from := hlc.Max

@@ -738,3 +738,27 @@ def test_copy_whose_records_are_lost_as_it_opens_says_so_and_can_be_resumed(up, 
         assert eventually(lambda: live(k, "copy", gateway=gateway), 20), "the copy cannot be read"
         assert set(live(k, "copy", gateway=gateway)) == {*range(100), 500} - gone, "the copy lacks a row, or has one whose takedown was known"
     assert eventually(lambda: "restore_stuck" not in status().stdout, 10), "status still reports the restore"
+
+
+@bug(141)
+def test_restore_keeps_a_row_written_after_its_takedown_though_the_backup_was_made_while_the_namesake_was_stalled(up):
+    """Keys are deleted in a copy, which stalls before they are sealed. One of them is written to the original, which is backed up during the stall.
+    When the copy is back, another key is deleted there. A restore of that backup under the copy's name has the new row, and neither of the others."""
+    k = up(stream=6)
+    backup_and_copy(k)
+    copy = majority_of(k, "copy/0", "c/0")
+    k.failpoint(k.streams, "seal/before", "fail")
+    relist(k, 8)
+    take_down(k, 7, 8)
+    with paused(k, copy):
+        k.failpoint([node for node in k.streams if node not in copy], "seal/before", "")
+        relist(k, 7)
+        relist(k, 9)
+        k.cli("backup", "c", k.dir / "backups")
+    k.failpoint(copy, "seal/before", "")
+    take_down(k, 9)
+    k.client().drop_collection("copy")
+    k.cli("restore", "c", k.dir / "backups", "--as", "copy")
+    kept = set(live(k, "copy"))
+    assert not kept & {8, 9}, "a takedown was undone"
+    assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
