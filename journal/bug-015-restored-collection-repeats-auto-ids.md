@@ -24,6 +24,7 @@ in their random 128-bit cluster IDs, which no mapping can keep apart within a 64
 ## Tests
 
 `TestAutoIDsAreReservedAcrossTheCluster`, `test_restored_collection_does_not_repeat_auto_ids` and `test_restore_keeps_rows_whose_auto_ids_a_relative_also_gave_out`.
+The Go test fails if each collection counts for itself, and if a copy from another cluster does not skip ahead.
 
 ## Cost
 

@@ -17,6 +17,7 @@ A [directory store](../internal/blob/dir.go) does not list `lost+found` at its r
 ## Tests
 
 `TestListPassesOverLostAndFound` and `test_backup_to_the_root_of_a_disk`.
+The Go test fails if the folder is listed.
 
 ## Cost
 

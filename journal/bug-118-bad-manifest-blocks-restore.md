@@ -18,6 +18,7 @@ the unreadable one may be the newest, and lists the others. New backups can be m
 ## Tests
 
 `TestBackupsAreListedInTheOrderThatTheyWereMade` and `test_bad_manifest_does_not_block_a_good_backup`.
+The Go test fails if the listing stops at an unreadable manifest.
 
 ## Cost
 

@@ -19,6 +19,7 @@ On Linux the kernel is first asked to drop its copy of the file, so that the rea
 ## Tests
 
 `TestDirDoesNotAcknowledgeAPutThatWasDamagedOnItsWay` and `TestDirChecksAllOfALargePut`. Neither can show that the read bypasses the page cache.
+Both fail if the put does not read its draft back.
 
 ## Cost
 
