@@ -20,6 +20,7 @@ A backup also reads back each of its files, and checks it, before it writes its 
 
 `TestABackupDoesNotTakeAMissingViewForAnEmptyCollection`, `TestABackupWithADamagedPartGetsNoManifest`, `test_backup_does_not_succeed_empty` and
 `test_backup_behind_a_proxy_that_answers_404`.
+The first passes without the fix, since a ledger now looks beyond a missing record. `TestASnapshotRefusesAViewThatIsOlderThanWhatWasSealed` fails without the check of the frontier, and the second Go test without the reading back.
 
 ## Cost
 

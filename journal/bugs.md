@@ -197,11 +197,11 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | open |
 | [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | open |
+| [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
 | [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
 | [165](bug-165-damaged-copy-of-the-last-writes.md) | A damaged local copy of the record of last writes forgot takedowns | fixed |
 | [166](bug-166-failed-merge-stops-later-merges.md) | One merge that could not finish stopped all merges of the record of last writes | fixed |
 | [167](bug-167-failed-seals-repeat-their-takedowns.md) | Failed seals store the same takedowns again at every attempt | fixed |
 | [168](bug-168-damage-found-during-a-compaction.md) | Rows are missed if they are sealed while a region is compacted and found damaged | fixed |
 | [169](bug-169-write-during-a-drop.md) | A write that raced a drop was refused as unavailable, and not as not found | fixed |
-| [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
 | [170](bug-170-scalar-indexes-hold-up-seals.md) | One search's scalar indexes held up a collection's seals | fixed |

@@ -57,14 +57,9 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	if err := h.renew(ctx); err != nil {
 		return err
 	}
-	v, err := view.Latest(ctx, s.Store, def.ID)
+	v, err := s.viewThrough(ctx, def, sealed)
 	if err != nil {
 		return err
-	}
-	// A store that is unmounted, or wrongly says that a view is missing, yields an older view or the empty one.
-	if v.Frontier < sealed {
-		return failure.Unavailable.Errorf("the writes to %q are sealed through %v, but the newest view that the object store shows ends at %v; "+
-			"check the store, and try again", name, sealed, v.Frontier)
 	}
 	// Only a definition that is read now has reserved all the auto IDs in v.
 	if err := s.State.Refresh(ctx); err != nil {
@@ -77,6 +72,17 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 		return err
 	}
 	return s.sendRows(ctx, v, h, out)
+}
+
+// viewThrough returns the newest view, which must have reached a time that is known to be sealed.
+// A store that is unmounted, or wrongly says that a view is missing, yields an older view or the empty one.
+func (s *Server) viewThrough(ctx context.Context, def *catalog.Collection, sealed hlc.Timestamp) (*view.View, error) {
+	v, err := view.Latest(ctx, s.Store, def.ID)
+	if err == nil && v.Frontier < sealed {
+		return nil, failure.Unavailable.Errorf("the writes to %q are sealed through %v, but the newest view that the object store shows ends at %v; "+
+			"check the store, and try again", def.Name, sealed, v.Frontier)
+	}
+	return v, err
 }
 
 func (s *Server) sendRows(ctx context.Context, v *view.View, h *hold, out reply) error {
