@@ -1,6 +1,6 @@
 # Bug 157: the first counts after a bulk delete can wait over a second
 
-State: fixed
+State: partly fixed
 
 ## How it showed
 
@@ -24,10 +24,16 @@ The run that first showed it was not profiled. At these rates its keys account f
 
 A view that seals something still begins again, with the keys that remain. With many gateways, each gets fewer turns. A count then does what is left, as it did before.
 
+**What remains.** With the fix, `bulk` 239698 still broke P54 on two cores: counts took 1.0 to 1.7 s, for about 1.3 s after the bulk delete. The first slow ones were sent before the fault.
+Searches took 0.3 to 0.5 s meanwhile, so the cores, which all nodes and clients shared, seem to have been saturated. That run was not profiled. The next step is to see whether its
+counts wait for the lookups, which each new view begins again and which run at low priority, or for their queue.
+
 ## Tests
 
 `test_first_count_after_a_bulk_delete` allows 1 s. In five runs on four cores the count took 0.11, 0.07, 0.05, 0.07 and 0.05 s, against 1.3 s in two runs before the fix.
 With the background work alone, and no sharing between views, five runs had taken 0.44 to 0.84 s.
+
+That test now passes, and is listed as open only for what remains, which `test/promises/run 239698 bulk 90` shows on two cores.
 
 `TestAViewWithTheSameRowsFetchesNoChangesAgain`.
 

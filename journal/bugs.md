@@ -193,7 +193,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | partly fixed |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
 | [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | open |
-| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | fixed |
+| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | partly fixed |
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | open |
 | [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | open |
