@@ -14,19 +14,31 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 )
+
+// hostName matches a DNS name, which may begin with a wildcard.
+var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 
 // Create fills a security folder with an authority, a certificate for the nodes
 // and a token of each level. Clients can reach the nodes by the names in hosts,
 // and on loopback. Run again, it renews the certificate and keeps the rest,
 // including the certificate's hosts if none are given.
 func Create(dir string, hosts []string) error {
+	for _, host := range hosts {
+		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
+			return fmt.Errorf("--hosts: %q is not a name or an address; give it with no scheme, port or spaces", host)
+		}
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	if missing(dir, CAFile) {
+		if !missing(dir, caKeyFile) || !missing(dir, NodeFile) {
+			return fmt.Errorf("%s has no %s, and no node or client would trust a new authority: copy the file back from any node, or use an empty folder for a new cluster", dir, CAFile)
+		}
 		authority := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "Tidewater cluster authority"}, NotAfter: time.Now().AddDate(10, 0, 0),
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
@@ -37,7 +49,7 @@ func Create(dir string, hosts []string) error {
 	}
 	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
 	if err != nil {
-		return err
+		return fmt.Errorf("a renewal needs %s, and its certificate at the start of %s: %w", caKeyFile, CAFile, err)
 	}
 	if len(hosts) == 0 && !missing(dir, NodeFile) {
 		hosts, err = hostsOf(filepath.Join(dir, NodeFile))
