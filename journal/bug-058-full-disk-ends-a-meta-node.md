@@ -28,7 +28,7 @@ goroutine. That incarnation is cut off from its clients and peers, and a new one
 ## Cost
 
 etcd's log files are 8 MiB instead of 64 MB. An abandoned incarnation keeps its goroutines, its memory and its database file, of about 8 MiB, until the process ends.
-So the pause before the next doubles, up to a minute, while failures follow one another. The memory was not measured.
+So the pause before the next doubles, up to a minute, while failures follow one another. [Bug 175](bug-175-failed-etcd-members-leaked.md) measured the memory, and bounded it.
 
 ## Review
 

@@ -19,7 +19,7 @@ bounded by the number of collections, and not by the size of the request.
 
 ## Tests
 
-`test_flush_states_block_nobody`.
+`test_flush_states_with_a_write_token_block_nobody`. The original, `test_flush_states_block_nobody`, uses a read token, which has been refused the call since bug 80.
 
 ## Cost
 
@@ -28,3 +28,4 @@ None.
 ## Review
 
 See [the review of masks, ports and callers](review-of-masks-and-callers.md).
+[The review of security](review-of-security.md) tried new cases of it on real processes.

@@ -25,4 +25,8 @@ Slow readers can still keep out other large results. [security.md](../docs/secur
 
 ## Cost
 
-A budget that replies have overfilled can hold 32 MiB more. Speed was not measured. Nobody else has yet tried to break this fix.
+A budget that replies have overfilled can hold 32 MiB more. Speed was not measured.
+
+## Review
+
+See [the review of security](review-of-security.md).

@@ -30,3 +30,4 @@ A slightly dearer hash for integer keys, which was not measured by itself.
 ## Review
 
 See [the review of masks, ports and callers](review-of-masks-and-callers.md).
+[The review of security](review-of-security.md) tried new cases of it on real processes.

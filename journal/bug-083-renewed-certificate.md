@@ -27,3 +27,4 @@ None.
 ## Review
 
 See [the review of masks, ports and callers](review-of-masks-and-callers.md).
+[The review of security](review-of-security.md) tried new cases of it on real processes.

@@ -26,3 +26,4 @@ A client that connects by name without sending that name (SNI) is shown `node.pe
 ## Review
 
 See [the review of masks, ports and callers](review-of-masks-and-callers.md).
+[The review of security](review-of-security.md) tried new cases of it on real processes.

@@ -42,7 +42,7 @@ We tried other floods, once each, on the same three cores. The times are the hon
 | Reset at once | 900 | 3.7 s | 519 MB |
 
 In the last two the gateway's processors stay busy, with memory bounded and no honest call failing. Tokens have no quotas, so a flood of calls that are answered is ordinary overload.
-We think that the last comes to the same, because a connection that is read a frame at a time has its calls answered before their resets are seen. It is open as [bug 153](bug-153-resets-from-many-connections.md).
+We think that the last comes to the same, because a connection that is read a frame at a time has its calls answered before their resets are seen. It became [bug 153](bug-153-resets-from-many-connections.md), whose fix shortens both.
 
 ## Review
 

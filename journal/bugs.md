@@ -189,12 +189,14 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | fixed |
 | [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | open |
 | [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | open |
-| [153](bug-153-resets-from-many-connections.md) | Calls that are reset from 900 connections can delay an honest client for seconds | partly fixed |
+| [153](bug-153-resets-from-many-connections.md) | Calls that were reset from 900 connections delayed an honest client for seconds | fixed |
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | partly fixed |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
 | [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | open |
 | [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | partly fixed |
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
+| [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
+| [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | open |
 | [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | open |
 | [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
@@ -205,3 +207,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [168](bug-168-damage-found-during-a-compaction.md) | Rows are missed if they are sealed while a region is compacted and found damaged | fixed |
 | [169](bug-169-write-during-a-drop.md) | A write that raced a drop was refused as unavailable, and not as not found | fixed |
 | [170](bug-170-scalar-indexes-hold-up-seals.md) | One search's scalar indexes held up a collection's seals | fixed |
+| [171](bug-171-handshakes-from-strangers.md) | Strangers' TLS handshakes, and their chunked bodies, stalled a node | fixed |
+| [172](bug-172-idle-strangers-between-nodes.md) | Idle strangers kept nodes from connecting to each other | fixed |
+| [173](bug-173-metrics-delayed-takedowns.md) | A read token's requests for metrics delayed takedowns | fixed |
+| [174](bug-174-one-token-shut-out-another.md) | A flood with one token had another's calls refused, and its connections closed | fixed |
+| [175](bug-175-failed-etcd-members-leaked.md) | A recurring fatal error of etcd leaked without a bound | fixed |

@@ -30,4 +30,4 @@ Mending from owners' rows, the deletes of a region that a seal leaves out, and t
   records of takedowns and last writes, and those needed more than the 0.3 MB that was left. Nothing keeps room for deletes in a store that cannot be measured.
 - A compaction that began before its region's damage was reported still traces its centroids to the old ones. Rows that are sealed during it may be harder
   to find until their own region is compacted. This has since been fixed, as [bug 168](bug-168-damage-found-during-a-compaction.md).
-- Each abandoned etcd incarnation keeps its memory and its database file, so a fatal error that keeps recurring leaks them about once a minute, without a bound.
+- Each abandoned etcd incarnation keeps its memory and its database file, so a fatal error that keeps recurring leaks them about once a minute. [Bug 175](bug-175-failed-etcd-members-leaked.md) has since bounded that.

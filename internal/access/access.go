@@ -54,7 +54,13 @@ const PeerName = "node.tidewater.internal"
 type Guard struct {
 	Dir          string
 	peer, public *tls.Config
-	tokens       map[[sha256.Size]byte]Level
+	tokens       map[[sha256.Size]byte]holder
+}
+
+// holder is what is known of whoever shows a token. The zero value is a stranger.
+type holder struct {
+	level  Level
+	number int // see Identify
 }
 
 // Open reads a security folder. For an empty name it returns nil.
@@ -82,14 +88,22 @@ func Open(dir string) (*Guard, error) {
 		}
 	}
 	g := &Guard{
-		Dir: dir, tokens: map[[sha256.Size]byte]Level{},
+		Dir: dir, tokens: map[[sha256.Size]byte]holder{},
 		public: public,
 		peer: &tls.Config{
 			Certificates: []tls.Certificate{node}, MinVersion: tls.VersionTLS13, ServerName: PeerName,
-			RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+			RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: requireMember,
 		},
 	}
-	return g, readTokens(dir, func(level Level, token string) { g.tokens[sha256.Sum256([]byte(token))] = level })
+	return g, readTokens(dir, func(level Level, token string) {
+		g.tokens[sha256.Sum256([]byte(token))] = holder{level, len(g.tokens) + 1}
+	})
+}
+
+// requireMember refuses a peer whose certificate is not a node's. TLS checks only a server's name, and
+// ca.pem may hold an authority that issues other certificates too, such as that of an external etcd.
+func requireMember(state tls.ConnectionState) error {
+	return state.PeerCertificates[0].VerifyHostname(PeerName)
 }
 
 // certificateFor returns the public certificate for the names that it has, and otherwise the nodes' own,
@@ -164,29 +178,30 @@ func (g *Guard) Scheme() string {
 	return "https"
 }
 
-// Listen wraps l in TLS, unless config is nil. The listener also offers protocols.
-func Listen(l net.Listener, config *tls.Config, protocols ...string) net.Listener {
-	if config == nil {
-		return l
-	}
-	config.NextProtos = protocols
-	return tls.NewListener(l, config)
-}
-
 // ErrStranger means that a call had no token, or an unknown one.
 var ErrStranger = failure.Denied.Errorf("this cluster needs a valid token")
 
-// Check returns an error unless token allows need. A token may also come as the
-// password of "user:password", whoever the user is.
-func (g *Guard) Check(token string, need Level) error {
+// holderOf looks up a token. It may also come as the password of "user:password", whoever the user is.
+func (g *Guard) holderOf(token string) holder {
 	if g == nil {
-		return nil
+		return holder{level: Admin}
 	}
-	level := g.tokens[sha256.Sum256([]byte(token))]
-	if _, password, ok := strings.Cut(token, ":"); ok && level == 0 {
-		level = g.tokens[sha256.Sum256([]byte(password))]
+	h := g.tokens[sha256.Sum256([]byte(token))]
+	if _, password, ok := strings.Cut(token, ":"); ok && h.level == 0 {
+		h = g.tokens[sha256.Sum256([]byte(password))]
 	}
-	switch {
+	return h
+}
+
+// Identify returns a number that tells a token from the others, and whether it is valid.
+func (g *Guard) Identify(token string) (number int, valid bool) {
+	h := g.holderOf(token)
+	return h.number, h.level > 0
+}
+
+// Check returns an error unless token allows need.
+func (g *Guard) Check(token string, need Level) error {
+	switch level := g.holderOf(token).level; {
 	case level == 0:
 		return ErrStranger
 	case level < need:
@@ -195,15 +210,19 @@ func (g *Guard) Check(token string, need Level) error {
 	return nil
 }
 
-// Require serves next to callers whose token allows need. It comes as a bearer
-// token or, from a browser, as a password.
+// TokenOf returns a request's token, which comes as a bearer token or, from a browser, as a password.
+func TokenOf(r *http.Request) string {
+	token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if !bearer {
+		_, token, _ = r.BasicAuth()
+	}
+	return token
+}
+
+// Require serves next to callers whose token allows need.
 func (g *Guard) Require(need Level, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		if !bearer {
-			_, token, _ = r.BasicAuth()
-		}
-		switch err := g.Check(token, need); {
+		switch err := g.Check(TokenOf(r), need); {
 		case err == nil:
 			next.ServeHTTP(w, r)
 		case errors.Is(err, ErrStranger):

@@ -2,11 +2,14 @@ package access
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 )
 
 func must(t *testing.T, err error) {
@@ -60,5 +63,54 @@ func TestThePublicCertificateIsShownOnlyForItsNames(t *testing.T) {
 			t.Fatalf("%s: %v", name, err)
 		}
 		conn.Close()
+	}
+}
+
+// Bug 159: a folder that had lost ca.pem got a new authority, whose key replaced the only copy of the old one.
+func TestARenewalNeverReplacesTheAuthority(t *testing.T) {
+	dir := t.TempDir()
+	must(t, Create(dir, nil))
+	key, err := os.ReadFile(filepath.Join(dir, caKeyFile))
+	must(t, err)
+	must(t, os.Remove(filepath.Join(dir, CAFile)))
+	if Create(dir, nil) == nil {
+		t.Error("the renewal was not refused")
+	}
+	if after, _ := os.ReadFile(filepath.Join(dir, caKeyFile)); !slices.Equal(after, key) {
+		t.Error("the authority's key was replaced")
+	}
+}
+
+// Bug 159: such hosts were put in the certificate as they were, and no client could connect by them.
+func TestAHostThatNoClientCouldMatchIsRefused(t *testing.T) {
+	for _, host := range []string{"search.example.com:19530", "https://search.example.com", " search.example.com", "10.0.0.5:19530"} {
+		if Create(t.TempDir(), []string{host}) == nil {
+			t.Errorf("%q was accepted", host)
+		}
+	}
+	must(t, Create(t.TempDir(), []string{"*.example.com", "node_1", "node-2.example.com", "10.0.0.5", "fd00::5"}))
+}
+
+// Bug 160: with an external etcd's authority in ca.pem, any client certificate from it made a member of the cluster.
+func TestOnlyANodesCertificateMakesAMember(t *testing.T) {
+	dir := t.TempDir()
+	must(t, Create(dir, nil))
+	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	must(t, err)
+	must(t, issue(&x509.Certificate{DNSNames: []string{"etcd.example.com"}, NotAfter: time.Now().Add(time.Hour)}, &authority, dir, "other.pem", "other-key.pem"))
+	other, err := tls.LoadX509KeyPair(filepath.Join(dir, "other.pem"), filepath.Join(dir, "other-key.pem"))
+	must(t, err)
+	guard, err := Open(dir)
+	must(t, err)
+	admits := func(certificate tls.Certificate) bool {
+		near, far := net.Pipe()
+		defer near.Close()
+		config := guard.Peer()
+		config.Certificates = []tls.Certificate{certificate}
+		go func() { _, _ = io.Copy(io.Discard, tls.Client(far, config)) }()
+		return tls.Server(near, guard.Peer()).Handshake() == nil
+	}
+	if node, stranger := admits(guard.Peer().Certificates[0]), admits(other); !node || stranger {
+		t.Errorf("a node is admitted: %v; the holder of another certificate: %v", node, stranger)
 	}
 }

@@ -12,6 +12,9 @@ const (
 	// not, so no number of them can keep out an ordinary search or delete.
 	smallCall    = 1 << 20
 	reserveBytes = 32 << 20
+	// A caller's small calls may hold callerBytes even of a full budget, so a flood of small calls
+	// with one token cannot keep out another's.
+	callerBytes = 8 << 20
 	// A transfer has stalled if it has not moved a whole piece in stallTime. A piece is at
 	// most PieceBytes, so a client that trickles bytes stalls just as a silent one does.
 	stallTime  = time.Second
@@ -44,8 +47,9 @@ type Budget struct {
 
 	mu             sync.Mutex // guards the fields below, and those of its holds
 	bytes          int64
-	largeBytes     int64 // the part of bytes that is in holds over smallCall
-	oldest, newest *Hold // of those that wait for a client, by their last progress
+	largeBytes     int64         // the part of bytes that is in holds over smallCall
+	smallBytes     map[int]int64 // the rest, for each caller
+	oldest, newest *Hold         // of those that wait for a client, by their last progress
 	refusals       int64
 	evictions      int64
 	lastFull       time.Time // when a call was last refused or evicted to make room
@@ -61,6 +65,9 @@ type Transfer interface {
 
 // Hold is the memory that one call has taken from one budget.
 type Hold struct {
+	// Caller is the number of the call's token. It must not change while anything is held.
+	Caller int
+
 	budget *Budget
 	bytes  int64
 	// bulky says that it is for a large request that is still arriving.
@@ -106,7 +113,8 @@ func (h *Hold) Grow(total int64) error {
 		return errEvicted
 	case total <= h.bytes:
 		return nil
-	case !b.makeRoom(h, total, limit):
+	case b.makeRoom(h, total, limit):
+	case total > smallCall || b.smallBytes[h.Caller]+total-h.bytes > callerBytes:
 		b.refusals++
 		return failure.Overloaded.Errorf("this gateway has %d MiB of %s in flight; retry later", b.bytes>>20, b.name)
 	}
@@ -126,11 +134,22 @@ func (h *Hold) force(total int64) {
 
 // resize records that h holds total bytes. The caller holds mu.
 func (b *Budget) resize(h *Hold, total int64) {
+	var small int64
 	if h.bytes > smallCall {
 		b.largeBytes -= h.bytes
+	} else {
+		small -= h.bytes
 	}
 	if total > smallCall {
 		b.largeBytes += total
+	} else {
+		small += total
+	}
+	if small != 0 {
+		if b.smallBytes == nil {
+			b.smallBytes = map[int]int64{}
+		}
+		b.smallBytes[h.Caller] += small
 	}
 	b.bytes += total - h.bytes
 	h.bytes = total

@@ -88,3 +88,30 @@ func TestTheUploadThatIsFurthestAlongWins(t *testing.T) {
 		t.Errorf("got %v, and an upload that was ahead was aborted: %v", err, ahead.aborted)
 	}
 }
+
+// Bug 174: one token's small calls could fill a budget, reserve and all, and keep out another's.
+func TestACallerHasRoomInABudgetThatAnotherHasFilled(t *testing.T) {
+	b := &NewBudgets().Others
+	fill := func(caller int) (holds []*Hold) {
+		for {
+			h := &Hold{Caller: caller}
+			h.Use(b)
+			if h.Grow(smallCall) != nil {
+				return holds
+			}
+			holds = append(holds, h)
+		}
+	}
+	if n := len(fill(1)); int64(n) != b.maxBytes/smallCall {
+		t.Errorf("the first caller got %d MiB", n)
+	}
+	for range 2 {
+		holds := fill(2)
+		if len(holds) != callerBytes/smallCall {
+			t.Errorf("the second caller got %d MiB", len(holds))
+		}
+		for _, h := range holds {
+			h.Release()
+		}
+	}
+}

@@ -18,8 +18,8 @@ func TestBulkInsertsArePacedOnlyWhileReadsAreServed(t *testing.T) {
 	}
 	read := func(n int) {
 		for range n {
-			_ = l.Enter(Read, now)
-			l.Leave(Read)
+			_ = l.Enter(Read, 0, now)
+			l.Leave(Read, 0)
 		}
 	}
 	read(servingReads - 1)

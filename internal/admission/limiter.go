@@ -54,17 +54,21 @@ const (
 //
 // Only that queue closes it. Calls that wait for another node, however many, use no
 // processor: a failover is not overload, and slow query nodes are for the SearchQueue.
+//
+// A caller is the number of a token. One that has less than an equal share of the limit is
+// let in all the same, so a flood with one token does not have another's reads refused.
 type Limiter struct {
 	processors int
 	runnable   func() int // goroutines waiting for a processor
 
-	mu      sync.Mutex // guards the fields below
-	reads   int        // let in, and not yet answered
-	limit   float64    // on reads
-	sampled time.Time
-	refused time.Time // when a read last was, for want of processor time
-	rows    int       // that rationed inserts may yet have; negative after a large one
-	bulk    bulkPace
+	mu       sync.Mutex  // guards the fields below
+	reads    int         // let in, and not yet answered
+	byCaller map[int]int // those reads, for each caller that has any
+	limit    float64     // on reads
+	sampled  time.Time
+	refused  time.Time // when a read last was, for want of processor time
+	rows     int       // that rationed inserts may yet have; negative after a large one
+	bulk     bulkPace
 }
 
 // NewLimiter returns a limiter that is wide open.
@@ -78,15 +82,15 @@ func NewLimiter() *Limiter {
 
 // NewLimiterFor is NewLimiter with another source for the number of goroutines that wait for a processor.
 func NewLimiterFor(runnable func() int) *Limiter {
-	return &Limiter{processors: cpu.Cores(), limit: maxReads, rows: maxRowTokens, runnable: runnable}
+	return &Limiter{processors: cpu.Cores(), limit: maxReads, rows: maxRowTokens, runnable: runnable, byCaller: map[int]int{}}
 }
 
 // Admit lets a call in and receives its request, or refuses it. An insert, which may be
 // long, is refused unread. A read enters only once it has arrived, or clients that never
 // send their requests could fill the limiter.
-func (l *Limiter) Admit(kind Kind, now time.Time, receive func() ([]byte, error)) ([]byte, error) {
+func (l *Limiter) Admit(kind Kind, caller int, now time.Time, receive func() ([]byte, error)) ([]byte, error) {
 	if kind != Read {
-		if err := l.Enter(kind, now); err != nil {
+		if err := l.Enter(kind, caller, now); err != nil {
 			return nil, err
 		}
 		return receive()
@@ -95,11 +99,11 @@ func (l *Limiter) Admit(kind Kind, now time.Time, receive func() ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	return body, l.Enter(kind, time.Now())
+	return body, l.Enter(kind, caller, time.Now())
 }
 
 // Enter lets a call in or refuses it. The caller ends one that was let in with Leave.
-func (l *Limiter) Enter(kind Kind, now time.Time) error {
+func (l *Limiter) Enter(kind Kind, caller int, now time.Time) error {
 	if kind == Unlimited {
 		return nil
 	}
@@ -112,7 +116,7 @@ func (l *Limiter) Enter(kind Kind, now time.Time) error {
 		return nil
 	}
 	l.adjust(now)
-	if l.reads >= int(l.limit) {
+	if l.reads >= int(l.limit) && l.byCaller[caller]*len(l.byCaller) >= int(l.limit) {
 		// A limiter that is wide open is full of reads that wait for other nodes, and inserts take nothing from those.
 		if l.limit < maxReads {
 			l.refused = now
@@ -120,16 +124,21 @@ func (l *Limiter) Enter(kind Kind, now time.Time) error {
 		return ErrSaturated
 	}
 	l.bulk.noteRead(now)
+	l.byCaller[caller]++
 	l.reads, l.rows = l.reads+1, min(l.rows+rowsPerRead, maxRowTokens)
 	return nil
 }
 
 // Leave ends a call that was admitted.
-func (l *Limiter) Leave(kind Kind) {
+func (l *Limiter) Leave(kind Kind, caller int) {
 	if kind == Read {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.reads--
+		l.byCaller[caller]--
+		if l.byCaller[caller] == 0 {
+			delete(l.byCaller, caller)
+		}
 	}
 }
 

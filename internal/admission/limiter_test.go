@@ -18,13 +18,13 @@ func newRig() *rig {
 	return r
 }
 
-func (r *rig) admits(kind Kind) bool { return r.Enter(kind, r.now) == nil }
+func (r *rig) admits(kind Kind) bool { return r.Enter(kind, 0, r.now) == nil }
 
 // offer tops up the reads inside to so many at every look, and counts the looks with a refusal.
 func (r *rig) offer(reads int, length time.Duration) (refusals int) {
 	for range length / sampleEvery {
 		if r.now = r.now.Add(sampleEvery); r.reads > 0 {
-			r.Leave(Read)
+			r.Leave(Read, 0)
 		}
 		for r.reads < reads && r.admits(Read) {
 		}
@@ -32,7 +32,7 @@ func (r *rig) offer(reads int, length time.Duration) (refusals int) {
 			refusals++
 		}
 		for r.reads > int(r.limit) {
-			r.Leave(Read)
+			r.Leave(Read, 0)
 		}
 	}
 	return refusals
@@ -125,5 +125,25 @@ func TestReadsThatOnlyWaitDoNotRationInserts(t *testing.T) {
 	r.Charge(1e6, r.now)
 	if !r.admits(Insert) {
 		t.Error("an insert was refused, although the processors are idle")
+	}
+}
+
+// Bug 174: a flood of searches with one token had nearly all of another's refused.
+func TestACallerKeepsItsShareOfASaturatedLimiter(t *testing.T) {
+	r := saturatedRig()
+	for r.admits(Read) {
+	}
+	admitted := 0
+	for admitted < maxReads && r.Enter(Read, 1, r.now) == nil {
+		admitted++
+	}
+	if share := int(r.limit+1) / 2; admitted != share || r.admits(Read) {
+		t.Errorf("another caller had %d reads let in, of a limit of %.0f", admitted, r.limit)
+	}
+	for range admitted {
+		r.Leave(Read, 1)
+	}
+	if len(r.byCaller) != 1 {
+		t.Errorf("a caller that has left still has a share: %v", r.byCaller)
 	}
 }

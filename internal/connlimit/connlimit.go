@@ -4,6 +4,8 @@
 // Invariant: a new connection always gets in. Room is made by closing an old one, since
 // refusing new ones would let whoever filled the port keep everybody else out. A client
 // that has not authenticated can only displace others that have not.
+//
+// It also keeps many busy connections from holding up the rest of the process: see tls.go and turns.go.
 package connlimit
 
 import (
@@ -11,6 +13,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,7 +38,10 @@ type Listener struct {
 	limits Limits
 	start  time.Time
 
-	throttled    atomic.Int64 // requests that are waiting in Throttling
+	handshaking  chan struct{} // a semaphore; see Handshake
+	throttled    atomic.Int64  // requests that are waiting in Throttling
+	paced        atomic.Int64  // anonymous connections that are waiting to be read
+	turns        turns
 	evictions    atomic.Int64
 	lastEviction atomic.Int64 // since start
 
@@ -50,13 +56,18 @@ type Conn struct {
 	listener      *Listener
 	socket        net.Conn
 	authenticated atomic.Bool
+	caller        atomic.Int64 // see SetCaller
 	requests      atomic.Int64 // that it has made while anonymous
+	turn          turn
 	lastUsed      atomic.Int64 // since the listener's start
 }
 
 // Listen puts limits on l.
 func Listen(l net.Listener, limits Limits) *Listener {
-	return &Listener{Listener: l, limits: limits, start: time.Now(), anonymous: map[net.Conn]*Conn{}, authenticated: map[net.Conn]*Conn{}}
+	return &Listener{
+		Listener: l, limits: limits, start: time.Now(), handshaking: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		anonymous: map[net.Conn]*Conn{}, authenticated: map[net.Conn]*Conn{},
+	}
 }
 
 func (l *Listener) now() int64 { return int64(time.Since(l.start)) }
@@ -67,6 +78,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Waiting behind the handshakes under way keeps their queue short, so that none is evicted while it is there.
+	l.handshaking <- struct{}{}
+	<-l.handshaking
 	c := &Conn{listener: l, socket: socket}
 	for {
 		wait := l.add(c)
@@ -93,20 +107,30 @@ func (l *Listener) add(c *Conn) time.Duration {
 	return 0
 }
 
-// oldestIfFull returns the least recently used of conns if limit of them are open, or else nil.
+// oldestIfFull returns nil unless limit of conns are open. It then returns the least recently used one of the caller that has most.
 func oldestIfFull(conns map[net.Conn]*Conn, limit int) (oldest *Conn) {
 	if len(conns) < limit {
 		return nil
 	}
+	counts, most := map[int]int{}, 0
 	for socket, c := range conns {
 		if c.Closed() {
 			delete(conns, socket)
-		} else if oldest == nil || c.lastUsed.Load() < oldest.lastUsed.Load() {
-			oldest = c
+			continue
+		}
+		caller := c.Caller()
+		counts[caller]++
+		if counts[caller] > counts[most] {
+			most = caller
 		}
 	}
 	if len(conns) < limit {
 		return nil
+	}
+	for _, c := range conns {
+		if c.Caller() == most && (oldest == nil || c.lastUsed.Load() < oldest.lastUsed.Load()) {
+			oldest = c
+		}
 	}
 	return oldest
 }
@@ -131,6 +155,9 @@ func (l *Listener) EvictedWithin(d time.Duration) bool {
 func (l *Listener) Find(conn net.Conn) *Conn {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
+	}
+	if wrapped, ok := conn.(*tlsSocket); ok {
+		conn = wrapped.Conn
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -168,12 +195,16 @@ const (
 
 // Throttling returns a handler that delays the requests of a connection which goes on without
 // authenticating, and then calls next. Otherwise a few hundred such connections would take all the
-// processor time. It belongs in front of whatever checks the client's credentials.
+// processor time. It belongs in front of whatever checks the client's credentials. It also makes busy connections take turns.
 func Throttling(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := FromRequest(r); c != nil && !c.authenticated.Load() && c.requests.Add(1) > freeRequests {
+		c := FromRequest(r)
+		if c != nil && !c.authenticated.Load() && c.requests.Add(1) > freeRequests {
 			time.Sleep(requestTime * time.Duration(c.listener.throttled.Add(1)))
 			c.listener.throttled.Add(-1)
+		}
+		if c.CountCall() {
+			runtime.Gosched()
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -197,6 +228,33 @@ func (c *Conn) Authenticated() {
 	}
 	delete(l.anonymous, c.socket)
 	l.authenticated[c.socket] = c
+}
+
+// SetCaller records which token the client has shown. A full port closes the connections of the
+// token that has most, so a flood with one does not end another's backup or takedown.
+func (c *Conn) SetCaller(number int) {
+	if c != nil {
+		c.caller.Store(int64(number))
+	}
+}
+
+// Caller returns what SetCaller has recorded, or zero.
+func (c *Conn) Caller() int {
+	if c == nil {
+		return 0
+	}
+	return int(c.caller.Load())
+}
+
+// Exempt takes an anonymous connection out of the port's limits, in place of Authenticated.
+func (c *Conn) Exempt() {
+	if c == nil {
+		return
+	}
+	c.authenticated.Store(true)
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	delete(c.listener.anonymous, c.socket)
 }
 
 // Close closes the socket, under any TLS, so it does not wait for the client.

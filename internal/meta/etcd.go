@@ -215,5 +215,5 @@ func (s *Server) closeEtcd(e *etcd) {
 // abandon leaves the folder of an incarnation that has failed.
 func (s *Server) abandon(dir string) {
 	freeLog(dir)
-	s.abandoned++
+	s.abandoned.Add(1)
 }

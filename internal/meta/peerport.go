@@ -32,7 +32,7 @@ func (s *Server) servePeers(e *embed.Etcd, listener net.Listener) (stop func()) 
 		server.Handler = access.RequireLoopbackHost(server.Handler)
 	}
 	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(access.Listen(limited, s.Guard.Peer(), "http/1.1")) })
+	serving.Go(func() { server.Serve(limited.Secure(s.Guard.Peer(), "http/1.1")) })
 	return func() {
 		server.Close()
 		serving.Wait()

@@ -52,10 +52,11 @@ func (s *Server) prepareScratch() error {
 
 // scratchDir returns the next incarnation's folder, which no abandoned one has used.
 func (s *Server) scratchDir() string {
-	if s.abandoned == 0 {
+	abandoned := s.abandoned.Load()
+	if abandoned == 0 {
 		return filepath.Join(s.Dir, "etcd")
 	}
-	return filepath.Join(s.Dir, "etcd", strconv.Itoa(s.abandoned))
+	return filepath.Join(s.Dir, "etcd", strconv.FormatInt(abandoned, 10))
 }
 
 // allocateDatabase sets space aside for the database in dir, if the file system can.

@@ -65,3 +65,29 @@ func TestAMemberWaitsForAFolderThatItCannotUse(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Bug 175: every incarnation that failed kept its memory, and there was no end to them.
+func TestAMemberThatKeepsFailingStopsAndSaysSo(t *testing.T) {
+	c := startCluster(t, 3)
+	a, b := c.join("a"), c.join("b")
+	server := c.servers[0]
+	var failed *etcd
+	server.abandoned.Store(maxAbandoned - 2)
+	for range 2 {
+		c.await("another incarnation", func() bool {
+			_, member := server.state()
+			if member == nil || member == failed {
+				return false
+			}
+			failed = member
+			return true
+		})
+		failed.Server.Backend().BatchTx().LockOutsideApply()
+		go failed.GetLogger().Fatal("failed to commit tx", zap.Error(syscall.ENOSPC))
+	}
+	c.await("the member to give up", func() bool { return errors.Is(server.Problem(), ErrGaveUp) })
+	c.awaitNotice(a, b, 1)
+	server.Close()
+	c.start(0)
+	c.awaitServers()
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/access"
@@ -31,6 +32,9 @@ const (
 	// The pause after a fatal error doubles from failurePause while they follow one another,
 	// since each leaves some memory behind.
 	failurePause, maxFailurePause = 250 * time.Millisecond, time.Minute
+	// maxAbandoned is how many incarnations may fail before the member stops for good. Each keeps
+	// about 2 MB of memory, its database file and 10 GB of addresses until the process ends.
+	maxAbandoned = 64
 )
 
 // ServerConfig describes an embedded etcd member.
@@ -47,7 +51,7 @@ type ServerConfig struct {
 
 	// LoopbackOnly refuses requests that are addressed to any other host.
 	LoopbackOnly bool
-	// Limit, if set, puts limits on the connections of clients.
+	// Limit puts limits on the connections of clients. If it is nil, they have those of the port between members.
 	Limit func(net.Listener) *connlimit.Listener
 }
 
@@ -65,7 +69,7 @@ type Server struct {
 	peers       *http.Client
 	admitting   chan struct{} // held while a learner is let in: one at a time
 	stop        func()
-	abandoned   int // how many incarnations have failed; run's own
+	abandoned   atomic.Int64 // how many incarnations have failed
 
 	mu         sync.Mutex // guards the rest
 	problem    error      // see Problem
@@ -99,16 +103,17 @@ func StartServer(ctx context.Context, cfg ServerConfig) (*Server, error) {
 	if cfg.LoopbackOnly {
 		front.Handler = access.RequireLoopbackHost(front.Handler)
 	}
+	limited := connlimit.Listen(listener, peerLimits)
 	if cfg.Limit != nil {
-		limited := cfg.Limit(listener)
-		listener, front.ConnContext = limited, limited.ConnContext
+		limited = cfg.Limit(listener)
 	}
+	front.ConnContext = limited.ConnContext
 	front.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	front.Protocols.SetHTTP1(true)
 	front.Protocols.SetHTTP2(true)
 	front.Protocols.SetUnencryptedHTTP2(true)
 	s.stop = background(ctx, func(ctx context.Context) {
-		defer background(ctx, func(context.Context) { front.Serve(access.Listen(listener, cfg.Guard.Peer(), "h2", "http/1.1")) })()
+		defer background(ctx, func(context.Context) { front.Serve(limited.Secure(cfg.Guard.Peer(), "h2", "http/1.1")) })()
 		defer front.Close()
 		s.run(ctx)
 	})
@@ -164,6 +169,9 @@ func (s *Server) routes() http.Handler {
 	return mux
 }
 
+// ErrGaveUp is the Problem of a member that has met too many fatal errors.
+var ErrGaveUp = errors.New("it has failed too often")
+
 var errKeepSeeking = errors.New("no cluster to join, and no majority to found one")
 
 func (s *Server) run(ctx context.Context) {
@@ -179,6 +187,11 @@ func (s *Server) run(ctx context.Context) {
 		s.setState(0, nil)
 		if member != nil {
 			s.closeEtcd(member)
+		}
+		if s.abandoned.Load() >= maxAbandoned {
+			s.Log.Error("etcd member has failed too often, and will not start again until this node is restarted", "error", err)
+			s.setProblem(fmt.Errorf("%w: %w", ErrGaveUp, err))
+			<-ctx.Done() // The port goes on saying that this member is not serving.
 		}
 		switch {
 		case errors.Is(err, errKeepSeeking) || ctx.Err() != nil:

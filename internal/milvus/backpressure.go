@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
@@ -38,12 +40,14 @@ type meteredConn struct {
 	net.Conn
 	unchargedInAll *atomic.Int64
 	throttled      *throttledConns
+	limited        *connlimit.Conn // or nil
 	authenticated  atomic.Bool
 	room           wait.Signal // raised when a read that is waiting may be able to go on
 
-	in      frameScanner // these belong to the goroutine that reads
-	held    []byte       // read from the socket, and not yet given to gRPC
-	heldErr error        // what the socket said after those bytes
+	in       frameScanner // these belong to the goroutine that reads
+	held     []byte       // read from the socket, and not yet given to gRPC
+	heldErr  error        // what the socket said after those bytes
+	turnOver bool         // the last read ended with the last call of the connection's turn
 
 	mu         sync.Mutex // guards the fields below
 	out        frameScanner
@@ -129,11 +133,11 @@ func (c *meteredConn) setUnbudgeted(h *handlerState, unbudgeted bool) {
 	c.update(func() { c.countHandler(h, unbudgeted) })
 }
 
-// endHandler records the end of a handler. A call that was reset before its request had been read was not served after all.
-func (c *meteredConn) endHandler(h *handlerState, resetUnread bool) {
+// endHandler records the end of a handler. A call that had no request, or was reset before that had been read, was not served after all.
+func (c *meteredConn) endHandler(h *handlerState, unserved bool) {
 	c.update(func() {
 		c.countHandler(h, false)
-		if resetUnread && c.debt.units <= c.allowance() { // Any number of resets at once cause only one short pause.
+		if unserved && c.debt.units <= c.allowance() { // Any number of resets at once cause only one short pause.
 			c.debt.units += callUnits
 		}
 	})
@@ -181,8 +185,12 @@ func (c *meteredConn) awaitRoom() error {
 	}
 }
 
-// Read implements net.Conn. It returns no bytes beyond the frame that makes the connection full.
+// Read implements net.Conn. It returns no bytes beyond the frame that makes the connection full, or ends its turn.
 func (c *meteredConn) Read(p []byte) (int, error) {
+	if c.turnOver {
+		c.turnOver = false
+		runtime.Gosched()
+	}
 	if err := c.awaitRoom(); err != nil {
 		return 0, err
 	}
@@ -215,9 +223,10 @@ func (c *meteredConn) admit(p []byte) int {
 			delete(c.open, f.stream)
 		} else if (f.kind == frameHeaders || f.kind == frameContinuation) && f.flags&flagEndHeaders != 0 {
 			c.open[f.stream] = struct{}{}
+			c.turnOver = c.limited.CountCall()
 		}
 		c.recount()
-		return !c.full() && c.debt.units <= c.allowance()
+		return !c.turnOver && !c.full() && c.debt.units <= c.allowance()
 	})
 }
 

@@ -174,7 +174,7 @@ func TestSaturatedGatewayStillTakesDeletes(t *testing.T) {
 	// inserts stay rationed however slowly the test runs.
 	later := time.Now().Add(time.Hour)
 	s.limiter = admission.NewLimiterFor(func() int { return 1 << 20 })
-	for s.limiter.Enter(admission.Read, later) == nil {
+	for s.limiter.Enter(admission.Read, 0, later) == nil {
 		later = later.Add(time.Millisecond)
 	}
 	s.limiter.Charge(1<<30, later)

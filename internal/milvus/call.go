@@ -36,6 +36,9 @@ type call struct {
 	pooled  *[]byte        // the request's first buffer, or nil
 }
 
+// setCaller says which token the call is charged to. It comes before any charge.
+func (c *call) setCaller(number int) { c.request.Caller, c.result.Caller = number, number }
+
 // init gives c a context that ends with parent, or after timeout if that is sooner.
 func (c *call) init(parent context.Context, timeout time.Duration, b *admission.Budgets) {
 	if deadline, ok := parent.Deadline(); ok && time.Until(deadline) <= timeout {

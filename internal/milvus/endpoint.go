@@ -82,11 +82,12 @@ func resendStatus(err error) error {
 
 func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ proto.Message, err error) {
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
-	body, err := e.server.limiter.Admit(e.kind, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
+	caller := c.request.Caller
+	body, err := e.server.limiter.Admit(e.kind, caller, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
 	if err != nil {
 		return nil, err
 	}
-	defer e.server.limiter.Leave(e.kind)
+	defer e.server.limiter.Leave(e.kind, caller)
 	return e.run(ctx, body)
 }
 
@@ -95,8 +96,12 @@ func (s *server) authorize(ctx context.Context, need access.Level) error {
 	if s.guard == nil {
 		return nil
 	}
+	return s.guard.Check(tokenOf(ctx), need)
+}
+
+func tokenOf(ctx context.Context) string {
 	token, _ := base64.StdEncoding.DecodeString(header(ctx, "authorization")) // what is not base64 is no token
-	return s.guard.Check(string(token), need)
+	return string(token)
 }
 
 // failed returns a reply that holds nothing but err.

@@ -98,13 +98,13 @@ func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, e
 		conn = socket.Paced(conn, p.readPause)
 	}
 	info.meter = newMeteredConn(conn, &p.uncharged, &p.throttled)
+	info.meter.limited = info.conn
 	return info.meter, info, nil
 }
 
 func (p *port) identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {
 	if p.tls != nil {
-		secured := tls.Server(socket, p.tls)
-		err = secured.Handshake()
+		secured, err := p.listener.Handshake(socket, p.tls)
 		return secured, secured.ConnectionState().NegotiatedProtocol == "h2", err
 	}
 	const preface = "PRI" // how HTTP/2 begins, and no method of HTTP/1

@@ -208,7 +208,7 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		status, text = refusal(err, e.changes)
 	}
 	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
-	var held admission.Hold
+	held := admission.Hold{Caller: connlimit.FromRequest(r).Caller()}
 	e.server.budgets.HoldReply(&held, len(text), errors.Is(err, access.ErrStranger), restTransfer{http.NewResponseController(w), true})
 	defer held.Release()
 	send(w, status, text, held.Advance)
@@ -217,9 +217,13 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // answer returns the text of a successful reply.
 func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte, err error) {
 	defer e.server.panics.Recover("", e.rpc, &err)
-	err = e.server.guard.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), e.need)
-	if !errors.Is(err, access.ErrStranger) {
-		connlimit.FromRequest(r).Authenticated()
+	token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	err = e.server.guard.Check(token, e.need)
+	caller, valid := e.server.guard.Identify(token)
+	if valid {
+		conn := connlimit.FromRequest(r)
+		conn.SetCaller(caller)
+		conn.Authenticated()
 	}
 	if err != nil {
 		return nil, err
@@ -232,12 +236,13 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 		return nil, invalid("Request-Timeout must be a number of seconds")
 	}
 	c := &call{}
+	c.setCaller(caller)
 	defer c.release()
-	body, err := e.server.limiter.Admit(e.kind, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
+	body, err := e.server.limiter.Admit(e.kind, caller, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
 	if err != nil {
 		return nil, err
 	}
-	defer e.server.limiter.Leave(e.kind)
+	defer e.server.limiter.Leave(e.kind, caller)
 	headers := metadata.Pairs("dbname", r.Header.Get("DB-Name"))
 	for name, values := range r.Header {
 		headers.Append(name, values...)

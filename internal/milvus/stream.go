@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/access"
 	"github.com/parcelbright/tidewater/internal/admission"
 	"github.com/parcelbright/tidewater/internal/connlimit"
 )
@@ -27,6 +26,7 @@ type grpcCall struct {
 	reply    grpcReply
 	handler  handlerState
 	received bool // its request was read, and the stream had not been reset by then
+	empty    bool // its client ended the stream without a request
 }
 
 type grpcCallKey struct{}
@@ -48,9 +48,15 @@ func (s *server) beginCall(ctx context.Context, call *tap.Info) (context.Context
 	info := from.AuthInfo.(connInfo)
 	c.reply.conn, c.reply.meter = info.conn, info.meter
 	// The token is checked before gRPC reads on, since a stranger's connection is read one call at a time.
-	if !info.meter.authenticated.Load() && s.authorize(ctx, access.Read) == nil {
-		info.meter.authenticated.Store(true)
+	if !info.meter.authenticated.Load() {
+		if caller, valid := s.guard.Identify(tokenOf(ctx)); valid {
+			info.conn.SetCaller(caller)
+			info.conn.Authenticated()
+			info.meter.authenticated.Store(true)
+		}
 	}
+	c.reply.hold.Caller = info.conn.Caller()
+	c.setCaller(c.reply.hold.Caller)
 	info.meter.noteHeaders(call.Header)
 	return c, nil
 }
@@ -58,7 +64,7 @@ func (s *server) beginCall(ctx context.Context, call *tap.Info) (context.Context
 // end is the last thing that a handler does.
 func (c *grpcCall) end() {
 	c.release() // Until then the call may be evicted.
-	c.reply.meter.endHandler(&c.handler, !c.received && c.stream.Err() != nil)
+	c.reply.meter.endHandler(&c.handler, c.empty || !c.received && c.stream.Err() != nil)
 }
 
 // Abort interrupts the reading of the request. A reply can still be sent.
@@ -101,6 +107,7 @@ func (c *grpcCall) receiveMessage(ctx context.Context, b *admission.Budget, limi
 	c.request.Await(c)
 	prefix := c.prefix[:]
 	if _, err := source.Read(prefix); err != nil {
+		c.empty = err == io.ErrUnexpectedEOF
 		return nil, cmp.Or(c.request.Resume(), invalid("the call has no request: %v", err))
 	}
 	size := int64(binary.BigEndian.Uint32(prefix[1:]))

@@ -1,10 +1,13 @@
 package milvus
 
 import (
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/connlimit"
 )
 
 const frameSettings, framePing, frameWindowUpdate = 4, 6, 8
@@ -131,4 +134,41 @@ func TestHandlersOutsideAnyBudgetAreBounded(t *testing.T) {
 	if conn.full() {
 		t.Error("a handler that has been admitted still counts")
 	}
+}
+
+// Bug 153: every call that had arrived on a connection was begun before any other connection was read.
+func TestAConnectionIsNotReadBeyondItsTurn(t *testing.T) {
+	conn := afterPreface(true)
+	conn.limited = acceptedConn(t)
+	for calls := 1; !conn.turnOver; calls++ {
+		if calls > 10_000 {
+			t.Fatal("the turn does not end")
+		}
+		conn.debt.units = 0
+		headers := http2Frame(frameHeaders, flagEndHeaders, 1, 6)
+		both := slices.Concat(headers, http2Frame(frameReset, 0, 1, 4))
+		if taken := conn.admit(both); conn.turnOver != (taken == len(headers)) {
+			t.Fatalf("%d bytes were read, and the turn is over: %v", taken, conn.turnOver)
+		}
+	}
+}
+
+func acceptedConn(t *testing.T) *connlimit.Conn {
+	bare, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := limited(bare)
+	defer l.Close()
+	client, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	socket, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	return l.Find(socket)
 }

@@ -233,7 +233,7 @@ func (n *node) connect(ctx context.Context, saved *identity) (*blob.Bound, *tran
 func (n *node) etcdTLS() *tls.Config {
 	config := n.guard.Peer()
 	if config != nil && len(n.Etcd) > 0 {
-		config.ServerName = ""
+		config.ServerName, config.VerifyConnection = "", nil
 	}
 	return config
 }

@@ -29,10 +29,12 @@ import (
 func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { reply(w, n.status()) })
-	mux.Handle("GET /members", n.onceStarted(members))
-	mux.Handle("GET /console/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.console.ServeHTTP(w, r) }))
+	mux.Handle("GET /members", rateLimited(200, n.onceStarted(members)))
+	console := n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.console.ServeHTTP(w, r) })
+	mux.Handle("GET /console/", rateLimited(200, console))
+	mux.Handle("GET /console/overview", rateLimited(50, console)) // Each asks every node for its metrics.
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
-	mux.HandleFunc("GET /metrics", n.serveMetrics)
+	mux.Handle("GET /metrics", rateLimited(100, http.HandlerFunc(n.serveMetrics)))
 	admin := http.NewServeMux()
 	admin.Handle("/admin/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.admin.ServeHTTP(w, r) }))
 	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -41,7 +43,13 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 	failpoint.Register(admin)
 	mux.Handle("/", n.guard.Require(access.Admin, admin))
 	// A web page must not be able to act through an operator's browser.
-	handler := http.NewCrossOriginProtection().Handler(n.guard.Require(access.Read, connlimit.Authenticating(mux)))
+	handler := http.NewCrossOriginProtection().Handler(n.guard.Require(access.Read, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn := connlimit.FromRequest(r)
+		caller, _ := n.guard.Identify(access.TokenOf(r))
+		conn.SetCaller(caller)
+		conn.Authenticated()
+		mux.ServeHTTP(w, r)
+	})))
 	if n.loopbackOnly() {
 		handler = access.RequireLoopbackHost(handler)
 	}
@@ -50,10 +58,24 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 		ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(access.Listen(l, n.guard.Public())); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(l.Secure(n.guard.Public())); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// rateLimited serves next for some number of requests a second, in the order of their arrival. It is for the pages that
+// a read token may ask for, and that take far longer to make than to request. A tenth of that number may come at once.
+func rateLimited(perSecond int, next http.Handler) http.Handler {
+	slots := make(chan struct{}, perSecond/10)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case slots <- struct{}{}:
+			time.AfterFunc(time.Second/10, func() { <-slots })
+			next.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	})
 }
 
 // serveMetrics serves all the metrics, or with ?only=a,b just those. Somebody who
@@ -120,7 +142,9 @@ func (n *node) problems() []protocol.Problem {
 	}
 	problems = append(problems, n.diskProblems(p.disks)...)
 	if p.etcd != nil {
-		if err := p.etcd.Problem(); err != nil {
+		if err := p.etcd.Problem(); errors.Is(err, meta.ErrGaveUp) {
+			problems = append(problems, protocol.Problem{Kind: "etcd_failed", Detail: "this node's etcd member is not running; mend the cause and restart the node: " + err.Error()})
+		} else if err != nil {
 			problems = append(problems, protocol.Problem{Kind: "etcd_failed", Detail: "this node's etcd member is not running, and will start again by itself: " + err.Error()})
 		}
 	}

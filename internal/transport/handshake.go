@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 )
 
@@ -57,14 +58,6 @@ func parseHello(f frame) (hello, error) {
 	return hello{route{Addr(peer), Lane(f.body[8])}, cluster, wire.Uint64(f.body), f.call}, nil
 }
 
-// secure puts one end of TLS over a socket, if the network uses it.
-func (n *Network) secure(socket net.Conn, end func(net.Conn, *tls.Config) *tls.Conn) net.Conn {
-	if n.tls == nil {
-		return socket
-	}
-	return abruptConn{end(socket, n.tls)}
-}
-
 // abruptConn closes without TLS's farewell, which can wait seconds for a paused peer.
 type abruptConn struct{ *tls.Conn }
 
@@ -81,7 +74,9 @@ func (n *Network) connect(r route, limit time.Duration) (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
 	defer cancel()
-	socket = n.secure(socket, tls.Client)
+	if n.tls != nil {
+		socket = abruptConn{tls.Client(socket, n.tls)}
+	}
 	err = within(ctx, socket, func() error {
 		if err := writeOne(socket, hello{route{n.self, r.lane}, n.cluster, n.boot, n.dials.Add(1)}.frame()); err != nil {
 			return err
@@ -99,11 +94,19 @@ func (n *Network) connect(r route, limit time.Duration) (net.Conn, error) {
 	return socket, nil
 }
 
-// greet finds out who has dialled, and tells them whether they are welcome.
-func (n *Network) greet(socket net.Conn) (from hello, err error) {
+// greet finds out who has dialled, and tells them whether they are welcome. It returns the connection, with any TLS.
+func (n *Network) greet(limited *connlimit.Listener, socket net.Conn) (_ net.Conn, from hello, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, greetLimit)
 	defer cancel()
+	record := limited.Find(socket)
 	err = within(ctx, socket, func() error {
+		if n.tls != nil {
+			secured, err := limited.Handshake(socket, n.tls)
+			if err != nil {
+				return err
+			}
+			socket = abruptConn{secured}
+		}
 		first, err := readOne(socket)
 		if err != nil {
 			return err
@@ -118,9 +121,10 @@ func (n *Network) greet(socket net.Conn) (from hello, err error) {
 		if drop, _ := failpoint.Link("from", string(from.peer)); drop {
 			return failpoint.ErrInjected
 		}
+		record.Exempt()
 		return writeOne(socket, frame{verb: verbReply})
 	})
-	return from, err
+	return socket, from, err
 }
 
 // within runs exchange, and closes the socket under it if ctx ends first.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parcelbright/tidewater/internal/connlimit"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/wait"
 )
@@ -30,6 +31,8 @@ const (
 	redialInterest = 2 * time.Second
 	// unreachableAfter is longer than etcd takes to notice that a node is dead.
 	unreachableAfter = 6 * time.Second
+	// maxAnonymous bounds the sockets that have not said who they are. The oldest makes way for a new one.
+	maxAnonymous = 1024
 )
 
 // Config describes a node's place in the network.
@@ -239,9 +242,9 @@ func (c *conn) dialLimit() time.Duration {
 }
 
 func (n *Network) acceptAll() {
-	greeting := make(chan struct{}, 1024) // bounds the sockets that have not said who they are
+	limited := connlimit.Listen(n.listener, connlimit.Limits{Anonymous: maxAnonymous})
 	for n.ctx.Err() == nil {
-		socket, err := n.listener.Accept()
+		socket, err := limited.Accept()
 		if err != nil {
 			if n.ctx.Err() == nil {
 				n.log.Warn("cannot accept a connection", "error", err)
@@ -249,17 +252,14 @@ func (n *Network) acceptAll() {
 			}
 			continue
 		}
-		greeting <- struct{}{}
-		socket = n.secure(socket, tls.Server)
 		n.running.Go(func() {
 			defer socket.Close()
-			from, err := n.greet(socket)
-			<-greeting
+			link, from, err := n.greet(limited, socket)
 			if err != nil {
 				n.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 				return
 			}
-			n.runInbound(from, socket)
+			n.runInbound(from, link)
 		})
 	}
 }

@@ -1,5 +1,5 @@
 """Calls that cost far more than their size, from a stranger or a lesser token."""
-import base64, os, random, re, resource, select, socket, ssl, struct, time
+import base64, os, random, re, resource, select, selectors, socket, ssl, struct, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -195,6 +195,18 @@ def test_flush_states_block_nobody(k):
     finally:
         for call in calls:
             call.cancel()
+
+
+@bug(77)
+def test_flush_states_with_a_write_token_block_nobody(k):
+    """As above, with the token that the call has needed since bug 80. The calls are all answered within 20 s, and none is denied."""
+    writer = stub(k, "write")
+    ticket = 1 << 33 | writer.DescribeCollection(milvus.DescribeCollectionRequest(collection_name="c")).collectionID
+    states = milvus.GetFlushStateRequest(segmentIDs=[ticket + (i << 21) for i in range(40_000)])
+    flushes = milvus.FlushRequest(collection_names=["c"] * 40_000)
+    calls = [call.future(request, timeout=20) for call, request in ((writer.GetFlushState, states), (writer.Flush, flushes)) for _ in range(10)]
+    answered = [call for call in calls if not call.exception() and call.result().status.code == 0]
+    assert len(answered) == len(calls), f"{len(answered)} of {len(calls)} calls were answered in 20 s"
 
 
 def cpu_until_idle(k):
@@ -491,3 +503,41 @@ def test_read_token_that_resets_calls_after_they_have_begun(k):
     slowest = flood_beside_takedowns(k, 100, PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 0)), calls)
     peak = peak_mb(k, "gateway-1")
     assert slowest < 2 and peak < 1000, f"a takedown and a search took {slowest:.1f} s, and the gateway reached {peak} MB"
+
+
+@bug(172)
+def test_idle_strangers_on_the_ports_between_nodes(k):
+    """With no certificate, somebody keeps 3,500 silent connections open to each of two log nodes, which are a majority.
+    A gateway that is restarted meanwhile takes a row down within 20 s."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if most < 8000:
+        pytest.skip("this needs 8,000 file descriptors")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    wires = selectors.DefaultSelector()
+
+    def connect(port):
+        wire = socket.socket()
+        wire.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        wire.setblocking(False)
+        wire.bind(("127.0.0.78", 0))
+        wire.connect_ex(("127.0.0.1", port))
+        wires.register(wire, selectors.EVENT_READ, port)
+
+    def restart_and_delete():
+        time.sleep(3)
+        k.kill("gateway-1")
+        k.start("gateway-1")
+        return eventually(lambda: k.rest("entities/delete", {"collectionName": "c", "filter": "id in [1]"}, timeout=5), 20)
+
+    for node in k.replicas()[:2]:
+        for _ in range(3500):
+            connect(urlsplit(k.nodes[node]["status_url"]).port - 1)
+    with ThreadPoolExecutor() as pool:
+        deleted = pool.submit(restart_and_delete)
+        while not deleted.done():
+            for closed, _ in wires.select(0.05):
+                wires.unregister(closed.fileobj).fileobj.close()
+                connect(closed.data)
+    for left in list(wires.get_map().values()):
+        left.fileobj.close()
+    assert deleted.result(), "the restarted gateway could not take a row down in 20 s"
