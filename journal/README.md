@@ -116,6 +116,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of damage and full disks](review-of-damage-and-full-disks.md)
 - [A review of what a busy node does differently](review-of-busy-nodes.md)
 - [Runs of the promise check](promise-checks.md)
+- [The project's own checks, after the fixes of the known bugs](checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md)
 - [An independent review of masks, ports and callers](review-of-masks-and-callers.md)
 - [Review of the fixes for bugs 47 to 52, 56, 66 and 110](review-of-progress.md)

@@ -13,7 +13,9 @@ Each ran once, on four cores.
 | `s3-cut-from-store` | 624ed7e | **Failed** at its first fault, as [bug 49](bug-049-leader-without-store.md) predicts: 235 MiB in two minutes. We stopped it there |
 | `s3-cut-from-store` | 8d59606 | All six faults held, in 26 to 49 s each. The highest peak was a gateway's 829 MiB. We ended the run while its clients were stopping, so not every further collection was judged |
 | `s3-outages` | The same | Passed. The highest peak was a gateway's 704 MiB |
-| `s3-paused`, `s3-slowed` | | **Not run yet** |
+| `s3-paused` | aa893e9 | Passed, with seed 7590607726704811666. We did not record its cores |
+| `s3-slowed` | aa893e9 | Passed, with seed 4485060902022829277 |
+| `s3-cut-from-store` | aa893e9 | Passed, with seed 13344667763707104792 |
 
 ## What changed while they were written
 

@@ -23,7 +23,7 @@ at 94bded5. Three bugs (5, 7 and 8 below) were run again alone after it. Those i
 | 2 | Join a barrier that began 20 ms ago | handoff-races | A snapshot older than an acknowledged write |
 | 2 | Compaction keeps dead rows | handoff-races | Exact search returns a dead row |
 | 2 | **Answer without a quorum** | stranded-leader | A strong read lacks a row |
-| 3 | **Ignore a bound under the default** | stranded-gateway | A bounded read lacks a row that it owes |
+| 3 | **Ignore a bound under the default** | stranded-gateway, and now tight-bounds | A bounded read lacks a row that it owes |
 | 3 | Ignore the session token | handoff-races | A session lacks its own write |
 | 3 | **Trust a token that tracks no reads** | stranded-gateway | A session's snapshot goes back |
 | 4 | Overlap the two sides, with the merge's guard off | handoff-races | A key listed twice |
@@ -148,3 +148,11 @@ The same reading found that the benchmark counted rows that fail a query's filte
 same. They now miss its `answers` condition.
 
 On the code of 80ac686, `make mutants` ran whole, once, and caught all 50 bugs.
+
+## After the fixes of the known bugs
+
+At aa893e9, `make mutants` ran whole, two at a time on six cores, in 35 minutes. It caught 78 of the 79 bugs, and every checker passed with no bug.
+
+**"Ignore a bound under the default" survived `stranded-gateway`.** The tightest bound that the clients asked for was 100 ms, and a stranded gateway stops answering after 130 ms,
+so a read had to fall in a window of 30 ms. `slow-everywhere` caught the bug in one run of three. The new scenario `tight-bounds` plays the same faults with bounds of 1 to 20 ms, which a healthy gateway's
+snapshot often exceeds. It caught the bug within the first second in three runs of three, and passed three times without it. The other scenarios are unchanged.

@@ -34,6 +34,8 @@ type Config struct {
 	Scratch string
 	// Slowdown, unless zero, makes the sellers, shoppers and probes act so many times less often.
 	Slowdown int
+	// TightBounds gives the shoppers' bounded reads bounds of a few milliseconds, which a healthy gateway's snapshot often exceeds.
+	TightBounds bool
 	// Quiet puts one unhurried seller in place of the usual clients, so that a machine can keep dozens of collections busy.
 	Quiet bool
 	// Heavy gives the rows a text field, and adds clients that write tens of megabytes a second to it.

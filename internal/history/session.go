@@ -89,6 +89,9 @@ func (s *session) look(ctx context.Context, gateway int, level Level, rows []Row
 	c := Call{Gateway: gateway, Level: level, Kind: pick(s.rand, Get, Get, Get, Search, Search, Search, Search, Exact, Exact, Count)}
 	if level == Bounded {
 		c.Bound = pick(s.rand, 0, 0, 0, 0, 100*time.Millisecond, 500*time.Millisecond, 10*time.Second)
+		if s.config.TightBounds {
+			c.Bound = pick(s.rand, 0, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
+		}
 	}
 	near := pick(s.rand, rows...)
 	if s.rand.IntN(4) == 0 || c.Kind == Count && s.rand.IntN(2) == 0 {

@@ -107,7 +107,7 @@ func (r *run) start(s scenario) {
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
 	r.load, err = history.Record(ctx, history.Config{
-		Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards, Slowdown: s.slowdown,
+		Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards, Slowdown: s.slowdown, TightBounds: s.tightBounds,
 		Workloads: s.workloads, Command: r.command(s.options.Security), Scratch: filepath.Join(dir, "backups"),
 	})
 	r.must(err)

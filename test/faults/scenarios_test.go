@@ -60,6 +60,7 @@ func scenarios() []scenario {
 		{name: "flood", play: flood},
 		{name: "idle", play: idle},
 		{name: "stranded-gateway", play: strandedGateway},
+		{name: "tight-bounds", tightBounds: true, play: strandedGateway},
 		{name: "stalled-paths", play: stalledPaths},
 		{name: "failover-after-bulk-delete", shards: 1, play: failoverAfterBulkDelete},
 		{name: "lost-relays", shards: 1, play: lostRelays},

@@ -56,6 +56,8 @@ type scenario struct {
 	s3 bool
 	// slowdown makes the usual clients act so many times less often, to leave processor time for other load.
 	slowdown int
+	// tightBounds has bounded reads ask for snapshots that are a few milliseconds old at most.
+	tightBounds bool
 	// workloads run beside the usual clients.
 	workloads []history.Workload
 }

@@ -52,7 +52,7 @@ var bugs = []bug{
 	{2, "join a barrier that began 20 ms ago", simulator, oldBarrier},
 	{2, "answer without a quorum", stories, noQuorum},
 
-	{3, "ignore a bound under the default", "stranded-gateway",
+	{3, "ignore a bound under the default", "tight-bounds",
 		in("milvus/options.go", "o.bound = time.Duration(ms) * time.Millisecond", "o.bound = max(o.bound, time.Duration(ms)*time.Millisecond)")},
 	{3, "ignore the session token", "handoff-races", noToken},
 	{3, "trust a token that tracks no reads", "stranded-gateway", in("milvus/options.go", "o.tracksReads && guarantee != 0", "guarantee != 0")},

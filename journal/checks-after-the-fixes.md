@@ -1,0 +1,10 @@
+# The project's own checks, after the fixes of the known bugs
+
+This file records each long run, failures included. [The promise check](promise-checks.md), [the planted bugs](planted-bugs.md) and [the scenarios on S3](fault-suite-on-s3.md) have files of their own.
+The machine has 32 cores, and other work was running on the cores that a run did not have.
+
+| Commit | What ran | Seeds | Result |
+|---|---|---|---|
+| aa893e9 | The fault suite, on six clusters side by side | 5328543737068617384 | 39 scenarios passed and none failed. We stopped it there for lack of time |
+| aa893e9 | The simulator | 10,000, from 28156000 | Passed: 346,089 faults, 6,174,434 acknowledged writes and 6,765,177 answers |
+| aa893e9 | The API fuzzer, on two cores | From 12452904 | **Failed** after 8 minutes, on seed 12452907: [bug 169](bug-169-write-during-a-drop.md) |
