@@ -212,3 +212,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [173](bug-173-metrics-delayed-takedowns.md) | A read token's requests for metrics delayed takedowns | fixed |
 | [174](bug-174-one-token-shut-out-another.md) | A flood with one token had another's calls refused, and its connections closed | fixed |
 | [175](bug-175-failed-etcd-members-leaked.md) | A recurring fatal error of etcd leaked without a bound | fixed |
+| [176](bug-176-searches-beside-a-backfill.md) | A paced backfill can still push searches and small writes past their limits | open |

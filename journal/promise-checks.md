@@ -282,4 +282,48 @@ This covers the six [changes](#changes-to-the-check-itself) above, and the cut i
 
 ## aa893e9
 
-The runs are still being added.
+Each run had a random seed, and lasted 90 s, or 20 s after the drills of `loads` and `programs`. `busy`, `slow`, `slow-bulk`, `zones`, `timing`, `s3`, `loads`, `bulk` and `operations` get three cores, and the others two.
+The machine's other cores were busy. Of 29 runs, 20 kept every promise. Bugs 161, 162 and 176 are new, and all were found by the new profiles `loads` and `programs`.
+The only other wrong answers were those of bug 40.
+
+There was no time for `takedowns`, `erasure`, `durability`, `damage`, `callers`, `security`, `catalog`, `storms`, `late-dated`, `twins`, `strings`, `auto` and `auto-strings`.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| aa893e9 | `network` | 75677 | 19,300 | 16 | held |
+| aa893e9 | `back-to-back` | 431316 | 17,095 | 19 | held |
+| aa893e9 | `long-no-meta` | 879069 | 50,682 | 2 | held |
+| aa893e9 | `long-outage` | 190517 | 49,879 | 2 | held |
+| aa893e9 | `machines` | 759873 | 31,333 | 15 | held |
+| aa893e9 | `programs` | 65531 | 28,954 | 8 | **P35**, twice. Bugs [161](bug-161-node-iterator-with-a-failed-page.md) and [162](bug-162-node-iterator-under-inserts.md), new. **P87 and P98, faults of the drills**; see below |
+| aa893e9 | `loads` | 521368 | 24,444 | 8 | **P102.** Small inserts had a p99 of 150.2 ms beside a backfill. [Bug 176](bug-176-searches-beside-a-backfill.md), new |
+| aa893e9 | `metrics` | 487262 | 19,588 | 19 | held |
+| aa893e9 | `calm` | 640771 | 22,999 | 1 | held |
+| aa893e9 | `wide` | 462078 | 15,783 | 21 | held |
+| aa893e9 | `busy` | 504814 | 25,559 | 19 | **Times not judged** for one slow node: p99 of 0.24 s with no fault. No promise was broken |
+| aa893e9 | `loads` | 752975 | 29,486 | 9 | **P102.** Searches had a p99 of 111 to 132 ms beside a backfill. Bug 176 |
+| aa893e9 | `balancer-auto` | 453346 | 18,628 | 18 | held |
+| aa893e9 | `late` | 493937 | 19,244 | 1 | **P42**, 1,063 times, all from held REST inserts with no send time. Bug 40. **P21, P29 and P31** follow: with those inserts counted as concurrent with their takedowns, nothing was broken |
+| aa893e9 | `clocks` | 259196 | 18,947 | 4 | held |
+| aa893e9 | `retries` | 271425 | 21,071 | 20 | held |
+| aa893e9 | `programs` | 359325 | 35,975 | 7 | **P35**, twice. Bugs 161 and 162 |
+| aa893e9 | `balancer` | 563480 | 17,570 | 19 | **Times not judged** for one slow node: p99 of 0.09 s with no fault, mostly in the first seconds of the load. No promise was broken |
+| aa893e9 | `store` | 766628 | 19,133 | 10 | **P58.** 694 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| aa893e9 | `store`, with the default vector cache | 161774 | 21,789 | 15 | held |
+| aa893e9 | `timing` | 852197 | 14,497 | 13 | held |
+| aa893e9 | `loads`, with the backfill only | 257813 | 10,453 | 6 | held |
+| aa893e9 | `slow` | 968482 | 16,747 | 8 | held |
+| aa893e9 | `s3` | 548586 | 16,479 | 13 | **P58.** 712 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| aa893e9 | `zones` | 848278 | 22,659 | 20 | held |
+| aa893e9 | `s3`, with the default vector cache | 314539 | 24,730 | 21 | held |
+| aa893e9 | `operations` | 723696 | 21,638 | 10 | held |
+| aa893e9 | `slow-bulk` | 205058 | 16,601 | 9 | held |
+| aa893e9 | `bulk` | 373765 | 17,962 | 21 | held |
+
+- **`programs` 65531.** The build named no commit, because the machine's Go settings had `-buildvcs=false`, and the drill's empty `GOFLAGS` did not override them. It now asks for Go's default.
+  A base file was rightly refused with "version 77, and this program reads only version 1", but the drill expected the 2 of seal files. It now expects the version of the file that is named.
+  No rule changed. The run is left out of the promises' last results, and `programs` 359325 used the mended drills.
+- **`loads`.** The second and third runs were made to find the cause of the first one's failure, and record more about the slowest calls. The load and the rules were the same.
+  The recall metric was within 0.022 of the truth for every kind of search. Past saturation, the median refusal took 0.06 and 0.13 s.
+- **The new rules can fail.** `run corrupt` falsified `programs` 359325 and `loads` 752975 in 22 ways, and the checker caught all of them. Two more had no chance, since that rule of P102 was already broken.
+- One run that holds does not show that bug 151 or 152 is gone.
