@@ -5,7 +5,7 @@ State: fixed
 ## How it showed
 
 With a read token, 900 connections searched without a pause. Another token's search was refused again and again, for all of its 8 s.
-The same cause let one token's connections close another's, and its small calls fill a budget. [The review](review-of-security.md) has those runs.
+On the status port, 600 connections with a read token closed that of an admin's long request. A unit test shows that one token's small calls could also fill a budget.
 
 ## Cause
 

@@ -37,10 +37,17 @@ up to four, and only the rows marked * were run with the final form of the fix o
 
 The rows marked * leave out runs with the first form of that fix, in one of which the REST flood still delayed a takedown by 6 s. No node passed 530 MB.
 
+Beside floods of searches from 8 and 100 connections, the honest search took 11 s or failed before, and 0.3 s after. The gateway answered roughly 2,000 and 1,100 of the flood's searches
+a second before, and 3,400 and 1,500 after, in one run each of unequal length. On the status port, 600 connections with a read token closed that of an admin's long request, and no longer do (bug 174).
+
+The test of bug 153 allows 2 s for a takedown and a search. In five runs on four cores, which the attacker shared, they took 0.66 to 0.77 s.
+
 ## New cases of earlier bugs
 
 - **77.** Its test had stopped testing it: it uses a read token, which has been refused the call since bug 80. A new test sends 40,000 different tickets, and a `Flush` of 40,000
   names, with a write token. All 20 such calls are answered at once. On 624ed7e none was answered in 20 s.
+- **78.** While large replies were read slowly, about 100 more connections left replies of 60 and 720 KB unread, to fill the reserve. Over 2,000 calls were refused, but the test of another
+  token's searches passed, before and after the fix of bug 174. So only a unit test shows the need for that fix's share of a budget.
 - **81.** 300,000 keys with one hash were inserted, sealed, fetched, half deleted, counted, compacted and loaded again. The slowest step but for the insert took 1.3 s, and with ordinary keys 1.2 s.
 - **83 and 84.** On a cluster with three meta nodes, the certificate was renewed, a wildcard `api.pem` and a new token were added, and the nodes were restarted one at a time. The old token
   was then removed in the same way. A takedown took at most 0.43 s after each restart. The public name, the renewed host, `localhost`, `status` and `backup` all worked, and the old token was refused.
