@@ -25,7 +25,7 @@ The run that first showed it was not profiled. At these rates its keys account f
 A view that seals something still begins again, with the keys that remain. With many gateways, each gets fewer turns. A count then does what is left, as it did before.
 
 **What remains.** With the fix, `bulk` 239698 still broke P54 on two cores: counts took 1.0 to 1.7 s, for about 1.3 s after the bulk delete. The first slow ones were sent before the fault.
-Searches took 0.3 to 0.5 s meanwhile, so the cores, which all nodes and clients shared, seem to have been saturated. That run was not profiled. The next step is to see whether its
+Searches took 0.3 to 0.5 s meanwhile, so the cores, which all nodes and clients shared, seem to have been saturated. The same seed held on four cores. Neither run was profiled. The next step is to see whether its
 counts wait for the lookups, which each new view begins again and which run at low priority, or for their queue.
 
 ## Tests

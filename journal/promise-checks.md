@@ -264,6 +264,7 @@ There was no time for `network`, `back-to-back`, `machines`, `metrics`, `wide`, 
 | e20af0f | `retries` | 151592 | 18,366 | 20 | held |
 | e20af0f | `takedowns` | 704195 | 31,197 | 23 | held |
 | the fix of bug 157 | `bulk` | 239698 | 16,163 | 24 | **P54**, on two cores. Five bounded counts took over a second just after a bulk delete. [Bug 157](bug-157-first-count-after-a-bulk-delete.md) stays open |
+| the fix of bug 157 | `bulk` | 239698 | 19,319 | 26 | held, on four cores |
 
 ### An independent review of the changes to the check
 
