@@ -89,6 +89,8 @@ type Raft struct {
 type Reach struct {
 	// Delay is the mean round trip to the voters, plus that to the gateways. It is zero if unknown.
 	Delay time.Duration
+	// Loss is the part of Delay that is due to lost packets.
+	Loss time.Duration
 	// Down counts those that do not answer.
 	Down int
 }
@@ -100,6 +102,7 @@ func (m *Raft) Encode(w *codec.Writer) {
 	w.Bool(m.Sought)
 	w.Uint(uint64(m.Room))
 	w.Int(int64(m.Reach.Delay))
+	w.Int(int64(m.Reach.Loss))
 	w.Uint(uint64(m.Reach.Down))
 	w.Uint64(uint64(m.Floor))
 	w.Bytes(m.Data)
@@ -109,6 +112,6 @@ func (m *Raft) Encode(w *codec.Writer) {
 func (m *Raft) Decode(r *codec.Reader) {
 	*m = Raft{
 		Shard: decodeShard(r), Wall: hlc.Timestamp(r.Uint64()), Sought: r.Bool(), Room: int(r.Uint()),
-		Reach: Reach{time.Duration(r.Int()), int(r.Uint())}, Floor: hlc.Timestamp(r.Uint64()), Data: r.Bytes(),
+		Reach: Reach{time.Duration(r.Int()), time.Duration(r.Int()), int(r.Uint())}, Floor: hlc.Timestamp(r.Uint64()), Data: r.Bytes(),
 	}
 }

@@ -28,7 +28,7 @@ const (
 	// Staging a large write keeps a leader busy enough to delay its pings, and would do the same to
 	// any other. So until those pings have stopped counting, which takes stagingEffect, its figure
 	// is discounted by stagingAllowance. That is far below what 100 ms of delay adds. It is more than
-	// a lossy link adds, so the part that is due to lost packets is never discounted.
+	// a lossy link adds, so the parts that are due to lost packets are also compared on their own.
 	stagingEffect, stagingAllowance = 2500 * time.Millisecond, 60 * time.Millisecond
 	// reportLife is how long a peer's figure counts.
 	reportLife = time.Second
@@ -42,7 +42,8 @@ const (
 	healthyFor = 10 * time.Second
 	// A replica that recovers within settleTime of handing over may have been slow because it
 	// led, as in a saturated cluster. So for holdDown it reports no better a figure than it had
-	// then, which keeps the lead from going round and round.
+	// then, which keeps the lead from going round and round. Lost packets are seldom the result of
+	// leading, so they are left out of that figure, unless it has handed over twice within holdDown.
 	settleTime, holdDown = 4 * time.Second, time.Minute
 )
 
@@ -74,9 +75,10 @@ type slowness struct {
 	slowUntil   time.Duration // healthyFor after this replica was last slow
 	stagedUntil time.Duration // stagingEffect after it last staged part of a write
 
-	// yieldedAt is when this replica last began to hand over for being slow, and yieldedDelay was
-	// its figure then. The figure is zero once it no longer counts.
-	yieldedAt, yieldedDelay time.Duration
+	// yieldedAt is when this replica last began to hand over for being slow, and heldDown is the
+	// best figure that it may report because of that. The figure is zero once it no longer counts.
+	yieldedAt time.Duration
+	heldDown  protocol.Reach
 }
 
 func (s *slowness) with(peer transport.Addr) *comparison {
@@ -98,7 +100,7 @@ func (s *slowness) reachFor(peer transport.Addr) protocol.Reach {
 		return protocol.Reach{}
 	}
 	reach := c.ours
-	reach.Delay = max(reach.Delay, s.yieldedDelay)
+	reach.Delay, reach.Loss = max(reach.Delay, s.heldDown.Delay), max(reach.Loss, s.heldDown.Loss)
 	return reach
 }
 
@@ -111,26 +113,34 @@ func (s *slowness) noteReport(now Now, from transport.Addr, reach protocol.Reach
 
 // compare brings the comparisons up to date. It is called at each tick.
 func (r *Replica) compare(now Now) {
-	s := &r.slowness
 	voters := make([]transport.Addr, 0, 8)
 	for _, m := range r.Log.Status().Members {
 		if m.Voter && m.Addr != r.Self {
 			voters = append(voters, m.Addr)
 		}
 	}
+	r.compareWith(now, voters)
+}
+
+func (r *Replica) compareWith(now Now, voters []transport.Addr) {
+	s := &r.slowness
 	s.keepOnly(voters)
-	slow := false
+	slow, lossy := false, r.losesPackets(voters)
 	for _, c := range s.comparisons {
-		peers, peersLoss := r.meanReach(voters, c.peer)
-		gateways, gatewaysLoss := r.meanReach(r.Links.Gateways(), c.peer)
-		c.ours = protocol.Reach{Delay: peers.Delay + gateways.Delay, Down: peers.Down + gateways.Down}
-		judged := s.judged(now, c.ours.Delay, peersLoss+gatewaysLoss)
+		peers, gateways := r.meanReach(voters, c.peer), r.meanReach(r.Links.Gateways(), c.peer)
+		c.ours = protocol.Reach{Delay: peers.Delay + gateways.Delay, Loss: peers.Loss + gateways.Loss, Down: peers.Down + gateways.Down}
+		delay := s.discounted(now, c.ours.Delay)
+		if !lossy {
+			// The peer may not yet have lost a packet to the same voter, and commits do not need that voter.
+			delay -= peers.Loss
+		}
+		worse := farWorse(delay, c.theirs.Delay) || lossy && farWorse(c.ours.Loss, c.theirs.Loss) && c.ours.Delay > c.theirs.Delay
 		fresh := c.reported != 0 && now.Elapsed < c.reported+reportLife
 		if fresh && c.ours.Delay > 0 && farWorse(c.theirs.Delay, c.ours.Delay) {
 			c.theirsWorseUntil = now.Elapsed + healthyFor
 		}
 		switch {
-		case !fresh || !farWorse(judged, c.theirs.Delay) || c.theirs.Down > c.ours.Down:
+		case !fresh || !worse || c.theirs.Down > c.ours.Down:
 			c.oursWorseSince = 0
 		case c.oursWorseSince == 0:
 			c.oursWorseSince = now.Elapsed
@@ -142,13 +152,33 @@ func (r *Replica) compare(now Now) {
 	}
 	sinceYield := now.Elapsed - s.yieldedAt
 	if sinceYield >= holdDown || sinceYield >= settleTime && slow && r.leader == nil {
-		s.yieldedDelay = 0
+		s.heldDown = protocol.Reach{}
 	}
 }
 
-// judged returns the figure by which this replica judges itself, given the part that is due to lost packets.
-func (s *slowness) judged(now Now, delay, loss time.Duration) time.Duration {
-	return max(s.discounted(now, delay), loss)
+// losesPackets reports whether the links to at least two nodes have lost packets. Loss on one link
+// alone may be the fault of the other end.
+func (r *Replica) losesPackets(voters []transport.Addr) bool {
+	var first transport.Addr
+	for _, node := range slices.Concat(voters, r.Links.Gateways()) {
+		if node == r.Self || node == first || r.Links.Link(node).Loss == 0 {
+			continue
+		}
+		if first != "" {
+			return true
+		}
+		first = node
+	}
+	return false
+}
+
+// noteYield is told that this replica has begun to hand over, with some figure.
+func (s *slowness) noteYield(now Now, ours protocol.Reach) {
+	repeated := s.yieldedAt != 0 && now.Elapsed < s.yieldedAt+holdDown
+	s.yieldedAt, s.heldDown = now.Elapsed, ours
+	if !repeated {
+		s.heldDown = protocol.Reach{Delay: ours.Delay - ours.Loss}
+	}
 }
 
 // discounted returns this replica's figure, less what its own staging may have added.
@@ -173,9 +203,8 @@ func (s *slowness) keepOnly(peers []transport.Addr) {
 	}
 }
 
-// meanReach sums up the links to some nodes, leaving out this one and one other. It also
-// returns the part of the delay that is due to lost packets.
-func (r *Replica) meanReach(nodes []transport.Addr, except transport.Addr) (reach protocol.Reach, loss time.Duration) {
+// meanReach sums up the links to some nodes, leaving out this one and one other.
+func (r *Replica) meanReach(nodes []transport.Addr, except transport.Addr) (reach protocol.Reach) {
 	measured := 0
 	for _, node := range nodes {
 		if node == r.Self || node == except {
@@ -187,13 +216,14 @@ func (r *Replica) meanReach(nodes []transport.Addr, except transport.Addr) (reac
 		}
 		if link.Delay > 0 {
 			reach.Delay += link.Delay
-			loss += link.Loss
+			reach.Loss += link.Loss
 			measured++
 		}
 	}
 	count := time.Duration(max(measured, 1))
 	reach.Delay /= count
-	return reach, loss / count
+	reach.Loss /= count
+	return reach
 }
 
 // isSlower reports whether a peer would make a worse leader than this replica.
@@ -220,7 +250,7 @@ func (l *leader) yieldIfSlow(now Now) {
 	for _, c := range s.comparisons {
 		if c.peerIsFaster(now) && now.Elapsed >= c.retryAt && l.Log.CaughtUp(c.peer) {
 			c.retryAt = now.Elapsed + retryTransferAfter
-			s.yieldedAt, s.yieldedDelay = now.Elapsed, c.ours.Delay
+			s.noteYield(now, c.ours)
 			l.transfer = transfer{c.peer, now.Elapsed + transferTimeout}
 			l.Observer.Yielding(c.peer, c.ours.Delay, c.theirs.Delay)
 			l.Log.HandOver(c.peer)
