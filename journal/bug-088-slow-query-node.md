@@ -18,7 +18,7 @@ After a late reply or a lost hedge, the gateway pings that node (`gateway/slowli
 usually 10 ms, the node is asked only about regions that have no better copy. Pings, and not reads, find out when it has recovered.
 The hedge delay rises when most calls are slow, so a gateway that is itself slow blames nobody.
 
-A node whose link is quick but whose reads are slow is not found in this way. That is [bug 151](bug-151-query-node-with-slow-reads.md).
+A node whose link is quick but whose reads are slow is not found in this way. That was [bug 151](bug-151-query-node-with-slow-reads.md).
 
 ## Tests
 

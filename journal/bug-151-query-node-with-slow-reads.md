@@ -1,6 +1,6 @@
 # Bug 151: counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -13,12 +13,23 @@ though every region had another copy. Some counts and a delete by filter did too
 
 After a late reply the gateway [pings the node](../internal/gateway/slowlink.go), and passes over it while the pings are slow. This node answers pings at once, so it is
 passed over only briefly, as before that fix. Real reads then try it again, and a count or a scan is hedged only after 250 ms.
-This comes from reading the code and from the latencies. No change was tried.
 
 ## Fix
 
-None yet. The gateway could probe a late node with a small read, or send a node that has just lost a hedge only reads that are hedged early.
+A late reply cannot tell a slow node from a costly read, but a hedge can, because it gives other nodes the same work. A node whose stand-ins have together taken less than half its time
+is [put on probation](../internal/gateway/hedge.go). Its counts and scans are then hedged after 20 ms, as searches are. Probation does not make the gateway pass over the node, so the node can show that it
+has recovered: it ends when the node answers such a read within 20 ms or ahead of its stand-ins, or 30 s after the last evidence. Reads that may wait for the object store count for nothing.
+
+A small read as a probe was not built, since it would miss a slow disk.
 
 ## Tests
 
-`test_counts_pass_over_a_query_node_whose_reads_are_slow`, which is expected to fail. With each of three nodes slow in turn, 65%, 12% and 15% of the calls were over 80 ms, against none before.
+`test_counts_pass_over_a_query_node_whose_reads_are_slow`, unchanged. With each of three nodes slow in turn, 65%, 12% and 15% of the calls were over 80 ms before the fix.
+Since then none has been, in two runs on four cores and three on two.
+
+`TestOnlyAHedgeThatIsFarQuickerPutsANodeOnProbation`, `TestASlowReadOfANodeOnProbationIsHedgedEarly` and `TestProbationEndsWhenANodeAnswersAheadOfItsStandIn`.
+
+## Cost
+
+A count or scan that is sent to the slow node takes 20 ms longer than with a dead one, and its share is asked twice, outside the budget for hedges. A healthy node's hiccup can cause that too, until it next answers first.
+Each gateway finds out for itself, so if it makes no searches, its first count still waits 0.25 s. The processor time was not measured. No format or message changes.

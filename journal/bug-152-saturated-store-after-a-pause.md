@@ -1,6 +1,6 @@
 # Bug 152: after a pause of the store, reads of vectors keep it saturated, and nearly all of them fail
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -15,17 +15,38 @@ It needs vectors that are only in the store, which by default means a query node
 
 ## Cause
 
-This looks like congestion collapse. Each query node keeps up to 128 requests [open at the store](../internal/segment/fetch.go), and replaces each one whose caller has left with a new one.
-The store still works on the abandoned ones: SeaweedFS logged many replies to closed connections. Nothing sheds reads when the store is too slow for their deadlines, so each waits until it
-is too late, and seals and views wait behind them. This comes from the logs and the code. No change was tried.
+This was congestion collapse. Each query node kept up to 128 requests [open at the store](../internal/segment/fetch.go), and replaced each one whose caller has left with a new one.
+The store still worked on the abandoned ones: SeaweedFS logged many replies to closed connections. Nothing shed reads when the store was too slow for their deadlines, so each waited until it
+was too late, and seals and views waited behind them. A node that waits for the store is also silent, so gateways hedged its reads whatever their budget, and doubled the load.
 
 The fixes of bugs 85 to 87 did not introduce it: at be6a994, `s3` 409048 answered none of these reads in the 10 s after each of two pauses.
 
 ## Fix
 
-None yet. A query node could lower its limit on open requests while they time out, and refuse at once the reads beyond it.
+- A query node has an [adaptive limit](../internal/segment/limit.go) of 8 to 128 open requests for clients' reads. It halves while the store's latency is over a target of 0.3 to 2 s, or the store is silent for as long,
+  and rises again when the store is prompt. So the queue forms on the node, and seals, compactions and views, which do not go through that limit, find the store's queue short.
+- A request whose caller has left keeps its slot until the store answers, or for 3 s.
+- A read carries its timeout to the query node, which refuses it at once if the queue would probably make it late. The error is `overloaded`, and names the object store.
+- A gateway hedges only within its budget when both owners say that they are waiting for the store.
+
+A first version derived the target from the store's recent latency, as TCP Vegas does. In a simulated overload, two nodes each took the other's queue for the store's own latency, and nine tenths of the useful work was lost. It was dropped.
+
+Two errors were also made clearer. When a read fails for want of the store, a stand-in or an older view that is no longer served does not replace that error with its own.
+And a read that is being tried again after such a failure ends just before its deadline with an error that names the store.
 
 ## Tests
 
-`test_reads_of_vectors_recover_after_a_pause_of_the_store`, which is expected to fail. Its store is about 80% busy, and finishes requests whose callers have left.
-In three runs, one of them at be6a994, 99% or more of the gets were answered before a pause of 8 s, and none from 10 to 15 s after it.
+`test_reads_of_vectors_recover_after_a_pause_of_the_store`, unchanged. Its store is about 80% busy, and finishes requests whose callers have left.
+Before the fix, no get was answered from 10 to 15 s after a pause of 8 s. In five runs on four cores and two on two, all of those were answered.
+Until 7 s after the pause some gets were still shed, while the backlog drained.
+
+On a simulated clock: `TestReadsRecoverAfterAPauseOfABusyStore`, `TestAnOverloadedStoreDoesUsefulWorkAndKeepsAShortQueue`, `TestAHiccupOfTheStoreFailsNoRead`,
+`TestAStoreThatIsSlowButNotSaturatedStillServesPatientReads` and `TestADistantStoreIsNotTakenForACongestedOne`. In the gateway: `TestASilentNodeIsNotHedgedOntoTheSameSlowStore` and
+`TestAFailureOfTheStoreIsNotHiddenByAStandInThatLacksTheView`.
+
+## Cost
+
+A store that becomes slow without being saturated looks the same as a congested one. If even its quickest requests take over 0.3 s and over a tenth of the clients' timeouts, or over 2 s, each query node makes
+only 8 at a time, and sheds reads that 128 might have served. With enough query nodes, 8 each can still saturate a small store.
+
+Each request takes two more goroutines and a copy of its bytes; not measured. `ReadSealed` has one more field, in version 31 of the protocol.

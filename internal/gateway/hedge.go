@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +41,7 @@ func (f *flight) chase(ctx context.Context, left int) error {
 		silence := time.Duration(now - max(f.start, l.peer.lastReply.Load()))
 		if age >= delay && (!deaf || stalled) {
 			silent := hearing && silence >= delay || silence >= delay+2*f.pace.hedge
-			if !l.hedged && (silent || f.g.hedges.spend() && f.hasRelief(l, now)) {
+			if !l.hedged && (silent && !f.sharesSlowStore(l, now) || f.g.hedges.spend() && f.hasRelief(l, now)) {
 				f.hedge(ctx, i)
 			}
 			// A quick read that is late shows a long queue. A slow one may just have much to do.
@@ -60,6 +61,73 @@ func (f *flight) chase(ctx context.Context, left int) error {
 		}
 	}
 	return nil
+}
+
+// sharesSlowStore reports whether a leg's node and one of its stand-ins are both waiting for the object
+// store. The node is then silent because of the store, and a hedge would only add to the store's load.
+func (f *flight) sharesSlowStore(l *leg, now int64) bool {
+	const lately = 3 * protocol.StoreNoticeEvery
+	if !l.peer.awaitsStore(now, lately) {
+		return false
+	}
+	shares, _ := cover(l.parts, append(slices.Clip(f.avoid), l.peer), f.thrifty)
+	return slices.ContainsFunc(shares, func(s share) bool { return s.peer.awaitsStore(now, lately) })
+}
+
+// A node may answer pings at once and still be slow to read, as when its disk is failing. Only a comparison
+// on the same work tells that from a costly read, and a hedge is one. So a node whose stand-ins have answered
+// in less than half its time is put on probation: its slow reads are hedged as early as quick ones, until it
+// answers one in time or ahead of its stand-ins. It is still asked, which is how it shows that it has recovered.
+
+// probationTime bounds the duplicate work, should a healthy node keep losing to stand-ins that split its share.
+const probationTime = 30 * time.Second
+
+// noteOvertaken is told that some stand-ins have answered a leg before the node first asked. They
+// shared its work, so their time counts once for each of them.
+func (f *flight) noteOvertaken(l *leg, standIns int) {
+	f.g.checkLink(l.peer)
+	now := elapsed()
+	if !f.mayUseStore && int64(standIns)*(now-l.hedgedAt) < l.hedgedAt-f.start {
+		l.peer.probationEnd.Store(now + int64(probationTime))
+	}
+}
+
+// noteAnswered is told that the node first asked has answered a leg.
+func (f *flight) noteAnswered(l *leg) {
+	if f.pace.lane == quick.lane || l.peer.probationEnd.Load() == 0 {
+		return
+	}
+	if l.waiting > 0 || time.Duration(elapsed()-f.start) < f.g.peers.hedgeDelay(quick.hedge) {
+		l.peer.probationEnd.Store(0)
+	}
+}
+
+// earlyHedgeTimer says when to call hedgeEarly. It is nil if there is no need.
+func (f *flight) earlyHedgeTimer() <-chan time.Time {
+	if f.pace.lane == quick.lane || f.mayUseStore {
+		return nil
+	}
+	for i := range f.legs {
+		if f.legs[i].peer.onProbation(f.start) {
+			return time.After(f.g.peers.hedgeDelay(quick.hedge))
+		}
+	}
+	return nil
+}
+
+// hedgeEarly hedges the unanswered legs of the nodes that are on probation, whatever the budget.
+func (f *flight) hedgeEarly(ctx context.Context) {
+	for i := range f.legs {
+		l := &f.legs[i]
+		if !l.done && !l.hedged && l.peer.onProbation(f.start) {
+			f.hedge(ctx, i)
+		}
+	}
+}
+
+// isStoreFailure reports whether a query node failed a read for want of the object store.
+func isStoreFailure(err error) bool {
+	return err != nil && strings.Contains(err.Error(), protocol.StoreFailure)
 }
 
 // errStoreTooSlow ends a read just before its deadline, so that the caller learns why.
@@ -132,7 +200,7 @@ func (f *flight) hasRelief(l *leg, now int64) bool {
 // hedge asks the other owners of a leg's parts, and reports whether there are any.
 func (f *flight) hedge(ctx context.Context, i int) bool {
 	l := &f.legs[i]
-	l.hedged = true
+	l.hedged, l.hedgedAt = true, elapsed()
 	s, parts, inbox, avoid := f.scatter, l.parts, f.inbox, append(slices.Clip(f.avoid), l.peer)
 	if _, ok := cover(parts, avoid, s.thrifty); !ok {
 		return false

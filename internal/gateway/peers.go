@@ -31,6 +31,7 @@ type peer struct {
 	storeNotice  atomic.Int64 // when it last said that it was waiting for the object store, or 0
 	measuring    atomic.Bool  // its link is being measured, or is about to be
 	slowLink     atomic.Bool  // set only while it is
+	probationEnd atomic.Int64 // until when its slow reads are hedged early; see noteOvertaken
 
 	small    atomic.Bool   // it has one core; the rest are kept only if so
 	work     atomic.Int64  // asked of it since it was last weighed; see callWork
@@ -43,6 +44,8 @@ func (p *peer) suspected(now int64) bool { return p.lagging(now) || p.slowLink.L
 
 // lagging reports whether the node has just failed a call, or been late with one.
 func (p *peer) lagging(now int64) bool { return now < p.suspectUntil.Load() }
+
+func (p *peer) onProbation(now int64) bool { return now < p.probationEnd.Load() }
 
 func (p *peer) suspect() {
 	now := elapsed()

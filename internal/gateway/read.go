@@ -195,13 +195,17 @@ func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query, 
 		}
 		head = nil
 	}
+	var storeFailure error // says more than that the nodes have dropped an older view
 	for _, v := range views {
 		answer, err = c.answerFrom(ctx, v, at, q, head)
 		if !passing(err) {
-			break
+			return answer, err
+		}
+		if isStoreFailure(err) {
+			storeFailure = err
 		}
 	}
-	return answer, err
+	return answer, cmp.Or(storeFailure, err)
 }
 
 func (c *collection) answerFrom(ctx context.Context, v *heldView, at snapshot.Snapshot, q Query, head *headStart) (Answer, error) {

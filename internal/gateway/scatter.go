@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -50,6 +51,8 @@ type scatter struct {
 	encode  func(*codec.Writer, []part)
 	thrifty bool    // leaves out the nodes that are not worth a visit, stand-ins too
 	asker   *search // or nil
+	// deadline is the caller's, or zero. A node sheds a read that the object store would make miss it.
+	deadline time.Time
 	// canRestart says that the read will be tried again, with an older view first, if this fails.
 	canRestart bool
 	// mayUseStore says that a node may have to wait for the object store, so that a late reply
@@ -65,6 +68,10 @@ type leg struct {
 	call    transport.Pending
 	waiting int // attempts still out: the call, its stand-ins, or both
 	hedged  bool
+	// hedgedAt is when its stand-ins were asked.
+	hedgedAt int64
+	// storeFailure is the error of an attempt that failed for want of the object store.
+	storeFailure error
 	// refusal is the error of an attempt whose node lacks the view, and refusedDirect says that it was the node first asked.
 	refusal       error
 	refusedDirect bool
@@ -204,12 +211,15 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 	replies := make([][]byte, 0, len(f.legs)+1)
 	ticker := time.NewTicker(f.pace.hedge)
 	defer ticker.Stop()
+	early := f.earlyHedgeTimer()
 	for left := len(f.legs); ; {
-		late := false
+		late, lateForProbation := false, false
 		select {
 		case <-f.inbox.wake:
 		case <-ticker.C:
 			late = true
+		case <-early:
+			lateForProbation = true
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -234,6 +244,9 @@ func (f *flight) gather(ctx context.Context) ([][]byte, error) {
 		if left == 0 {
 			return replies, nil
 		}
+		if lateForProbation {
+			f.hedgeEarly(ctx)
+		}
 		if late {
 			// A get that is waiting for the store takes no processor, and the node bounds how many wait.
 			if f.search != nil && (f.mayUseStore && f.keyed != nil || time.Duration(elapsed()-f.start) > admission.MaxSearchSlotTime) {
@@ -253,11 +266,12 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 	l.waiting--
 	switch {
 	case o.err == nil && o.direct:
+		f.noteAnswered(l)
 		l.done = true
 		return append(replies, o.reply), nil
 	case o.err == nil:
 		if l.waiting > 0 { // The stand-ins have overtaken the node first asked.
-			f.g.checkLink(l.peer)
+			f.noteOvertaken(l, len(o.replies))
 		}
 		l.cancel()
 		l.done = true
@@ -272,10 +286,14 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 	if errors.Is(o.err, failure.NotServed) {
 		l.refusal, l.refusedDirect = o.err, o.direct
 	}
+	if isStoreFailure(o.err) {
+		l.storeFailure = o.err
+		noteReadAwaitsStore(ctx)
+	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
 		return replies, nil
 	}
-	return nil, o.err
+	return nil, cmp.Or(l.storeFailure, o.err)
 }
 
 // askersFault reports whether any other node would have refused too.

@@ -23,6 +23,7 @@ type search struct {
 	keysOnly bool          // the sealed side is asked for no attributes or vectors, which fillRows adds
 	bulky    bool          // its replies may be of any length
 	patience time.Duration // as in Query
+	deadline time.Time     // the caller's, or zero
 	head     *headStart    // until the first ask takes it, if there is one
 	located  []part        // as in Query
 	hasSlot  bool          // it holds a slot in Gateway.searches
@@ -132,6 +133,7 @@ func (s *search) ask(ctx context.Context, limit int, hidden exclusion) (found fi
 // only if it has searched every cell.
 func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAnswer, error) {
 	request.Precise = s.precise
+	s.deadline, _ = ctx.Deadline()
 	if s.approximate() {
 		return s.probe(ctx, request)
 	}
@@ -155,21 +157,25 @@ func (s *search) scatter(request read.Request, pace pace) *scatter {
 		s.releaseSlot()
 	}
 	scatter := s.g.scatter(s.view, request, pace)
-	scatter.asker = s
+	scatter.asker, scatter.deadline = s, s.deadline
 	scatter.canRestart = s.patience == 0
 	return scatter
 }
 
 // scatter returns the means to put a request to the regions of a view.
 func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter {
-	s := &scatter{g: g, kind: protocol.KindReadSealed, pace: pace, encode: func(w *codec.Writer, parts []part) {
+	s := &scatter{g: g, kind: protocol.KindReadSealed, pace: pace}
+	s.encode = func(w *codec.Writer, parts []part) {
 		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request, Room: pace.room}
+		if !s.deadline.IsZero() {
+			m.Timeout = max(time.Until(s.deadline), 1)
+		}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {
 			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells, IfCheap: p.ifCheap}
 		}
 		m.Encode(w)
-	}}
+	}
 	s.mayUseStore = request.WantVector && v.usesStore
 	if byKey(request.Filter) {
 		s.keyed = g.metrics.keyedToQuery

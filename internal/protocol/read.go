@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/codec"
@@ -18,6 +19,8 @@ type ReadSealed struct {
 	Request    read.Request
 	// Room, unless zero, is the Size beyond which the result is failure.TooLarge.
 	Room int64
+	// Timeout, unless zero, is how much longer the client will wait.
+	Timeout time.Duration
 }
 
 // RegionCells names a region, and the cells of it that a read.Nearest is to search,
@@ -48,6 +51,7 @@ func (m *ReadSealed) Encode(w *codec.Writer) {
 	}
 	m.Request.Encode(w)
 	w.Int(m.Room)
+	w.Int(int64(m.Timeout))
 }
 
 // Decode implements codec.Decoder. It reuses the memory of m.Regions.
@@ -61,5 +65,5 @@ func (m *ReadSealed) Decode(r *codec.Reader) {
 		region.Cells = r.AppendUints(region.Cells)
 	}
 	m.Request.Decode(r)
-	m.Room = r.Int()
+	m.Room, m.Timeout = r.Int(), time.Duration(r.Int())
 }

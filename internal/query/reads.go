@@ -190,6 +190,10 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error)
 	if f != nil {
 		failpoint.Panic("query/read", f.name)
 	}
+	w.reader.Deadline = time.Time{}
+	if m.Timeout != 0 {
+		w.reader.Deadline = t.arrived.Add(m.Timeout)
+	}
 	result, err := w.reader.Read(ctx, t.view.Snapshot, m)
 	if err != nil {
 		f.noteFailure(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
@@ -42,6 +43,8 @@ type Reader struct {
 	// WaitForStore, if set, is given each of a Patient Reader's fetches from the object store to run,
 	// so that the caller can lend the read's share of the processors to another meanwhile.
 	WaitForStore func(fetch func() error) error
+	// Deadline, if set, is when the client stops waiting. A fetch that would probably miss it is refused.
+	Deadline time.Time
 
 	ctx      context.Context // of the read in hand
 	meter    filter.Meter

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cell"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/vector"
@@ -19,7 +20,7 @@ var (
 	// ErrNeedsStore is how a quick Reader turns down a read that would wait for the object store.
 	ErrNeedsStore = fmt.Errorf("%w: it needs vectors from the object store", ErrSlow)
 	// ErrBadStore means that the object store did not give a vector that a read needed.
-	ErrBadStore = errors.New("cannot read vectors from the object store")
+	ErrBadStore = errors.New(protocol.StoreFailure)
 )
 
 // batchFloats bounds the vectors that are fetched together to 8 MiB.
@@ -78,6 +79,9 @@ func (r *Reader) storedVector(s *source, row uint32) ([]float32, error) {
 
 // fetchStored replaces the batch of vectors with those of some rows.
 func (r *Reader) fetchStored(rows []sourceRow) error {
+	if err := r.shelf.host.fetcher.Admit(r.Deadline); err != nil {
+		return failure.Overloaded.Errorf("%w: %w", ErrBadStore, err)
+	}
 	dim := r.shelf.schema.Dim
 	floats, wants := make([]float32, len(rows)*dim), make([]segment.Want, 0, len(rows))
 	batch, files := make(map[vector.Digest][]float32, len(rows)), map[*source]*segment.Files{}

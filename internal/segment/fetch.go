@@ -63,7 +63,7 @@ type Want struct {
 }
 
 const (
-	// One Fetch makes up to requestsPerFetch requests at a time, and all together requestsPerFetcher.
+	// One Fetch makes up to requestsPerFetch requests at a time, and all together at most requestsPerFetcher.
 	requestsPerFetch   = 16
 	requestsPerFetcher = 128
 	// requestTimeout includes the wait for a turn.
@@ -80,7 +80,7 @@ const (
 
 // Fetcher reads chosen rows' vectors from the store, by ranges. It is safe for concurrent use.
 type Fetcher struct {
-	store   limitedStore
+	store   blob.Store // a limitedStore, or an *adaptiveStore for clients' reads
 	opening singleflight.Group
 
 	mu     sync.Mutex       // guards the fields below
@@ -90,25 +90,32 @@ type Fetcher struct {
 
 // NewFetcher returns a Fetcher with an empty cache of directories.
 func NewFetcher(store blob.Store) *Fetcher {
-	return &Fetcher{store: limitedStore{store, make(chan struct{}, requestsPerFetcher), requestTimeout}, deltas: map[string]*file{}}
+	return &Fetcher{store: limitedStore{store, make(chan struct{}, requestsPerFetcher)}, deltas: map[string]*file{}}
 }
 
 // NewReadFetcher is NewFetcher for clients' reads, whose own deadlines say how long the store may take.
 func NewReadFetcher(store blob.Store) *Fetcher {
-	f := NewFetcher(store)
-	f.store.timeout = readRequestTimeout
-	return f
+	return &Fetcher{store: newAdaptiveStore(store), deltas: map[string]*file{}}
+}
+
+// Admit fails with ErrStoreBehind if a client's Fetch that began now would probably miss its deadline.
+// A zero deadline means that there is none.
+func (f *Fetcher) Admit(deadline time.Time) error {
+	store, forReads := f.store.(*adaptiveStore)
+	if !forReads || deadline.IsZero() {
+		return nil
+	}
+	return store.admit(deadline)
 }
 
 // limitedStore bounds the number and the duration of ranged reads.
 type limitedStore struct {
 	blob.Store
 	requests chan struct{}
-	timeout  time.Duration
 }
 
 func (s limitedStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	select {
 	case s.requests <- struct{}{}:
@@ -336,7 +343,8 @@ func (f *Fetcher) openDelta(ctx context.Context, name string, files *Files) (*fi
 		}
 		return delta, err
 	})
-	if errors.Is(err, errSharedReadTimedOut) && f.store.timeout > requestTimeout {
+	_, forReads := f.store.(*adaptiveStore)
+	if errors.Is(err, errSharedReadTimedOut) && forReads {
 		return f.readDirectory(ctx, name, files)
 	}
 	if err != nil {
