@@ -143,7 +143,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [86](bug-086-vector-cache-does-not-refill.md) | A collection that fitted the vector cache needed the store after a compaction | fixed |
 | [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout failed if the store took 3 s | fixed |
 | [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | fixed |
-| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | partly fixed |
+| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | fixed |
 | [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | fixed |
 | [91](bug-091-brief-zone-partition.md) | After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100 | fixed |
 | [92](bug-092-delete-that-matches-nothing.md) | A delete that matched nothing kept deleted bytes in the logs | fixed |
@@ -187,8 +187,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |
 | [149](bug-149-order-of-write-and-takedown-unrecorded.md) | A restore leaves out a relisted row if its order after the takedown could not be recorded | partly fixed |
 | [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | fixed |
-| [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | open |
-| [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | open |
+| [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | fixed |
+| [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | fixed |
 | [153](bug-153-resets-from-many-connections.md) | Calls that were reset from 900 connections delayed an honest client for seconds | fixed |
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | partly fixed |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
