@@ -41,12 +41,13 @@ func (s *queueingStore) ReadAt(ctx context.Context, _ string, _ []byte, _ int64)
 	return wait.Sleep(ctx, s.occupy(s.service))
 }
 
-// getLoad makes gets through some query nodes. Each get takes four requests, one after another.
+// getLoad makes gets through some query nodes. Each get takes four requests.
 type getLoad struct {
-	t       *testing.T
-	nodes   []*Fetcher
-	timeout time.Duration
-	running sync.WaitGroup
+	t        *testing.T
+	nodes    []*Fetcher
+	timeout  time.Duration
+	together bool // they are made at once, and not one after another
+	running  sync.WaitGroup
 }
 
 type getCounts struct {
@@ -66,9 +67,13 @@ func (l *getLoad) get(f *Fetcher) error {
 	deadline := time.Now().Add(l.timeout)
 	ctx, cancel := context.WithDeadline(l.t.Context(), deadline)
 	defer cancel()
+	request := func(ctx context.Context) error { return f.store.ReadAt(ctx, "base", nil, 0) }
 	err := f.Admit(deadline)
+	if err == nil && l.together {
+		return runAll(ctx, []func(context.Context) error{request, request, request, request})
+	}
 	for i := 0; i < requestsInSeries && err == nil; i++ {
-		err = f.store.ReadAt(ctx, "base", nil, 0)
+		err = request(ctx)
 	}
 	return err
 }
@@ -104,6 +109,7 @@ func largeStore() *queueingStore { return newQueueingStore(10*time.Microsecond, 
 func TestReadsRecoverAfterAPauseOfABusyStore(t *testing.T) {
 	for _, pause := range []time.Duration{2 * time.Second, 8 * time.Second, 30 * time.Second} {
 		withGets(t, smallStore, 3*time.Second, func(t *testing.T, store *queueingStore, load *getLoad) {
+			load.together = true
 			load.run(20, 2*time.Second)
 			store.occupy(pause)
 			load.run(20, pause+8*time.Second)
