@@ -27,7 +27,7 @@ The fixes of bugs 85 to 87 did not introduce it: at be6a994, `s3` 409048 answere
   and rises again when the store is prompt. So the queue forms on the node, and seals, compactions and views, which do not go through that limit, find the store's queue short.
 - A request whose caller has left keeps its slot until the store answers, or for 3 s.
 - A read carries its timeout to the query node, which refuses it at once if the queue would probably make it late. The error is `overloaded`, and names the object store.
-- A gateway hedges only within its budget when both owners say that they are waiting for the store.
+- A gateway hedges gets and searches only within its budget when both owners say that they are waiting for the store.
 
 A first version derived the target from the store's recent latency, as TCP Vegas does. In a simulated overload, two nodes each took the other's queue for the store's own latency, and nine tenths of the useful work was lost. It was dropped.
 
@@ -48,5 +48,6 @@ On a simulated clock: `TestReadsRecoverAfterAPauseOfABusyStore`, `TestAnOverload
 
 A store that becomes slow without being saturated looks the same as a congested one. If even its quickest requests take over 0.3 s and over a tenth of the clients' timeouts, or over 2 s, each query node makes
 only 8 at a time, and sheds reads that 128 might have served. With enough query nodes, 8 each can still saturate a small store.
+Scans and exact searches that wait on silent nodes are still hedged, so on a congested store each may be run twice.
 
 Each request takes two more goroutines and a copy of its bytes; not measured. `ReadSealed` has one more field, in version 31 of the protocol.

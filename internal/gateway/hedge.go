@@ -65,9 +65,10 @@ func (f *flight) chase(ctx context.Context, left int) error {
 
 // sharesSlowStore reports whether a leg's node and one of its stand-ins are both waiting for the object
 // store. The node is then silent because of the store, and a hedge would only add to the store's load.
+// It applies to quick reads alone, which are hedged so early that any queue at the store would double them all.
 func (f *flight) sharesSlowStore(l *leg, now int64) bool {
 	const lately = 3 * protocol.StoreNoticeEvery
-	if !l.peer.awaitsStore(now, lately) {
+	if f.pace.lane != quick.lane || !l.peer.awaitsStore(now, lately) {
 		return false
 	}
 	shares, _ := cover(l.parts, append(slices.Clip(f.avoid), l.peer), f.thrifty)
