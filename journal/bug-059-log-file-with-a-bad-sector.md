@@ -27,4 +27,4 @@ A passing error on one replica now costs a copy of the log. While the error last
 
 See the [review of the log](review-of-the-log.md).
 A [later review](review-of-the-round.md) gave `EIO` to the leader's oldest file, which was mended, and to two replicas at once, which waited and lost nothing once the error had passed.
-Any other error, such as a folder in the file's place, is still only reported as `log_not_open` and retried.
+Other errors, such as a folder in the file's place, were [bug 178](bug-178-other-errors-of-a-log-file.md).

@@ -213,3 +213,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [174](bug-174-one-token-shut-out-another.md) | A flood with one token had another's calls refused, and its connections closed | fixed |
 | [175](bug-175-failed-etcd-members-leaked.md) | A recurring fatal error of etcd leaked without a bound | fixed |
 | [176](bug-176-searches-beside-a-backfill.md) | A paced backfill can still push searches and small writes past their limits | open |
+| [177](bug-177-restore-after-a-forced-recovery.md) | A restore gave no warning of the deletes that force-recover had given up | fixed |
+| [178](bug-178-other-errors-of-a-log-file.md) | A log file that gave an error other than an I/O error was never mended | fixed |

@@ -12,9 +12,8 @@ interactions, state that only grows, and ordinary operations that a new check mi
 ## What it found and left
 
 - A collection that is created again with another number of shards [multiplies its record](record-of-last-writes.md#what-it-costs) by that number. Removing that needs a new format.
-- A restore does not warn of deletes that `force-recover --accept-data-loss` gave up, because the next seal covers their interval. This was found by reading.
-  The operator is told to repeat those deletes, and a restore then honours them. [Operations](../docs/operations.md#backup-and-restore) now says so.
-- A log file that gives an error other than `EIO` or `EBADMSG` is reported, and is not copied afresh.
+- A restore did not warn of deletes that `force-recover --accept-data-loss` gave up. That has since been fixed as [bug 177](bug-177-restore-after-a-forced-recovery.md).
+- A log file that gave an error other than `EIO` or `EBADMSG` was not copied afresh. That has since been fixed as [bug 178](bug-178-other-errors-of-a-log-file.md).
 
 ## What held on real processes
 

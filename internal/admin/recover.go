@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -19,6 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/planner"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
@@ -215,6 +217,7 @@ func (j *shardRecovery) place(ctx context.Context, node transport.Addr) error {
 }
 
 // force records a new epoch, which fences every older log even if the best replica is lost a moment later, and then orders it.
+// It also records the interval whose deletes are given up, so that a restore can warn of it.
 func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 	if err := shardlog.RecordForce(ctx, j.Store, j.id.LogName(), a.force.LogEpoch, a.Best.Member); err != nil {
 		return fmt.Errorf("cannot record the recovery in the object store: %w", err)
@@ -222,6 +225,12 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 	if !a.Complete && len(a.stopped) > 0 {
 		if err := j.confirmStopped(ctx, a.stopped); err != nil {
 			return err
+		}
+	}
+	if loss := a.summary.Loss; loss != nil {
+		lost := takedown.Interval{After: loss.Seen, Through: max(loss.Seen+1, hlc.At(time.Now()))}
+		if err := takedown.NewRecord(j.Store, uint64(j.id.Collection)).AddLost(blob.UsingReserve(ctx), lost); err != nil {
+			return fmt.Errorf("cannot record the loss in the object store: %w", err)
 		}
 	}
 	_, err := protocol.Ask[struct{}](ctx, j.Net, a.Best.Addr, protocol.KindForce, a.force)

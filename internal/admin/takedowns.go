@@ -107,6 +107,8 @@ type Reading struct {
 	// the collection's logs could not be read. Otherwise, every delete that was acknowledged
 	// before the call is at or before Through.
 	Gaps []takedown.Interval
+	// Lost are the intervals whose deletes force-recover may have given up. Unlike a gap, one can never be closed.
+	Lost []takedown.Interval
 }
 
 type takedownsRequest struct {
@@ -131,6 +133,10 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 	reading, err := s.readTakedowns(ctx, r, func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) })
 	if err != nil {
 		return err
+	}
+	reading.Lost, err = takedown.NewRecord(s.Store, uint64(r.ID)).Lost(ctx, r.After)
+	if err != nil {
+		return failure.Unavailable.Errorf("cannot read the record of takedowns: %v", err)
 	}
 	return out.answer(reading)
 }
@@ -184,7 +190,7 @@ func (s *Server) readLive(ctx context.Context, def *catalog.Collection, after hl
 		}
 	}
 	gaps, err := s.scanRecord(ctx, def, takedown.Interval{After: after, Through: recent.After}, send)
-	return Reading{recent.Through, gaps}, err
+	return Reading{Through: recent.Through, Gaps: gaps}, err
 }
 
 // readStalled reads what was sealed of a collection whose logs do not answer.
@@ -194,7 +200,7 @@ func (s *Server) readStalled(ctx context.Context, def *catalog.Collection, after
 		return Reading{}, err
 	}
 	gaps, err := s.scanRecord(ctx, def, takedown.Interval{After: after, Through: v.Frontier}, send)
-	return Reading{v.Frontier, append(gaps, takedown.Interval{After: v.Frontier, Through: hlc.Max})}, err
+	return Reading{Through: v.Frontier, Gaps: append(gaps, takedown.Interval{After: v.Frontier, Through: hlc.Max})}, err
 }
 
 func (s *Server) scanRecord(ctx context.Context, def *catalog.Collection, wanted takedown.Interval, send sendEntries) ([]takedown.Interval, error) {

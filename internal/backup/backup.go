@@ -368,6 +368,6 @@ func (j Job) copyTakedowns(ctx context.Context, store blob.Store, m, previous *M
 	if err != nil {
 		return err
 	}
-	r.Covered = takedown.Interval{After: after, Through: r.Position}.Without(reading.Gaps)
+	r.Covered = takedown.Interval{After: after, Through: r.Position}.Without(slices.Concat(reading.Gaps, reading.Lost))
 	return flush(1)
 }

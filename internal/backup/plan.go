@@ -69,6 +69,8 @@ type source struct {
 	position hlc.Timestamp
 	// covered has the intervals for which other backups held all its deletes.
 	covered []takedown.Interval
+	// lost has the intervals that force-recover gave up, and that the plan's gaps allow for.
+	lost []takedown.Interval
 	// abandoned means that the operator is doing without its further deletes.
 	abandoned bool
 	// hasDeletes says that some delete later than start has been read.
@@ -342,9 +344,17 @@ func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gap
 				gaps = append(gaps, admin.Gap{Relative: r, Interval: gap, Reason: explainGap(reading, missing)})
 			}
 		}
+		for _, lost := range reading.Lost {
+			for _, missing := range lost.Without(s.lost) {
+				for _, gap := range p.uncovered(s, missing) {
+					gaps = append(gaps, admin.Gap{Relative: r, Interval: gap, Reason: lostReason})
+				}
+			}
+		}
 		if p.loaded && len(gaps) > known {
 			continue // The operator has not accepted this gap, so the interval must be read again.
 		}
+		s.lost = append(s.lost, reading.Lost...)
 		s.position = max(s.position, reading.Through)
 		s.abandoned = slices.ContainsFunc(reading.Gaps, func(gap takedown.Interval) bool { return gap.Through == hlc.Max })
 	}
@@ -359,6 +369,8 @@ func (p *Plan) uncovered(s *source, missing takedown.Interval) []takedown.Interv
 	missing.After, missing.Through = max(missing.After, s.start), min(missing.Through, p.Until)
 	return missing.Without(s.covered)
 }
+
+const lostReason = "force-recover --accept-data-loss gave up a shard's writes in that interval; deletes that you have repeated since do count"
 
 func explainGap(reading admin.Reading, missing takedown.Interval) string {
 	switch {

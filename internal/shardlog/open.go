@@ -44,10 +44,18 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 // Close releases the files. No Write may be running.
 func (r *Replica) Close() error { return r.disk.wal.close() }
 
-// ShouldReopen reports that the log's files gave an I/O error, and that no leader has taken the replica back to replace
+// ShouldReopen reports that the log's files gave an error, and that no leader has taken the replica back to replace
 // them. The shard may need them, and the error may have passed, so the owner should open the log again now and then.
 func (r *Replica) ShouldReopen() bool {
-	return r.unreadable && r.disk.issued == 0 && r.leader == raft.None
+	return r.unreadable != nil && r.disk.issued == 0 && r.leader == raft.None
+}
+
+// Unreadable returns that error for as long as ShouldReopen holds, and otherwise nil.
+func (r *Replica) Unreadable() error {
+	if !r.ShouldReopen() {
+		return nil
+	}
+	return r.unreadable
 }
 
 func (r *Replica) open(ctx context.Context) error {
@@ -58,7 +66,9 @@ func (r *Replica) open(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errDamaged):
 		r.logger.Error("treating the disk as lost", "error", err)
-		r.unreadable = errors.Is(err, errUnreadable)
+		if errors.Is(err, errUnreadable) {
+			r.unreadable = err
+		}
 		r.join(founding)
 		return nil
 	case err != nil:

@@ -14,8 +14,20 @@ import (
 // errDamaged means that something once synced is missing or altered.
 var errDamaged = errors.New("the stored log is damaged")
 
-// errUnreadable is damage that the disk itself reports. Unlike the rest, it may pass.
+// errUnreadable is damage that the file system reports. Unlike the rest, it may pass.
 var errUnreadable = fmt.Errorf("%w, or cannot be read at present", errDamaged)
+
+// blameFile wraps an error from reading or reopening a log file in errUnreadable, unless a new file would fare no better.
+func blameFile(err error) error {
+	for _, shortage := range []error{
+		syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS,
+	} {
+		if errors.Is(err, shortage) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", errUnreadable, err)
+}
 
 // stored is what a folder holds.
 type stored struct {
@@ -75,7 +87,10 @@ func (w *wal) load() (*stored, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s, w.resume(all.segments, size)
+	if err := w.resume(all.segments, size); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 // read returns a segment's batches and the length of their frames.
@@ -85,11 +100,8 @@ func (w *wal) read(number uint64, mayBeTorn bool) (batches []*batch, size int, e
 		return nil, 0, fmt.Errorf("%w: %s is missing", errDamaged, name)
 	}
 	file, err := w.fs.ReadFile(name)
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) { // The second is a file system's failed checksum.
-		return nil, 0, fmt.Errorf("%w: %w", errUnreadable, err)
-	}
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, blameFile(err)
 	}
 	for size < len(file) || size == 0 {
 		body, version, ok := frameAt(file, place{number, size})
@@ -120,7 +132,7 @@ func (w *wal) forgetNewest() error {
 func (w *wal) resume(segments []segment, size int) error {
 	file, err := w.fs.Open(segmentName(w.next - 1))
 	if err != nil {
-		return err
+		return blameFile(err)
 	}
 	if err := errors.Join(file.Truncate(int64(size)), file.Sync(), w.fs.Sync()); err != nil {
 		return errors.Join(err, file.Close())

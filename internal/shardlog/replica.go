@@ -34,7 +34,7 @@ type Replica struct {
 	record     roster // the latest that the object store is known to hold
 	log        *memLog
 	disk       disk
-	unreadable bool // its files gave an I/O error when it was opened
+	unreadable error // that its files gave when it was opened, or nil
 	applied    position
 	applying   int // bytes of entries in out
 

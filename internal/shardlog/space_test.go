@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"syscall"
 	"testing"
@@ -57,6 +59,37 @@ func TestTrimFreesAFullDiskBeforeTheFailedWriteIsRetried(t *testing.T) {
 type badSector struct{ FS }
 
 func (badSector) ReadFile(string) ([]byte, error) { return nil, syscall.EIO }
+
+// faultyFiles is a folder whose files give an error when they are read, or else when they are opened for writing.
+type faultyFiles struct {
+	FS
+	read, open error
+}
+
+func (f faultyFiles) ReadFile(name string) ([]byte, error) {
+	if f.read != nil {
+		return nil, f.read
+	}
+	return f.FS.ReadFile(name)
+}
+
+func (f faultyFiles) Open(string) (File, error) { return nil, f.open }
+
+func TestAnyErrorOfAFileButAShortageCountsAsDamage(t *testing.T) {
+	folder := NewMemFS()
+	mustDo(t, newScribe(t, folder, 0).write())
+	for errno, damage := range map[syscall.Errno]bool{
+		syscall.EIO: true, syscall.EBADMSG: true, syscall.EISDIR: true, syscall.EACCES: true, syscall.EPERM: true, syscall.ENOENT: true, syscall.ESTALE: true,
+		syscall.EMFILE: false, syscall.ENFILE: false, syscall.ENOMEM: false, syscall.ENOSPC: false, syscall.EROFS: false,
+	} {
+		cause := &fs.PathError{Op: "open", Err: errno}
+		for _, faulty := range []faultyFiles{{FS: folder, read: cause}, {FS: folder, open: cause}} {
+			if _, _, err := openWAL(faulty); !errors.Is(err, errno) || errors.Is(err, errDamaged) != damage || errors.Is(err, errUnreadable) != damage {
+				t.Errorf("when a file gives %q, opening the log gives: %v", errno, err)
+			}
+		}
+	}
+}
 
 func TestUnreadableLogIsCopiedAfresh(t *testing.T) {
 	c := running(t, 0, 3, 0)

@@ -32,7 +32,7 @@ const (
 	maxInbox = 128 << 20
 	// reopenEvery is the pause between attempts to open a log.
 	reopenEvery = 250 * time.Millisecond
-	// rereadAfter is how long a replica whose files gave an I/O error waits for a leader before it reads them again.
+	// rereadAfter is how long a replica whose files gave an error waits for a leader before it reads them again.
 	rereadAfter = 5 * time.Second
 )
 
@@ -98,7 +98,7 @@ type report struct {
 	members                 []shardlog.Member
 	unrecorded              shardlog.Record
 	outOfTouch              bool
-	openError               error // why the log is not open, if an attempt has failed
+	openError               error // why the log's files are not open, if an attempt has failed
 	refusal                 shard.Refusal
 	clockOffset             time.Duration
 	slow, refusingDeletes   bool
@@ -328,7 +328,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		term: status.Term, dismissed: replica.Dismissed(now), refusal: replica.Refusing(now), diskFailed: status.DiskFailed, members: status.Members,
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
 		suspectGateways: replica.SuspectGateways(now), refusingDeletes: replica.RefusingLargeDeletes(),
-		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(),
+		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(), openError: replica.Log.Unreadable(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

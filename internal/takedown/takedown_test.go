@@ -121,6 +121,21 @@ func TestADroppedCollectionNeedsTheTailOfEveryShard(t *testing.T) {
 	expect()
 }
 
+func TestLostIntervalsAreMergedAndNeverExpire(t *testing.T) {
+	store := blob.NewMemory()
+	record := NewRecord(store, 1)
+	for _, lost := range []Interval{{10, 20}, {10, 20}, {15, 25}, {40, 50}} {
+		check(t, record.AddLost(t.Context(), lost))
+	}
+	check(t, NewRecord(store, 11).AddLost(t.Context(), Interval{60, 70}))
+	check(t, Prune(t.Context(), store, time.Now()))
+	for after, want := range map[hlc.Timestamp][]Interval{0: {{10, 25}, {40, 50}}, 45: {{45, 50}}, 50: nil, hlc.Max: nil} {
+		if got, err := record.Lost(t.Context(), after); err != nil || !slices.Equal(got, want) {
+			t.Errorf("after %d: got %v and %v, want %v", after, got, err, want)
+		}
+	}
+}
+
 func TestAnUnknownVersionIsRefused(t *testing.T) {
 	data := Marshal(nil)
 	data[0] = positionsVersion + 1

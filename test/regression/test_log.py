@@ -227,6 +227,80 @@ def test_log_file_with_a_bad_sector(up):
     assert ids(client) == [1, 2]
 
 
+@bug(178)
+def test_folder_in_place_of_a_log_file(up):
+    """Two replicas come back with a folder in place of a log file. Both report it, and keep their logs. One's file is put back.
+    The other then copies the log afresh, although its folder cannot be removed, and comes back from another restart."""
+    k = up()
+    client, (_, *damaged) = one_sealed_row(k)
+    k.kill("index-1")  # nothing more is sealed
+    client.insert("c", [row(2)])
+    files = {}
+    for node in damaged:
+        k.kill(node)
+    for node in damaged:
+        files[node] = log_files(k, node)[-1]
+        files[node].rename(k.dir / f"aside-{node}")
+        (files[node] / "inside").mkdir(parents=True)
+    time.sleep(2)  # the leader steps down
+    for node in damaged:
+        k.start(node)
+    for node in damaged:
+        assert eventually(lambda: "is a directory" in str(k.status(node)["problems"]), 15), f"{node} does not say why it is not running"
+    repaired, left = damaged
+    k.kill(repaired)
+    shutil.rmtree(files[repaired])
+    (k.dir / f"aside-{repaired}").rename(files[repaired])
+    k.start(repaired)
+    for _ in range(2):
+        assert eventually(lambda: k.status(left)["ready"], 30), f"the log was not copied afresh: {k.status(left).get('problems')}"
+        assert comes_back(k, [1, 2])
+        k.kill(left)
+        k.start(left)
+
+
+@bug(177)
+def test_restore_after_force_recover_gave_up_a_takedown(up):
+    """A row is backed up and taken down, and force-recover gives up the takedown. A restore of that backup
+    cannot know every delete. It must warn and refuse, even after a later backup and a drop. The later backup needs no consent."""
+    k = up(gateways=1)
+    client, (*lost, survivor) = one_sealed_row(k)
+    backups = k.dir / "backups"
+    client.insert("c", [row(2)])
+    k.cli("backup", "c", backups)
+    (before,) = os.listdir(backups / "c")
+    k.kill("index-1")  # nothing more is sealed
+    k.kill(survivor)
+    assert eventually(lambda: client.delete("c", ids=[2], timeout=8))
+    for node in *lost, "gateway-1":
+        k.kill(node)
+    for node in survivor, "gateway-1", "index-1":
+        k.start(node)
+    assert eventually(lambda: k.cli("force-recover", "--accept-data-loss", node="meta-1"), 40)
+    assert comes_back(k, [1, 2]), "set-up: the takedown was not given up"
+    for node in lost:
+        k.start(node)
+    client = reconnect(k)
+    assert eventually(lambda: create(client, "other") or True), "set-up: no collection can be created"
+
+    def refuses(when):
+        done = k.cli("restore", "c", backups, "--backup", before, "--as", "copy", check=False)
+        assert done.returncode and "WARNING" in done.stdout and "force-recover" in done.stdout, f"{when}, the copy has {live(k, 'copy')}:\n{done.stdout}"
+
+    refuses("after the recovery")
+    client.insert("c", [row(3)], timeout=8)
+    client.flush("c", timeout=30)
+    k.cli("backup", "c", backups)
+    refuses("after a seal and a backup")
+    k.cli("restore", "c", backups, "--as", "later")
+    assert live(k, "later") == [1, 2, 3]
+    client.delete("c", ids=[2], timeout=8)  # as the operator was told to
+    client.drop_collection("c")
+    refuses("after a drop")
+    k.cli("restore", "c", backups, "--backup", before, "--accept-missing-takedowns")
+    assert comes_back(k, [1])
+
+
 @bug(60)
 def test_deletes_fill_the_log_disks(up):
     """Sealing pauses, and deletes go on until the replicas' 16 MB disks are full or the deletes are refused. Then sealing resumes,
