@@ -23,3 +23,7 @@ If sweeps have left a file behind for a minute, the coordinator reports `erasure
 ## Cost
 
 A sweep that meets a store which hangs takes longer to give up. It was not measured.
+
+## Review
+
+An independent review read the other loops that delete. A ledger's pruning still stops at the first record that it cannot delete. Those records hold no rows, so that costs only space.

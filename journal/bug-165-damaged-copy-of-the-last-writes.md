@@ -23,3 +23,7 @@ fetches the run again, as it does when a merge finds the damage.
 ## Cost
 
 The index takes 16 bytes for every 256 entries instead of 8, and a lookup checks 4 KiB for each block that it reads from disk. The time was not measured. No format changed.
+
+## Review
+
+An independent review found the same mistake where a merged run is read from the disk to be stored: [bug 180](bug-180-damaged-merge-replaces-its-inputs.md).

@@ -22,3 +22,7 @@ After a failure the [round](../internal/lastwrite/tree.go) tries a merge of at m
 ## Cost
 
 The large merge is still tried every 20 s, and a round in which every merge fails does up to twice the work. It was not measured.
+
+## Review
+
+An independent review read the cases of a merge that is stored although it reports a failure, of a damaged input, and of empty runs, and found no fault.

@@ -23,3 +23,7 @@ Between the last two steps it has not.
 ## Cost
 
 None.
+
+## Review
+
+An independent review found no fault by reading. A gateway learns the drop's epoch before it fails the write, so the lookup cannot be answered from an older catalog.

@@ -215,3 +215,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [176](bug-176-searches-beside-a-backfill.md) | A paced backfill can still push searches and small writes past their limits | open |
 | [177](bug-177-restore-after-a-forced-recovery.md) | A restore gave no warning of the deletes that force-recover had given up | fixed |
 | [178](bug-178-other-errors-of-a-log-file.md) | A log file that gave an error other than an I/O error was never mended | fixed |
+| [179](bug-179-inheriting-holds-every-copy.md) | A new collection held every earlier shard's record of last writes at once | fixed |
+| [180](bug-180-damaged-merge-replaces-its-inputs.md) | A merged run that the local disk had damaged replaced its good inputs | fixed |

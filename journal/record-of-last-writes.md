@@ -30,7 +30,8 @@ A filter of fixed size would do the latter as it filled. Only the written keys c
 - **Space that only grows.** Each distinct deleted key, written key, and call with no idempotency key takes 16 bytes in the store. Each replica's disk has a copy of the deletes and calls, and the leader's of the written keys.
   At 2,000 deletes of one key a second, that is 5.5 GB a day for a collection, and 22 MB of memory. [Operations](../docs/operations.md#the-record-of-last-writes) says how to discard the oldest part.
 - **A new number of shards multiplies it.** A digest does not say which shard its key belongs to, so each new shard inherits everything. 20 million deletes took 306 MB in one shard,
-  and 2.4 GB once the collection had been dropped and created with eight.
+  and 2.4 GB once the collection had been dropped and created with eight. It does not multiply again, since a merge keeps one entry for each digest: each shard has at most the name's whole record.
+  While it inherits, a replica needs [a few times that](bug-179-inheriting-holds-every-copy.md) on its disk. An insert and a delete together took up to 3 s meanwhile.
 - **Erasure.** A deleted key's digest used to go after 7 days. This shorter one stays, even after a drop. It confirms a guessed key, as any record that can stop the retry must. A call's digest likewise confirms a guess at its whole content.
 - **A timeout no longer spares a pymilvus call.** One that lists a deleted key again, or repeats a call whose rows have changed, is challenged however long ago that was.
 - Each seal writes two more objects for each shard. We did not measure throughput.

@@ -12,6 +12,7 @@ interactions, state that only grows, and ordinary operations that a new check mi
 ## What it found and left
 
 - A collection that is created again with another number of shards [multiplies its record](record-of-last-writes.md#what-it-costs) by that number. Removing that needs a new format.
+  It does not compound in the store. It did on the replicas' disks, which has since been fixed as [bug 179](bug-179-inheriting-holds-every-copy.md).
 - A restore did not warn of deletes that `force-recover --accept-data-loss` gave up. That has since been fixed as [bug 177](bug-177-restore-after-a-forced-recovery.md).
 - A log file that gave an error other than `EIO` or `EBADMSG` was not copied afresh. That has since been fixed as [bug 178](bug-178-other-errors-of-a-log-file.md).
 

@@ -76,7 +76,7 @@ func (f *folder) putParts(ctx context.Context, r *run) (int64, error) {
 	for offset := int64(0); offset == 0 || offset < r.size(); offset += partBytes {
 		data := make([]byte, min(partBytes, r.size()-offset))
 		if len(data) > 0 {
-			if _, err := r.data.ReadAt(data, offset); err != nil {
+			if err := r.readBlocks(data, offset); err != nil {
 				return offset / partBytes, err
 			}
 		}

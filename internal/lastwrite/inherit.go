@@ -83,7 +83,7 @@ func (s Shard) sources(ctx context.Context) (found []source, err error) {
 }
 
 // inherit stores the shard's inherited run, unless it has one or the name is new. It returns the run that it made, or nil.
-func (s Shard) inherit(ctx context.Context, dir string) (*run, error) {
+func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) {
 	var sources []source
 	for { // A listing can be trusted only if nothing was merged or removed meanwhile.
 		again, err := s.sources(ctx)
@@ -99,12 +99,19 @@ func (s Shard) inherit(ctx context.Context, dir string) (*run, error) {
 	var cursors []cursor
 	var size int64
 	var folders []*folder
-	defer func() {
+	inherited := newRun(0, 0, nil) // It has what has been merged so far.
+	closeSources := func() {
 		for _, f := range folders {
 			f.keepOnly(nil)
 		}
+	}
+	defer func() {
+		closeSources()
+		if failure != nil {
+			inherited.close()
+		}
 	}()
-	for _, source := range sources {
+	for i, source := range sources {
 		f := &folder{store: s.Store, path: source.path, dir: dir, owner: &source.id}
 		folders = append(folders, f)
 		c, err := f.load(ctx, source.objects, hlc.Max)
@@ -126,13 +133,19 @@ func (s Shard) inherit(ctx context.Context, dir string) (*run, error) {
 		for _, r := range c.runs {
 			cursors, size = append(cursors, s.markHarmlessCalls(r.cursor(), lastDelete)), size+r.size()
 		}
-	}
-	inherited, err := merge(dir, h, cursors, size)
-	if err != nil {
-		return nil, err
+		// Each source may have inherited the same record, so to hold them all would take the disk many times over.
+		if size < inherited.size() && i+1 < len(sources) {
+			continue
+		}
+		merged, err := merge(dir, h, append(cursors, inherited.cursor()), size+inherited.size())
+		if err != nil {
+			return nil, err
+		}
+		closeSources()
+		inherited.close()
+		inherited, cursors, size = merged, nil, 0
 	}
 	if err := s.lasting().put(ctx, inherited); err != nil {
-		inherited.close()
 		return nil, err
 	}
 	return inherited, nil

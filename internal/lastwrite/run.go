@@ -160,6 +160,21 @@ func (b *builder) finish(h header) *run {
 	return &run{header: h, data: b.file, file: b.file, blocks: b.blocks}
 }
 
+// readBlocks fills data with the whole blocks from offset on, and checks them if they come from the disk.
+func (r *run) readBlocks(data []byte, offset int64) error {
+	const blockBytes = blockEntries * entryBytes
+	_, err := r.data.ReadAt(data, offset)
+	for at := 0; err == nil && r.file != nil && at < len(data); at += blockBytes {
+		if crc32.ChecksumIEEE(data[at:min(at+blockBytes, len(data))]) != r.blocks[(offset+int64(at))/blockBytes].checksum {
+			err = errDamaged
+		}
+	}
+	if err != nil {
+		r.spoiled.Store(true)
+	}
+	return err
+}
+
 // probe is a digest that is being looked up, and the latest time found for it so far.
 type probe struct {
 	entry
@@ -180,12 +195,7 @@ func (r *run) find(probes []probe, limit hlc.Timestamp) error {
 		if block != loaded {
 			first := int64(block) * blockEntries
 			loaded, n = block, int(min(blockEntries, r.count-first))
-			_, err := r.data.ReadAt(buffer[:n*entryBytes], first*entryBytes)
-			if err == nil && r.file != nil && crc32.ChecksumIEEE(buffer[:n*entryBytes]) != r.blocks[block].checksum {
-				err = errDamaged
-			}
-			if err != nil {
-				r.spoiled.Store(true)
+			if err := r.readBlocks(buffer[:n*entryBytes], first*entryBytes); err != nil {
 				return err
 			}
 		}
