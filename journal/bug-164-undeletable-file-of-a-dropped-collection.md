@@ -26,4 +26,7 @@ A sweep that meets a store which hangs takes longer to give up. It was not measu
 
 ## Review
 
-An independent review read the other loops that delete. A ledger's pruning still stops at the first record that it cannot delete. Those records hold no rows, so that costs only space.
+An independent review found that the fix deleted nothing unless `logs/` could be listed too, which had not mattered before. The sweep now deletes whatever it could list
+(`TestAFolderThatCannotBeListedKeepsNoRowsOfADroppedCollection`).
+
+It also read the other loops that delete. A ledger's pruning still stops at the first record that it cannot delete. Those records hold no rows, so that costs only space.

@@ -141,11 +141,10 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
 	defer cancel()
 	var dropped []blob.Object
+	var unlisted error
 	for _, root := range []string{"collections/", "logs/"} {
 		objects, err := store.List(ctx, root)
-		if err != nil {
-			return err
-		}
+		unlisted = errors.Join(unlisted, err)
 		for _, object := range objects {
 			var id catalog.ID // the next part of the name, under both roots
 			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) {
@@ -156,7 +155,7 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 	if err := blob.DeleteAll(ctx, store, dropped); err != nil {
 		return fmt.Errorf("%w: %w", planner.ErrUndeleted, err)
 	}
-	return nil
+	return unlisted
 }
 
 // pruneEvery is long, because each round lists the whole record of takedowns.

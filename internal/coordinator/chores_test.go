@@ -61,3 +61,27 @@ func TestAFileThatCannotBeDeletedKeepsNoOtherOfADroppedCollection(t *testing.T) 
 		t.Errorf("the sweep left %v and %v, and returned %v", files, logs, err)
 	}
 }
+
+// unlistableStore cannot list one folder.
+type unlistableStore struct {
+	blob.Store
+	folder string
+}
+
+func (s unlistableStore) List(ctx context.Context, folder string) ([]blob.Object, error) {
+	if folder == s.folder {
+		return nil, errors.New("access is denied")
+	}
+	return s.Store.List(ctx, folder)
+}
+
+func TestAFolderThatCannotBeListedKeepsNoRowsOfADroppedCollection(t *testing.T) {
+	store := unlistableStore{blob.NewMemory(), "logs/"}
+	if err := store.Put(t.Context(), catalog.ID(1).Folder()+"files/a", nil); err != nil {
+		t.Fatal(err)
+	}
+	err := sweep(t.Context(), store, &catalog.Catalog{Version: 5})
+	if files, _ := store.List(t.Context(), "collections/"); err == nil || len(files) != 0 {
+		t.Errorf("the sweep left %v, and returned %v", files, err)
+	}
+}
