@@ -197,8 +197,8 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
 | [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
-| [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | open |
-| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | open |
+| [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | fixed |
+| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | shown impossible |
 | [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
 | [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
 | [165](bug-165-damaged-copy-of-the-last-writes.md) | A damaged local copy of the record of last writes forgot takedowns | fixed |
@@ -217,3 +217,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [178](bug-178-other-errors-of-a-log-file.md) | A log file that gave an error other than an I/O error was never mended | fixed |
 | [179](bug-179-inheriting-holds-every-copy.md) | A new collection held every earlier shard's record of last writes at once | fixed |
 | [180](bug-180-damaged-merge-replaces-its-inputs.md) | A merged run that the local disk had damaged replaced its good inputs | fixed |
+| [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | shown impossible |

@@ -42,8 +42,9 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	start, ctx := time.Now(), stream.Context()
 	c := ctx.Value(grpcCallKey{}).(*grpcCall)
 	c.opened = start
-	c.reply.meter.charge(&c.handler) // until send has finished with the reply
+	c.reply.meter.charge(&c.handler) // until fail, or until send has finished with the reply
 	defer c.end()
+	var request []byte
 	var reply proto.Message
 	err := e.server.authorize(ctx, e.need)
 	stranger := errors.Is(err, access.ErrStranger)
@@ -51,12 +52,11 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 		c.reply.conn.Authenticated()
 	}
 	if err == nil {
-		reply, err = e.answer(ctx, c, start)
+		request, reply, err = e.answer(ctx, c, start)
 	}
 	if resend := resendStatus(err); resend != nil {
 		e.server.countFailure(e.name, failure.Unknown)
-		_ = stream.SendHeader(nil) // Some proxies mangle a reply that has only trailers.
-		return resend
+		return c.fail(stream, resend)
 	}
 	if err != nil {
 		if e.changes && e.bulky {
@@ -66,6 +66,9 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	}
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
 	e.latency.Observe(time.Since(start).Seconds())
+	if thrown := e.pageStatus(ctx, request, err); thrown != nil {
+		return c.fail(stream, thrown)
+	}
 	return c.send(stream, reply, stranger)
 }
 
@@ -80,15 +83,17 @@ func resendStatus(err error) error {
 	return nil
 }
 
-func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (_ proto.Message, err error) {
+// answer also returns the request if it was read, even though the call then failed.
+func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (request []byte, reply proto.Message, err error) {
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
 	caller := c.request.Caller
-	body, err := e.server.limiter.Admit(e.kind, caller, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
+	request, err = e.server.limiter.Admit(e.kind, caller, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
 	if err != nil {
-		return nil, err
+		return request, nil, err
 	}
 	defer e.server.limiter.Leave(e.kind, caller)
-	return e.run(ctx, body)
+	reply, err = e.run(ctx, request)
+	return request, reply, err
 }
 
 // authorize comes before the request is read, so that a stranger takes no room in a budget.

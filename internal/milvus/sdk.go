@@ -76,6 +76,17 @@ func sdkOf(ctx context.Context) sdk {
 	return kind
 }
 
+// mayBeNodeSDK reports whether a call may come from the Node SDK. That SDK carries on if Connect fails, and
+// behind a proxy that replaces the user agent it then shows only by a send time with no identifier.
+func mayBeNodeSDK(ctx context.Context) bool {
+	identifier := header(ctx, "identifier")
+	_, kind, _ := parseIdentifier(identifier)
+	if kind == otherSDK {
+		kind = sdkByAgent(ctx)
+	}
+	return kind == nodeSDK || kind == otherSDK && identifier == "" && header(ctx, "client-request-unixmsec") != ""
+}
+
 // goRetries returns how many attempts at a call the Go SDK has made before this one.
 func goRetries(ctx context.Context) int {
 	n, _ := strconv.Atoi(header(ctx, "x-retry-attempty")) // The SDK spells it so.

@@ -176,6 +176,13 @@ func (c *grpcCall) send(stream grpc.ServerStream, m proto.Message, stranger bool
 	return err
 }
 
+// fail ends a call with a gRPC status in place of a reply. The handler returns its result.
+func (c *grpcCall) fail(stream grpc.ServerStream, status error) error {
+	_ = stream.SendHeader(nil) // Some proxies mangle a reply that has only trailers.
+	c.reply.release()
+	return status
+}
+
 // release ends the call's charges. It may be called more than once.
 func (r *grpcReply) release() {
 	r.hold.Release()

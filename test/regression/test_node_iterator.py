@@ -11,7 +11,7 @@ DRIVER = Path(__file__).resolve().parents[1] / "promises/iterate.js"
 KEYS = range(0, 1000, 2)
 
 
-def iterate(up, after_first_page):
+def iterate(up, after_first_page, how="queryIterator"):
     """Returns the lasting keys that the iterator skipped, and "ok" or the error that ended it."""
     folder = os.path.join(os.environ["REGRESSION_CACHE"], "node")
     install = ["flock", folder + ".lock", "npm", "install", "--prefer-offline", "--no-audit", "--prefix", folder, "@zilliz/milvus2-sdk-node@3.0.6"]
@@ -23,11 +23,11 @@ def iterate(up, after_first_page):
     client.insert("c", [row(key) for key in KEYS])
     k.env.update(NODE_PATH=folder + "/node_modules", TIDEWATER_GATEWAYS=k.gateways[0], TIDEWATER_COLLECTION="c")
     assert live_keys(k) == list(KEYS), "set-up: the rows are not there"
-    driver = k.spawn(["timeout", "50", "node", DRIVER], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    driver = k.spawn(["timeout", "50", "node", DRIVER, how], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     for line in driver.stdout:
         word, _, rest = line.strip().partition(": ")
         if word == "end":
-            assert found, "set-up: there was no first page: " + rest
+            assert found or how == "searchIterator", "set-up: there was no first page: " + rest
             return set(KEYS) - set(found), rest
         if word == "page":
             if not found:
@@ -44,11 +44,19 @@ def test_node_iterator_with_a_failed_page(up):
     assert end != "ok" or not skipped, f"the iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows"
 
 
+def insert(k, client):
+    client.insert("c", [row(key) for key in range(101, 301, 2)])
+    assert eventually(lambda: len(live_keys(k) or []) == len(KEYS) + 100), "set-up: the new rows did not appear"
+
+
 @bug(162)
 def test_node_iterator_under_inserts(up):
     """After the first page, 100 rows are inserted just ahead of the iterator."""
-    def insert(k, client):
-        client.insert("c", [row(key) for key in range(101, 301, 2)])
-        assert eventually(lambda: len(live_keys(k) or []) == len(KEYS) + 100), "set-up: the new rows did not appear"
     skipped, end = iterate(up, insert)
     assert end != "ok" or not skipped, f"the iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows that existed throughout"
+
+
+@bug(181)
+def test_node_search_iterator_that_is_refused(up):
+    skipped, end = iterate(up, lambda k, client: None, "searchIterator")
+    assert end != "ok" or not skipped, f"the search iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows"

@@ -1,6 +1,7 @@
 // The unmodified Node SDK against the gateways in TIDEWATER_GATEWAYS. sdk_test.go runs this.
 
 const assert = require('node:assert/strict');
+const { readFileSync } = require('node:fs');
 const { after, test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { DataType, MilvusClient } = require('@zilliz/milvus2-sdk-node');
@@ -92,4 +93,96 @@ test('what is unsupported is refused, and does not look like success', async t =
   await refused('radius', client.search({ ...c, data: [1, 0], params: { radius: 1, range_filter: 0.5 } }));
   await refused('expected', client.delete({ ...c, filter: 'id in [' }));
   assert.equal((await ok(client.checkHealth())).isHealthy, true);
+});
+
+const keyed = keys => keys.map(id => ({ id, vector: [1, 0] }));
+
+async function drain(pages, keys = []) {
+  for await (const page of pages) keys.push(...page.map(row => row.id));
+  return keys;
+}
+
+test('a failed page of an iterator throws, and other failed queries return a Status', async t => {
+  const c = await create(t, 'node_pages', { dimension: 2 });
+  await ok(client.insert({ ...c, data: keyed([1, 2, 3]) }));
+  const options = { ...c, batchSize: 2, output_fields: ['id'] };
+  assert.deepEqual(await drain(await client.queryIterator(options)), ['1', '2', '3']);
+  await refused('expected', client.query({ ...c, filter: 'id in [', limit: 2 }));
+  await refused('not found', client.query({ collection_name: 'node_absent', filter: 'id >= 0', limit: 2 }));
+
+  const begun = await client.queryIterator(options);
+  await ok(client.releaseCollection(c));
+  await assert.rejects(drain(begun), /refused.*not loaded/);
+  await assert.rejects(client.queryIterator(options)); // Its count fails.
+  await refused('not loaded', client.query({ ...c, filter: 'price > 1', limit: 2 }));
+  await refused('not loaded', client.get({ ...c, ids: [1] }));
+
+  // The SDK retries this failure by itself before it throws.
+  await ok(client.loadCollection(c));
+  const outlived = await client.queryIterator(options);
+  await ok(client.dropCollection(c));
+  await assert.rejects(drain(outlived), /refused.*not found.*retried 3 times/);
+});
+
+test('a key that the iterator fails to escape throws', async t => {
+  const c = await create(t, 'node_quotes', { fields: [
+    { name: 'id', data_type: DataType.VarChar, is_primary_key: true, max_length: 16 },
+    { name: 'vector', data_type: DataType.FloatVector, dim: 2 },
+  ], index_params: [{ field_name: 'vector', index_type: 'FLAT', metric_type: 'L2' }] });
+  await ok(client.loadCollection(c));
+  await ok(client.insert({ ...c, data: keyed(["it's", 'z']) }));
+  await assert.rejects(drain(await client.queryIterator({ ...c, batchSize: 1 })), /refused/);
+});
+
+// This is the loop that docs/compatibility.md gives in place of the iterator.
+test('paging by key reads every row while others are inserted', async t => {
+  const c = await create(t, 'node_by_key', { dimension: 2 });
+  await ok(client.insert({ ...c, data: keyed([10, 20, 30, 40]) }));
+  const guide = readFileSync('../../docs/compatibility.md', 'utf8');
+  const everyRow = eval('(' + guide.match(/```js\n(async function\* everyRow[^]*?)```/)[1] + ')');
+  const keys = [];
+  for await (const page of everyRow(client, c.collection_name, 'id != 30', 2)) {
+    if (keys.length === 0) await ok(other.insert({ ...c, data: keyed([21, 22, 23]) }));
+    keys.push(...ids(page));
+  }
+  assert.deepEqual(keys, [10, 20, 21, 22, 23, 40]);
+});
+
+// The proof in journal/bug-162 rests on this. If a later SDK fails it, that bug may have a fix.
+test('an iterator that predates an insert sends what a later one with a limit does', async t => {
+  const c = await create(t, 'node_histories', { dimension: 2 });
+  const options = { ...c, filter: 'id > 0', batchSize: 2, output_fields: ['id'] };
+  const sent = [];
+  const recorded = new MilvusClient({ address: gateways[0] });
+  t.after(() => recorded.closeConnection());
+  await recorded.connectPromise;
+  const acquire = recorded.channelPool.acquire.bind(recorded.channelPool);
+  recorded.channelPool.acquire = async () => {
+    const channel = await acquire();
+    for (const name of ['Query', 'DescribeCollection']) {
+      const send = Object.getPrototypeOf(channel)[name];
+      channel[name] = (request, ...rest) => {
+        sent.push(name + ' ' + send.requestSerialize(request).toString('hex'));
+        return send.call(channel, request, ...rest);
+      };
+    }
+    return channel;
+  };
+  async function history(before, after) {
+    await ok(other.delete({ ...c, ids: [25] }));
+    await ok(other.upsert({ ...c, data: keyed([10, 20, 30, 40]) }));
+    sent.length = 0;
+    const first = await before();
+    await ok(other.insert({ ...c, data: keyed([25]) }));
+    await drain(await after() ?? first);
+    return [...sent];
+  }
+  async function look() {
+    await recorded.describeCollection(c);
+    await recorded.count(options);
+  }
+  const early = await history(() => recorded.queryIterator(options), look);
+  const late = await history(look, () => recorded.queryIterator({ ...options, limit: 4 }));
+  assert.equal(early.length, 6);
+  assert.deepEqual(early, late);
 });
