@@ -23,3 +23,7 @@ The same goes for the record of writes in related collections. If the listing fa
 ## Cost
 
 A repeated seal makes one more listing. Each attempt still leaves a small file, as a seal that succeeds does, and a replica's first attempt may store one more whole copy.
+
+## Review
+
+An independent review read the fix against repeated, overlapping and [undone](bug-150-store-put-back-just-before-a-view.md#review) seals, and found no interval left uncovered.

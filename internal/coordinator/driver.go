@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +39,7 @@ type driver struct {
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
 	health  atomic.Pointer[planner.Health] // or nil until run begins
+	damaged []string                       // the files that the last planner had yet to mend; run's own
 
 	undeleted atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
 
@@ -97,7 +100,7 @@ func (d *driver) plan() (err error) {
 	defer d.node.Panics.Recover(d.collection.Name, "the planning", &err)
 	ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
 	defer cancel()
-	latest, err := planner.Resume(ctx, d.node.Store, d.views, rand.Uint64(), d.log)
+	latest, err := planner.Resume(ctx, d.node.Store, d.views, d.damaged, rand.Uint64(), d.log)
 	if err != nil {
 		return err
 	}
@@ -107,6 +110,7 @@ func (d *driver) plan() (err error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
 	})
 	d.drive(p)
+	d.damaged = slices.Collect(maps.Keys(p.Health().Damaged))
 	return fmt.Errorf("view %d is another coordinator's, or the store lacks its files or the view before", p.View().Number+1)
 }
 

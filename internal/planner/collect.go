@@ -74,6 +74,8 @@ func (p *Planner) discardJobs(prefixes []string) {
 func (p *Planner) collect() {
 	s := &p.collecting
 	oldest, wait := max(p.oldestWork(p.view.Oldest+1), 1)-1, grace
+	// No work reads the view before a revert, and that view would condemn the files that were brought back.
+	oldest = max(oldest, p.view.Reverted)
 	if s.kept >= oldest {
 		wait = sweepEvery
 	} else if p.rushing() {

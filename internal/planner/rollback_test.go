@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -107,7 +108,7 @@ func TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles(t *testing.T) {
 
 // resume replaces the planners with one that starts as the coordinator's does.
 func (w *world) resume() {
-	v, err := Resume(w.t.Context(), w.store, view.NewLedger(w.store, 1), w.rand.Uint64(), slog.New(slog.DiscardHandler))
+	v, err := Resume(w.t.Context(), w.store, view.NewLedger(w.store, 1), nil, w.rand.Uint64(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -148,6 +149,32 @@ func TestAViewThatLacksANewFileIsUndone(t *testing.T) {
 	w.untilTidy(5 * time.Minute)
 }
 
+// An undone view condemns the files that it replaced, and its revert has brought those back.
+func TestGarbageIsNeverCollectedByAnUndoneView(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(50)
+	w.delete(0, 1)
+	w.untilSealed(5 * time.Second)
+	before, compact := w.view(), protocol.Upkeep{Compact: w.view().Frontier}
+	w.planner().Upkeep(compact)
+	w.until("a region is compacted", time.Minute, func() bool { return w.view().LastRegion > before.LastRegion })
+	undone := w.view()
+	if err := w.store.Delete(t.Context(), undone.FilesSince(before)[0]); err != nil {
+		t.Fatal(err)
+	}
+	w.resume()
+	w.expect(w.view().Reverted == undone.Number+1, "the view was not undone")
+	// The compaction is done again, and lasts beyond a round of garbage collection.
+	w.delay(protocol.KindCompactJob, "", grace+time.Second)
+	w.planner().Upkeep(compact)
+	w.run(2 * sweepEvery)
+	for _, call := range w.calls {
+		collect, ok := call.Request.(Collect)
+		w.expect(!ok || collect.Keep != undone.Number, "garbage was collected by view %d", undone.Number)
+	}
+	w.untilTidy(5 * time.Minute)
+}
+
 func TestAViewIsNotUndoneForOneThatLacksAFileToo(t *testing.T) {
 	w := newWorld(t, 1)
 	w.fill(50)
@@ -158,7 +185,43 @@ func TestAViewIsNotUndoneForOneThatLacksAFileToo(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	v, err := Resume(t.Context(), w.store, view.NewLedger(w.store, 1), 1, slog.New(slog.DiscardHandler))
+	v, err := Resume(t.Context(), w.store, view.NewLedger(w.store, 1), nil, 1, slog.New(slog.DiscardHandler))
+	w.expect(err == nil && v.Number == w.view().Number, "got %+v and %v", v, err)
+}
+
+func TestAViewIsNotUndoneForADamagedFileThatItMended(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(50)
+	w.untilTidy(5 * time.Minute)
+	damaged := []string{w.view().Regions[0].File}
+	w.planner().Upkeep(protocol.Upkeep{Damaged: damaged})
+	w.until("the file is mended", time.Minute, func() bool { return !w.view().Files()[damaged[0]] })
+	if err := w.store.Delete(t.Context(), w.view().FilesSince(w.published[w.view().Number-1])[0]); err != nil {
+		t.Fatal(err)
+	}
+	v, err := Resume(t.Context(), w.store, view.NewLedger(w.store, 1), damaged, 1, slog.New(slog.DiscardHandler))
+	w.expect(err == nil && v.Number == w.view().Number, "got %+v and %v", v, err)
+}
+
+// deniesFile lists a file, but answers every read of it as if it were missing.
+type deniesFile struct {
+	blob.Store
+	file string
+}
+
+func (s deniesFile) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if name == s.file {
+		return blob.ErrNotFound
+	}
+	return s.Store.ReadAt(ctx, name, p, offset)
+}
+
+func TestAViewIsNotUndoneForAFileThatIsListed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.insert(0, 10)
+	w.untilSealed(5 * time.Second)
+	store := deniesFile{w.store, w.view().FilesSince(w.published[0])[0]}
+	v, err := Resume(t.Context(), store, view.NewLedger(store, 1), nil, 1, slog.New(slog.DiscardHandler))
 	w.expect(err == nil && v.Number == w.view().Number, "got %+v and %v", v, err)
 }
 

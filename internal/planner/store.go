@@ -51,13 +51,13 @@ func (w Publish) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 
 // Resume returns the view from which a new planner must start. That is the newest, unless the store lacks
 // one of its new files while all that it replaced is still kept. Resume then publishes a view, with
-// that stamp, which undoes it, so that its rows are sealed again from the logs.
-func Resume(ctx context.Context, store blob.Store, views *view.Ledger, stamp uint64, log *slog.Logger) (*view.View, error) {
+// that stamp, which undoes it, so that its rows are sealed again from the logs. The last planner, if any, knew some files to be damaged.
+func Resume(ctx context.Context, store blob.Store, views *view.Ledger, damaged []string, stamp uint64, log *slog.Logger) (*view.View, error) {
 	latest, err := views.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	prev, err := revertTarget(ctx, store, views, latest)
+	prev, err := revertTarget(ctx, store, views, latest, damaged)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func Resume(ctx context.Context, store blob.Store, views *view.Ledger, stamp uin
 }
 
 // revertTarget returns the view before v if v should be undone, and otherwise nil.
-func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View) (*view.View, error) {
+func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View, damaged []string) (*view.View, error) {
 	if v.Oldest == v.Number {
 		return nil, nil
 	}
@@ -81,25 +81,29 @@ func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *
 	} else if err != nil {
 		return nil, err
 	}
-	// Undoing a view has the whole collection loaded again, so one stray answer is not enough.
-	for range 2 {
-		if err := checkFiles(ctx, store, v.FilesSince(prev)); !errors.Is(err, blob.ErrRolledBack) {
-			return nil, err
-		}
+	files := v.FilesSince(prev)
+	if err := checkFiles(ctx, store, files); !errors.Is(err, blob.ErrRolledBack) {
+		return nil, err
 	}
-	// The query nodes give up their rows for the files of prev, and may be all that can mend one of those.
 	objects, err := store.List(ctx, view.FileFolder(v.Collection))
 	if err != nil {
 		return nil, err
 	}
-	lacking := prev.Files()
+	listed := map[string]bool{}
 	for _, object := range objects {
-		if object.Size > 0 {
-			delete(lacking, object.Name)
-		}
+		listed[object.Name] = object.Size > 0
 	}
-	if len(lacking) > 0 {
+	// Undoing a view has the whole collection loaded again, so the listing must agree with the read.
+	if !slices.ContainsFunc(files, func(file string) bool { return !listed[file] }) {
 		return nil, nil
+	}
+	// The query nodes give up their rows for the files of prev. They may have the only
+	// sound copy of one that is missing, or of a damaged one that v has just mended.
+	named := v.Files()
+	for file := range prev.Files() {
+		if !listed[file] || !named[file] && slices.Contains(damaged, file) {
+			return nil, nil
+		}
 	}
 	return prev, nil
 }

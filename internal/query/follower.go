@@ -47,6 +47,7 @@ type follower struct {
 	// crashed says that the follower's work has panicked, or that a view which it may have applied
 	// has been undone. It then serves nothing, and closes.
 	crashed atomic.Bool
+	undone  atomic.Bool // it was the latter
 	// loadFailures and applyFailures count consecutive failures, to back off.
 	loadFailures  atomic.Int32
 	applyFailures int32 // the goroutine's own
@@ -111,6 +112,7 @@ func (f *follower) notice(metric vector.Metric, v *view.View) {
 	if v != nil && v.Number > f.published.Number {
 		if f.published.Number > 0 && v.Reverted != f.published.Reverted {
 			// A region cannot give back a published delta, so a new follower loads them all afresh.
+			f.undone.Store(true)
 			if !f.crashed.Swap(true) {
 				f.log.Warn("loading the collection again, since a view has been undone", "view", v.Reverted-1)
 			}

@@ -114,7 +114,8 @@ func (s *Server) follow(ctx context.Context, f *follower) {
 	var backoff panics.Backoff
 	for f != nil {
 		f.run(ctx)
-		if wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
+		// The growing pause is for a panic that may recur. After a revert, every copy would wait it out at once.
+		if ctx.Err() != nil || !f.undone.Load() && wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
 			return
 		}
 		s.updateFollowers(f)

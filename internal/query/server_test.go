@@ -140,6 +140,18 @@ func TestNoRowOfAnUndoneViewIsServedAgain(t *testing.T) {
 	}
 }
 
+func TestRevertsInARowAreEachServedWithoutAPause(t *testing.T) {
+	h := startWithRows(t)
+	for range 12 {
+		before := h.now
+		h.publish(h.seal(h.draft()))
+		reverted := &world{h.now.Revert(before.View, h.rand.Uint64()), before.rows}
+		h.now = reverted
+		h.publish(reverted)
+		h.check(reverted)
+	}
+}
+
 func TestAReplacedRegionGoesWithItsLastViewAndRead(t *testing.T) {
 	h := startWithRows(t)
 	before, next := h.now, h.compact(h.draft())
