@@ -15,16 +15,19 @@ The fix of [bug 58](bug-058-full-disk-ends-a-meta-node.md) abandons an incarnati
 
 After 64 in one process, the member stays stopped. The node's other roles go on, and its status shows `etcd_failed` and says to restart it.
 
+After any failure, the member first writes and erases 22 MiB in eight files, and starts only once that has worked.
+
 This bounds the leak, and frees nothing. The failed goroutine holds locks that etcd needs in order to close. From reading etcd, letting it go on could end the process, so that was not tried.
 
 ## Tests
 
-`TestAMemberThatKeepsFailingStopsAndSaysSo`.
+`TestAMemberThatKeepsFailingStopsAndSaysSo` and `TestAFailedMemberStartsNoOtherWhileWritesAreRefused`.
 
 ## Cost
 
-After about an hour of failures without a break, the member no longer comes back by itself. A full disk does not count, since a member waits for room before it starts.
+After about an hour of failures without a break, the member no longer comes back by itself. A disk that stays full counts once, since a member waits until it can write before it starts.
+The count never falls, so 64 separate failures in one process's life also stop it.
 
 ## Review
 
-It was fixed by whoever made [the review of security](review-of-security.md). Nobody else has tried to break the fix.
+It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) found that a disk could use up the 64 failures while it reported free space, and mended that.

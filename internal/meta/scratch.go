@@ -47,7 +47,24 @@ func (s *Server) prepareScratch() error {
 	if err != nil {
 		return fmt.Errorf("%w %s: %w", errScratch, root, err)
 	}
+	if s.abandoned.Load() > 0 {
+		if err := probeScratch(root); err != nil {
+			return fmt.Errorf("%w, and its folder still cannot be written: %w", errFatal, err)
+		}
+	}
 	return nil
+}
+
+// probeScratch writes about as many files and bytes as an incarnation needs, and erases them. A disk that is over
+// its quota or out of inodes can report free space. Every start on it would fail, and count towards maxAbandoned.
+func probeScratch(root string) error {
+	const files = 8
+	dir, zeros := filepath.Join(root, "probe"), make([]byte, roomToStart/files)
+	err := os.Mkdir(dir, 0o700)
+	for i := 0; i < files && err == nil; i++ {
+		err = os.WriteFile(filepath.Join(dir, strconv.Itoa(i)), zeros, 0o600)
+	}
+	return errors.Join(err, os.RemoveAll(dir))
 }
 
 // scratchDir returns the next incarnation's folder, which no abandoned one has used.

@@ -91,3 +91,27 @@ func TestAMemberThatKeepsFailingStopsAndSaysSo(t *testing.T) {
 	c.start(0)
 	c.awaitServers()
 }
+
+// Bug 175: on a disk that reported free space but refused writes, every start failed, until the member stopped for good.
+// The limit on a file's size stands for a quota. It holds for the whole process, so this test is not parallel.
+func TestAFailedMemberStartsNoOtherWhileWritesAreRefused(t *testing.T) {
+	server := &Server{ServerConfig: ServerConfig{Dir: t.TempDir()}}
+	server.abandoned.Store(1)
+	var usual syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual); err != nil {
+		t.Fatal(err)
+	}
+	prepare := func(limit syscall.Rlimit) error {
+		if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit); err != nil {
+			t.Fatal(err)
+		}
+		return server.prepareScratch()
+	}
+	refused, accepted := prepare(syscall.Rlimit{Cur: 1 << 20, Max: usual.Max}), prepare(usual)
+	if !errors.Is(refused, syscall.EFBIG) || accepted != nil {
+		t.Errorf("got %v while writes were refused, and %v afterwards", refused, accepted)
+	}
+	if left, err := os.ReadDir(filepath.Join(server.Dir, "etcd")); len(left) > 0 || err != nil {
+		t.Errorf("the folder holds %v: %v", left, err)
+	}
+}
