@@ -19,16 +19,19 @@ The flood's calls also had no request. One whose refusal was made before its res
 Connections [take turns](../internal/connlimit/turns.go), over gRPC and HTTP alike. After some calls a connection's reader goes to the back of the scheduler's queue.
 A turn has 1,024 calls divided by the number of connections that have lately made any, and at least one call. A first version divided by the number that
 were waiting for a turn. That could stay near zero, and the REST flood then still delayed a takedown by 6 s in one run of two. This holds for calls that are served too.
+gRPC and HTTP connections are counted apart, and a gRPC connection's first 8 calls after it has waited for its client are not counted.
 A call that has no request now counts as not served, whenever its reset is read.
 
 ## Tests
 
-`test_read_token_that_resets_calls_from_many_connections`, `TestTurnsShortenAsMoreConnectionsAreBusy` and `TestAConnectionIsNotReadBeyondItsTurn`.
+`test_read_token_that_resets_calls_from_many_connections`, `TestTurnsShortenAsMoreConnectionsAreBusy`, `TestAConnectionIsNotReadBeyondItsTurn`,
+`TestClientsThatWaitForTheirRepliesDoNotShortenTurns` and `TestAConnectionThatWaitsForItsClientNeverUsesUpATurn`.
 
 ## Cost
 
-Each call takes one more lock. A connection that is busy alone yields once in 1,024 calls, and one of a thousand after nearly every call. The review has the rate of searches past saturation. Speed below saturation was not measured.
+Each call takes one more lock, and each read of a gRPC socket reads the clock twice. A connection that is busy alone yields once in 1,024 calls, and one of a thousand busy ones after nearly every call.
+So during such a flood, an honest connection that carries hundreds of calls a second can fall behind as the flood's own do. The review has the rate of searches past saturation. Speed below saturation was not measured.
 
 ## Review
 
-It was fixed by whoever made [the review of security](review-of-security.md). Nobody else has tried to break the fix.
+It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) found that the fix made a busy connection's takedowns time out, and mended that.

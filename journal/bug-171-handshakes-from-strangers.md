@@ -22,9 +22,9 @@ in the kernel. Beyond its first 24 KiB, a connection that has shown no credentia
 
 ## Cost
 
-Honest handshakes have the same limit. Three ports of that kind, on three cores in all, completed about 3,400 of the flood's a second. A thousand nodes connecting at once were not tried.
+Honest handshakes have the same limit. Three ports of that kind, on three cores in all, completed about 3,400 of the flood's a second. A thousand nodes that connect to one at once take about twice as long as before.
 A request with a wrong token and a large body is refused more slowly.
 
 ## Review
 
-It was fixed by whoever made [the review of security](review-of-security.md). Nobody else has tried to break the fix.
+It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) measured storms of honest connections.

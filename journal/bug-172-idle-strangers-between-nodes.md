@@ -24,4 +24,4 @@ If over 1,024 honest nodes are in their handshakes with one node, one that takes
 
 ## Review
 
-It was fixed by whoever made [the review of security](review-of-security.md). Nobody else has tried to break the fix.
+It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) measured storms of honest connections.

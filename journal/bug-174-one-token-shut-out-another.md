@@ -31,4 +31,4 @@ A budget can hold 8 MiB more for each token. Each charge updates a small map, an
 
 ## Review
 
-It was fixed by whoever made [the review of security](review-of-security.md). Nobody else has tried to break the fix.
+It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) read the fix, and found nothing.

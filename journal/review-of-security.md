@@ -2,7 +2,7 @@
 
 Somebody who had written none of the code attacked a local cluster with TLS on, as a stranger and with each level of token. Every node was its own process, and
 they shared three cores with an honest client, which had a write token. The attacker had a fourth core, and sent for 5 or 6 s as fast as it was read. The same person
-made the fixes, and nobody else has tried to break them. [An earlier review](review-of-masks-and-callers.md) has other attacks.
+made the fixes, and [a second review](#a-second-review-ordinary-work) tried to break them. [An earlier review](review-of-masks-and-callers.md) has other attacks.
 
 ## Floods
 
@@ -57,4 +57,32 @@ The test of bug 153 allows 2 s for a takedown and a search. In five runs on four
 
 - Floods of inserts or deletes, an admin's commands on the status port, and an external etcd.
 - An attacker with more cores than the cluster. TLS records of one byte cost the attacker as much as the gateway, and with a token they are not limited.
-- A thousand nodes that connect at once, with the new limit on handshakes.
+
+## A second review: ordinary work
+
+Somebody else then looked for honest work that these fixes refuse or delay. It found two faults, and both are fixed.
+
+**Turns starved a busy connection (bug 153).** A Milvus client sends all its calls over one connection. One such client made 1,000 calls a second, of which 50 were takedowns. Beside it,
+1,000 clients each searched one call at a time, which saturated a gateway that had one core. They all counted as busy, so its turn was a single call, and it fell ever further behind.
+
+| Build | Takedowns of 250 that timed out after 8 s | The slowest |
+|---|---|---|
+| aa893e9, one run | 0 | 0.38 s |
+| 7451a5a, two runs | 243 and 229 | |
+| Now, three runs | 0 | 0.32 to 0.51 s |
+
+A connection that waits for its client no longer counts as busy. A real flood from hundreds of connections still shortens every turn, including those of an honest busy connection.
+
+**A disk that refused writes could stop etcd for good (bug 175).** With a limit on the size of files, which stood for a quota, the disk reported free space. Every start failed and was counted, four in 2.5 s.
+A start on a disk with no inodes left was counted too. The member now tests its folder first. In both cases it failed once, waited, and came back by itself when the limit was lifted.
+
+These held.
+
+- A peer that is silent or slow cannot hold a port's turn for handshakes, since that is given up at every read and write.
+- 2,000 clients connected at once to a gateway with one core in 1.4 to 1.7 s, and in 2.0 s before. Up to 7 of them lost their first call, and 2 did before. While the gateway was saturated, 500 took 2.0 to 2.6 s, and 0.8 s before.
+- 1,000 nodes' transports, in one process, dialled a node with two cores. All connected in 0.9 s, and in 0.5 s before. With its cores busy, that was 1.6 s and 0.8 s. Those certificates were made by 624ed7e.
+  With RSA certificates from an authority made by `openssl`, it was 2.9 s and 1.3 s, and 592 attempts failed and were repeated. Each figure is from one run.
+- The fault scenarios `one-of-each` and `rolling-restart` passed with `-tls` on two cores, as did `test/operations`. Both ran before these two fixes.
+- With the fixes, in five runs each on four cores, the test of bug 153 measured 0.64 to 0.92 s of its 2 s, and that of bug 172 measured 1.0 to 1.2 s of its 20 s.
+
+The limit on metrics, the tokens' shares and the checks in `tidewater certs` were only read.

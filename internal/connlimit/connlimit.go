@@ -41,7 +41,8 @@ type Listener struct {
 	handshaking  chan struct{} // a semaphore; see Handshake
 	throttled    atomic.Int64  // requests that are waiting in Throttling
 	paced        atomic.Int64  // anonymous connections that are waiting to be read
-	turns        turns
+	grpcTurns    turns
+	httpTurns    turns // apart, since HTTP clients need a connection for every call in flight
 	evictions    atomic.Int64
 	lastEviction atomic.Int64 // since start
 
@@ -203,7 +204,7 @@ func Throttling(next http.Handler) http.Handler {
 			time.Sleep(requestTime * time.Duration(c.listener.throttled.Add(1)))
 			c.listener.throttled.Add(-1)
 		}
-		if c.CountCall() {
+		if c != nil && c.listener.httpTurns.count(&c.turn) {
 			runtime.Gosched()
 		}
 		next.ServeHTTP(w, r)

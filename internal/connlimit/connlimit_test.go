@@ -183,3 +183,23 @@ func TestOnlyAnAnonymousConnectionIsReadSlowly(t *testing.T) {
 		}
 	})
 }
+
+// Bug 153: beside a thousand clients that each made one call at a time, a busy connection had turns of one call, and its takedowns timed out.
+func TestClientsThatWaitForTheirRepliesDoNotShortenTurns(t *testing.T) {
+	l := Listen(nil, Limits{})
+	handler := Throttling(http.NotFoundHandler())
+	for range 1000 {
+		overGRPC, overHTTP := &Conn{listener: l}, &Conn{listener: l}
+		overGRPC.NoteIdle()
+		overGRPC.CountCall()
+		ctx := context.WithValue(t.Context(), contextKey{}, overHTTP)
+		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/", nil))
+	}
+	busy, calls := &Conn{listener: l}, 1
+	for busy.NoteIdle(); !busy.CountCall(); {
+		calls++
+	}
+	if want := callsAfterIdle + 1 + callsPerRound; calls != want {
+		t.Errorf("the turn had %d calls, not %d", calls, want)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	callsPerRound = 1024
 	// A connection is active if it has begun a call in this period or the last. A period lasts for callsPerPeriod on the whole port.
 	callsPerPeriod = 4 * callsPerRound
+	// callsAfterIdle is how many calls are not counted after NoteIdle.
+	callsAfterIdle = 8
 )
 
 // turns counts a port's calls, and the connections that make them.
@@ -26,15 +28,25 @@ type turns struct {
 type turn struct {
 	period int64 // of its last call, counted from one
 	calls  int   // in its current turn
+	free   int   // calls that will not be counted; only the connection's reader uses this
 }
 
-// CountCall counts a call against the connection's turn, and reports whether that is now over. The goroutine
+// NoteIdle records that the goroutine which reads a gRPC connection has had to wait for the client, so the others have run.
+// Its next few calls do not make it active. If they did, a thousand clients that each make one call at a time would cut
+// the turn of a connection that carries a whole application's calls to a single one, and it would fall ever further behind.
+func (c *Conn) NoteIdle() {
+	if c != nil {
+		c.turn.free = callsAfterIdle
+	}
+}
+
+// CountCall counts a gRPC call against the connection's turn, and reports whether that is now over. The goroutine
 // that reads the connection then calls runtime.Gosched. Its first call in a period is free, so a quiet one never waits.
 func (c *Conn) CountCall() (over bool) {
-	if c == nil {
-		return false
-	}
-	t := &c.listener.turns
+	return c != nil && c.listener.grpcTurns.count(&c.turn)
+}
+
+func (t *turns) count(own *turn) (over bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.calls%callsPerPeriod == 0 {
@@ -42,15 +54,19 @@ func (c *Conn) CountCall() (over bool) {
 	}
 	period := 1 + t.calls/callsPerPeriod
 	t.calls++
-	if c.turn.period != period {
-		c.turn = turn{period: period}
+	if own.free > 0 {
+		own.free--
+		return false
+	}
+	if own.period != period {
+		*own = turn{period: period}
 		t.active++
 		return false
 	}
-	c.turn.calls++
-	if c.turn.calls*max(t.active, t.lastActive) < callsPerRound {
+	own.calls++
+	if own.calls*max(t.active, t.lastActive) < callsPerRound {
 		return false
 	}
-	c.turn.calls = 0
+	own.calls = 0
 	return true
 }

@@ -31,6 +31,8 @@ const (
 	maxUnchargedInAll = 2048
 	// unreadTimeout is how long a connection may go unread before it is closed.
 	unreadTimeout = 20 * time.Second
+	// A read of the socket that takes idleRead is taken to have waited for the client.
+	idleRead = time.Millisecond
 )
 
 var errRepliesUnread = errors.New("the client does not read its replies")
@@ -202,7 +204,11 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	if c.heldErr != nil {
 		return 0, c.heldErr
 	}
+	began := time.Now()
 	read, err := c.Conn.Read(p)
+	if time.Since(began) >= idleRead {
+		c.limited.NoteIdle()
+	}
 	n := c.admit(p[:read])
 	if n < read {
 		c.held, c.heldErr = bytes.Clone(p[n:read]), err

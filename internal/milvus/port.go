@@ -99,6 +99,7 @@ func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, e
 	}
 	info.meter = newMeteredConn(conn, &p.uncharged, &p.throttled)
 	info.meter.limited = info.conn
+	info.conn.NoteIdle()
 	return info.meter, info, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/connlimit"
@@ -171,4 +172,22 @@ func acceptedConn(t *testing.T) *connlimit.Conn {
 	}
 	defer socket.Close()
 	return l.Find(socket)
+}
+
+// Bug 153: a client that paused between its calls counted as busy, and so shortened the others' turns.
+func TestAConnectionThatWaitsForItsClientNeverUsesUpATurn(t *testing.T) {
+	limited := acceptedConn(t)
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		conn, call := afterPreface(true), http2Frame(frameHeaders, flagEndHeaders, 1, 6)
+		conn.Conn, conn.limited = near, limited
+		for calls := range 2000 {
+			conn.debt.units = 0
+			time.AfterFunc(idleRead, func() { _, _ = far.Write(call) })
+			if _, err := conn.Read(make([]byte, len(call))); err != nil || conn.turnOver {
+				t.Fatalf("after %d calls, the turn is over: %v; the error: %v", calls, conn.turnOver, err)
+			}
+		}
+	})
 }
