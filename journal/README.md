@@ -128,5 +128,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Review of the fixes for the object store and node folders](review-of-the-store.md)
 - [Review of the fixes for values and filters](review-of-values-and-filters.md)
 - [An independent review of the limits on deletes, shards and floods, and of slow links](review-of-bounds.md)
+- [An independent review of the fixes for bugs 89, 151 and 152](review-of-slow-nodes-and-stores.md)
 - [What clients send, and the guard that is built on it](what-clients-send.md)
 - [The record of last writes](record-of-last-writes.md)

@@ -44,4 +44,4 @@ While it stages writes, a leader with a steady delay of a few tens of millisecon
 
 ## Review
 
-See [the independent review](review-of-bounds.md) of the first fix.
+See [the independent review](review-of-bounds.md) of the first fix, and [that of the second](review-of-slow-nodes-and-stores.md).

@@ -33,3 +33,7 @@ Since then none has been, in two runs on four cores and three on two.
 
 A count or scan that is sent to the slow node takes 20 ms longer than with a dead one, and its share is asked twice, outside the budget for hedges. A healthy node's hiccup can cause that too, until it next answers first.
 Each gateway finds out for itself, so if it makes no searches, its first count still waits 0.25 s. The processor time was not measured. No format or message changes.
+
+## Review
+
+See [the independent review](review-of-slow-nodes-and-stores.md).

@@ -25,7 +25,9 @@ The fixes of bugs 85 to 87 did not introduce it: at be6a994, `s3` 409048 answere
 
 - A query node has an [adaptive limit](../internal/segment/limit.go) of 8 to 128 open requests for clients' reads. It halves while the store's latency is over a target of 0.3 to 2 s, or the store is silent for as long,
   and rises again when the store is prompt. So the queue forms on the node, and seals, compactions and views, which do not go through that limit, find the store's queue short.
-- A request whose caller has left keeps its slot until the store answers, or for 3 s.
+- If the store is steadily slow even with few requests open, that latency becomes a baseline, and the limit rises again while the store stays within twice that.
+  No baseline is taken for two minutes after fewer requests have made the store quicker, unless it becomes prompt meanwhile.
+- A request whose caller has left keeps its slot until the store answers, or for 3 s. No request keeps one for over 6 s, though at most 128 are ever open.
 - A read carries its timeout to the query node, which refuses it at once if the queue would probably make it late. The error is `overloaded`, and names the object store.
 - A gateway hedges gets and searches only within its budget when both owners say that they are waiting for the store.
 
@@ -41,13 +43,19 @@ Before the fix, no get was answered from 10 to 15 s after a pause of 8 s. In fiv
 Until 7 s after the pause some gets were still shed, while the backlog drained.
 
 On a simulated clock: `TestReadsRecoverAfterAPauseOfABusyStore`, `TestAnOverloadedStoreDoesUsefulWorkAndKeepsAShortQueue`, `TestAHiccupOfTheStoreFailsNoRead`,
-`TestAStoreThatIsSlowButNotSaturatedStillServesPatientReads` and `TestADistantStoreIsNotTakenForACongestedOne`. In the gateway: `TestASilentNodeIsNotHedgedOntoTheSameSlowStore` and
+`TestAStoreThatIsSlowButNotSaturatedStillServesPatientReads`, `TestAStoreThatTurnsSlowWithCapacityToSpareServesEveryRead`, `TestRequestsThatHangDoNotHoldEverySlot` and `TestADistantStoreIsNotTakenForACongestedOne`. In the gateway: `TestASilentNodeIsNotHedgedOntoTheSameSlowStore` and
 `TestAFailureOfTheStoreIsNotHiddenByAStandInThatLacksTheView`.
 
 ## Cost
 
-A store that becomes slow without being saturated looks the same as a congested one. If even its quickest requests take over 0.3 s and over a tenth of the clients' timeouts, or over 2 s, each query node makes
-only 8 at a time, and sheds reads that 128 might have served. With enough query nodes, 8 each can still saturate a small store.
+A store that becomes slow without being saturated at first looks like a congested one, so some reads can be shed or late for about ten seconds. If it was congested just before, and was never prompt in between,
+each query node can stay at 8 requests for two minutes. A store that stays overloaded is probed every two minutes. In a simulation with six nodes, each probe cost up to half of the answers for 10 s.
+With enough query nodes, 8 each can still saturate a small store: with ten, and gets of four requests in series, almost none was answered in time.
+All of a node's reads share one queue, so while the store is slow, one caller's or collection's reads can cause another's to be shed.
 Scans and exact searches that wait on silent nodes are still hedged, so on a congested store each may be run twice.
 
 Each request takes two more goroutines and a copy of its bytes; not measured. `ReadSealed` has one more field, in version 31 of the protocol.
+
+## Review
+
+See [the independent review](review-of-slow-nodes-and-stores.md), which added the baseline and the bound on a slot's time.

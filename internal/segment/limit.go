@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,8 +22,12 @@ import (
 // The limit changes once a round. A round ends when the store first answers a request that was sent
 // in it. That is nearly the quickest of its requests, so it shows a standing queue and ignores outliers.
 // The limit halves if that took over a target latency, and after each silence as long. It doubles if that
-// took under half the target, and otherwise rises a little. The target does not follow the store's
-// recent latency, because a node cannot tell a slow store from a queue that other nodes are causing.
+// took under half the target, and otherwise rises a little.
+//
+// A store may also be slow with capacity to spare. It differs from a congested one in that fewer requests do not make it
+// quicker. So if it is steadily slow even when this node has few open, that latency becomes a baseline, and the limit
+// may rise while the store stays near it. The baseline may really be a queue that other nodes are causing. Latency
+// then rises and falls with the limit, and after that has been seen, no baseline is taken for a while.
 
 const (
 	// minRequests is the least that the limit falls to.
@@ -34,10 +39,15 @@ const (
 	targetsPerTimeout    = 10
 	// abandonedWait is how long a request whose caller has left keeps its slot, unless the store answers.
 	abandonedWait = 3 * time.Second
+	// overdueAfter is how long any request keeps its slot, so that a few that hang cannot hold up the rest
+	// once the store has recovered. It then counts only towards requestsPerFetcher.
+	overdueAfter = 6 * time.Second
 	// requestsInSeries is the most times that a get must queue: for a directory, a header, keys and vectors.
 	requestsInSeries = 4
 	// roundsKept covers a hiccup, and the rounds in which the limit rises from minRequests again.
 	roundsKept = 8
+	// probePause is how long no baseline is taken after the store has proved to be congested.
+	probePause = 2 * time.Minute
 )
 
 // ErrStoreBehind refuses a read that the store is not expected to answer by its deadline.
@@ -49,12 +59,16 @@ type adaptiveStore struct {
 
 	mu          sync.Mutex // guards the fields below
 	limit, open int
+	overdue     int       // requests that have not ended, but no longer count as open
 	waiting     list.List // of chan struct{}, oldest first; each is closed when it is given a slot
 	progressAt  time.Time // when the present silence began
 	roundAt     time.Time
 	affordable  time.Duration     // a moving average of the share of a read's time that one request may take
 	quickest    time.Duration     // of all rounds, or zero
 	rounds      [roundsKept]round // newest first
+
+	baseline time.Duration // the latency of a store that is taken to be slow but not congested, or zero
+	probeAt  time.Time     // before which no baseline is taken
 }
 
 // round is what one round has measured.
@@ -62,6 +76,7 @@ type round struct {
 	latency    time.Duration
 	perRequest time.Duration // between answers, if every slot is in use
 	limit      int
+	open       int // when its request was sent, including that one
 }
 
 func newAdaptiveStore(store blob.Store) *adaptiveStore {
@@ -98,14 +113,18 @@ func (s *adaptiveStore) ReadAt(ctx context.Context, name string, p []byte, offse
 	if err != nil {
 		return err
 	}
+	s.mu.Lock()
+	open := s.open + s.overdue
+	s.mu.Unlock()
 	request, end := context.WithCancel(context.WithoutCancel(ctx))
 	data, ended, sent := make([]byte, len(p)), make(chan error, 1), time.Now()
+	lapse := time.AfterFunc(overdueAfter, s.markOverdue)
 	go func() {
 		defer end()
 		var reading panics.Group
 		reading.Go(func() error { return s.Store.ReadAt(request, name, data, offset) })
 		err := reading.Wait()
-		s.release(sent, err == nil)
+		s.release(sent, open, err == nil, !lapse.Stop())
 		ended <- err
 	}()
 	select {
@@ -151,44 +170,83 @@ func (s *adaptiveStore) acquire(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// markOverdue frees the slot of a request that has not ended.
+func (s *adaptiveStore) markOverdue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open--
+	s.overdue++
+	s.grant()
+}
+
 // release frees the slot of a request that has ended.
-func (s *adaptiveStore) release(sent time.Time, answered bool) {
+func (s *adaptiveStore) release(sent time.Time, open int, answered, overdue bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	s.open--
+	if overdue {
+		s.overdue--
+	} else {
+		s.open--
+	}
 	s.progressAt = now
 	if answered && !sent.Before(s.roundAt) {
 		s.roundAt = now
-		s.endRound(now.Sub(sent))
+		s.endRound(now.Sub(sent), open)
 	}
 	s.grant()
 }
 
-func (s *adaptiveStore) endRound(latency time.Duration) {
+func (s *adaptiveStore) endRound(latency time.Duration, open int) {
 	copy(s.rounds[1:], s.rounds[:])
 	// A round's first request is sent before a rise of the limit has added to the store's queue.
 	ahead := max(min(s.limit, s.rounds[1].limit), minRequests)
 	s.quickest = min(cmp.Or(s.quickest, latency), latency)
-	s.rounds[0] = round{latency, latency / time.Duration(ahead), s.limit}
+	s.rounds[0] = round{latency, latency / time.Duration(ahead), s.limit, open}
+	s.updateBaseline()
 	switch {
 	case latency > s.target():
 		s.limit = max(s.limit/2, minRequests)
-	case latency > s.target()/2:
+	case latency > max(s.target()/2, s.baseline*5/4):
 		s.limit = min(s.limit+minRequests/2, requestsPerFetcher)
 	default:
 		s.limit = min(2*s.limit, requestsPerFetcher)
 	}
 }
 
+// updateBaseline takes, lowers or drops the baseline at the end of a round.
+func (s *adaptiveStore) updateBaseline() {
+	last, previous := s.rounds[0], s.rounds[1]
+	lower, higher := min(last.latency, previous.latency), max(last.latency, previous.latency)
+	switch {
+	case higher < minTarget/2:
+		s.baseline, s.probeAt = 0, time.Time{}
+	case s.baseline != 0 && last.latency > s.target():
+		s.baseline = 0
+	case s.baseline != 0:
+		s.baseline = min(s.baseline, last.latency)
+	case min(last.open, previous.open) > minRequests:
+		// The latency may be due to this node's own requests.
+	case s.wasSlowerUnderLoad(higher):
+		s.probeAt = s.roundAt.Add(probePause)
+	case lower > max(s.target()/2, minTarget) && higher < lower*3/2 && !s.roundAt.Before(s.probeAt):
+		s.baseline = lower
+	}
+}
+
+// wasSlowerUnderLoad reports whether a recent round with many requests open took clearly longer than some latency.
+func (s *adaptiveStore) wasSlowerUnderLoad(latency time.Duration) bool {
+	return slices.ContainsFunc(s.rounds[:], func(r round) bool { return r.open > minRequests && r.latency > latency*3/2 })
+}
+
 // target returns the latency above which the store counts as congested.
 func (s *adaptiveStore) target() time.Duration {
-	return min(max(s.affordable, 3*s.quickest, minTarget), maxTarget)
+	return max(min(max(s.affordable, 3*s.quickest, minTarget), maxTarget), 2*s.baseline)
 }
 
 // grant gives the free slots to the requests that have waited longest.
 func (s *adaptiveStore) grant() {
-	for ; s.open < s.limit && s.waiting.Len() > 0; s.open++ {
+	for ; s.open < min(s.limit, requestsPerFetcher-s.overdue) && s.waiting.Len() > 0; s.open++ {
 		close(s.waiting.Remove(s.waiting.Front()).(chan struct{}))
 	}
 }

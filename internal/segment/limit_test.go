@@ -162,9 +162,7 @@ func TestAHiccupOfTheStoreFailsNoRead(t *testing.T) {
 func TestAStoreThatIsSlowButNotSaturatedStillServesPatientReads(t *testing.T) {
 	withGets(t, largeStore, 30*time.Second, func(t *testing.T, store *queueingStore, load *getLoad) {
 		load.run(20, time.Second)
-		store.mu.Lock()
-		store.latency = time.Second
-		store.mu.Unlock()
+		store.setLatency(time.Second)
 		counts := load.run(20, time.Minute)
 		load.running.Wait()
 		if counts.answered != 1200 {
@@ -180,6 +178,69 @@ func TestADistantStoreIsNotTakenForACongestedOne(t *testing.T) {
 		load.running.Wait()
 		if counts.answered != 600 {
 			t.Errorf("%d gets were shed and %d timed out", counts.shed, counts.timeout)
+		}
+	})
+}
+
+func (s *queueingStore) setLatency(latency time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latency = latency
+}
+
+func TestAStoreThatTurnsSlowWithCapacityToSpareServesEveryRead(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		withGets(t, largeStore, 3*time.Second, func(t *testing.T, store *queueingStore, load *getLoad) {
+			load.together = true
+			load.run(20, time.Second)
+			// The store does not recover fully between its two slow periods.
+			for range 2 {
+				store.setLatency(latency)
+				load.run(20, 15*time.Second)
+				counts := load.run(20, time.Minute)
+				load.running.Wait()
+				if counts.answered != 1200 {
+					t.Errorf("at a latency of %v, %d of 1200 gets were shed and %d timed out", latency, counts.shed, counts.timeout)
+				}
+				store.setLatency(latency / 3)
+				load.run(20, 10*time.Second)
+			}
+			load.running.Wait()
+		})
+	}
+}
+
+// hangingStore never answers a read of the file "hung" until it is closed, as a lost network mount does.
+type hangingStore struct {
+	blob.Store
+	closed chan struct{}
+}
+
+func (s hangingStore) ReadAt(_ context.Context, name string, _ []byte, _ int64) error {
+	if name == "hung" {
+		<-s.closed
+	}
+	return nil
+}
+
+func TestRequestsThatHangDoNotHoldEverySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := hangingStore{closed: make(chan struct{})}
+		defer close(store.closed)
+		limited := newAdaptiveStore(store)
+		read := func(name string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return limited.ReadAt(ctx, name, nil, 0)
+		}
+		for range 30 {
+			if read("hung") == nil {
+				t.Fatal("a read that hangs was answered")
+			}
+		}
+		time.Sleep(10 * time.Second)
+		if err := read("base"); err != nil {
+			t.Errorf("10 s after the store recovered: %v", err)
 		}
 	})
 }
