@@ -27,4 +27,4 @@ See bug 149.
 
 ## Review
 
-See the [independent review](review-of-the-gaps-in-restores.md).
+See the independent reviews of [the first fix](review-of-the-gaps-in-restores.md) and of [the second](bug-149-order-of-write-and-takedown-unrecorded.md#review).

@@ -31,7 +31,7 @@ The same two rules now judge every delete whose position in the backed-up collec
 ### What remains, and why
 
 The order is unknown only if the delete's gateway got no barrier from the original within 200 ms, **and** the write's gateway could not reach the copy and had seen neither the delete nor a view that has it.
-The delete then wins. The restore now **lists the keys** of all such rows in its warning, whatever the clocks say. The backup still has them, and a restore under another name keeps them.
+The delete then wins. The restore now **lists the keys** of such rows in its warning, whatever the clocks say. Only if the write's gateway had not yet learnt that the copy exists do clocks decide whether the key is listed. The backup still has them, and a restore under another name keeps them.
 
 No protocol can order that case and still take both changes. Split the cluster into side A, with gateway GA and a majority of the original's replicas, and side B, with gateway GB and a majority of the copy's.
 No message passes between the sides, directly or through the store or etcd, until step 3.
@@ -72,3 +72,33 @@ A collection that no restore links to another pays one byte for each change in m
 - A change takes about 10 more bytes for each live relative, in the log and in the records.
 - Log entries with positions have version 3, and records with them version 2. Older programs cannot read either. The protocol's version is 31.
 - If a contested delete has no position, a restore reads the whole record of writes and all the backups' copies of it.
+
+## Review
+
+An independent review found four faults on real processes. Each is fixed, and has a test that failed before.
+
+| What happened | Cause and fix | Test |
+|---|---|---|
+| **A takedown was undone** when a copy was restored under its original's name, with no fault at all | The write and the delete were both in the original. A change does not list its own collection, so the write seemed to follow its drop. Two changes in one log are now ordered by their times | `test_restore_of_a_copy_under_its_originals_name_undoes_no_takedown` |
+| **A takedown was undone** after the store had been rolled back | A new copy had an ID that a write in an earlier backup took for a dropped collection's. A backup's positions now count only for the collections that it lists. A delete's current position also overrules any that a write has | `test_restore_undoes_no_takedown_in_a_copy_that_was_made_after_the_store_was_rolled_back` |
+| A newer row was left out, with no warning | A restore had repeated an older delete in the open copy, where it looked like a new takedown. Such deletes are now marked, and a later restore judges the delete that they repeat | `test_restore_keeps_a_row_written_before_an_earlier_restore_repeated_its_takedown` |
+| A newer row was left out | `force-recover` repeated deletes without their positions. They now keep them, which adds two fields to its messages | `test_restore_keeps_a_row_written_before_force_recover_repeated_its_takedown` |
+
+From reading alone, a delete's position is now also at least its barrier's time, since a forced recovery empties the mirror that it was read from.
+
+These held:
+
+- 600 keys with random writes and deletes, by key and by filter, through both gateways, in an original, a copy and a copy of that. They had three shards, two stream nodes' clocks were 800 ms apart, a third copy was dropped meanwhile, and one write and one delete were large. Two restores had exactly the right rows.
+- Of 1,466 deletes in a copy while its original was stalled, none failed, two took over 20 ms, and the slowest took 208 ms.
+- A cluster with a copy, checkpoints and backups from aa893e9 gave the right rows after the upgrade.
+
+One from 624ed7e undid no takedown, but left out and listed three newer rows. That program did not mark an original as copied, so its writes are recorded only from its next restore on.
+Resent calls, and a gateway that does not yet list a copy, were checked only by reading. A restore keeps the number of shards, so relatives never differ in that.
+After a rollback, a restore still finds a backup's note of a relative by its ID alone, which a new copy may have reused. That was not tried.
+
+**The impossibility argument holds.** The two histories differ only in the real-time order of two calls that no message connects, and an operator's restore sees the same state in both.
+Its premises are that both calls are taken, that the client passes nothing from one to the other, and that the clocks' error has no bound. It proves less than the code gives up, though.
+It covers a split through which nothing passes, whereas the code also gives up on a barrier that takes over 200 ms, and does not use the store or etcd when only those connect the sides. In the expected-to-fail test etcd is reachable throughout.
+To order those cases, a takedown would have to wait longer, or depend on another service. That is a choice and not an impossibility, and the rows concerned are listed.
+
+Of the changed tests, the shard's `TestAnUnknownVersionIsRefused` had stopped trying the next version of a snapshot, and now does so again. The others are at least as strict as before.

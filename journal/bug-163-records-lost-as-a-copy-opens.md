@@ -28,3 +28,9 @@ A resumed restore does not read backups, so it also reports an interval that a l
 ## Cost
 
 None. The operators' API has one more call.
+
+## Review
+
+An independent review found that the command asked for consent before it had named everything that could come back. If both records had gaps, the refusal printed only the interval of the lost deletes.
+The keys whose deletes were known, but could not be applied, were listed only after `--accept-missing-takedowns` had let reads in. The refusal now lists them too, and the test's case `deletes and writes` checks that.
+The test also slept for 10 s so that the logs would be trimmed. It now waits until every replica's backlog is empty.

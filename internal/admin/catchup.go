@@ -61,7 +61,7 @@ func (s *Server) resumeRestore(ctx context.Context, r resumeRequest, out reply) 
 	}
 	var unreplayed Unreplayed
 	if def.CatchingUp() {
-		unreplayed, err = s.finishOpening(ctx, def, r.Accept)
+		unreplayed, err = s.finishOpening(ctx, def, &r)
 	}
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func (s *Server) resumeRestore(ctx context.Context, r resumeRequest, out reply) 
 // CatchUp finishes the opening of a restored collection, in place of the gateway that began it.
 // If only an operator can, the error says how.
 func (s *Server) CatchUp(ctx context.Context, def *catalog.Collection) error {
-	unreplayed, err := s.finishOpening(ctx, def, false)
+	unreplayed, err := s.finishOpening(ctx, def, nil)
 	if err != nil || unreplayed.None() {
 		return err
 	}
@@ -84,8 +84,8 @@ func (s *Server) CatchUp(ctx context.Context, def *catalog.Collection) error {
 		"and again with --accept-missing-takedowns to let reads in; the collection keeps its writes", cause, def.Origin.CatchUp.Name, def.Name)
 }
 
-// finishOpening is ResumeRestore, on the gateway.
-func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, accept bool) (Unreplayed, error) {
+// finishOpening is ResumeRestore, on the gateway. The request is nil unless an operator has made one.
+func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, request *resumeRequest) (Unreplayed, error) {
 	from := def.Origin.CatchUp
 	backedUp := &catalog.Collection{ID: from.ID, Name: from.Name, Origin: &catalog.Origin{Root: def.Origin.Root}}
 	f := Finish{
@@ -97,11 +97,11 @@ func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, acc
 		return Unreplayed{}, err
 	}
 	f.Positions, f.Replayed = from.Positions, def.Origin.Replayed
-	unreplayed, err := s.replayRecorded(ctx, f, accept)
+	unreplayed, err := s.replayRecorded(ctx, f, request != nil)
 	if errors.Is(err, errCaughtUp) {
 		return Unreplayed{}, nil
 	}
-	if err == nil && (accept || unreplayed.None()) {
+	if err == nil && (request != nil && request.Accept || unreplayed.None()) {
 		err = s.endCatchUp(ctx, def, f)
 	}
 	if errors.Is(err, errCaughtUp) {
@@ -159,8 +159,8 @@ func (s *Server) checkCatchingUp(ctx context.Context, target catalog.ID) error {
 }
 
 // replayRecorded is replayRecent for deletes that the mirrors no longer have. It leaves the positions as they are.
-// If the record has gaps, it goes no further unless they are accepted, since the next step reads all the target's files.
-func (s *Server) replayRecorded(ctx context.Context, f Finish, accept bool) (u Unreplayed, err error) {
+// If the record has gaps, it goes no further unless an operator is waiting for the whole list, since the next step reads all the target's files.
+func (s *Server) replayRecorded(ctx context.Context, f Finish, forOperator bool) (u Unreplayed, err error) {
 	relatives, err := s.findRelatives(ctx, f.Backup)
 	if err != nil {
 		return u, err
@@ -196,7 +196,7 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish, accept bool) (u U
 		}
 	}
 	err = s.checkCatchingUp(ctx, f.Target)
-	if err != nil || len(deleted) == 0 || len(u.Gaps) > 0 && !accept {
+	if err != nil || len(deleted) == 0 || len(u.Gaps) > 0 && !forOperator {
 		return u, err
 	}
 	keys, err := s.keysWithDigests(ctx, f.Target, deleted)

@@ -222,6 +222,9 @@ func (p *Plan) namesakesForTarget() *catalog.Namesakes {
 func (p *Plan) replay(s *source, entries []takedown.Entry) {
 	logs := newLogPair(s.Relative, p.subject().GlobalID(), p.subject().Root)
 	for _, e := range entries {
+		if e.Positions.IsReplay() && s.GlobalID() != p.subject().GlobalID() {
+			continue // The delete that it repeats is judged instead, since the key may have been written between the two.
+		}
 		s.hasDeletes = s.hasDeletes || e.Time > s.start
 		key, kept := p.kept[e.Key]
 		if !kept || e.Time <= s.start || e.Time > p.Until {

@@ -24,7 +24,7 @@ func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubt
 		logs := newLogPair(s.Relative, q.In, p.subject().Root)
 		q.Deleted = logs.searchFrom(s.contested)
 		written := map[takedown.Digest]keyWrites{}
-		logs.WritesAnswer, err = j.readWrites(ctx, p, q, func(writes []takedown.Entry) error {
+		logs.WritesAnswer, err = j.readWrites(ctx, p, s.Relative, q, func(writes []takedown.Entry) error {
 			for _, w := range writes {
 				if _, ok := s.contested[w.Key]; ok {
 					written[w.Key] = logs.addWrite(written[w.Key], w)
@@ -62,9 +62,13 @@ func newLogPair(deletesIn admin.Relative, writesIn, root catalog.GlobalID) logPa
 	return logPair{deletesIn: uint64(deletesIn.ID), writesIn: id}
 }
 
-func positionIn(collection uint64, change takedown.Entry) takedown.Position {
+// positionIn returns a change's position in the other collection of the pair.
+func (l *logPair) positionIn(collection uint64, change takedown.Entry) takedown.Position {
 	if collection == 0 {
 		return takedown.Position{}
+	}
+	if l.deletesIn == l.writesIn { // A change does not list its own collection, which would therefore look dropped.
+		return takedown.Position{Collection: collection, Time: change.Time, Current: true}
 	}
 	return change.Positions.Of(collection)
 }
@@ -72,7 +76,7 @@ func positionIn(collection uint64, change takedown.Entry) takedown.Position {
 // mayPrecede reports whether a delete may have been sent before the other collection's log reached a time. A backup's own note
 // of how far a relative had got misses such a delete if the relative was stalled, or if the delete came while the backup ran.
 func (l *logPair) mayPrecede(d takedown.Entry, t hlc.Timestamp) bool {
-	return d.Positions != nil && l.writesIn != 0 && d.Positions.Of(l.writesIn).Time < t
+	return d.Positions != nil && l.writesIn != 0 && l.positionIn(l.writesIn, d).Time < t
 }
 
 // searchFrom returns a time at or before which no write can follow any of some deletes.
@@ -80,7 +84,7 @@ func (l *logPair) searchFrom(contested map[takedown.Digest][]takedown.Entry) hlc
 	from := hlc.Max
 	for _, deletes := range contested {
 		for _, d := range deletes {
-			from = min(from, d.Time, positionIn(l.writesIn, d).Time)
+			from = min(from, d.Time, l.positionIn(l.writesIn, d).Time)
 		}
 	}
 	return from
@@ -96,7 +100,7 @@ type keyWrites struct {
 }
 
 func (l *logPair) addWrite(k keyWrites, w takedown.Entry) keyWrites {
-	position := positionIn(l.deletesIn, w)
+	position := l.positionIn(l.deletesIn, w)
 	k.seen = max(k.seen, position.Time)
 	if w.Time > k.last {
 		k.last = w.Time
@@ -107,14 +111,17 @@ func (l *logPair) addWrite(k keyWrites, w takedown.Entry) keyWrites {
 
 // follows reports whether a key's last write certainly follows a delete.
 func (l *logPair) follows(k keyWrites, d takedown.Entry) bool {
-	position := positionIn(l.writesIn, d)
-	return k.seen >= d.Time || position.Current && k.last > position.Time || k.last > l.Checkpoints.WritesAfter(d.Time)
+	position := l.positionIn(l.writesIn, d)
+	if position.Current { // This overrules a write's position, which may be in a log or a catalog that has since been lost.
+		return k.last > position.Time
+	}
+	return k.seen >= d.Time || k.last > l.Checkpoints.WritesAfter(d.Time)
 }
 
 // mayFollow reports whether the operator must be told of a delete that no write is known to follow.
 // Clocks matter only here, and only if the delete has no current position.
 func (l *logPair) mayFollow(k keyWrites, d takedown.Entry) bool {
-	position := positionIn(l.writesIn, d)
+	position := l.positionIn(l.writesIn, d)
 	if position.Current {
 		return l.CompleteAfter > position.Time
 	}

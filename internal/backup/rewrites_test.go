@@ -37,6 +37,9 @@ func TestAWriteAndADeleteAreOrderedByTheirPositionsAndNotByTheirTimes(t *testing
 		{"the write preceded the copy", blindDelete, without(100, namesake-1), relative, nil, "left out"},
 		{"the namesake has another root", blindDelete, without(100, 9), admin.Relative{Cluster: "a", ID: namesake, Root: "a/5"}, nil, "left out"},
 		{"the namesake is in another cluster", at(500, original, 99, true), without(100, 9), admin.Relative{Cluster: "b", ID: namesake, Root: "a/1"}, nil, "left out"},
+		{"the write saw a log that was then lost", at(500, original, 900, true), at(100, namesake, 600, true), relative, nil, "left out"},
+		{"both are in one log, and the write is earlier", without(500, 9), without(100, 9), admin.Relative{Cluster: "a", ID: original, Root: "a/1"}, nil, "left out"},
+		{"both are in one log, and the write is later", without(500, 9), without(900, 9), admin.Relative{Cluster: "a", ID: original, Root: "a/1"}, nil, "kept"},
 		{"an older program stored a checkpoint", takedown.Entry{Time: 500}, takedown.Entry{Time: 100}, relative, takedown.Checkpoints{{Deletes: 500, Writes: 99}}, "kept"},
 		{"an older program stored none", takedown.Entry{Time: 500}, takedown.Entry{Time: 900}, relative, nil, "named"},
 	} {

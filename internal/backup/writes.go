@@ -75,7 +75,7 @@ func (j Job) copyWrites(ctx context.Context, store blob.Store, m *Manifest, earl
 
 // readWrites is admin.Client.Writes, with what the backups have copied added to what the cluster knows.
 // It passes over a file that it cannot read, which can only leave more rows out.
-func (j Job) readWrites(ctx context.Context, p *Plan, q admin.WritesQuery, visit func([]takedown.Entry) error) (admin.WritesAnswer, error) {
+func (j Job) readWrites(ctx context.Context, p *Plan, deletesIn admin.Relative, q admin.WritesQuery, visit func([]takedown.Entry) error) (admin.WritesAnswer, error) {
 	answer, err := j.Gateway.Writes(ctx, q, visit)
 	if err != nil {
 		return answer, err
@@ -94,6 +94,8 @@ func (j Job) readWrites(ctx context.Context, p *Plan, q admin.WritesQuery, visit
 		if m.Time <= min(q.Deleted, answer.Checkpoints.WritesAfter(q.Deleted)) {
 			break
 		}
+		// If the store has been rolled back, a collection that the backup does not list may have an ID which its writes took for a dropped one.
+		listed := slices.ContainsFunc(m.Related, func(r Related) bool { return r.GlobalID() == deletesIn.GlobalID() && r.Since == deletesIn.Since })
 		for _, part := range m.Writes.Keys {
 			var entries []takedown.Entry
 			data, err := m.get(ctx, p.store, part)
@@ -101,6 +103,11 @@ func (j Job) readWrites(ctx context.Context, p *Plan, q admin.WritesQuery, visit
 				entries, err = takedown.Unmarshal(data)
 			}
 			intact = intact && err == nil
+			if !listed {
+				for i := range entries {
+					entries[i].Positions = nil
+				}
+			}
 			if err := visit(slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time > q.Through })); err != nil {
 				return answer, err
 			}

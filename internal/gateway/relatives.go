@@ -20,7 +20,8 @@ type relative struct {
 	id      catalog.ID
 	open    *collection // nil if this gateway has not opened it
 	barrier *snapshot.Pending
-	current bool // see takedown.Position
+	current bool          // see takedown.Position
+	reached hlc.Timestamp // by the barrier; a mirror falls behind that if the log is forced to go on from one replica
 }
 
 // relativePositions returns, for each shard, the takedown.Positions that its part of a change must carry. It returns nil
@@ -56,7 +57,7 @@ func (c *collection) relativePositions(ctx context.Context, deletes bool) []*tak
 	}
 	for i, r := range relatives {
 		for shard, committed := range r.committed(len(parts)) {
-			parts[shard].Live[i] = takedown.Position{Collection: uint64(r.id), Time: committed, Current: r.current}
+			parts[shard].Live[i] = takedown.Position{Collection: uint64(r.id), Time: max(committed, r.reached), Current: r.current}
 		}
 	}
 	return parts
@@ -90,9 +91,9 @@ func awaitBarriers(ctx context.Context, relatives []relative) {
 		}
 		// A barrier that completed while a stalled one was awaited must still be seen.
 		ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), time.Millisecond))
-		_, err := r.barrier.Wait(ctx)
+		at, err := r.barrier.Wait(ctx)
 		cancel()
-		r.current = err == nil
+		r.current, r.reached = err == nil, at.Time
 		r.open.missedBarrier.Store(err != nil)
 	}
 }

@@ -56,6 +56,8 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	var positions []*takedown.Positions
 	if !m.Restore && len(m.Deletes)+m.Rows.Len() > 0 {
 		positions = c.relativePositions(ctx, len(m.Deletes) > 0)
+	} else if len(m.Deletes) > 0 {
+		positions = slices.Repeat([]*takedown.Positions{takedown.Replay}, len(c.def.Load().Shards))
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())

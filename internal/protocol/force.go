@@ -5,6 +5,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/shardlog"
+	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
 
@@ -45,6 +46,14 @@ type Force struct {
 	Sealed hlc.Timestamp
 	// Deletes were committed by the old log and are missing from this replica. They are applied again.
 	Deletes []schema.Key
+	// Runs divide Deletes among the writes that first made them. It is empty if none of those had positions.
+	Runs []DeleteRun
+}
+
+// DeleteRun gives the positions of the deletes from one index of Force.Deletes up to the next run.
+type DeleteRun struct {
+	First     int
+	Positions *takedown.Positions
 }
 
 // AskMirror asks a gateway what it has seen of a shard's writes after some time.
@@ -64,7 +73,8 @@ type Mirror struct {
 
 // MirroredWrite is a committed write, without its rows.
 type MirroredWrite struct {
-	Time    hlc.Timestamp
-	Rows    int
-	Deletes []schema.Key
+	Time      hlc.Timestamp
+	Rows      int
+	Deletes   []schema.Key
+	Positions *takedown.Positions
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -14,8 +15,8 @@ import (
 )
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {
-	for _, v := range []codec.Decoder{&entry{}, &memory{}} {
-		if err := codec.Unmarshal([]byte{positionsFormat + 1}, v); err == nil || !strings.Contains(err.Error(), "has version 4") {
+	for next, v := range map[byte]codec.Decoder{positionsFormat + 1: &entry{}, callsFormat + 1: &memory{}} {
+		if err := codec.Unmarshal([]byte{next}, v); err == nil || !strings.Contains(err.Error(), fmt.Sprint("has version ", next)) {
 			t.Errorf("%T: %v", v, err)
 		}
 	}

@@ -15,6 +15,12 @@ type Positions struct {
 	Live    []Position
 }
 
+// Replay is what a restore's own deletes carry. Each repeats a delete that a related collection has recorded with its true positions.
+var Replay = &Positions{}
+
+// IsReplay reports whether p is Replay, or was decoded from it. No catalog that lists a collection has version 0.
+func (p *Positions) IsReplay() bool { return p != nil && p.Catalog == 0 }
+
 // Position is a time in the log that holds the change's keys in one related collection.
 type Position struct {
 	Collection uint64

@@ -1,5 +1,5 @@
 """Backup, export and restore."""
-import contextlib, itertools, json, os, random, re, subprocess, time
+import contextlib, itertools, json, os, random, re, shutil, subprocess, time
 from signal import SIGCONT, SIGSTOP
 
 import numpy as np
@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import all_ready, live, lone, one_sealed_row, rest, restart, s3_behind_a_proxy, sealed_and_unsealed, store_vanishes
+from scenarios import all_ready, live, lone, one_sealed_row, rest, restart, s3_behind_a_proxy, sealed_and_unsealed, start_all, stop_all, store_vanishes
 
 
 def backed_up(k):
@@ -509,6 +509,14 @@ def test_restore_keeps_a_row_written_just_after_its_takedown_through_a_fault(up,
     assert len(kept) == 19, f"the restore left out {19 - len(kept)} of 10 rows, each written after its key's delete was acknowledged"
 
 
+def await_trimming(k):
+    """Waits until every change to c and its copy has been sealed, and no replica can feed it to a gateway any more."""
+    def trimmed(node):
+        sizes = re.findall(r"^tidewater_stream_backlog_bytes{.*} (.*)", k.page(node, "/metrics"), re.M)
+        return sizes == ["0", "0"]
+    assert eventually(lambda: all(map(trimmed, k.streams)), 60), "set-up: the logs were not trimmed"
+
+
 @bug(140)
 def test_copy_catches_up_from_the_store_after_every_gateway_died(up):
     """Two rows are taken down in the original just before the copy opens, and one is then written to the copy. The command and both gateways
@@ -522,7 +530,7 @@ def test_copy_catches_up_from_the_store_after_every_gateway_died(up):
     job.kill()
     for node in "gateway-1", "gateway-2":
         k.kill(node)
-    time.sleep(10)  # for the seals, and the trimming of the logs
+    await_trimming(k)
     k.start("gateway-2")
     assert eventually(lambda: live(k, "copy", gateway=1), 20), "the copy cannot be read"
     assert set(range(100)) - set(live(k, "copy", gateway=1)) == {7}, "the copy has a row that was taken down, or lacks one that was written"
@@ -536,12 +544,12 @@ def backup_and_copy(k, shards=1):
     k.cli("restore", "c", k.dir / "backups", "--as", "copy")
 
 
-def restore_the_copy_again(k):
+def restore_the_copy_again(k, *flags):
     """Backs up c, and restores it in place of `copy`. Returns the copy's keys, and what the restore printed."""
     assert eventually(lambda: all(live(k, name, gateway=g) for name in ("c", "copy") for g in (0, 1)), 30), "set-up: the cluster did not come back"
     k.cli("backup", "c", k.dir / "backups")
     k.client().drop_collection("copy")
-    printed = k.cli("restore", "c", k.dir / "backups", "--as", "copy").stdout
+    printed = k.cli("restore", "c", k.dir / "backups", "--as", "copy", *flags).stdout
     return set(live(k, "copy")), printed
 
 
@@ -710,7 +718,7 @@ def test_copy_whose_records_are_lost_as_it_opens_says_so_and_can_be_resumed(up, 
     job.kill()
     for node in "gateway-1", "gateway-2":
         k.kill(node)
-    time.sleep(10)  # for the seals, and the trimming of the logs
+    await_trimming(k)
     files = {file: file.read_bytes() for file in records.glob("*/*/[0-9]*") if lost == "deletes and writes" or "-writes" not in file.parts[-3]}
     for file in files:
         file.unlink()
@@ -725,6 +733,7 @@ def test_copy_whose_records_are_lost_as_it_opens_says_so_and_can_be_resumed(up, 
     refused = again()
     assert refused.returncode and "rows deleted in c " in refused.stdout, f"the operator was not told what may come back: {refused.stdout}"
     assert live(k, "copy") is None, "the copy was served without consent, though it may have a row that was taken down"
+    assert lost != "deletes and writes" or "  9" in refused.stdout.splitlines(), f"the operator was asked to consent without being told of row 9: {refused.stdout}"
     gone = {7, 9}
     if lost == "mislaid":
         for file, data in files.items():
@@ -762,3 +771,100 @@ def test_restore_keeps_a_row_written_after_its_takedown_though_the_backup_was_ma
     kept = set(live(k, "copy"))
     assert not kept & {8, 9}, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+@bug(141)
+def test_restore_of_a_copy_under_its_originals_name_undoes_no_takedown(up):
+    """A row is written to c, which already has a copy. Then c is restored as `standby`, and the row is taken down in c. Both are backed up
+    to a new place, so that c's backup copies its whole record of writes. When standby is restored as c, the row stays out."""
+    k = up()
+    backup_and_copy(k)
+    client, first, second = k.client(), k.dir / "backups", k.dir / "elsewhere"
+    client.upsert("c", [row(7, title="before its delete")])
+    k.cli("backup", "c", first)
+    k.cli("restore", "c", first, "--as", "standby")
+    client.delete("c", ids=[7])
+    client.upsert("c", [row(8)])  # so that the backup's time is later than the delete's
+    k.cli("backup", "c", second)
+    k.cli("backup", "standby", second)
+    client.drop_collection("c")
+    done = k.cli("restore", "standby", second, "--as", "c")
+    assert ids(client) == [key for key in range(20) if key != 7], f"a takedown was undone, or a row is missing: {done.stdout}"
+
+
+@bug(141)
+def test_restore_keeps_a_row_written_before_an_earlier_restore_repeated_its_takedown(up):
+    """Two rows are taken down in c just before its copy opens, and one is listed again at once. The restore repeats both deletes
+    in the open copy, later than that write. A new backup of c, restored under the copy's name, has the new row."""
+    k = up()
+    job = restore_in_its_last_step(k)
+    k.client(1).delete("c", ids=[7, 8])
+    relist(k, 7)
+    assert job.wait(60) == 0 and 7 not in live(k, "copy"), "set-up: the restore did not repeat the delete"
+    k.failpoint(k.nodes, "restore/replay", "")
+    kept = keys_after_restoring_the_copy_again(k)
+    assert 8 not in kept, "a takedown was undone"
+    assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+@bug(141)
+def test_restore_keeps_a_row_written_before_force_recover_repeated_its_takedown(up):
+    """One of the copy's replicas is down while two keys are deleted there, one before and one after its write to the original. The other
+    replicas are lost, and force-recover repeats both deletes. A restore under the copy's name has only the row that was written after its delete."""
+    k = up(stream=6)
+    backup_and_copy(k)
+    lost = majority_of(k, "copy/0", "c/0")
+    (survivor,) = set(k.replicas("copy/0")) - set(lost)
+    k.failpoint(k.streams, "seal/before", "fail")
+    k.kill(survivor)
+    take_down(k, 7)
+    relist(k, 7)
+    relist(k, 8)
+    take_down(k, 8)
+    for node in lost:
+        k.kill(node)
+    k.start(survivor)
+    assert eventually(lambda: k.cli("force-recover", "copy/0", "--accept-data-loss", node="meta-1"), 40), "set-up: force-recover failed"
+    k.failpoint([node for node in k.streams if node not in (*lost, survivor)], "seal/before", "")
+    kept, _ = restore_the_copy_again(k, "--accept-missing-takedowns")
+    assert 8 not in kept, "a takedown was undone"
+    assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
+
+
+def create_when_ready(k, name):
+    """Makes an empty collection as soon as a cluster that is starting can, and waits until both gateways serve it."""
+    def served():
+        rest(k, 0, "collections/create", collectionName=name, dimension=4)
+        return live(k, name, gateway=0) == live(k, name, gateway=1) == []
+    assert eventually(served), "set-up: the cluster did not start"
+
+
+@bug(141)
+def test_restore_undoes_no_takedown_in_a_copy_that_was_made_after_the_store_was_rolled_back(up):
+    """Row 7 is written to c, which is backed up. The cluster then starts afresh on an older copy of its store, and so gives out the same
+    collection IDs again. While c is stalled the backup is restored, and row 7 is taken down in that copy. A second restore leaves it out."""
+    k = up()
+    backup_and_copy(k)
+    store, place = k.dir / "store", k.dir / "backups"
+    k.client().drop_collection("copy")
+    stop_all(k)
+    shutil.copytree(store, k.dir / "older")
+    start_all(k)
+    for i in range(4):
+        create_when_ready(k, f"other{i}")
+    assert eventually(lambda: live(k, gateway=0) and live(k, gateway=1)), "set-up: c did not come back"
+    relist(k, 7)
+    k.cli("backup", "c", place, node="gateway-2")
+    stop_all(k)
+    shutil.rmtree(store)
+    (k.dir / "older").rename(store)
+    for node in k.nodes.values():
+        shutil.rmtree(node["dir"])
+        os.makedirs(node["dir"])
+    start_all(k)
+    create_when_ready(k, "probe")
+    k.cli("restore", "c", place, "--as", "copy", "--accept-missing-takedowns")
+    take_down(k, 7)
+    k.client().drop_collection("copy")
+    done = k.cli("restore", "c", place, "--as", "copy", "--accept-missing-takedowns")
+    assert live(k, "copy") == [key for key in range(20) if key != 7], f"a takedown was undone, or a row is missing: {done.stdout}"
