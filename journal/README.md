@@ -131,3 +131,4 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of the fixes for bugs 89, 151 and 152](review-of-slow-nodes-and-stores.md)
 - [What clients send, and the guard that is built on it](what-clients-send.md)
 - [The record of last writes](record-of-last-writes.md)
+- [Review of the challenge and of gaps in that record](review-of-the-challenge.md)

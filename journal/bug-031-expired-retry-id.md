@@ -35,3 +35,4 @@ A write with a retry ID takes a place in the table of calls, as other writes do.
 ## Review
 
 See the [review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md).
+The set-up of the real-process test could fail by chance, and [no longer depends on a race](review-of-the-challenge.md#checks).

@@ -50,3 +50,7 @@ A new call can fail if it is over 20 ms late, and an identical one gave up after
 
 An independent review agrees that no complete fix exists, and that more rounds of the challenge cannot help. It found that the first test's history could be told apart.
 [A second review](review-of-identical-calls.md) found the exposure wider than this page said.
+
+[A third](review-of-the-challenge.md) checked the argument against pymilvus 3.0.2's retry loop, and agrees. The loop's count and start time decide only when it gives up, and are never sent.
+So a thread that has lost one attempt sends what a new call sends after one challenge, and sleeps as long after every later answer. Only the return of A could tell them apart, and A is gone.
+That covers the arrival at 10 to 30 ms, which is enough to rule out a complete fix. Some of the table's other rows are a choice between this risk and failing a slow new call.

@@ -1,6 +1,6 @@
 # Bug 154: an old retry undoes a takedown that is missing from the record of last writes
 
-State: partly fixed
+State: shown impossible
 
 ## How it showed
 
@@ -19,12 +19,16 @@ A shard did not know which keys were deleted in a gap. It challenged every call 
 - **Failing that, the gap's deletes are [recovered](../internal/lastwrite/mend.go)** from the record that restores use, which 624ed7e wrote too. It reaches back a week, and what is
   recovered is kept for ever. A replica does this before it answers from the record. Unsealed writes were already read from the log.
 - **A Go client's identifier now has the day of its `Connect`.** That SDK never changes it, so none of its calls is older. A gap stops its retries of inserts, at any age, if it connected before the gap ended.
+- **It stops that client's resent delete** if all its keys have a delete on record since the `Connect`, and one may have been written again. Had the call applied in the gap, that would be so.
+  A resent first takedown of any key still applies.
+- **A collection that was dropped before the upgrade gets a record.** Stream nodes find these [once](../internal/lastwrite/migrate.go), in the catalog's history, and copy their last week of deletes.
+  A later collection of the name inherits those as usual, however much later it is created.
 - **A drop leaves out its calls** only if the store refuses them three times, then takes the deletes alone, and then refuses them three times more. After a plain outage the drop has stored them, or fails and is repeated.
 
 ### What is left
 
 The cluster has no record of deletes from over a week before the gap was found, or from another cluster, and none of a gap's calls.
-So a pymilvus retry that is over an hour late can still undo such a takedown. It can also repeat a call from the gap, which brings back an auto-ID row, or erases or overwrites a later write. So can a Go retry of a delete.
+So a pymilvus retry that is over an hour late can still undo such a takedown. It can also repeat a call from the gap, which brings back an auto-ID row, or erases or overwrites a later write. So can a Go retry of a delete by filter, or of a delete that could not be recovered.
 
 These two histories leave the same data, and send the same request.
 
@@ -33,10 +37,11 @@ These two histories leave the same data, and send the same request.
 
 A gap cannot go on challenging only those callers who will answer, since that [shows only afterwards](bug-155-relisting-that-cannot-be-challenged.md). Nor does anything date a pymilvus call. Its send time is renewed, its schema's timestamp comes from a cache
 that is read again, and `MilvusClient` gets a new identifier between two attempts. Challenging every write for ever would stop the retry, and would fail every `_async=True` write and every slow batch in an upgraded collection.
-That is [bug 137](bug-137-honest-calls-fail-the-challenge.md), so we did not. Go's deletes are left out by choice: a gap would stop that client's resent takedowns for as long as it stayed connected.
+That is [bug 137](bug-137-honest-calls-fail-the-challenge.md), so we did not.
 
-One part could be closed, and has not been. A collection that was dropped before the upgrade passes nothing on to a later one of its name, though its last week of deletes is on record.
-Only the catalog's history links the two, and every stream node would have to read all of that before it could answer a lookup.
+Go's remaining deletes have two such histories too. In one, the delete applied in the gap, its reply was lost, and the row was listed again. In the other, the row was
+listed in the gap, and the first attempt at its takedown has just been lost. The client connected before both, and sends the same attempt number. Stopping the first
+would stop every resent takedown of that client for as long as it stayed connected, so we let the takedown win.
 
 ### Review of commit 2040e1f
 
@@ -46,7 +51,8 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 ## Tests
 
 `TestAnOldRetryAcrossAnUpgrade`, `TestDeletesFromBeforeAnUpgradeAreRecoveredAndKept`, `TestTheDeletesOfLostRunsAreRecovered`, `TestAReplicaStoresALostRunAgain`, `TestABriefOutageDuringADropLeavesNoGap`,
-`TestNoOutageDuringADropLeavesAGap`, `TestAGoRetryIsDatedByItsClientsConnect` and `TestAGapCountsAtAnyAgeForAClientThatConnectedBeforeIt`.
+`TestNoOutageDuringADropLeavesAGap`, `TestAGoRetryIsDatedByItsClientsConnect`, `TestAnOldGoDeleteAcrossAnUpgrade`,
+`TestACollectionThatWasDroppedBeforeTheUpgradePassesOnItsDeletes`, `TestAMigrationThatFailsHoldsUpNoOtherName` and `TestAGapCountsAtAnyAgeForAClientThatConnectedBeforeIt`.
 
 `TestAnOldRetryAcrossAGapInTheRecord` is the second history, and is expected to fail. `TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder` is the first.
 
@@ -55,5 +61,13 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 - After an upgrade each replica lists its collection's record for restores once, and pymilvus writes are challenged until it has read it. The time was not measured.
 - Nothing says whether a recovered key was listed again within the gap. So its next pymilvus write is challenged, and fails with `_async=True`.
 - A Go client's retries of inserts get "outcome unknown" after a gap, until it connects anew on a later day. That includes every client that connected to an earlier build, if the collection has a gap.
+- So does its resent takedown of a key that was taken down before and may have been listed again, even if the call is new. Outside a gap that already holds for an identical call.
+- Until one stream node has finished the migration, each reads the catalog's history before its first lookup. The time was not measured on a long history.
 - Discarding old runs now needs the shard's replicas to be stopped.
-- The store has a new kind of run, whose name says that it may lack something up to its own end. The messages between nodes changed.
+- The store has a new kind of run, whose name says that it may lack something up to its own end, and the object `last-writes/migrated`. The messages between nodes changed.
+
+## Review
+
+An [independent review](review-of-the-challenge.md) closed the two parts that could be closed: Go's resent deletes, and collections that were dropped before the upgrade. It agrees that the rest cannot be.
+A gap's calls were never recorded, and its older deletes have expired, so each pair of histories above leaves the same data and sends the same request.
+The review's own changes have had no second reader.

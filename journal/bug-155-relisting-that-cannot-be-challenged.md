@@ -49,3 +49,17 @@ We considered three ways round that, and built none.
 ## Cost
 
 A challenged insert or drop gets a gRPC error instead of code 8, so a proxy counts it as a failed call. A call that passes is held for longer by the time that its upload took.
+
+## Review
+
+An [independent review](review-of-the-challenge.md) checked both arguments against the source of pymilvus 3.0.2, and agrees with both.
+
+- **`_async=True`.** The request is sent before the option is read, and the caller never resends. So the first answer is final, and must be the same in both histories.
+  Holding the call shows nothing, since both callers wait. Applying it once its caller has failed to return would undo a takedown whenever a retrying process died.
+- **The slow batch.** The sums are right, and the rows are encoded inside the retry loop. There is a fourth way round: with an empty schema cache, an attempt sends `DescribeCollection`
+  between its sleep and its encoding. But the cache stays empty across a sleep only if that call has used up its own 75 retries, which takes over three minutes a round, or all of a timeout. Any other thread may also send that call, or fill the cache.
+
+The second argument shows that no gateway can be right in every case. It does not show that such a batch must usually fail: that follows from letting the takedown win.
+
+One case is not shown to be impossible. For an hour after an upgrade, an `_async=True` write fails even if it is a fresh key's insert or a first takedown. The recovered deletes
+could clear those, if a recovered run said how far back it is complete. That has not been tried.

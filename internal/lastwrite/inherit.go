@@ -84,6 +84,11 @@ func (s Shard) sources(ctx context.Context) (found []source, err error) {
 
 // inherit stores the shard's inherited run, unless it has one or the name is new. It returns the run that it made, or nil.
 func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) {
+	if s.Migration != nil {
+		if err := s.Migration.migrate(ctx, s.Store, dir, func(name string) bool { return name == s.Name }); err != nil {
+			return nil, err
+		}
+	}
 	var sources []source
 	for { // A listing can be trusted only if nothing was merged or removed meanwhile.
 		again, err := s.sources(ctx)

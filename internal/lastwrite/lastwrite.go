@@ -90,6 +90,8 @@ type Shard struct {
 	Name     string
 	Shards   int
 	Restored bool
+	// Migration is optional. Without it, nothing is inherited from a collection that has no record.
+	Migration *Migration
 }
 
 func (s Shard) nameFolder() string {
@@ -286,6 +288,8 @@ type Query struct {
 	Need, NeedWritten hlc.Timestamp
 	// Written has the written keys looked up even if the call and the deletes give no reason to.
 	Written bool
+	// PastDeletes asks for Answer.PastDeletes.
+	PastDeletes bool
 	// Patience is how long the object store may be waited for.
 	Patience time.Duration
 }
@@ -308,6 +312,8 @@ type Answer struct {
 	Applied, AppliedHarmlessly hlc.Timestamp
 	// Written is that of an insert of any of the write's keys.
 	Written hlc.Timestamp
+	// PastDeletes has that of a delete of each key in Query.Deleted, if the query asks for them.
+	PastDeletes []hlc.Timestamp
 
 	OfDeletesAndCalls, OfWritten Coverage
 	// Inherits says that the name has had an earlier collection, whose record may lack something up to InheritedLost.
@@ -327,6 +333,11 @@ type Tombstone struct {
 func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	keys := probesOf(q.Inserted, 0)
 	probes := slices.Clone(keys)
+	if q.PastDeletes {
+		probes = append(probes, probesOf(q.Deleted, len(keys))...)
+		slices.SortFunc(probes, byDigest)
+	}
+	probed := len(probes)
 	if q.Fingerprint != 0 { // These sort last.
 		digest := callDigest(q.Fingerprint)
 		probes = append(probes, probe{entry: entry{digest: digest}}, probe{entry: entry{digest: digest | harmlessBit}})
@@ -338,11 +349,17 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	a.OfDeletesAndCalls, a.InheritedLost, a.Failed = Coverage{true, c.lost, c.through}, c.inheritedLost, c.through < q.Need
 	a.Inherits = len(c.runs) > 0 && c.runs[0].inherited()
 	if q.Fingerprint != 0 {
-		a.Applied, a.AppliedHarmlessly = probes[len(keys)].time, probes[len(keys)+1].time
+		a.Applied, a.AppliedHarmlessly = probes[probed].time, probes[probed+1].time
 	}
-	deletedAt := make([]hlc.Timestamp, len(keys))
-	for _, p := range probes[:len(keys)] {
-		deletedAt[p.key], a.Deleted = p.time, max(a.Deleted, p.time)
+	deletedAt := make([]hlc.Timestamp, probed)
+	for _, p := range probes[:probed] {
+		deletedAt[p.key] = p.time
+	}
+	if q.PastDeletes {
+		deletedAt, a.PastDeletes = deletedAt[:len(keys)], deletedAt[len(keys):]
+	}
+	for _, t := range deletedAt {
+		a.Deleted = max(a.Deleted, t)
 	}
 	if q.Written || max(a.Deleted, a.Applied, a.AppliedHarmlessly) != 0 {
 		probes = append(keys, probesOf(q.Deleted, len(keys))...)

@@ -398,6 +398,73 @@ func TestDeletesFromBeforeAnUpgradeAreRecoveredAndKept(t *testing.T) {
 	})
 }
 
+// droppedBeforeTheUpgrade makes collection 1, whose two shards have deleted keys 1 and 2 at 11, and drops it with no record of last writes.
+func droppedBeforeTheUpgrade(t *testing.T, store blob.Store) {
+	for _, collections := range [][]*catalog.Collection{{{ID: 1, Name: "c", Shards: make([]catalog.Shard, 2)}}, nil} {
+		if _, err := catalog.NewLedger(store).Update(t.Context(), func(c *catalog.Catalog) error { c.Collections = collections; return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index, key := range keysOf(1, 2) {
+		if err := takedown.NewRecord(store, 1).AddTail(t.Context(), index, 0, []takedown.Entry{{Key: takedown.DigestOf(key), Time: 11}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Bug 154.
+func TestACollectionThatWasDroppedBeforeTheUpgradePassesOnItsDeletes(t *testing.T) {
+	migrate := func(t *testing.T, store blob.Store) {
+		new(Migration).Run(t.Context(), store, t.TempDir(), slog.New(slog.DiscardHandler))
+	}
+	for name, meanwhile := range map[string]func(*testing.T, *flakyStore){
+		"at once": func(*testing.T, *flakyStore) {},
+		"after they have expired": func(t *testing.T, store *flakyStore) {
+			migrate(t, store)
+			if err := takedown.Prune(t.Context(), store, time.Now().Add(2*takedown.Retention)); err != nil {
+				t.Fatal(err)
+			}
+		},
+		"after a failure": func(t *testing.T, store *flakyStore) {
+			puts := 0
+			store.refuses = func(string, int) bool { puts++; return puts == 2 }
+			migrate(t, store)
+		},
+		"to a collection that has already inherited": func(t *testing.T, store *flakyStore) {
+			newReplica(t, shardOf(store, 3, 0, 1), 50).drop()
+			newReplica(t, shardOf(store, 4, 0, 1), 100).stop()
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &flakyStore{Store: blob.NewMemory()}
+			droppedBeforeTheUpgrade(t, store)
+			meanwhile(t, store)
+			heir := shardOf(store, 4, 0, 1)
+			heir.Migration = new(Migration)
+			if got := newReplica(t, heir, 100).ask(keysOf(1, 3), 0); got.Failed || len(got.Down) != 2 || got.InheritedLost > 11 {
+				t.Errorf("%s: the answer is %+v", name, got)
+			}
+		})
+	}
+}
+
+func TestAMigrationThatFailsHoldsUpNoOtherName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &flakyStore{Store: blob.NewMemory()}
+		droppedBeforeTheUpgrade(t, store)
+		store.refuses = func(string, int) bool { return true }
+		heir, other := shardOf(store, 3, 0, 1), shardOf(store, 4, 0, 1)
+		heir.Migration = new(Migration)
+		other.Name, other.Migration = "d", heir.Migration
+		if got := newReplica(t, heir, 100).ask(keysOf(1, 1), 0); !got.Failed {
+			t.Errorf("under the same name the answer is %+v", got)
+		}
+		if got := newReplica(t, other, 100).ask(keysOf(1, 1), 0); got.Failed || got.Inherits {
+			t.Errorf("under another name the answer is %+v", got)
+		}
+	})
+}
+
 // Bug 154.
 func TestTheDeletesOfLostRunsAreRecovered(t *testing.T) {
 	for _, dropped := range []bool{false, true} {

@@ -201,9 +201,7 @@ func (c *writeCall) worstCase() snapshot.Retry {
 	if !c.resentSince.IsZero() {
 		retry.ResentSince, retry.AnyAge = c.resentSince, c.anyAge
 	}
-	if !c.takedown { // A gap must not stop takedowns for as long as their client stays connected.
-		retry.GapsSince = c.connected
-	}
+	retry.GapsSince = c.connected
 	if !c.lateSince.IsZero() {
 		retry.Earliest, retry.Late = earlier(retry.Earliest, c.lateSince), true
 	}

@@ -115,6 +115,11 @@ func TestAGoRetryIsDatedByItsClientsConnect(t *testing.T) {
 			if early := connected.Sub(since.Time()); err != nil || early <= 0 || early > day+time.Hour {
 				t.Errorf("after %v, gaps count from %v before the Connect: %v", age, early, err)
 			}
+			ofInsert := since
+			_, err = s.delete(attempt(0, "x-retry-attempty", "1"), &milvuspb.DeleteRequest{CollectionName: "items", Expr: "id in [1]"})
+			if err != nil || since != ofInsert {
+				t.Errorf("for a delete, gaps count from %v: %v", since, err)
+			}
 			if _, err := s.insert(attempt(0), validInsert(nil)); err != nil || since != 0 {
 				t.Errorf("for a first attempt, gaps count from %v: %v", since, err)
 			}

@@ -50,6 +50,7 @@ type GuardFlags struct {
 	// before ResentSince whose key has been written again, and a gap before that time in the shard's durable record.
 	AnyAge bool
 	// GapsSince, unless zero, is a time before which the call cannot have begun. A gap counts from then on, even before ResentSince.
+	// It then counts against a takedown only if all its keys are known to have been deleted since, and one may have been written again.
 	GapsSince hlc.Timestamp
 	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
 	New bool

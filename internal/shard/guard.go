@@ -27,10 +27,11 @@ type lateCheck struct {
 	indexed [tables]hlc.Timestamp
 
 	// The rest concerns the attempt that is being checked.
-	flags   protocol.GuardFlags
-	autoIDs bool
-	past    *lastwrite.Answer // what the durable record says of it, or nil
-	needs   needs             // what else the record could have settled
+	flags    protocol.GuardFlags
+	takedown bool
+	autoIDs  bool
+	past     *lastwrite.Answer // what the durable record says of it, or nil
+	needs    needs             // what else the record could have settled
 }
 
 // guardedKeys returns the keys whose past matters to an attempt.
@@ -52,7 +53,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	g := &guard
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := guardedKeys(a)
-	c.flags, c.autoIDs = g.GuardFlags, g.Unkeyed && !a.Takedown
+	c.flags, c.takedown, c.autoIDs = g.GuardFlags, a.Takedown, g.Unkeyed && !a.Takedown
 	if g.ResentSince != 0 {
 		since := g.ResentSince
 		if g.AnyAge || g.Unkeyed {
@@ -135,7 +136,22 @@ func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, s
 	if g.AnyAge && c.unread(appliedCalls) > since {
 		likely = since
 	}
-	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely))
+	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely)) || c.mayRepeatFromGap(deleted)
+}
+
+// mayRepeatFromGap reports whether a takedown may have applied in a gap, and would now erase a later write. The record lacks
+// the gap's calls, but has its deletes as far as they could be recovered. Had the call applied, all its keys would be among them.
+func (c *lateCheck) mayRepeatFromGap(deleted []schema.Key) bool {
+	began := c.flags.GapsSince
+	if began == 0 || c.past == nil || len(c.past.PastDeletes) != len(deleted) || c.lost(appliedCalls) <= began {
+		return false
+	}
+	earliest := hlc.Max
+	for i, key := range deleted {
+		remembered, _ := c.find(deletedKeys, key.Hash(), 0)
+		earliest = min(earliest, max(remembered.time, c.past.PastDeletes[i]))
+	}
+	return earliest > began && c.anyAfter(insertedKeys, deleted, earliest)
 }
 
 // changed reports whether a write may undo a change made after since. A delete undoes no other delete.
@@ -224,16 +240,10 @@ func (c *lateCheck) forgotten(which table, since hlc.Timestamp) bool {
 
 // unknown reports whether some writes after since are neither in a table nor in the record's answer. Those that the record has lost
 // for good count only after likely, the earliest time at which the call is likely to have begun, or no write could ever pass again.
-// If something does date the call, they count from then.
+// If something does date the call, they count from then, except against a takedown (see mayRepeatFromGap).
 func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
-	lost := min(c.coverage(which).Lost, c.mark(which))
-	if c.past != nil {
-		lost = max(lost, min(c.past.InheritedLost, c.inheritedUpTo(which)))
-	}
-	if c.flags.Restored {
-		lost = max(lost, c.leader.firstEntry())
-	}
-	if lost > likely || c.flags.GapsSince != 0 && lost > max(c.flags.GapsSince, since) {
+	lost := c.lost(which)
+	if lost > likely || c.flags.GapsSince != 0 && !c.takedown && lost > max(c.flags.GapsSince, since) {
 		return true
 	}
 	unread := c.unread(which)
@@ -242,6 +252,18 @@ func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
 	}
 	c.need(which, c.mark(which))
 	return c.flags.AnyAge || unread > likely
+}
+
+// lost returns the time up to which a table and the record may both lack writes for good, or zero.
+func (c *lateCheck) lost(which table) hlc.Timestamp {
+	lost := min(c.coverage(which).Lost, c.mark(which))
+	if c.past != nil {
+		lost = max(lost, min(c.past.InheritedLost, c.inheritedUpTo(which)))
+	}
+	if c.flags.Restored {
+		lost = max(lost, c.leader.firstEntry())
+	}
+	return lost
 }
 
 // unread returns the time up to which a table lacks writes that the record's answer does not allow for, or zero.

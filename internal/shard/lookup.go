@@ -70,7 +70,7 @@ func (l *leader) startLookup(s submission, n needs) bool {
 	}
 	q.Inserted, q.Deleted = guardedKeys(s.Attempt)
 	if s.Takedown {
-		q.Patience = takedownPatience
+		q.Patience, q.PastDeletes = takedownPatience, s.Guard.GapsSince != 0
 	}
 	s.staged, s.lookups = false, s.lookups+1
 	waiting := &lookup{s, l.ticked + q.Patience*3/2}

@@ -234,6 +234,52 @@ func TestAnOldRetryAcrossAnUpgrade(t *testing.T) {
 	}
 }
 
+// Bug 154. The record lacks the call, and its key has been listed again.
+func TestAnOldGoDeleteAcrossAnUpgrade(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	before := hlc.At(s.now.Wall.Add(-time.Second))
+	s.try(wideRow(2, 1), protocol.Guard{})
+	s.try(schema.Write{Deletes: []schema.Key{{Int: 1}, {Int: 3}}}, protocol.Guard{})
+	var deletes []takedowns.Entry
+	for _, key := range []int64{1, 3} {
+		deletes = append(deletes, takedowns.Entry{Key: takedowns.DigestOf(schema.Key{Int: key}), Time: s.newest})
+	}
+	if err := takedowns.NewRecord(s.where.Store, 1).AddSealed(t.Context(), 0, takedowns.Interval{Through: s.newest}, deletes); err != nil {
+		t.Fatal(err)
+	}
+	s.try(wideRow(1, 1), protocol.Guard{Fingerprint: 100})
+	s.deleteMany(maxKeysPerWrite + 1)
+	s.seal(false)
+	s.wait(2 * tombstoneLife)
+	s.try(wideRow(3, 1), protocol.Guard{})
+	s.wait(2 * time.Hour)
+	for i, c := range []struct {
+		what      string
+		keys      []schema.Key
+		connected hlc.Timestamp
+		want      protocol.Verdict
+	}{
+		{"a key that was listed again in the gap", []schema.Key{{Int: 1}}, before, protocol.Superseded},
+		{"a key that was listed again since", []schema.Key{{Int: 3}}, before, protocol.Superseded},
+		{"both", []schema.Key{{Int: 1}, {Int: 3}}, before, protocol.Superseded},
+		{"one of them and a key that was never deleted", []schema.Key{{Int: 1}, {Int: 4}}, before, protocol.Applied},
+		{"a key that has been deleted again since", []schema.Key{{Int: 1}}, before, protocol.Applied},
+		{"a first takedown", []schema.Key{{Int: 2}}, before, protocol.Applied},
+		{"a client that connected after the gap", []schema.Key{{Int: 3}}, before.Add(time.Hour), protocol.Applied},
+	} {
+		g := s.pymilvus(uint64(i + 1))
+		g.GapsSince = c.connected
+		if got := s.try(schema.Write{Deletes: c.keys}, g); got != c.want {
+			t.Errorf("%s: the verdict is %v, want %v", c.what, got, c.want)
+		}
+	}
+	byFilter := s.pymilvus(50)
+	byFilter.GapsSince, byFilter.Unkeyed = before, true
+	if got := s.try(oneDelete(5), byFilter); got != protocol.Applied {
+		t.Errorf("a takedown by filter has the verdict %v", got)
+	}
+}
+
 func TestAnOldRetryAcrossAGapInTheRecord(t *testing.T) {
 	s := newRecordedShard(t, nil)
 	if s.try(wideRow(1, 1), s.pymilvus(1)) != protocol.Applied || s.try(oneDelete(1), s.pymilvus(2)) != protocol.Applied {

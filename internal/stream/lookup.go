@@ -39,6 +39,10 @@ func (r *runner) serveLookups(ctx context.Context) (lookUp func(lastwrite.Query,
 	}
 }
 
+func (s *Server) migrateLastWrites(ctx context.Context) {
+	_ = s.Panics.Catch("", "the migration of last writes", func() { s.migration.Run(ctx, s.Store, s.Dir, s.Log) }) // Catch reports it.
+}
+
 // keepLastWrites returns an error only if it panics.
 func (r *runner) keepLastWrites(ctx context.Context, record *lastwrite.Record) (err error) {
 	defer r.server.Panics.Recover(r.collection, "the record of last writes", &err)

@@ -113,7 +113,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
 		shards: len(c.Shards), recordDue: wait.NewSignal(),
 	}
-	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.Name, Shards: len(c.Shards), Restored: c.Origin != nil}
+	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.Name, Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration}
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
 		defer close(r.done)
