@@ -858,6 +858,8 @@ def test_expired_retry_id_after_a_start_with_a_slow_clock(up):
     assert ids(client) == [2], "set-up: the late attempt applied with no fault"
 
     slow, *others = k.replicas()
+    k.failpoint(others, "log/write", "sleep 1m")
+    attempt(client.delete, "c", ids=[3], timeout=1)  # Only the leader logs it, and after a restart only the longest log can be elected.
     for node in others:
         k.kill(node)
     k.failpoint([slow], "clock", "shift -10m")
