@@ -42,6 +42,7 @@ That is [bug 137](bug-137-honest-calls-fail-the-challenge.md), so we did not.
 Go's remaining deletes have two such histories too. In one, the delete applied in the gap, its reply was lost, and the row was listed again. In the other, the row was
 listed in the gap, and the first attempt at its takedown has just been lost. The client connected before both, and sends the same attempt number. Stopping the first
 would stop every resent takedown of that client for as long as it stayed connected, so we let the takedown win.
+A pymilvus delete cannot be tested as Go's is, even if its keys were recovered: a new takedown of a relisted key with `_async=True` is the same request, and would fail.
 
 ### Review of commit 2040e1f
 
