@@ -50,8 +50,9 @@ type compactions struct {
 	credit    float64                // bytes that may be rewritten early; see earnCredit
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 	placing   placing
-	// overgrownAt is the frontier of the last proposed view in which a region became overgrown.
-	overgrownAt hlc.Timestamp
+	// closed has the base files of the regions that have lately stopped taking rows, being
+	// damaged or overgrown, and the frontier of the proposed view in which each did.
+	closed map[string]hlc.Timestamp
 }
 
 // compaction goes from its job, to the loading of its outputs, to a seal job
@@ -61,8 +62,9 @@ type compaction struct {
 	at    hlc.Timestamp // the frontier of the view that it works from
 	input view.Region
 	live  int // the input's rows then, as an owner counted them, or -1
-	// mending says that the input was known to be damaged, so that no centroid is traced to its own.
-	mending bool
+	// untraced has the files to whose centroids it traces none of its own, and tracesNone says that those are all.
+	untraced   []string
+	tracesNone bool
 
 	prefixes []string // of every attempt at its job
 	finished bool
@@ -160,9 +162,8 @@ func (s *compactions) swamps(r view.Region) bool {
 func (p *Planner) beginCompaction(input view.Region) {
 	v := p.view
 	c := &compaction{born: p.birth(), at: v.Frontier, input: input, live: -1}
-	_, reported := p.damage[input.File]
-	c.mending = reported || input.Damaged
 	known := p.regions.of(input)
+	c.untraced, c.tracesNone = p.untracedFiles(known), known.outdated
 	disputed := known.disputed
 	if known.stamp == v.Stamp && !disputed {
 		c.live = known.live
@@ -181,7 +182,9 @@ func (p *Planner) beginCompaction(input view.Region) {
 		request: func() any {
 			job := p.job(c.born)
 			c.prefixes = append(c.prefixes, job.Prefix)
-			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Damaged: slices.Sorted(maps.Keys(p.damage))}
+			damaged := slices.AppendSeq(slices.Clone(c.untraced), maps.Keys(p.damage))
+			slices.Sort(damaged)
+			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Damaged: slices.Compact(damaged)}
 		},
 		done: func(_, reply any, err error) {
 			if err == nil {

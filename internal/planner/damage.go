@@ -112,16 +112,9 @@ func (p *Planner) markDamaged(next *view.View, unread []string) {
 	for i := range next.Regions {
 		r := &next.Regions[i]
 		_, reported := p.damage[r.File]
-		r.Damaged = r.Damaged || reported || slices.Contains(unread, r.File)
-	}
-}
-
-// inheritDamage marks a compaction's outputs if its input has been marked since it began. Their centroids are
-// traced to the input's, which later seals did without. They are kept, since they may be the only sound copy.
-func (c *compaction) inheritDamage(input *view.Region) {
-	if input.Damaged && !c.mending {
-		for i := range c.outputs {
-			c.outputs[i].Damaged = true
+		if !r.Damaged && (reported || slices.Contains(unread, r.File)) {
+			r.Damaged = true
+			p.compactions.noteClosed(r, next.Frontier)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/indexer"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -138,5 +139,60 @@ func TestRowsSealedDuringTheCompactionOfADamagedRegionAreFound(t *testing.T) {
 	})
 	if missed := w.unreachable(); missed > before {
 		t.Errorf("after the rewriting %d rows are missed, of which %d were before", missed, before)
+	}
+}
+
+// nearestRegion returns the region to which a seal would give a vector, if there were only those regions.
+func (w *world) nearestRegion(regions []view.Region, vec []float32) view.Region {
+	a, err := atlas.NewCache(w.store).Open(w.t.Context(), regions, testDim, w.collection.Metric)
+	w.expect(err == nil, "the atlas cannot be opened: %v", err)
+	return *w.view().Region(a.Regions[a.Table.Nearest(vec).Region])
+}
+
+// Bug 168. A compaction draws centroids for a new category, and traces them to those that another region has for it.
+// That region is then found damaged, so the category's next rows go far away, to a third.
+func TestRowsAreFoundIfAnotherRegionIsFoundDamagedDuringACompaction(t *testing.T) {
+	w := settledWorld(t)
+	w.insertNear(1000, 1040, 20)
+	w.untilSealed(time.Minute)
+	for i := range int64(3) { // until every region's rows have been compared with the category's centroids
+		w.insert(400+i, 401+i)
+		w.untilSealed(time.Minute)
+		w.planner().compactions.wanted = w.view().Frontier
+		w.run(time.Minute)
+	}
+	category := []float32{20.1, 20.1, 20.1, 20.1}
+	regions := slices.Clone(w.view().Regions)
+	takeNearest := func(vec []float32) view.Region {
+		nearest := w.nearestRegion(regions, vec)
+		regions = slices.DeleteFunc(regions, func(r view.Region) bool { return r.ID == nearest.ID })
+		return nearest
+	}
+	damaged, _, input := takeNearest(category), takeNearest(category), takeNearest(category)
+
+	w.delay(protocol.KindPreload, "", 10*time.Second)
+	sent := w.clock
+	w.insertNear(2000, 2020, category[0])
+	for _, c := range slices.Concat(w.logs...) {
+		if c.Time > sent {
+			c.Tags = []schema.Tag{{Region: uint32(input.ID)}} // as by a gateway with an old view
+		}
+	}
+	w.untilSealed(5 * time.Second)
+	w.until("the job ends", 5*time.Second, func() bool {
+		return slices.ContainsFunc(w.planner().compactions.all, func(c *compaction) bool { return c.input.ID == input.ID && c.finished })
+	})
+
+	w.fails = func(c Call) bool {
+		job, compacts := c.Request.(protocol.CompactJob)
+		return compacts && job.Input != input.ID
+	}
+	w.worker = indexer.NewWorker(storeWithout{w.store, damaged.File})
+	w.insertNear(3000, 3020, category[0])
+	w.untilSealed(5 * time.Second)
+	w.expect(w.view().Region(damaged.ID).Damaged, "the seal did not meet the damage")
+	w.until("the compaction is committed", 5*time.Minute, func() bool { return w.view().Region(input.ID) == nil })
+	if missed := w.unreachable(); missed > 0 {
+		t.Errorf("%d rows are missed", missed)
 	}
 }

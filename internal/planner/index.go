@@ -64,12 +64,11 @@ func (p *Planner) index() {
 		p.sealing.flooded = p.now
 	}
 	cuts = cuts[:min(len(cuts), maxWave, cutsPerIndexer*len(p.crew()))]
-	p.dropOutdatedCompactions()
+	p.settleOutdatedCompactions(&next)
 	first, load := cuts[0], 0
 	for _, done := range p.compactions.all {
 		if done.ready && done.cut == nil && load < min(len(cuts), maxCarriers)*p.sealBytes() {
 			done.cut, first.commits, load = first, append(first.commits, done), load+p.remnantBytes(done)
-			done.inheritDamage(next.Region(done.input.ID))
 		}
 	}
 	next.Regions = slices.Clone(next.Regions)
@@ -186,7 +185,6 @@ func (p *Planner) applySeal(next *view.View) {
 	if !p.sealReady() {
 		return
 	}
-	overgrown := false
 	for _, c := range p.sealing.wave() {
 		c.proposed, next.Frontier = true, c.through
 		next.Deltas = append(next.Deltas, c.sealed.Delta)
@@ -196,10 +194,9 @@ func (p *Planner) applySeal(next *view.View) {
 		for _, section := range c.sealed.Sections {
 			r := next.Region(section.Region)
 			r.Add(section.Rows, section.Bytes)
-			overgrown = overgrown || r.Overgrown()
+			if r.Overgrown() {
+				p.compactions.noteClosed(r, next.Frontier)
+			}
 		}
-	}
-	if overgrown {
-		p.compactions.overgrownAt = next.Frontier
 	}
 }

@@ -125,3 +125,21 @@ func TestACompactionIsRepeatedIfARegionBecomesOvergrownMeanwhile(t *testing.T) {
 		return w.view().Region(r.ID) == nil
 	})
 }
+
+// Bug 158. Each region that became overgrown had every compaction begin again, so none was ever committed.
+func TestACompactionIsCommittedWhileRegionsKeepBecomingOvergrown(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(1500)
+	w.run(time.Minute)
+	w.delay(protocol.KindCompactJob, "", 8*time.Second)
+	first := w.setAddedBytes(2 << 30)
+	for key := int64(2000); w.view().Region(first.ID) != nil; key += 300 {
+		w.expect(key < 5000, "the region has not been compacted")
+		if i := slices.IndexFunc(w.view().Regions, func(r view.Region) bool { return !r.Overgrown() }); i >= 0 {
+			w.view().Regions[i].AddedBytes, w.planner().view.Regions[i].AddedBytes = 1<<30, 1<<30
+		}
+		w.insert(key, key+300)
+		w.run(5 * time.Second)
+	}
+	w.expect(w.unreachable() == 0, "some rows are missed")
+}

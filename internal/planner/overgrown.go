@@ -2,7 +2,6 @@ package planner
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/view"
 )
@@ -35,20 +34,4 @@ func (p *Planner) obstacleTo(r view.Region) error {
 		return errors.New("the object store has no room to rewrite it")
 	}
 	return p.regions.of(r).failure
-}
-
-// dropOutdatedCompactions discards the finished compactions that began before some region became
-// overgrown. Their lineages assume that every row was compared with that region's centroids. Rows
-// have since been placed without regard to those, and a search that relied on the lineages could miss them.
-func (p *Planner) dropOutdatedCompactions() {
-	var prefixes []string
-	p.compactions.all = slices.DeleteFunc(p.compactions.all, func(c *compaction) bool {
-		outdated := c.ready && c.cut == nil && c.at < p.compactions.overgrownAt
-		if outdated {
-			p.log.Info("compacting again, since a region has become overgrown meanwhile", "region", c.input.ID)
-			prefixes = append(prefixes, c.prefixes...)
-		}
-		return outdated
-	})
-	p.discardJobs(prefixes)
 }

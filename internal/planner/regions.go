@@ -38,6 +38,7 @@ type region struct {
 	damaged   bool                       // some node cannot read it from the store, but an owner may lend its rows
 	disputed  bool                       // two owners have had different rows in one view, so only its files can be trusted
 	due       bool                       // for compaction, when that was last considered
+	outdated  bool                       // a compaction of it has been discarded; see outdated.go
 	notBefore time.Time                  // of another attempt to compact it
 	failure   error                      // of the last attempt that failed
 }

@@ -66,7 +66,8 @@ type CompactJob struct {
 	Input view.RegionID
 	// Disputed says that the owners have differed, so their agreement now proves nothing.
 	Disputed bool
-	// Damaged has the files of View that have been reported as damaged, sorted.
+	// Damaged has the files of View to whose centroids no new one may be traced, sorted. They are
+	// those that have been reported as damaged, or all of them if the compaction is being repeated.
 	Damaged []string `json:",omitempty"`
 }
 
