@@ -33,7 +33,7 @@ For 400,000 rows of 32 dimensions, in one run each on a busy machine:
 | Three groups of near-duplicates | 6.5 s | 4.1 s |
 
 A routing table now [maps each repeated centroid to its cells](../internal/router/copies.go). `Table.Assign` places a copy in one of them by a hash of its key, and scores nothing.
-So the regions of copies grow and split evenly, as those of distinct rows do. Other rows, and `evict`, score a repeated centroid once in each region. Searches probe all the tied cells, as before.
+So the regions of copies grow and split evenly, as those of distinct rows do. Other rows, and `evict`, score a repeated centroid once in each region. A search begins with the tied cells of the regions that it opens, as before, and reaches the others if it needs more rows.
 
 ## Tests
 
@@ -48,3 +48,7 @@ of the usual size, and the gaps came while single seals took several seconds.
 
 Each oversized cluster costs two more passes over its rows. Preparing a region for routing hashes each of its centroids, and in a collection with repeated centroids each
 lookup hashes its vector. Those were not measured. No format changed.
+
+## Review
+
+See the [independent review](review-of-placement-and-indexes.md).

@@ -24,16 +24,24 @@ The run that first showed it was not profiled. At these rates its keys account f
 
 A view that seals something still begins again, with the keys that remain. With many gateways, each gets fewer turns. A count then does what is left, as it did before.
 
-**What remains.** With the fix, `bulk` 239698 still broke P54 on two cores: counts took 1.0 to 1.7 s, for about 1.3 s after the bulk delete. The first slow ones were sent before the fault.
-Searches took 0.3 to 0.5 s meanwhile, so the cores, which all nodes and clients shared, seem to have been saturated. The same seed held on four cores. Neither run was profiled. The next step is to see whether its
-counts wait for the lookups, which each new view begins again and which run at low priority, or for their queue.
+**What remains.** Each view that seals something has every query node look up again all the keys that are still unsealed, once for each gateway. Counts in that view wait for it.
+That costs a query node about 0.12 s of processor time for each million keys, and takes many times as long when the cores are saturated. So does the first lookup, for a count sent just as the delete is acknowledged.
+
+With the fix, `bulk` 239698 still broke P54 once on two cores, which all nodes and clients shared: counts took 1.0 to 1.7 s, and ended in two bursts. The same seed held once on four cores, and once on two.
+A traced variant, with more bulk deletes and only query nodes failing, had two such bursts. Counts waited up to 0.6 s for the first lookup, and up to 0.9 s for the second, which a new view began
+before the delete was sealed. A page of keys, about 8 ms of work, took up to 0.3 s. Each wait in the queue for slow reads took about 0.1 s, and the gateway's own indexing under 0.1 s.
+
+To carry the lookups over, a query node would have to keep the unsealed keys, so as to test the rows that a view adds. That has not been tried.
 
 ## Tests
 
 `test_first_count_after_a_bulk_delete` allows 1 s. In five runs on four cores the count took 0.11, 0.07, 0.05, 0.07 and 0.05 s, against 1.3 s in two runs before the fix.
 With the background work alone, and no sharing between views, five runs had taken 0.44 to 0.84 s.
 
-That test now passes, and is listed as open only for what remains, which `test/promises/run 239698 bulk 90` shows on two cores.
+That test is required. In five runs on two cores it took 0.08, 0.15, 0.01, 0.06 and 0.05 s.
+
+`test_counts_on_saturated_cores_while_a_bulk_delete_is_sealed` shows what remains, and is expected to fail. In two runs, counts took up to 3.1 and 3.9 s while three million deletes were being sealed,
+against 0.2 s just before, on cores that were as busy.
 
 `TestAViewWithTheSameRowsFetchesNoChangesAgain`.
 
@@ -41,3 +49,7 @@ That test now passes, and is listed as open only for what remains, which `test/p
 
 During a bulk delete, each query node spends up to about one core on lookups that no count may ever use, mostly at low priority. A gateway that serves no reads now indexes those keys too, at 40 to 60 bytes each.
 Deleting three million keys on four cores, with every node on them, took 5.3 and 5.1 s against 4.2 and 4.0 s. No message or file changed its format.
+
+## Review
+
+See the [independent review](review-of-placement-and-indexes.md).

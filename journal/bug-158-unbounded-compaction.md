@@ -17,7 +17,8 @@ A region that has gained 1 GiB, or 8 million rows, is overgrown (`view.Region.Ov
 every search scans it whole, and it is the first to be compacted. New rows go to their nearest cell in the other regions, or make new regions if there are none.
 So no write is refused, and deletes are sealed as usual. `tidewater status` shows `region_overgrown`, with the last compaction's error, or the lack of room or of an index node.
 
-A compaction that was under way when some region became overgrown is [done again](../internal/planner/overgrown.go). Its lineage assumes that rows were compared with that region's centroids.
+A compaction that was under way when some region became overgrown is [done again](../internal/planner/outdated.go). Its lineage assumes that rows were compared with that region's centroids.
+The second attempt traces its centroids to no others, so it is never discarded for that reason.
 
 Holding back the seals was the other choice. A seal takes a log's inserts and deletes together, so that would have stopped deletes from being sealed, and one region's trouble would have refused all of a collection's inserts.
 
@@ -27,7 +28,7 @@ index node, and at most 16, with the rows that it moves from other compactions. 
 ## Tests
 
 `TestSealsStopAddingToARegionThatCannotBeCompacted`, `TestWritesAreSealedBesideAnOvergrownRegionUntilItIsCompacted`,
-`TestACompactionIsRepeatedIfARegionBecomesOvergrownMeanwhile` and `TestAnOvergrownRegionIsReportedWithItsCause`.
+`TestACompactionIsRepeatedIfARegionBecomesOvergrownMeanwhile`, `TestACompactionIsCommittedWhileRegionsKeepBecomingOvergrown` and `TestAnOvergrownRegionIsReportedWithItsCause`.
 
 One run on real processes was too long to keep as a test. With the failpoint `compact/before` set to `fail`, 160,000 rows of 2,048 dimensions were inserted, and one was deleted and sealed.
 The region stopped at 1,063 MiB, and the status named the failure. The count was right, and 100 of 100 rows were found by their own vectors, both then and after the failpoint was cleared.
@@ -37,3 +38,7 @@ The region was compacted within 21 s of that, and the index node's memory peaked
 
 While a region is overgrown, every search of its collection scans a gigabyte's worth of rows. If compaction stays broken, further regions follow, and searches get slower with each.
 That was not measured under load. No file or message changed its format, but all nodes must agree on the limit, so messages between nodes are now at version 31.
+
+## Review
+
+See the [independent review](review-of-placement-and-indexes.md).

@@ -27,3 +27,7 @@ A search never waits for an index. Without one it tests the rows itself, and tha
 
 An index on a path into JSON of over 500 bytes can be missing for a while after a region is loaded, or during a bulk load. Searches that filter on it are slower until it is back. That was not measured.
 An unfinished index takes 8 bytes a row. The total work is as before, so such a search can still keep a share of one core busy on each query node until its indexes are made. No format changed.
+
+## Review
+
+See the [independent review](review-of-placement-and-indexes.md).

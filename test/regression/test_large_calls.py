@@ -118,9 +118,9 @@ def test_count_behind_a_bulk_delete(up):
     assert np.median(times) < 1, f"counts took {times} s, against {usual} before"
 
 
-@bug(157)
+@bug(54)
 def test_first_count_after_a_bulk_delete(up):
-    """As above, but the first count after the deletes is judged too (P54)."""
+    """As above, but the first count after the deletes is judged too (P54). This is the part of bug 157 that is fixed."""
     k = up()
     create(client := k.client())
     k.load("c", np.random.rand(20_000, 4))
@@ -134,6 +134,42 @@ def test_first_count_after_a_bulk_delete(up):
     k.signal("index-1", SIGCONT)
     print(f"the first count took {took:.2f} s")
     assert answered and took < 1, f"the first count {'took' if answered else 'failed after'} {took:.2f} s"
+
+
+@bug(157)
+def test_counts_on_saturated_cores_while_a_bulk_delete_is_sealed(up):
+    """Three million deletes are unsealed, and have been looked up. The cluster's two cores become saturated, which by itself
+    leaves counts under a second. Then the paused index node resumes, and seals the deletes over several views. No count takes a second (P54)."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, shared := random.sample(sorted(cores), min(2, len(cores))))
+    try:
+        k = up()
+    finally:
+        os.sched_setaffinity(0, cores)
+    create(client := k.client())
+    k.load("c", np.random.rand(20_000, 4))
+
+    def longest_count(seconds):
+        longest, end = 0, time.monotonic() + seconds
+        while (began := time.monotonic()) < end:
+            rows = client.query("c", "", ["count(*)"], consistency_level="Bounded", timeout=20)
+            assert rows[0]["count(*)"] == 20_000
+            longest = max(longest, time.monotonic() - began)
+            time.sleep(0.05)
+        return longest
+
+    k.signal("index-1", SIGSTOP)
+    for first in range(10**6, 4 * 10**6, 100_000):
+        body = {"collectionName": "c", "filter": f"id in {list(range(first, first + 100_000))}"}
+        assert eventually(lambda: k.rest("entities/delete", body), 60)
+    longest_count(3)
+    for _ in range(12):
+        k.spawn(["taskset", "-c", ",".join(map(str, shared)), "sh", "-c", "while :; do :; done"])
+    before = longest_count(3)
+    k.signal("index-1", SIGCONT)
+    after = longest_count(12)
+    print(f"the longest count took {before:.2f} s before the seals, and {after:.2f} s during them")
+    assert after < 1, f"a count took {after:.2f} s, against {before:.2f} s before the seals"
 
 
 def string_keys(k, max_length):
