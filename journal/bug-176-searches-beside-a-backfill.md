@@ -21,11 +21,30 @@ This is probable, and not proved. The pace is fixed, and takes no account of how
 In 752975 the 25 slowest calls, of every kind and through both gateways, all began within 0.2 s. In 257813, the only run that recorded it, 2.3 of the three cores were busy on average, and 2.8 during the slowest call.
 The query nodes then used 1.3 cores, against under 0.4 on average. Why only writes were slow in 521368 is not known.
 
+A later look, at the regression test's load on two cores, sampled every thread's processor time and profiled the query nodes. It found two things.
+
+- **The test's own client stalls.** In three runs of three, searches stalled 12.87 s in while the nodes had time to spare. A timer in the third showed Python's garbage collector, which took 116 ms. That stall
+  alone put 12 to 23 searches over the limit, of the 40 that a p99 allows.
+- **All query nodes do their upkeep at once.** The cluster used 1.2 to 1.3 cores on average, and up to all of both in most other slow spells. The three query nodes then took up to 1.2 cores, against under 0.3 on average.
+  Loading compacted regions and applying deltas were 40% of their profile. Each node paces that work (`internal/sealed/pace.go`), but for itself, so nodes that share cores add up.
+
+Slow spells came with busy cores, which does not suggest a lock, but no lock profile was taken. Running that upkeep at a lower priority [was tried before](priorities.md#the-designs), and gained nothing.
+It is not a regression, since 624ed7e does the same. These are all the runs, as the p99 of searches during the backfill, in ms. "Later" is aa893e9 with the fixes up to bug 161.
+
+| The client's garbage collector | 624ed7e | aa893e9 | Later |
+|---|---|---|---|
+| On, as in the test | 33, **82** | **124**, **81** | 50, 43, 39 |
+| Off | 35, 36, 36, 42 | not run | 40, 42, 34 |
+
+The `loads` backfill was also run three times on the later build, on three cores, with its client's collector timed. Every p99 was 20 to 34 ms. The only calls over 80 ms were ten in one run, during
+a 101 ms pause of that collector. The two misses above had no such timer, so the client's part in them is not known.
+
 ## Fix
 
-None yet, and none has been tried. The pace could fall while searches are slow.
+None has been tried, since no defect was found, and what remains is work on speed. The pace could fall while searches are slow, or query nodes on one machine could take turns at their upkeep.
 
 ## Tests
 
 `test_searches_beside_a_backfill`, which is expected to fail, but depends on timing. On two cores it failed in one run of three, with a p99 of 9 ms before the backfill and 151 ms during it. An earlier form of it passed once on three cores.
+Its failures may owe much to its client's stall: with the collector off, it passed seven runs of seven.
 The `loads` profile shows the bug too. A pass of either does not show that it is gone.
