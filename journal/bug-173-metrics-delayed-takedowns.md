@@ -24,4 +24,4 @@ During such a flood an honest scrape waits its turn, for up to 5 s, and an overv
 
 ## Review
 
-It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) read the fix, and found nothing.
+It was fixed by whoever made the review of security. [A second review](review-of-security.md#a-second-review-ordinary-work) timed a scrape and `tidewater status` during such a flood.

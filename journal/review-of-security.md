@@ -82,7 +82,9 @@ These held.
 - 2,000 clients connected at once to a gateway with one core in 1.4 to 1.7 s, and in 2.0 s before. Up to 7 of them lost their first call, and 2 did before. While the gateway was saturated, 500 took 2.0 to 2.6 s, and 0.8 s before.
 - 1,000 nodes' transports, in one process, dialled a node with two cores. All connected in 0.9 s, and in 0.5 s before. With its cores busy, that was 1.6 s and 0.8 s. Those certificates were made by 624ed7e.
   With RSA certificates from an authority made by `openssl`, it was 2.9 s and 1.3 s, and 592 attempts failed and were repeated. Each figure is from one run.
-- The fault scenarios `one-of-each` and `rolling-restart` passed with `-tls` on two cores, as did `test/operations`. Both ran before these two fixes.
+- The fault scenarios `one-of-each` and `rolling-restart` passed with `-tls` on two cores, as did `test/operations`. Those runs were before these two fixes, and the scenarios passed again after them, on four cores.
 - With the fixes, in five runs each on four cores, the test of bug 153 measured 0.64 to 0.92 s of its 2 s, and that of bug 172 measured 1.0 to 1.2 s of its 20 s.
+- On two cores, the test of bug 153 measured 0.91 to 1.15 s in three runs.
+- On a cluster with RSA certificates and 500 more tokens, 200 connections asked a node for its metrics without a pause. Another scrape took 2.1 s, and `tidewater status` 0.05 s.
 
-The limit on metrics, the tokens' shares and the checks in `tidewater certs` were only read.
+The tokens' shares and the checks in `tidewater certs` were only read.
