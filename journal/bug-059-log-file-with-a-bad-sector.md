@@ -21,7 +21,7 @@ Such an error may pass, and may strike a majority at once. So a replica that has
 
 ## Cost
 
-A passing error on one replica now costs a copy of the log. While the error lasts, force-recover counts that replica as empty, as it does any damaged one.
+A passing error on one replica now costs a copy of the log. While the error lasts, force-recover refuses to act until that node is repaired or stopped ([bug 182](bug-182-unreadable-logs-were-replaced.md)).
 
 ## Review
 

@@ -33,3 +33,7 @@ In `test/sdk/node.test.js` the stock SDK meets a released collection, a dropped 
 ## Cost
 
 A Node query that has the form of a page, or is refused unread, throws when it fails, where Milvus would return a `Status`. Calls that succeed do no more work. No format changes.
+
+## Review
+
+See [the independent review](review-of-the-last-fixes.md).

@@ -50,3 +50,11 @@ It also puts the last key into the filter without escaping it, so a key with a b
 ## Cost
 
 None.
+
+## Review
+
+An [independent review](review-of-the-last-fixes.md) checked the argument against the SDK's source. It holds, and for any paging: once the counts are answered truthfully, both iterators have a total of 4 and the same state,
+so any replies give them the same rows. The test compares only the requests' bodies, but the headers do not tell the programs apart either. The iterator's calls are left out of the SDK's telemetry, which is optional and is sent later.
+
+What is shown is that no server can give both programs the right rows. It is not shown that the skip must be silent: an error in place of the last page would protect A, at the price of failing B.
+That has not been tried. To do it only where needed, the gateways would have to share every client's counts for as long as the client lives. Without that, they would have to fail nearly every iteration over a collection that is taking inserts.

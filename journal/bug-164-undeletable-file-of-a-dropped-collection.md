@@ -30,3 +30,5 @@ An independent review found that the fix deleted nothing unless `logs/` could be
 (`TestAFolderThatCannotBeListedKeepsNoRowsOfADroppedCollection`).
 
 It also read the other loops that delete. A ledger's pruning still stops at the first record that it cannot delete. Those records hold no rows, so that costs only space.
+
+See [the independent review](review-of-the-last-fixes.md).

@@ -27,3 +27,5 @@ None.
 ## Review
 
 An independent review found no fault by reading. A gateway learns the drop's epoch before it fails the write, so the lookup cannot be answered from an older catalog.
+
+See [the independent review](review-of-the-last-fixes.md).

@@ -30,3 +30,7 @@ Each reading of a collection's deletes lists one more folder. Each forced shard 
 
 A recovery by an earlier version left no such object. The interval ends by the clock of the node that runs the command.
 If that clock is ahead, a backup that is made just afterwards may need consent too.
+
+## Review
+
+See [the independent review](review-of-the-last-fixes.md).

@@ -24,5 +24,9 @@ A query node already loads a region afresh after any failed read of its local fi
 
 ## Cost
 
-A wrong permission on one replica's file now costs a copy of the log. While such an error lasts, force-recover counts that replica as empty, so look at `tidewater status` before you accept a loss.
+A wrong permission on one replica's file now costs a copy of the log.
 If the shard's whole folder cannot be listed, there is nowhere to put a copy. That is still reported and retried until an operator repairs it.
+
+## Review
+
+See [the independent review](review-of-the-last-fixes.md), which found [bug 182](bug-182-unreadable-logs-were-replaced.md).

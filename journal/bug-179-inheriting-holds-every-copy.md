@@ -24,3 +24,7 @@ It [merges](../internal/lastwrite/inherit.go) as soon as it has fetched as much 
 
 A replica writes the result several times: once for each earlier shard if they all have the whole record, and otherwise a logarithmic number of times. It was not measured.
 It still reads every earlier shard's copy from the store, and each new shard still [keeps the whole](record-of-last-writes.md#what-it-costs).
+
+## Review
+
+See [the independent review](review-of-the-last-fixes.md).

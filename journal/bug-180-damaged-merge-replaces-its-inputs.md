@@ -22,3 +22,7 @@ Both [check every block](../internal/lastwrite/run.go). The merge then fails, re
 ## Cost
 
 One more checksum of each large run that is stored. It was not measured.
+
+## Review
+
+See [the independent review](review-of-the-last-fixes.md).

@@ -24,3 +24,7 @@ A Node client can call `search` with a `limit` and an `offset`.
 ## Cost
 
 None.
+
+## Review
+
+See [the independent review](review-of-the-last-fixes.md).

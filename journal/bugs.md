@@ -218,3 +218,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [179](bug-179-inheriting-holds-every-copy.md) | A new collection held every earlier shard's record of last writes at once | fixed |
 | [180](bug-180-damaged-merge-replaces-its-inputs.md) | A merged run that the local disk had damaged replaced its good inputs | fixed |
 | [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | shown impossible |
+| [182](bug-182-unreadable-logs-were-replaced.md) | Log files that were only unreadable were replaced, although they held the only copies of writes | fixed |

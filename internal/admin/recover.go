@@ -303,10 +303,8 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 	if a.Action == shardlog.ActionForce { // The best log may be too old to name every node that holds a better one.
 		suspects = slices.Sorted(maps.Keys(failures))
 	}
-	for _, node := range suspects {
-		if cause := failures[node]; cause != nil && !errors.Is(cause, failure.NotServed) && isAlive(members, node) {
-			return a, fmt.Errorf("%s is running and may hold the best log, but cannot be consulted (%w); repair it or stop it", nameOf(members, node), cause)
-		}
+	if err := checkConsulted(suspects, members, failures); err != nil {
+		return a, err
 	}
 
 	newest, err := view.Latest(ctx, j.Store, j.id.Collection)
@@ -321,6 +319,16 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 	a.weighLoss(best, newest.Frontier, longest, time.Now())
 	a.force.Shard, a.summary.SilentGateways = j.id, silent
 	return a, nil
+}
+
+// checkConsulted fails if one of the nodes is running, may have a log of the shard, and has not described it.
+func checkConsulted(nodes []transport.Addr, members []meta.Member, failures map[transport.Addr]error) error {
+	for _, node := range nodes {
+		if cause := failures[node]; cause != nil && !errors.Is(cause, failure.NotServed) && isAlive(members, node) {
+			return fmt.Errorf("%s is running and may hold the best log, but cannot be consulted (%w); repair it or stop it", nameOf(members, node), cause)
+		}
+	}
+	return nil
 }
 
 // inspect asks every stream node about the shard, because a log changes its members after the catalog does.
@@ -346,6 +354,9 @@ func (j *shardRecovery) inspect(ctx context.Context, members []meta.Member) (map
 
 // planAfresh plans for a shard that has no replica left. It is to start again from an empty log, on a node that has none.
 func (j *shardRecovery) planAfresh(members []meta.Member, failures map[transport.Addr]error) (shardlog.Plan, error) {
+	if err := checkConsulted(j.placed, members, failures); err != nil {
+		return shardlog.Plan{}, err
+	}
 	c := j.State.Catalog()
 	var spares []transport.Addr
 	for _, node := range withRole(members, meta.StreamRole) {

@@ -108,7 +108,10 @@ func (r *Replica) learn(ro roster) {
 	case ro.epoch > r.known.epoch || r.known.has(r.id) && !ro.has(r.id):
 		r.logger.Warn("no longer a member under this identity; dropping the log", "members", ro.members)
 		r.join(ro)
-		r.disk.due = true // Its answers must go on pointing to the new members.
+		// Files that could not be read may be of this very epoch, and a write would replace them.
+		if !r.ShouldReopen() {
+			r.disk.due = true // Its answers must go on pointing to the new members.
+		}
 	default:
 		r.known = ro
 	}

@@ -121,3 +121,40 @@ func TestUnreadableLogsAreKeptWhileTheShardNeedsThem(t *testing.T) {
 	c.start(c.nodes...)
 	c.commit(1)
 }
+
+// A replica that cannot read its files starts in the first epoch, so any peer's answer is news of a later one.
+func TestUnreadableLogsAreKeptInAShardThatWasOnceForced(t *testing.T) {
+	c := running(t, 0, 3, 0)
+	a, b, _ := c.roles()
+	c.cutPower(a, b)
+	c.run(time.Second)
+	c.forceWithLoss(c.mustPlan(ActionForce, false))
+	c.want(c.nodes...)
+	c.start(a, b)
+	c.awaitWhole(c.nodes...)
+
+	leader, holder, behind := c.roles()
+	c.kill(behind)
+	c.commit(3)
+	c.kill(leader, holder)
+	leader.unreadableDisk, holder.unreadableDisk = true, true
+	c.start(c.nodes...)
+	c.run(5 * time.Second)
+	for _, n := range []*node{leader, holder} {
+		if !n.ShouldReopen() {
+			c.fail("%s has given up on its files", n.addr)
+		}
+		c.kill(n)
+		n.unreadableDisk = false
+	}
+	c.start(c.nodes...)
+	c.commit(1)
+	c.awaitWhole(c.nodes...)
+
+	// One that the shard can do without is still copied afresh.
+	_, n, _ := c.roles()
+	c.kill(n)
+	n.unreadableDisk = true
+	c.start(n)
+	c.awaitWhole(c.nodes...)
+}

@@ -13,6 +13,9 @@ import (
 func (s *Server) inspect(ctx context.Context, ask protocol.AskInspection) (protocol.Inspection, error) {
 	return onReplica(ctx, s, ask.ShardID, func(replica *shard.Replica) (protocol.Inspection, error) {
 		replica.Log.NoteRecord(ask.Record)
+		if err := replica.Log.Unreadable(); err != nil { // The files may hold the best log, and the error may pass.
+			return protocol.Inspection{}, failure.Unavailable.Errorf("%v", err)
+		}
 		return replica.Inspect(), nil
 	})
 }

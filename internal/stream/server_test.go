@@ -6,7 +6,9 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -225,6 +227,31 @@ func TestLostMajorityRefusesUntilForced(t *testing.T) {
 	if len(fenced) != 2 || forced.Log.Epoch != order.LogEpoch {
 		t.Fatalf("the members went from %v to %v, in epoch %d; the other two should have been fenced", before, after, forced.Log.Epoch)
 	}
+}
+
+// Its files may hold the best log, so force-recover must not take it for empty.
+func TestAReplicaThatCannotReadItsLogRefusesInspection(t *testing.T) {
+	r := newRig(t)
+	_, err := r.insert(1)
+	r.check(err)
+	n := r.nodes[r.leader()]
+	for _, each := range r.nodes {
+		each.stop()
+	}
+	r.check(filepath.WalkDir(n.Dir, func(name string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return errors.Join(os.Remove(name), os.Mkdir(name, 0o750))
+	}))
+	n = r.start(n.Net.Self(), n.Dir)
+	waittest.Until(t, "the replica to give its reason", func() bool {
+		inspected, err := protocol.Ask[protocol.Inspection](t.Context(), r.net, n.Net.Self(), protocol.KindInspect, r.shard)
+		if err == nil {
+			t.Fatalf("it reported %+v", inspected.Log)
+		}
+		return errors.Is(err, failure.Unavailable) && strings.Contains(err.Error(), "is a directory")
+	})
 }
 
 func TestShardMovesAndIsDropped(t *testing.T) {
