@@ -71,4 +71,5 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 
 An [independent review](review-of-the-challenge.md) closed the two parts that could be closed: Go's resent deletes, and collections that were dropped before the upgrade. It agrees that the rest cannot be.
 A gap's calls were never recorded, and its older deletes have expired, so each pair of histories above leaves the same data and sends the same request.
-The review's own changes have had no second reader.
+A second reader of the migration found that it skips a dropped shard which has any run, even if the deletes of its gap were never recovered. That is so if the drop ended before a replica had stored them, as it may within moments of the upgrade.
+They are then recovered only if the name is used again before they expire, a week after they were made. This is not fixed. The review's other changes have had no second reader.

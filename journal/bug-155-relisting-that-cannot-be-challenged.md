@@ -16,6 +16,7 @@ The call has the same bytes and headers as the retry of an insert from before th
 
 - **`retry_on_rate_limit=False` works.** Every pymilvus challenge is now the gRPC status `ABORTED`, as that of a delete was. pymilvus resends after it whatever that option says.
 - **The time to send a batch no longer counts.** An absence now ends when the attempt's headers arrive, and not when its rows have been read and decoded.
+- **A first takedown passes in [the hour after an upgrade](#the-hour-after-an-upgrade).** Every pymilvus write used to be challenged then.
 
 No server can fix the other two cases, and we let the takedown win. A [retry ID](../docs/compatibility.md#retry-ids) avoids the challenge, except with auto IDs.
 
@@ -41,14 +42,43 @@ We considered three ways round that, and built none.
 - A schema mismatch makes the client encode again without sleeping, but that times another encoding than the one in question.
 - A call that returns is younger than its timeout. But most calls have none, and a proxy that sets its own would bring back [bug 33](bug-033-slow-retry.md).
 
+### The hour after an upgrade
+
+The record of last writes has [a gap](bug-154-retry-across-a-gap.md) for what 624ed7e sealed. The gap's deletes are recovered, but its calls and its written keys are not. So for an hour any call might be a repeat that would undo a later write.
+
+A delete by keys is the one call that leaves a trace among the deletes. A shard logs all of its keys or none, whether or not they have rows. So if one of them has no delete on record, and no delete of the last hour is missing, the call has not applied there in that hour.
+It is then judged as it would be with no gap. A recovered run's name now says from when it has every delete, which is the end of the last interval whose file had expired, or was lost or damaged.
+A delete on record counts at any age. So the only retry that newly passes is one whose own delete is missing from the record, and is over an hour old (or older than its timeout and 15 s). Bug 154 lets that one through anyway once the hour has ended.
+
+These calls cannot be let through. In each pair the first history must apply and the second must not, and both send the same request and, once compacted, leave the same rows and deletes.
+
+| Call | A new call | A retry |
+|---|---|---|
+| An upsert or insert of a live key | The price was set to 2 in the gap. The seller now sets it to 1 | The price was set to 1, the reply was lost, and it was set to 2. The first call is resent |
+| A delete whose keys were all deleted before | The row was taken down and listed again in the gap. It is now taken down again | The same, but the reply to the first takedown was lost, and that call is resent |
+| A delete by filter | A matching row was listed in the gap, and is now taken down | The delete matched nothing, its reply was lost, and the row was listed. The delete is resent |
+| An insert with auto IDs | Some other row was listed and taken down in the gap. This one is new | This row was listed, the reply was lost, and it was taken down. The insert is resent |
+
+These calls are still challenged too, though we have not shown that they must be.
+
+- **The insert of a fresh key.** No delete on record does not make a key fresh: the retry in the first pair has none either. Only the sealed rows tell them apart, and a stream node has no index of those.
+  The gateway could read the keys from the query nodes, and tell the shard which are absent. That needs a new message and a read in the path of a write, and we did not build it.
+- **A first takedown under an inherited gap,** as when the name's earlier collection had a gap, or a delete before the upgrade, within the hour. An inherited run does not say how far back its deletes are complete.
+  After a restore from another cluster there are no deletes to recover.
+- **A first takedown that arrives before the deletes have been recovered,** if its lookup runs out of time, or one whose hour has a lost or damaged file.
+
 ## Tests
 
 `test_relisting_by_a_caller_that_does_not_retry_rate_limits` and `TestTheUploadOfABatchDoesNotCountAsItsSleep`.
 `test_relisting_by_a_caller_that_cannot_be_challenged` and `test_relisting_in_a_batch_that_is_slow_to_encode` are expected to fail.
 
+For the hour after an upgrade: `TestOnlyAFirstTakedownPassesInTheHourAfterAnUpgrade`, `TestAFirstTakedownPassesOnlyIfTheLastHoursDeletesAreAllKnown` and `TestARecoveredRunSaysHowFarBackItIsComplete`.
+We also upgraded a cluster from 624ed7e once, with two shards and 60,000 deletes. All of 20 first takedowns with `_async=True` applied, and none did without this fix. An insert, a delete and an upsert whose replies a proxy had withheld across the upgrade were all stopped.
+
 ## Cost
 
 A challenged insert or drop gets a gRPC error instead of code 8, so a proxy counts it as a failed call. A call that passes is held for longer by the time that its upload took.
+In the hour after a gap a takedown is looked up twice. In that upgrade the median one took 11 ms. A recovered run's name may end in `-from-` and a timestamp.
 
 ## Review
 
@@ -61,5 +91,4 @@ An [independent review](review-of-the-challenge.md) checked both arguments again
 
 The second argument shows that no gateway can be right in every case. It does not show that such a batch must usually fail: that follows from letting the takedown win.
 
-One case is not shown to be impossible. For an hour after an upgrade, an `_async=True` write fails even if it is a fresh key's insert or a first takedown. The recovered deletes
-could clear those, if a recovered run said how far back it is complete. That has not been tried.
+The review also suggested that the recovered deletes could clear calls in the hour after an upgrade. The change that followed has had no second reader.

@@ -6,7 +6,7 @@ Its verdict on each bug's argument is in that bug's file.
 ## What it found
 
 - Two parts of bug 154 could be closed, and now are: the Go SDK's resent deletes, and a collection that was dropped before the upgrade.
-- For an hour after an upgrade from 624ed7e, every pymilvus takedown in a collection with a gap is challenged. It takes 130 ms, and fails with `_async=True`. That is older than these changes, and is part of bug 155.
+- For an hour after an upgrade from 624ed7e, every pymilvus takedown in a collection with a gap is challenged. It takes 130 ms, and fails with `_async=True`. That is older than these changes, and is part of bug 155. First takedowns have since been spared.
 - The compatibility page still gave code 8 for a challenge.
 
 ## What held

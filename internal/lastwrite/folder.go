@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -19,6 +20,8 @@ import (
 const (
 	// nameFormat gives the format's version, the fields of a header, and the number of a part.
 	nameFormat = "v1-%d-%d-%d-%d-%x-%x.%d"
+	// completeSuffix and the header's completeFrom end the name, if that is not zero.
+	completeSuffix = "-from-"
 	// partBytes is the most that one object holds, and so what a transfer keeps in memory.
 	partBytes = 4 << 20
 	// readsAtOnce hides the store's latency, since each seal adds a small run.
@@ -41,11 +44,19 @@ type folder struct {
 }
 
 func (f *folder) objectName(h header, part int64) string {
-	return f.path + fmt.Sprintf(nameFormat, uint64(h.after), uint64(h.through), uint64(h.lost), h.count, h.checksum, h.nonce, part)
+	name := f.path + fmt.Sprintf(nameFormat, uint64(h.after), uint64(h.through), uint64(h.lost), h.count, h.checksum, h.nonce, part)
+	if h.completeFrom != 0 {
+		name += fmt.Sprintf("%s%d", completeSuffix, uint64(h.completeFrom))
+	}
+	return name
 }
 
 func parseName(object string) (h header, ok bool) {
-	_, err := fmt.Sscanf(path.Base(object), nameFormat, &h.after, &h.through, &h.lost, &h.count, &h.checksum, &h.nonce, new(int))
+	name, from, hasSuffix := strings.Cut(path.Base(object), completeSuffix)
+	_, err := fmt.Sscanf(name, nameFormat, &h.after, &h.through, &h.lost, &h.count, &h.checksum, &h.nonce, new(int))
+	if err == nil && hasSuffix {
+		_, err = fmt.Sscanf(from, "%d", &h.completeFrom)
+	}
 	return h, err == nil && h.count >= 0
 }
 
@@ -153,6 +164,20 @@ func (c coverage) unrecovered() []takedown.Interval {
 	return takedown.Interval{Through: c.lost}.Without(held)
 }
 
+// deletesLost returns the time up to which the runs may lack a delete. It is before lost if the gap's last deletes were all recovered.
+func (c coverage) deletesLost() hlc.Timestamp {
+	var complete []takedown.Interval
+	for _, r := range c.runs {
+		switch {
+		case !r.recovered():
+			complete = append(complete, takedown.Interval{After: r.after, Through: r.through})
+		case r.completeFrom != 0:
+			complete = append(complete, takedown.Interval{After: r.completeFrom - 1, Through: r.through})
+		}
+	}
+	return endOf(takedown.Interval{Through: c.lost}.Without(complete))
+}
+
 // choose returns the runs that are worth reading, and the interval that they cover without a gap. Every write up to
 // sealed has been stored, so a gap before that time is a loss. A later one is a seal that is still running.
 func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through hlc.Timestamp) {
@@ -167,7 +192,7 @@ func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through 
 	}
 	slices.SortFunc(all, func(a, b header) int {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.after, b.after), cmp.Compare(b.through, a.through),
-			cmp.Compare(a.lost, b.lost), cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.nonce, b.nonce))
+			cmp.Compare(a.lost, b.lost), cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.nonce, b.nonce), cmp.Compare(a.completeFrom, b.completeFrom))
 	})
 	for _, h := range slices.Compact(all) {
 		switch {

@@ -314,6 +314,8 @@ type Answer struct {
 	Written hlc.Timestamp
 	// PastDeletes has that of a delete of each key in Query.Deleted, if the query asks for them.
 	PastDeletes []hlc.Timestamp
+	// PastDeletesLost is the time up to which those may lack something. It is no later than OfDeletesAndCalls.Lost.
+	PastDeletesLost hlc.Timestamp
 
 	OfDeletesAndCalls, OfWritten Coverage
 	// Inherits says that the name has had an earlier collection, whose record may lack something up to InheritedLost.
@@ -357,6 +359,7 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	}
 	if q.PastDeletes {
 		deletedAt, a.PastDeletes = deletedAt[:len(keys)], deletedAt[len(keys):]
+		a.PastDeletesLost = c.deletesLost()
 	}
 	for _, t := range deletedAt {
 		a.Deleted = max(a.Deleted, t)

@@ -398,6 +398,31 @@ func TestDeletesFromBeforeAnUpgradeAreRecoveredAndKept(t *testing.T) {
 	})
 }
 
+// Bug 155.
+func TestARecoveredRunSaysHowFarBackItIsComplete(t *testing.T) {
+	for missing, want := range []hlc.Timestamp{11, 12, 13, 0} { // The last has every file.
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+			r.stop()
+			for i, deleted := range [][]schema.Key{keysOf(1, 1), nil, keysOf(2, 1)} {
+				newest := r.write(keysOf(9, 1), deleted, 0)
+				if i != missing {
+					r.recordForRestores()
+				}
+				r.segment.Trim(newest)
+			}
+			for range 2 {
+				r.restart()
+				got := r.record.LookUp(t.Context(), Query{Deleted: keysOf(1, 1), PastDeletes: true, Segment: r.segment, Need: 13, Patience: time.Second})
+				if got.Failed || got.PastDeletesLost != want || got.OfDeletesAndCalls.Lost != 13 {
+					t.Errorf("without file %d, the answer is %+v", missing, got)
+				}
+				r.remove(r.objects("takedowns/")...) // The next replica has only the stored run.
+			}
+		})
+	}
+}
+
 // droppedBeforeTheUpgrade makes collection 1, whose two shards have deleted keys 1 and 2 at 11, and drops it with no record of last writes.
 func droppedBeforeTheUpgrade(t *testing.T, store blob.Store) {
 	for _, collections := range [][]*catalog.Collection{{{ID: 1, Name: "c", Shards: make([]catalog.Shard, 2)}}, nil} {

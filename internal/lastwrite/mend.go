@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/takedown"
 )
 
@@ -37,7 +38,7 @@ func (f *folder) deletesIn(ctx context.Context, gap takedown.Interval) (*run, er
 		}
 	}()
 	var entries []entry
-	err := takedown.NewRecord(f.store, uint64(f.owner.Collection)).ScanShard(ctx, f.owner.Index, gap, func(batch []takedown.Entry) error {
+	missing, err := takedown.NewRecord(f.store, uint64(f.owner.Collection)).ScanShard(ctx, f.owner.Index, gap, func(batch []takedown.Entry) error {
 		for _, e := range batch {
 			entries = append(entries, entry{shorten(e.Key), e.Time})
 		}
@@ -60,7 +61,19 @@ func (f *folder) deletesIn(ctx context.Context, gap takedown.Interval) (*run, er
 	for _, r := range sorted {
 		cursors, size = append(cursors, r.cursor()), size+r.size()
 	}
-	return merge(f.dir, header{after: gap.After, through: gap.Through, lost: gap.Through}, cursors, size)
+	h := header{after: gap.After, through: gap.Through, lost: gap.Through}
+	if incomplete := max(gap.After, endOf(missing)); incomplete < gap.Through {
+		h.completeFrom = incomplete + 1
+	}
+	return merge(f.dir, h, cursors, size)
+}
+
+// endOf returns the end of the last of some rising intervals, or zero if there are none.
+func endOf(intervals []takedown.Interval) hlc.Timestamp {
+	if len(intervals) == 0 {
+		return 0
+	}
+	return intervals[len(intervals)-1].Through
 }
 
 // putMissing stores those of some runs that a listing lacks.

@@ -146,7 +146,7 @@ func (s Shard) addRecovered(ctx context.Context, deletes *run, namesakes []names
 		return err
 	}
 	// A shard inherits only once, so one that has already done so is given a copy.
-	deletes.through, deletes.lost = 0, 0
+	deletes.through, deletes.lost, deletes.completeFrom = 0, 0, 0
 	for _, n := range namesakes {
 		for index, objects := range n.byShard {
 			sharesKeys := len(n.byShard) != s.Shards || index == s.ID.Index

@@ -52,6 +52,8 @@ type header struct {
 	checksum uint64
 	// nonce tells one attempt at a merge from another. It is zero in other runs.
 	nonce uint32
+	// completeFrom, unless zero, is the time from which a recovered run has every delete.
+	completeFrom hlc.Timestamp
 }
 
 func (h header) inherited() bool { return h.through == 0 }

@@ -136,7 +136,28 @@ func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, s
 	if g.AnyAge && c.unread(appliedCalls) > since {
 		likely = since
 	}
-	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely)) || c.mayRepeatFromGap(deleted)
+	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely) && !c.isFirstTakedown(deleted, likely)) || c.mayRepeatFromGap(deleted)
+}
+
+// isFirstTakedown reports whether a takedown has a key with no delete on record, and every delete after likely is on record.
+// A shard applies all of a call's keys or none, so the call then cannot have applied since, even if the record lacks some calls.
+func (c *lateCheck) isFirstTakedown(deleted []schema.Key, likely hlc.Timestamp) bool {
+	if !c.takedown || len(deleted) == 0 {
+		return false
+	}
+	if c.past == nil || len(c.past.PastDeletes) != len(deleted) || c.unread(deletedKeys) != 0 {
+		c.need(deletedKeys, c.mark(deletedKeys))
+		return false
+	}
+	if c.lostGiven(deletedKeys, c.past.PastDeletesLost) > likely {
+		return false
+	}
+	for i, key := range deleted {
+		if _, remembered := c.find(deletedKeys, key.Hash(), 0); !remembered && c.past.PastDeletes[i] == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // mayRepeatFromGap reports whether a takedown may have applied in a gap, and would now erase a later write. The record lacks
@@ -256,7 +277,12 @@ func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
 
 // lost returns the time up to which a table and the record may both lack writes for good, or zero.
 func (c *lateCheck) lost(which table) hlc.Timestamp {
-	lost := min(c.coverage(which).Lost, c.mark(which))
+	return c.lostGiven(which, c.coverage(which).Lost)
+}
+
+// lostGiven is lost, given the time up to which this collection's own record may lack those writes.
+func (c *lateCheck) lostGiven(which table, unrecorded hlc.Timestamp) hlc.Timestamp {
+	lost := min(unrecorded, c.mark(which))
 	if c.past != nil {
 		lost = max(lost, min(c.past.InheritedLost, c.inheritedUpTo(which)))
 	}

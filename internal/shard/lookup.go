@@ -70,7 +70,8 @@ func (l *leader) startLookup(s submission, n needs) bool {
 	}
 	q.Inserted, q.Deleted = guardedKeys(s.Attempt)
 	if s.Takedown {
-		q.Patience, q.PastDeletes = takedownPatience, s.Guard.GapsSince != 0
+		// Past deletes matter only after a gap, so most takedowns ask for them only if the first answer did not settle the verdict.
+		q.Patience, q.PastDeletes = takedownPatience, s.Guard.GapsSince != 0 || s.past != nil
 	}
 	s.staged, s.lookups = false, s.lookups+1
 	waiting := &lookup{s, l.ticked + q.Patience*3/2}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -277,6 +278,102 @@ func TestAnOldGoDeleteAcrossAnUpgrade(t *testing.T) {
 	byFilter.GapsSince, byFilter.Unkeyed = before, true
 	if got := s.try(oneDelete(5), byFilter); got != protocol.Applied {
 		t.Errorf("a takedown by filter has the verdict %v", got)
+	}
+}
+
+// upgradedShard has just been upgraded from a build that kept no record of last writes. That build listed keys 1 to 4,
+// took down 1 and 2, listed 2 again and updated 3. Its tables have forgotten it all. It recorded its deletes
+// for restores in two files, of which the first ends two hours before the second, and spoil may alter that record.
+func upgradedShard(t *testing.T, spoil func(store blob.Store, older, newer string) error) *recordedShard {
+	s := newRecordedShard(t, nil)
+	var files []string
+	seal := func() {
+		floor, newest := s.segment.Bounds()
+		var deletes []takedowns.Entry
+		for _, c := range s.changes() {
+			for _, key := range c.Deletes {
+				deletes = append(deletes, takedowns.Entry{Key: takedowns.DigestOf(key), Time: c.Time})
+			}
+		}
+		if err := takedowns.NewRecord(s.where.Store, 1).AddSealed(t.Context(), 0, takedowns.Interval{After: floor, Through: newest}, deletes); err != nil {
+			t.Fatal(err)
+		}
+		objects, err := s.where.Store.List(t.Context(), "takedowns/")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, object := range objects {
+			if !slices.Contains(files, object.Name) {
+				files = append(files, object.Name)
+			}
+		}
+		s.seal(false)
+	}
+	s.try(oneDelete(7), protocol.Guard{})
+	seal()
+	s.wait(2 * time.Hour)
+	for _, w := range []schema.Write{wideRow(1, 1), wideRow(2, 1), wideRow(3, 1), wideRow(4, 1), oneDelete(1), oneDelete(2), wideRow(2, 2), wideRow(3, 2), wideRow(7, 1)} {
+		s.try(w, protocol.Guard{})
+	}
+	seal()
+	for which := range tables {
+		s.table(which).forgetAll(s.newest)
+	}
+	if err := spoil(s.where.Store, files[0], files[1]); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// Bug 155.
+func TestOnlyAFirstTakedownPassesInTheHourAfterAnUpgrade(t *testing.T) {
+	s := upgradedShard(t, func(blob.Store, string, string) error { return nil })
+	for i, c := range []struct {
+		what    string
+		write   schema.Write
+		unkeyed bool
+		want    protocol.Verdict
+	}{
+		{"a resent insert over a takedown", wideRow(1, 1), false, protocol.Superseded},
+		{"a resent delete over a relisting", oneDelete(2), false, protocol.Superseded},
+		{"the same, two hours late", oneDelete(7), false, protocol.Superseded},
+		{"a resent delete of several keys", schema.Write{Deletes: []schema.Key{{Int: 1}, {Int: 2}}}, false, protocol.Superseded},
+		{"a resent upsert over a later one", wideRow(3, 1), false, protocol.Superseded},
+		{"a delete by filter", oneDelete(4), true, protocol.Superseded},
+		{"a first takedown", oneDelete(4), false, protocol.Applied},
+		{"one that also has a key which was deleted before", schema.Write{Deletes: []schema.Key{{Int: 2}, {Int: 3}}}, false, protocol.Applied},
+	} {
+		g := s.pymilvus(uint64(i + 1))
+		g.Unkeyed = c.unkeyed
+		if got := s.try(c.write, g); got != c.want {
+			t.Errorf("%s has the verdict %v, want %v", c.what, got, c.want)
+		}
+	}
+	// A delete that is only in the tables counts too.
+	s.try(oneDelete(5), protocol.Guard{})
+	s.try(wideRow(5, 1), protocol.Guard{})
+	if got := s.try(oneDelete(5), s.pymilvus(50)); got != protocol.Superseded {
+		t.Errorf("a resent delete that had not been sealed has the verdict %v", got)
+	}
+}
+
+// Bug 155.
+func TestAFirstTakedownPassesOnlyIfTheLastHoursDeletesAreAllKnown(t *testing.T) {
+	ctx := t.Context()
+	for name, c := range map[string]struct {
+		spoil func(store blob.Store, older, newer string) error
+		want  protocol.Verdict
+	}{
+		"older deletes have expired": {func(store blob.Store, older, _ string) error { return store.Delete(ctx, older) }, protocol.Applied},
+		"recent ones are lost":       {func(store blob.Store, _, newer string) error { return store.Delete(ctx, newer) }, protocol.Superseded},
+		"recent ones are damaged": {func(store blob.Store, _, newer string) error {
+			return errors.Join(store.Delete(ctx, newer), store.Put(ctx, newer, []byte("damage")))
+		}, protocol.Superseded},
+	} {
+		s := upgradedShard(t, c.spoil)
+		if first, resent := s.try(oneDelete(4), s.pymilvus(1)), s.try(oneDelete(2), s.pymilvus(2)); first != c.want || resent != protocol.Superseded {
+			t.Errorf("%s: the verdict is %v for a first takedown, and %v for a resent one", name, first, resent)
+		}
 	}
 }
 

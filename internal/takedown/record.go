@@ -174,31 +174,38 @@ func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit fun
 
 // ScanShard passes to visit, in batches, all that is left of one shard's deletes in an interval. Some may come twice.
 // Unlike Scan it fails if the store does, so whatever it leaves out has expired, or is lost or damaged.
-func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit func([]Entry) error) error {
+// It returns the parts of wanted in which that may be so, oldest first.
+func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit func([]Entry) error) (gaps []Interval, err error) {
 	// The file that has the interval's end may reach beyond it, and be in a later hour's folder.
 	files, err := r.list(ctx, Interval{wanted.After, hlc.Max})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	files = slices.DeleteFunc(files, func(f file) bool { return f.shard != shard || f.count == 0 || f.After >= wanted.Through })
+	files = slices.DeleteFunc(files, func(f file) bool { return f.shard != shard || f.After >= wanted.Through })
+	var covered []Interval
 	for some := range slices.Chunk(files, readsAtOnce) {
-		batches := make([][]Entry, len(some))
+		batches, good := make([][]Entry, len(some)), make([]bool, len(some))
 		var reads errgroup.Group
 		for i, f := range some {
 			reads.Go(func() (err error) {
-				batches[i], _, err = r.read(ctx, f)
+				batches[i], good[i], err = r.read(ctx, f)
 				return err
 			})
 		}
 		if err := reads.Wait(); err != nil {
-			return err
+			return nil, err
+		}
+		for i, f := range some {
+			if good[i] {
+				covered = append(covered, f.Interval)
+			}
 		}
 		outside := func(e Entry) bool { return e.Time <= wanted.After || e.Time > wanted.Through }
 		if err := visit(slices.DeleteFunc(slices.Concat(batches...), outside)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return wanted.Without(covered), nil
 }
 
 // list returns the files that may hold deletes in an interval.
