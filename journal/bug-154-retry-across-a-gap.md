@@ -72,4 +72,8 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 An [independent review](review-of-the-challenge.md) closed the two parts that could be closed: Go's resent deletes, and collections that were dropped before the upgrade. It agrees that the rest cannot be.
 A gap's calls were never recorded, and its older deletes have expired, so each pair of histories above leaves the same data and sends the same request.
 A second reader of the migration found that it skips a dropped shard which has any run, even if the deletes of its gap were never recovered. That is so if the drop ended before a replica had stored them, as it may within moments of the upgrade.
-They are then recovered only if the name is used again before they expire, a week after they were made. This is not fixed. The review's other changes have had no second reader.
+The migration now fills such gaps (`TestACollectionThatWasDroppedBeforeItsDeletesWereRecovered`). It does not see a drop that ends after it has begun. If such a drop also comes before any replica has stored those deletes,
+they are recovered only if the name is used again within their week. Only a retry that is more than a week late could then undo one.
+
+That reader also noted, without a test, that a catalog version which cannot be read keeps the migration from finishing, and that the node's pymilvus inserts are challenged until it can be.
+The review's other changes have had no second reader.

@@ -473,6 +473,31 @@ func TestACollectionThatWasDroppedBeforeTheUpgradePassesOnItsDeletes(t *testing.
 	}
 }
 
+// Bug 154. The drop stores the shard's unsealed writes, so it has a run, but none with the deletes from before the upgrade.
+func TestACollectionThatWasDroppedBeforeItsDeletesWereRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := blob.NewMemory()
+		for _, collections := range [][]*catalog.Collection{{{ID: 1, Name: "c", Shards: make([]catalog.Shard, 1)}}, nil} {
+			if _, err := catalog.NewLedger(store).Update(t.Context(), func(c *catalog.Catalog) error { c.Collections = collections; return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r := newReplica(t, shardOf(store, 1, 0, 1), 10)
+		r.stop()
+		deleted := r.write(nil, keysOf(1, 2), 0)
+		r.recordForRestores()
+		r.segment.Trim(deleted)
+		r.drop()
+		new(Migration).Run(t.Context(), store, t.TempDir(), slog.New(slog.DiscardHandler))
+		if err := takedown.Prune(t.Context(), store, time.Now().Add(2*takedown.Retention)); err != nil {
+			t.Fatal(err)
+		}
+		if got := newReplica(t, shardOf(store, 4, 0, 1), 100).ask(keysOf(1, 3), 0); got.Failed || len(got.Down) != 2 {
+			t.Errorf("a week later, the answer of the name's next collection is %+v", got)
+		}
+	})
+}
+
 func TestAMigrationThatFailsHoldsUpNoOtherName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &flakyStore{Store: blob.NewMemory()}

@@ -104,7 +104,7 @@ func (m *Migration) dropped(ctx context.Context, store blob.Store) ([]*catalog.C
 	return slices.DeleteFunc(all, func(def *catalog.Collection) bool { return def.Name == "" || !latest.Dropped(def.ID) }), err
 }
 
-// recordDropped stores the deletes of a dropped collection, unless it has a record already or had no deletes.
+// recordDropped stores the deletes of a dropped collection, unless its record has them already or it had none.
 func recordDropped(ctx context.Context, store blob.Store, dir string, def *catalog.Collection) error {
 	s := Shard{Store: store, ID: catalog.ShardID{Collection: def.ID}, Name: def.Name, Shards: len(def.Shards)}
 	namesakes, err := s.listNamesakes(ctx)
@@ -114,12 +114,15 @@ func recordDropped(ctx context.Context, store blob.Store, dir string, def *catal
 	own := slices.IndexFunc(namesakes, func(n namesake) bool { return n.id == def.ID })
 	deletes, needed := map[int]*run{}, own >= 0
 	for index := range s.Shards {
-		if own >= 0 && len(wholeRuns(namesakes[own].byShard[index])) > 0 {
-			continue
-		}
 		s.ID.Index = index
 		f := s.lasting()
 		f.dir = dir
+		if own >= 0 && len(wholeRuns(namesakes[own].byShard[index])) > 0 {
+			if err := f.fillGaps(ctx, wholeRuns(namesakes[own].byShard[index])); err != nil {
+				return err
+			}
+			continue
+		}
 		r, err := f.deletesIn(ctx, takedown.Interval{Through: hlc.Max})
 		if err != nil {
 			return err
@@ -133,6 +136,29 @@ func recordDropped(ctx context.Context, store blob.Store, dir string, def *catal
 	for index, r := range deletes {
 		s.ID.Index = index
 		if err := s.addRecovered(ctx, r, namesakes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillGaps stores the deletes that a dropped shard's runs lack. The drop may have come before any replica had recovered them.
+func (f *folder) fillGaps(ctx context.Context, stored []header) error {
+	chosen, lost, _ := choose(stored, hlc.Max)
+	c := coverage{lost: lost}
+	for _, h := range chosen {
+		c.runs = append(c.runs, &run{header: h})
+	}
+	for _, gap := range c.unrecovered() {
+		r, err := f.deletesIn(ctx, gap)
+		if err != nil {
+			return err
+		}
+		if r.count > 0 {
+			err = f.put(ctx, r)
+		}
+		r.close()
+		if err != nil {
 			return err
 		}
 	}
