@@ -8,3 +8,5 @@ The machine has 32 cores, and other work was running on the cores that a run did
 | aa893e9 | The fault suite, on six clusters side by side | 5328543737068617384 | 39 scenarios passed and none failed. We stopped it there for lack of time |
 | aa893e9 | The simulator | 10,000, from 28156000 | Passed: 346,089 faults, 6,174,434 acknowledged writes and 6,765,177 answers |
 | aa893e9 | The API fuzzer, on two cores | From 12452904 | **Failed** after 8 minutes, on seed 12452907: [bug 169](bug-169-write-during-a-drop.md) |
+| d0e37a9 | The API fuzzer, for an hour on two cores | 30, from 211415866 | Passed. For its last 12 minutes it shared eight cores with other tests |
+| 48ea508 | The standard workload against 624ed7e | | [The cost](../docs/performance.md#what-the-correctness-fixes-cost) |
