@@ -81,7 +81,7 @@ An independent review found four faults on real processes. Each is fixed, and ha
 |---|---|---|
 | **A takedown was undone** when a copy was restored under its original's name, with no fault at all | The write and the delete were both in the original. A change does not list its own collection, so the write seemed to follow its drop. Two changes in one log are now ordered by their times | `test_restore_of_a_copy_under_its_originals_name_undoes_no_takedown` |
 | **A takedown was undone** after the store had been rolled back | A new copy had an ID that a write in an earlier backup took for a dropped collection's. A backup's positions now count only for the collections that it lists. A delete's current position also overrules any that a write has | `test_restore_undoes_no_takedown_in_a_copy_that_was_made_after_the_store_was_rolled_back` |
-| A newer row was left out, with no warning | A restore had repeated an older delete in the open copy, where it looked like a new takedown. Such deletes are now marked, and a later restore judges the delete that they repeat | `test_restore_keeps_a_row_written_before_an_earlier_restore_repeated_its_takedown` |
+| A newer row was left out, with no warning | A restore had repeated an older delete in the open copy, where it looked like a new takedown. Such deletes now carry the position of the delete that they repeat (see the second review) | `test_restore_keeps_a_row_written_before_an_earlier_restore_repeated_its_takedown` |
 | A newer row was left out | `force-recover` repeated deletes without their positions. They now keep them, which adds two fields to its messages | `test_restore_keeps_a_row_written_before_force_recover_repeated_its_takedown` |
 
 From reading alone, a delete's position is now also at least its barrier's time, since a forced recovery empties the mirror that it was read from.
@@ -94,7 +94,6 @@ These held:
 
 One from 624ed7e undid no takedown, but left out and listed three newer rows. That program did not mark an original as copied, so its writes are recorded only from its next restore on.
 Resent calls, and a gateway that does not yet list a copy, were checked only by reading. A restore keeps the number of shards, so relatives never differ in that.
-After a rollback, a restore still finds a backup's note of a relative by its ID alone, which a new copy may have reused. That was not tried.
 
 **The impossibility argument holds.** The two histories differ only in the real-time order of two calls that no message connects, and an operator's restore sees the same state in both.
 Its premises are that both calls are taken, that the client passes nothing from one to the other, and that the clocks' error has no bound. It proves less than the code gives up, though.
@@ -102,3 +101,24 @@ It covers a split through which nothing passes, whereas the code also gives up o
 To order those cases, a takedown would have to wait longer, or depend on another service. That is a choice and not an impossibility, and the rows concerned are listed.
 
 Of the changed tests, the shard's `TestAnUnknownVersionIsRefused` had stopped trying the next version of a snapshot, and now does so again. The others are at least as strict as before.
+
+### The second review
+
+Another independent review attacked those fixes, and asked only whether a takedown can be undone. It found five ways. The first three were shown on real processes, and no longer happen there. The others were found by reading.
+
+| What happened | Cause and fix | Test |
+|---|---|---|
+| A restore repeated a takedown in the open copy. A standby's later backup, restored under the copy's name, had the row again | The first review's fix passed over a restore's own deletes, and relied on their source. But a source's deletes from before the backup are not read, and its record may be gone, or it may not be related to that backup. Such a delete now always counts. It carries the position of the last delete that it repeats, and only a write that follows that, or the repetition, keeps the row | `TestARestoresOwnDeleteCountsWithoutTheRecordOfItsSource`, and three cases of `TestAWriteAndADeleteAreOrderedByTheirPositionsAndNotByTheirTimes` |
+| After a rollback of the store, every takedown in a new copy was undone, with no warning | The copy had the ID of one that the backup had noted as dropped, and so as having no later deletes. A backup's note must now match the name and the time of opening too. A restore's note does not apply to a collection that opened after it | `TestABackupsNoteOfADroppedCopyIsNotAppliedToANewOneWithItsID`, `TestARestoresNoteOfADroppedCopyIsNotAppliedToANewOneWithItsID` |
+| A key was taken down and listed again, and a rollback lost the new row. A later backup, when restored, had the row that had been taken down | An earlier backup's copy of the lost write overruled the takedown. Writes that `force-recover` gave up now count only for the backups made before it | `TestAWriteThatWasGivenUpOverrulesNoTakedownInALaterBackup` |
+| A rollback made the cluster forget a copy. The deletes that backups had copied from it were passed over once its ID was used again | The two collections were taken for one. They are now kept apart | `TestACopyThatTheClusterHasForgottenKeepsItsDeletesAndLeavesAGap` |
+| That copy's deletes since the last backup were lost, and the restore did not say so | Only collections in other clusters had such a gap. A restore of a backup from before the rollback now asks for consent | The same |
+
+Three more guards against reused IDs have no test. The search for writes stops at a collection that is its own ancestor, where it would have gone round for ever. It disregards a copy that opened after
+the writes in question, and a backup's checkpoints for a collection which that backup does not list. By reading, a client's own delete of the same key is never mistaken for a restore's, since each log entry has its own positions.
+
+**Cost.** A restore repeats each relative's latest deletes together, with one position. A row that was written between two of them, or to a third collection before the repetition, may therefore be left out of a later restore. Its key is listed if the write is on record.
+Finding those keys takes a read of the whole record of writes. No format changed.
+
+**What remains.** Only the name and the time of opening tell apart two collections with one ID. If a collection is created, not restored, after a rollback, and gets both the ID and the name of one that was lost, a restore takes it for that one,
+and does not warn that the lost one's last deletes are missing. Two of the guards compare times from before and after the rollback, and so assume that the clocks' error is less than the time that a rollback takes.

@@ -149,8 +149,8 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 	if err != nil {
 		return false, err
 	}
-	var keys []schema.Key
-	for _, r := range relatives {
+	keys, last := make([][]schema.Key, len(relatives)), make([]hlc.Timestamp, len(relatives))
+	for i, r := range relatives {
 		id := r.GlobalID()
 		position, known := f.Positions[id]
 		if r.ID == f.Target || position >= f.Until {
@@ -164,8 +164,8 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 			return false, errBehind
 		}
 		for _, change := range recent.Changes {
-			if change.Time <= f.Until {
-				keys = append(keys, change.Deletes...)
+			if change.Time <= f.Until && len(change.Deletes) > 0 {
+				keys[i], last[i], found = append(keys[i], change.Deletes...), max(last[i], change.Time), true
 			}
 		}
 		f.Positions[id] = max(position, recent.Through)
@@ -182,24 +182,28 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 	if err != nil {
 		return false, err
 	}
-	for batch := range slices.Chunk(keys, keysPerDelete) {
-		if err := s.deleteRestored(ctx, f.Target, batch); err != nil {
-			return false, err
+	for i, r := range relatives {
+		source := takedown.Position{Collection: uint64(r.ID), Time: last[i], Current: true}
+		for batch := range slices.Chunk(keys[i], keysPerDelete) {
+			if err := s.deleteRestored(ctx, f.Target, batch, source); err != nil {
+				return false, err
+			}
 		}
 	}
-	return len(keys) > 0, nil
+	return found, nil
 }
 
 // deleteRestored deletes the rows that a restore wrote under some keys, and none that a client has
 // written since the target opened. The deletes are conditional, so that holds however late they arrive.
-func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []schema.Key) error {
+func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []schema.Key, source ...takedown.Position) error {
 	for {
 		restored, at, err := s.stillRestored(ctx, target, keys)
 		if err != nil || len(restored) == 0 {
 			return err
 		}
 		n := gateway.ConditionalBatch(restored)
-		_, skipped, err := s.Gateway.WriteIf(ctx, target, gateway.Mutation{Deletes: restored[:n], Restore: true}, protocol.Condition{UnchangedSince: at})
+		m := gateway.Mutation{Deletes: restored[:n], Restore: true, Repeats: source}
+		_, skipped, err := s.Gateway.WriteIf(ctx, target, m, protocol.Condition{UnchangedSince: at})
 		keys = slices.Concat(skipped, restored[n:])
 		if err != nil || len(keys) == 0 {
 			return err

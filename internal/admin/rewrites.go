@@ -26,6 +26,8 @@ type WritesAnswer struct {
 	Checkpoints takedown.Checkpoints
 	// No write later than CompleteAfter is missing.
 	CompleteAfter hlc.Timestamp
+	// Lost are the intervals whose writes force-recover may have given up.
+	Lost []takedown.Interval
 	// Parent, unless empty, is the collection whose writes up to BackupTime this one was restored with.
 	Parent     catalog.GlobalID
 	BackupTime hlc.Timestamp
@@ -49,11 +51,16 @@ func (s *Server) writes(ctx context.Context, q WritesQuery, out reply) error {
 		return err
 	}
 	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID.In(s.ClusterID) == q.In })
-	if i < 0 || len(all[i].Shards) == 0 {
+	// One that opened after the writes in question is another collection, to which a rolled-back store has given the same ID.
+	if i < 0 || len(all[i].Shards) == 0 || all[i].Origin != nil && q.Through != 0 && q.Through < all[i].Origin.Opened {
 		return out.answer(WritesAnswer{CompleteAfter: q.Through})
 	}
 	def, answer := all[i], WritesAnswer{}
 	answer.Checkpoints, err = takedown.ReadCheckpoints(ctx, s.Store, uint64(q.DeletedIn), uint64(def.ID))
+	if err != nil {
+		return err
+	}
+	answer.Lost, err = takedown.NewRecord(s.Store, uint64(def.ID)).Lost(ctx, 0)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,12 @@ type Relative struct {
 // GlobalID identifies the collection among those of all clusters.
 func (r Relative) GlobalID() catalog.GlobalID { return r.ID.In(r.Cluster) }
 
+// Is reports whether two descriptions are of one collection. An ID does not show that, since a store that
+// has been rolled back gives out the same IDs again. Nothing else is known of one whose catalog is lost.
+func (r Relative) Is(other Relative) bool {
+	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || r.Name == other.Name && r.Since == other.Since)
+}
+
 // RelatedTo reports whether another collection may hold the same rows as s: because backups and
 // restores link the two, or because it had the same name afterwards, whether created or restored.
 func (s Snapshot) RelatedTo(other Relative) bool {

@@ -63,9 +63,9 @@ type Related struct {
 }
 
 // position returns how far a collection's logs had got when the backup was made, if it knew of it.
-func (m *Manifest) position(id catalog.GlobalID) (hlc.Timestamp, bool) {
+func (m *Manifest) position(of admin.Relative) (hlc.Timestamp, bool) {
 	for _, r := range m.Related {
-		if r.GlobalID() == id {
+		if r.Is(of) {
 			return r.Position, true
 		}
 	}
@@ -178,7 +178,7 @@ func parseManifest(name string, text []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("%s is damaged: it fails its checksum", name)
 	}
 	// This is as much as can be checked in a manifest that has none.
-	if position, ok := m.position(m.subject().GlobalID()); !ok || position != m.Time {
+	if position, ok := m.position(admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID}); !ok || position != m.Time {
 		return nil, fmt.Errorf("%s is damaged: it disagrees with itself about the backup's time", name)
 	}
 	for i := range m.Related {
@@ -348,7 +348,7 @@ func (j Job) copyTakedowns(ctx context.Context, store blob.Store, m, previous *M
 	if previous == nil {
 		return nil
 	}
-	after, _ := previous.position(r.GlobalID())
+	after, _ := previous.position(r.Relative)
 	after = max(after, r.Since)
 	if after >= r.Position {
 		return nil

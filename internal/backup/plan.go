@@ -77,6 +77,10 @@ type source struct {
 	hasDeletes bool
 	// excused means that an earlier restore found no delete in it, so its record need not be complete.
 	excused bool
+	// forgotten means that it was in this cluster, but only backups tell of it, as after a rollback of the store.
+	forgotten bool
+	// outlivedBackup says that a backup no older than the one being restored lists it.
+	outlivedBackup bool
 	// contested has the keys in kept that it deleted before the backup, or may have, with those deletes.
 	contested map[takedown.Digest][]takedown.Entry
 }
@@ -159,10 +163,17 @@ func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
 	if r.GlobalID() == p.Collection.ID.In(p.Cluster) {
 		return p.Time
 	}
-	if p.Collection.Origin == nil {
+	// What the backed-up collection's restore noted under the ID of one that opened later is about another collection.
+	origin := p.Collection.Origin
+	if origin == nil || r.Since > origin.Opened {
 		return r.Since
 	}
-	return max(r.Since, p.Collection.Origin.Replayed[r.GlobalID()])
+	return max(r.Since, origin.Replayed[r.GlobalID()], origin.Replayed[longID(r)])
+}
+
+// longID stands for a collection whose ID another has taken, or may yet take, after a rollback of the store.
+func longID(r admin.Relative) catalog.GlobalID {
+	return catalog.GlobalID(fmt.Sprintf("%s/%s/%d", r.GlobalID(), r.Name, uint64(r.Since)))
 }
 
 // source returns the state of a related collection, and on first sight decides which of its deletes count.
@@ -172,10 +183,25 @@ func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
 // had the target's name: its clients would see a row return, so there the delete wins unless the row
 // is known to be newer. See settleContested.
 func (p *Plan) source(r admin.Relative) *source {
-	if s := p.sources[r.GlobalID()]; s != nil {
+	return p.sourceAt(r.GlobalID(), r)
+}
+
+// notedSource is source for a collection that a backup lists. The cluster's own must have been seen first.
+func (p *Plan) notedSource(r admin.Relative) *source {
+	s := p.sources[r.GlobalID()]
+	if s == nil && r.Cluster != p.cluster || s != nil && s.Is(r) {
+		return p.source(r)
+	}
+	s = p.sourceAt(longID(r), r)
+	s.forgotten = r.Cluster == p.cluster
+	return s
+}
+
+func (p *Plan) sourceAt(key catalog.GlobalID, r admin.Relative) *source {
+	if s := p.sources[key]; s != nil {
 		return s
 	}
-	atBackup, known := p.position(r.GlobalID())
+	atBackup, known := p.position(r)
 	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r)), contested: map[takedown.Digest][]takedown.Entry{}}
 	if !known && r.Cluster != p.Cluster && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
 		s.start = max(r.Since, p.Time) // It merely has the same name, in another cluster, so only clocks can order the two.
@@ -185,7 +211,7 @@ func (p *Plan) source(r admin.Relative) *source {
 	}
 	s.position = s.start
 	s.abandoned = r.Restored && slices.Contains(p.Ignore, r.Name)
-	p.sources[r.GlobalID()] = s
+	p.sources[key] = s
 	return s
 }
 
@@ -222,9 +248,6 @@ func (p *Plan) namesakesForTarget() *catalog.Namesakes {
 func (p *Plan) replay(s *source, entries []takedown.Entry) {
 	logs := newLogPair(s.Relative, p.subject().GlobalID(), p.subject().Root)
 	for _, e := range entries {
-		if e.Positions.IsReplay() && s.GlobalID() != p.subject().GlobalID() {
-			continue // The delete that it repeats is judged instead, since the key may have been written between the two.
-		}
 		s.hasDeletes = s.hasDeletes || e.Time > s.start
 		key, kept := p.kept[e.Key]
 		if !kept || e.Time <= s.start || e.Time > p.Until {
@@ -292,7 +315,8 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 			if !p.RelatedTo(r.Relative) {
 				continue // It is related only to a namesake.
 			}
-			s := p.source(r.Relative)
+			s := p.notedSource(r.Relative)
+			s.outlivedBackup = s.outlivedBackup || m.Time >= p.Time
 			if !s.abandoned && r.Position > s.start && p.replayCopy(ctx, m, r, s) {
 				s.covered = append(s.covered, r.Covered...)
 			}
@@ -385,14 +409,17 @@ func explainGap(reading admin.Reading, missing takedown.Interval) string {
 	return "files under takedowns/ in the object store are missing or damaged, and no backup in this place has a copy"
 }
 
-// gapsElsewhere returns the gaps of the collections in other clusters, of which only backups tell.
+// gapsElsewhere returns the gaps of the collections in other clusters, and of the forgotten ones, of which only backups tell.
 func (p *Plan) gapsElsewhere() (gaps []admin.Gap) {
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
 		s := p.sources[id]
-		if s.Cluster == p.cluster || s.abandoned {
+		if s.Cluster == p.cluster && !(s.forgotten && s.outlivedBackup) || s.abandoned {
 			continue
 		}
 		reason := fmt.Sprintf("they, and any made in a later copy of it, are recorded in cluster %s, which is not this one", s.Cluster)
+		if s.forgotten {
+			reason = "the cluster no longer knows of that collection, as happens when its store is rolled back"
+		}
 		for _, gap := range p.uncovered(s, takedown.Interval{Through: hlc.Max}) {
 			gaps = append(gaps, admin.Gap{Relative: s.Relative, Interval: gap, Reason: reason})
 		}
@@ -408,7 +435,7 @@ func (p *Plan) gapsElsewhere() (gaps []admin.Gap) {
 func (p *Plan) followedByTarget() map[catalog.ID]hlc.Timestamp {
 	followed := map[catalog.ID]hlc.Timestamp{}
 	for _, s := range p.sources {
-		if s.start > p.reflected(s.Relative) && s.Cluster == p.cluster && s.Root == p.subject().Root {
+		if s.start > p.reflected(s.Relative) && s.Cluster == p.cluster && !s.forgotten && s.Root == p.subject().Root {
 			followed[s.ID] = s.position
 		}
 	}
@@ -424,6 +451,8 @@ func (p *Plan) replayedByTarget() map[catalog.GlobalID]hlc.Timestamp {
 	for id, s := range p.sources {
 		if s.start <= p.reflected(s.Relative) { // Otherwise some deletes before start were skipped.
 			replayed[id] = s.position
+		} else if replayed[id] > p.reflected(s.Relative) { // That was about another collection with the same ID.
+			delete(replayed, id)
 		}
 	}
 	return replayed

@@ -132,7 +132,7 @@ func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) 
 func (p *Plan) noteReplayed(positions map[catalog.GlobalID]hlc.Timestamp) {
 	p.ReplayedThrough = map[string]hlc.Timestamp{}
 	for id, s := range p.sources {
-		if position := positions[id]; s.Cluster == p.cluster && position < p.Until {
+		if position := positions[id]; s.Cluster == p.cluster && !s.forgotten && position < p.Until {
 			p.ReplayedThrough[s.Name] = position
 		}
 	}

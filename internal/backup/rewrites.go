@@ -20,7 +20,8 @@ func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubt
 	}
 	newer, doubtful = map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
 	q := admin.WritesQuery{In: p.subject().GlobalID(), Through: p.Time, DeletedIn: s.ID}
-	for q.In != "" {
+	for visited := map[catalog.GlobalID]bool{}; q.In != "" && !visited[q.In]; {
+		visited[q.In] = true // After a rollback of the store, a copy may have the ID of its own ancestor.
 		logs := newLogPair(s.Relative, q.In, p.subject().Root)
 		q.Deleted = logs.searchFrom(s.contested)
 		written := map[takedown.Digest]keyWrites{}
@@ -84,6 +85,9 @@ func (l *logPair) searchFrom(contested map[takedown.Digest][]takedown.Entry) hlc
 	from := hlc.Max
 	for _, deletes := range contested {
 		for _, d := range deletes {
+			if d.Positions.IsReplay() {
+				return 0 // See mayFollow.
+			}
 			from = min(from, d.Time, l.positionIn(l.writesIn, d).Time)
 		}
 	}
@@ -121,6 +125,9 @@ func (l *logPair) follows(k keyWrites, d takedown.Entry) bool {
 // mayFollow reports whether the operator must be told of a delete that no write is known to follow.
 // Clocks matter only here, and only if the delete has no current position.
 func (l *logPair) mayFollow(k keyWrites, d takedown.Entry) bool {
+	if d.Positions.IsReplay() && k.last != 0 {
+		return true // Its position is that of the last of several deletes, and the write may follow this key's.
+	}
 	position := l.positionIn(l.writesIn, d)
 	if position.Current {
 		return l.CompleteAfter > position.Time

@@ -18,6 +18,9 @@ func TestAWriteAndADeleteAreOrderedByTheirPositionsAndNotByTheirTimes(t *testing
 	without := func(time hlc.Timestamp, version uint64) takedown.Entry {
 		return takedown.Entry{Time: time, Positions: &takedown.Positions{Catalog: version}}
 	}
+	replayOf := func(source uint64, last hlc.Timestamp) takedown.Entry {
+		return takedown.Entry{Time: 500, Positions: takedown.Replay(takedown.Position{Collection: source, Time: last, Current: true})}
+	}
 	relative := admin.Relative{Cluster: "a", ID: namesake, Root: "a/1"}
 	blindDelete := at(500, original, 0, false)
 	for _, c := range []struct {
@@ -40,6 +43,9 @@ func TestAWriteAndADeleteAreOrderedByTheirPositionsAndNotByTheirTimes(t *testing
 		{"the write saw a log that was then lost", at(500, original, 900, true), at(100, namesake, 600, true), relative, nil, "left out"},
 		{"both are in one log, and the write is earlier", without(500, 9), without(100, 9), admin.Relative{Cluster: "a", ID: original, Root: "a/1"}, nil, "left out"},
 		{"both are in one log, and the write is later", without(500, 9), without(900, 9), admin.Relative{Cluster: "a", ID: original, Root: "a/1"}, nil, "kept"},
+		{"the write followed the deletes that a restore repeated", replayOf(original, 99), at(100, namesake, 0, false), relative, nil, "kept"},
+		{"the write preceded the last of those", replayOf(original, 101), at(100, namesake, 0, false), relative, nil, "named"},
+		{"those were made in a third collection", replayOf(3, 99), at(100, namesake, 0, false), relative, nil, "named"},
 		{"an older program stored a checkpoint", takedown.Entry{Time: 500}, takedown.Entry{Time: 100}, relative, takedown.Checkpoints{{Deletes: 500, Writes: 99}}, "kept"},
 		{"an older program stored none", takedown.Entry{Time: 500}, takedown.Entry{Time: 900}, relative, nil, "named"},
 	} {

@@ -80,22 +80,36 @@ func (j Job) readWrites(ctx context.Context, p *Plan, deletesIn admin.Relative, 
 	if err != nil {
 		return answer, err
 	}
+	return p.addCopiedWrites(ctx, deletesIn, q, answer, visit)
+}
+
+// addCopiedWrites is the part of readWrites that reads the backups.
+func (p *Plan) addCopiedWrites(ctx context.Context, deletesIn admin.Relative, q admin.WritesQuery, answer admin.WritesAnswer, visit func([]takedown.Entry) error) (admin.WritesAnswer, error) {
 	for _, m := range slices.Backward(p.backups) {
 		if m.Writes == nil || m.subject().GlobalID() != q.In {
 			continue
 		}
+		// If the backup does not list the collection, whatever it says of that ID is about another, or takes it for a dropped one.
+		_, listed := m.position(deletesIn)
 		intact := true
 		for _, part := range m.Writes.Checkpoints {
 			var checkpoints map[catalog.ID]takedown.Checkpoints
 			data, err := m.get(ctx, p.store, part)
 			intact = intact && err == nil && json.Unmarshal(data, &checkpoints) == nil
-			answer.Checkpoints = takedown.NewCheckpoints(append(answer.Checkpoints, checkpoints[q.DeletedIn]...)...)
+			if listed {
+				answer.Checkpoints = takedown.NewCheckpoints(append(answer.Checkpoints, checkpoints[q.DeletedIn]...)...)
+			}
 		}
 		if m.Time <= min(q.Deleted, answer.Checkpoints.WritesAfter(q.Deleted)) {
 			break
 		}
-		// If the store has been rolled back, a collection that the backup does not list may have an ID which its writes took for a dropped one.
-		listed := slices.ContainsFunc(m.Related, func(r Related) bool { return r.GlobalID() == deletesIn.GlobalID() && r.Since == deletesIn.Since })
+		// A write that was given up between this backup and q.Through is not in the rows of that time, which may have the key's older row.
+		through := q.Through
+		for _, lost := range answer.Lost {
+			if m.Time <= lost.Through && lost.Through <= q.Through {
+				through = min(through, lost.After)
+			}
+		}
 		for _, part := range m.Writes.Keys {
 			var entries []takedown.Entry
 			data, err := m.get(ctx, p.store, part)
@@ -108,7 +122,7 @@ func (j Job) readWrites(ctx context.Context, p *Plan, deletesIn admin.Relative, 
 					entries[i].Positions = nil
 				}
 			}
-			if err := visit(slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time > q.Through })); err != nil {
+			if err := visit(slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time > through })); err != nil {
 				return answer, err
 			}
 		}

@@ -26,6 +26,8 @@ type Mutation struct {
 	Retry   snapshot.Retry
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
+	// Repeats has the position of the last delete that a restore's own deletes repeat, if that is known.
+	Repeats []takedown.Position
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -57,7 +59,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	if !m.Restore && len(m.Deletes)+m.Rows.Len() > 0 {
 		positions = c.relativePositions(ctx, len(m.Deletes) > 0)
 	} else if len(m.Deletes) > 0 {
-		positions = slices.Repeat([]*takedown.Positions{takedown.Replay}, len(c.def.Load().Shards))
+		positions = slices.Repeat([]*takedown.Positions{takedown.Replay(m.Repeats...)}, len(c.def.Load().Shards))
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())

@@ -15,10 +15,11 @@ type Positions struct {
 	Live    []Position
 }
 
-// Replay is what a restore's own deletes carry. Each repeats a delete that a related collection has recorded with its true positions.
-var Replay = &Positions{}
+// Replay returns what a restore's own deletes carry. They repeat those of a related collection, so a write
+// there follows them if it follows the last of those. The source is left out if it is not known.
+func Replay(source ...Position) *Positions { return &Positions{Live: source} }
 
-// IsReplay reports whether p is Replay, or was decoded from it. No catalog that lists a collection has version 0.
+// IsReplay reports whether p came from Replay. No catalog that lists a collection has version 0.
 func (p *Positions) IsReplay() bool { return p != nil && p.Catalog == 0 }
 
 // Position is a time in the log that holds the change's keys in one related collection.
@@ -33,13 +34,16 @@ type Position struct {
 
 // Of returns the position of a collection that has the same root, and is in the same cluster, as the one that was changed.
 func (p *Positions) Of(collection uint64) Position {
-	if p == nil || collection > p.Catalog {
+	if p == nil {
 		return Position{Collection: collection}
 	}
 	for _, position := range p.Live {
 		if position.Collection == collection {
 			return position
 		}
+	}
+	if collection > p.Catalog {
+		return Position{Collection: collection}
 	}
 	return Position{collection, hlc.Max, true}
 }
