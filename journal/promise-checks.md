@@ -328,3 +328,76 @@ There was no time for `takedowns`, `erasure`, `durability`, `damage`, `callers`,
   The recall metric was within 0.022 of the truth for every kind of search. Past saturation, the median refusal took 0.06 and 0.13 s.
 - **The new rules can fail.** `run corrupt` falsified `programs` 359325 and `loads` 752975 in 22 ways, and the checker caught all of them. Two more had no chance, since that rule of P102 was already broken.
 - One run that holds does not show that bug 151 or 152 is gone.
+
+## 7365f60 to 88d3907, after the third round of fixes
+
+The check was not changed for these runs. Each had a random seed, and lasted 90 s, or 20 s after the drills of `programs`. `callers`, `slow`, `slow-bulk`, `zones`, `timing` and `s3` got three cores, and the others two.
+The machine's other cores were busy. There were 54 runs, with 1,325,579 calls and 944 faults, and 47 of them kept every promise. Bug 183 is new, and is about time. The only wrong answers were those of bugs 40 and 162.
+
+The first run was `make promises PROFILE=calm` in a fresh clone, which had been given a copy of SeaweedFS to save building it. There was no time for `busy` and `loads`.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 7365f60 | `calm` | 25361 | 26,032 | 1 | held |
+| 7365f60 | `takedowns` | 533600 | 30,024 | 26 | held |
+| 7365f60 | `erasure` | 542745 | 44,317 | 29 | held |
+| 7365f60 | `durability` | 641394 | 30,772 | 15 | held |
+| 7365f60 | `damage` | 703699 | 23,242 | 21 | held |
+| 7365f60 | `security` | 904341 | 20,747 | 20 | held |
+| 7365f60 | `operations` | 955590 | 21,034 | 8 | held |
+| 7365f60 | `catalog` | 98387 | 22,385 | 18 | held |
+| 7365f60 | `programs` | 401276 | 29,441 | 7 | **P35.** Under inserts, the Node SDK's iterator skipped 147 rows. [Bug 162](bug-162-node-iterator-under-inserts.md). Its failed page now throws, so bug 161 did not show |
+| 7365f60 | `storms` | 132190 | 19,838 | 48 | held |
+| 7365f60 | `late-dated` | 71524 | 20,072 | 17 | held |
+| 7365f60 | `twins` | 326922 | 20,904 | 23 | held |
+| 7365f60 | `strings` | 221261 | 21,810 | 18 | held |
+| 7365f60 | `auto` | 759924 | 23,507 | 23 | held |
+| 7365f60 | `auto-strings` | 659526 | 21,977 | 24 | held |
+| 7365f60 | `late` | 878958 | 20,461 | 1 | **P42**, 1,012 times. Bug 40. **P21 and P31** follow; see below |
+| 7365f60 | `retries` | 365656 | 20,710 | 19 | held |
+| 7365f60 | `balancer` | 811922 | 21,165 | 21 | held |
+| 7365f60 | `balancer-auto` | 483561 | 23,189 | 21 | held |
+| 7365f60 | `clocks` | 688372 | 19,793 | 5 | held |
+| 7365f60 | `late` | 200889 | 20,336 | 1 | **P42**, 933 times. Bug 40. **P21, P29 and P31** follow; see below |
+| 7365f60 | `retries` | 516102 | 21,855 | 22 | held |
+| 7365f60 | `balancer` | 415187 | 23,589 | 20 | held |
+| 7365f60 | `balancer-auto` | 2239 | 25,509 | 24 | held |
+| 7365f60 | `clocks` | 472033 | 21,680 | 4 | held |
+| 48ea508 | `slow` | 11970 | 16,883 | 8 | held |
+| 48ea508 | `callers` | 466963 | 22,952 | 22 | held |
+| 48ea508 | `timing` | 945737 | 14,163 | 14 | held |
+| 48ea508 | `zones` | 37430 | 22,541 | 19 | held |
+| 48ea508 | `slow-bulk` | 297684 | 16,420 | 9 | held |
+| 48ea508 | `long-outage` | 77985 | 49,861 | 2 | held |
+| 48ea508 | `s3` | 684578 | 24,469 | 20 | **P58.** 1,667 reads that need vectors failed or waited, as they must with the cache at zero. No other call did. **Times not judged** for two faults; see below |
+| 48ea508 | `clocks` | 702549 | 19,531 | 5 | held |
+| 48ea508 | `s3`, with the default vector cache | 355752 | 27,838 | 17 | held |
+| 48ea508 | `late` | 747201 | 20,370 | 1 | **P42**, 770 times. Bug 40. **P21, P29 and P31** follow; see below |
+| 48ea508 | `retries` | 974816 | 21,465 | 17 | held |
+| 48ea508 | `balancer-auto` | 353866 | 21,861 | 21 | held |
+| 48ea508 | `balancer` | 299411 | 23,178 | 23 | held |
+| 48ea508 | `store` | 348122 | 21,116 | 15 | **P58.** 728 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| 48ea508 | `store`, with the default vector cache | 869065 | 27,768 | 12 | held |
+| 48ea508 | `operations` | 951265 | 21,220 | 12 | held |
+| 48ea508 | `takedowns` | 426664 | 29,709 | 26 | held |
+| 48ea508 | `damage` | 288741 | 24,406 | 20 | held |
+| 48ea508 | `erasure` | 286745 | 44,778 | 30 | held |
+| 48ea508 | `security` | 457425 | 20,613 | 23 | held |
+| 48ea508 | `durability` | 202278 | 30,282 | 23 | held |
+| 48ea508 | `storms` | 327271 | 22,128 | 52 | held |
+| 48ea508 | `network` | 703334 | 28,961 | 19 | held |
+| 48ea508 | `machines` | 788542 | 32,606 | 18 | held |
+| 48ea508 | `back-to-back` | 190934 | 17,768 | 18 | **P54.** Three bounded reads took 1.2 to 3.0 s when a query node was cut off just after another had come back. [Bug 183](bug-183-read-is-hedged-only-once.md), new |
+| 48ea508 | `metrics` | 107917 | 23,133 | 23 | held |
+| 48ea508 | `bulk` | 523769 | 16,504 | 20 | held |
+| 48ea508 | `long-no-meta` | 823951 | 50,756 | 2 | held |
+| 48ea508 | `wide` | 910104 | 17,910 | 17 | held |
+
+- **`late`.** Each record was judged again with one kind of call counted as concurrent with its takedown: a held REST insert with no send time, whose proxy stayed connected for 0.2 s after delivering it.
+  That is the case of bug 40. Nothing was then broken, so none of the 101 such inserts whose proxy hung up at once came back, and no pymilvus call undid a later write.
+- **`s3` 684578, times not judged.** A storm dropped a gateway's packets for about 3 s. That gateway answered a client 0.3 s after the drop ended, but the probes' connection stayed silent for 3 s, which fits TCP's backoff.
+  The check [waits for that](#changes-to-the-check-itself) after a drop by itself, but not after a storm, so it counted those probes as having met no fault. This is a fault of the check, and is not mended.
+  When the record was judged again with the same allowance for the storm, the probes' p99 was 0.08 s, and P52 to P54 held in both faults. The run was not repeated.
+- **Errors with the cache at zero.** No read that was sent between the end of an outage and the next fault failed. In `s3` 684578 and `store` 348122, 1,664 reads failed during outages, and 21 of those that need vectors got no error that names the store.
+  Eleven were REST calls that sent no `Request-Timeout`, which is [a known limit](review-of-outages.md#limits-that-remain). Nine gRPC calls were still waiting when that storm dropped their gateway's packets, and timed out during the drop.
+  One was refused because a node had not answered.
