@@ -332,7 +332,7 @@ There was no time for `takedowns`, `erasure`, `durability`, `damage`, `callers`,
 ## 7365f60 to 88d3907, after the third round of fixes
 
 The check was not changed for these runs. Each had a random seed, and lasted 90 s, or 20 s after the drills of `programs`. `callers`, `slow`, `slow-bulk`, `zones`, `timing` and `s3` got three cores, and the others two.
-The machine's other cores were busy. There were 54 runs, with 1,325,579 calls and 944 faults, and 47 of them kept every promise. Bug 183 is new, and is about time. The only wrong answers were those of bugs 40 and 162.
+The machine's other cores were busy. There were 57 runs, with 1,399,440 calls and 1001 faults, and 50 of them kept every promise. Bug 183 is new, and is about time. The only wrong answers were those of bugs 40 and 162.
 
 The first run was `make promises PROFILE=calm` in a fresh clone, which had been given a copy of SeaweedFS to save building it. There was no time for `busy` and `loads`.
 
@@ -392,6 +392,9 @@ The first run was `make promises PROFILE=calm` in a fresh clone, which had been 
 | 48ea508 | `bulk` | 523769 | 16,504 | 20 | held |
 | 48ea508 | `long-no-meta` | 823951 | 50,756 | 2 | held |
 | 48ea508 | `wide` | 910104 | 17,910 | 17 | held |
+| 88d3907 | `operations` | 550489 | 23,233 | 12 | held |
+| 88d3907 | `retries` | 119367 | 21,763 | 20 | held |
+| 88d3907 | `takedowns` | 43290 | 28,865 | 25 | held |
 
 - **`late`.** Each record was judged again with one kind of call counted as concurrent with its takedown: a held REST insert with no send time, whose proxy stayed connected for 0.2 s after delivering it.
   That is the case of bug 40. Nothing was then broken, so none of the 101 such inserts whose proxy hung up at once came back, and no pymilvus call undid a later write.
@@ -401,3 +404,4 @@ The first run was `make promises PROFILE=calm` in a fresh clone, which had been 
 - **Errors with the cache at zero.** No read that was sent between the end of an outage and the next fault failed. In `s3` 684578 and `store` 348122, 1,664 reads failed during outages, and 21 of those that need vectors got no error that names the store.
   Eleven were REST calls that sent no `Request-Timeout`, which is [a known limit](review-of-outages.md#limits-that-remain). Nine gRPC calls were still waiting when that storm dropped their gateway's packets, and timed out during the drop.
   One was refused because a node had not answered.
+- **The last results** in the list of promises are from the runs at 48ea508, or else at 7365f60. The three runs at 88d3907 are left out, so that they hide no failure of a profile that was not run there.
