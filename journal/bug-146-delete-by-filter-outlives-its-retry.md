@@ -27,3 +27,6 @@ if it matches when the delete reaches its shard, so a pause just after the quest
 
 A slow delete by filter takes one more round of the log for each page, which was not measured. Of two honest identical deletes that overlap, the slower
 can end with "outcome unknown" if matching rows are still being written.
+
+The test's set-up failed once after the fix of [bug 150](bug-150-store-put-back-just-before-a-view.md). A gateway now keeps a flushed row for one more view, so it could answer the scan with no query node.
+The set-up now waits until it cannot. The assertion is unchanged, and the test still fails on it at the parent of 273545b, the commit of this fix.

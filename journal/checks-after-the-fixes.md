@@ -10,3 +10,5 @@ The machine has 32 cores, and other work was running on the cores that a run did
 | aa893e9 | The API fuzzer, on two cores | From 12452904 | **Failed** after 8 minutes, on seed 12452907: [bug 169](bug-169-write-during-a-drop.md) |
 | d0e37a9 | The API fuzzer, for an hour on two cores | 30, from 211415866 | Passed. For its last 12 minutes it shared eight cores with other tests |
 | 48ea508 | The standard workload against 624ed7e | | [The cost](../docs/performance.md#what-the-correctness-fixes-cost) |
+| 48ea508 | `make lint`, `make test` and `make race`, from a clean clone on eight cores | | Passed |
+| 48ea508 | `make regression`, on 14 cores; its last 48 cases also ran on 88d3907's server | | **One set-up failed,** that of [bug 146](bug-146-delete-by-filter-outlives-its-retry.md), which has been mended |

@@ -10,7 +10,7 @@ from pymilvus import Collection, DataType, connections, utility
 from pymilvus.grpc_gen import milvus_pb2, milvus_pb2 as milvus, milvus_pb2_grpc
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import background, live_keys, rows_within, stub_of, upsert_request
+from scenarios import background, live_keys, metric, rows_within, stub_of, upsert_request
 
 
 class Relay:
@@ -1261,10 +1261,14 @@ def test_delete_by_filter_that_outlives_its_retry(up):
     seller, p = k.client(1), ImpatientProxy(k.gateways)
     create(seller)
     seller.insert("c", [row(1, shop=7)])
-    seller.flush("c", timeout=30)  # so that the scan needs a query node
+    seller.flush("c", timeout=30)
+    # The scan needs a query node only once a later view has released the row from the log and from the gateway's mirror.
+    assert eventually(lambda: not any(metric(k, node, "tidewater_stream_backlog_bytes") for node in k.streams)), "set-up: the log is not trimmed"
     moderator = k.client(url=p.url)
     assert ids(moderator) == [1]
     k.failpoint(["query-1", "query-2"], "query/read", "fail")
+    shopper = k.client(0)
+    assert eventually(lambda: attempt(shopper.query, "c", filter="shop == 7", timeout=0.5) is None), "set-up: the gateway answers without a query node"
     pending = background(moderator.delete, "c", filter="shop == 7")
     time.sleep(0.3)
     k.signal("gateway-1", SIGSTOP)
