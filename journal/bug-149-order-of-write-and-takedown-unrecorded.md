@@ -122,3 +122,18 @@ Finding those keys takes a read of the whole record of writes. No format changed
 
 **What remains.** Only the name and the time of opening tell apart two collections with one ID. If a collection is created, not restored, after a rollback, and gets both the ID and the name of one that was lost, a restore takes it for that one,
 and does not warn that the lost one's last deletes are missing. Two of the guards compare times from before and after the rollback, and so assume that the clocks' error is less than the time that a rollback takes.
+
+### The third review
+
+A third independent review generated histories instead of choosing them. Each is a random sequence of upserts, deletes by key, backups, drops, and restores of any earlier backup under one of three names,
+on real processes with no faults. Half may also create unrelated collections under those names. A model of [the documented rules](../docs/operations.md#backup-and-restore) judges every row of every restore.
+
+**It found no fault in 192 histories with 2,121 restores.** No takedown was undone, no row had the wrong version, and no row was left out without a delete that counts, not even with a warning.
+
+The generator was made harsher as the review went on, and only the last 72 histories, with 830 restores, came from its final form. That has 60 keys, favours chains of copies, and makes backups in several places.
+In those, 975 rows were rightly left out for a namesake's delete from before the backup, and 2,904 were rightly kept after one. The earlier forms used one place, and so could not have shown the first review's first fault.
+The final form does: on the code from before that fix, seed 110 undoes a takedown, and shrinks to 12 steps. That seed was chosen for having the fault's pattern, as about one in eleven does. Seeds 0 to 7 pass on that code, so a rarer fault could have been missed.
+
+The histories have one shard, no deletes by filter, no expired records, and no call that overlaps another in the same history. So they do not exercise the second review's fixes, which need a fault or a delete during a restore.
+
+`test_random_histories_of_restores_undo_no_takedown_and_lose_no_row` plays seeds 108 to 111, in about 15 s on two cores. `RESTORE_SEEDS=0-47 make regression ONLY=random_histories` plays others.
