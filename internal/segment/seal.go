@@ -40,12 +40,12 @@ func WriteSeal(ctx context.Context, store blob.Store, name string, changes []*gr
 
 // netEffect walks backward, so that the first sight of a key is its last change.
 func netEffect(changes []*growing.Change) (changed []Changed, rows []schema.Row, tags []schema.Tag) {
-	n := 0
+	written, deleted := 0, 0
 	for _, c := range changes {
-		n += c.Rows.Len() + len(c.Deletes)
+		written, deleted = written+c.Rows.Len(), deleted+len(c.Deletes)
 	}
-	changed, rows, tags = make([]Changed, 0, n), make([]schema.Row, 0, n), make([]schema.Tag, 0, n)
-	seen := make(map[schema.Key]struct{}, n)
+	changed, rows, tags = make([]Changed, 0, written+deleted), make([]schema.Row, 0, written), make([]schema.Tag, 0, written)
+	seen := make(map[schema.Key]struct{}, written+deleted)
 	for _, c := range slices.Backward(changes) {
 		isLast := func(key schema.Key) bool {
 			if seen[key] = struct{}{}; len(seen) == len(changed) {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -132,6 +133,11 @@ func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, chang
 }
 
 func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
+	deletes := 0
+	for _, c := range changes {
+		deletes += len(c.Deletes)
+	}
+	entries = slices.Grow(entries, deletes)
 	for _, c := range changes {
 		for _, key := range c.Rows.Keys {
 			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
