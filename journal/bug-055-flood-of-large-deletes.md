@@ -18,6 +18,9 @@ A gateway repeats a refused delete for 5 s, and then fails it as overloaded. `ti
 
 Large deletes also have their own window at the gateway, and share the inserts' limit in a replica's inbox, so they cannot crowd out heartbeats or small deletes.
 
+The flood's test later failed once, at 48ea508, with 1,501 MB. A heap profile showed that a seal reserved a row and a tag for each deleted key. It no longer does (`TestASealReservesNoRowsForItsDeletes`).
+The peak was 1,371 MB at aa893e9, 1,325 and 1,423 before this change, and 995 to 1,196 in five runs after it.
+
 ## Tests
 
 `test_flood_of_large_deletes_fits_in_memory`, `test_takedowns_pass_while_large_deletes_are_refused` and `TestLargerDeletesAreRefusedFirstAsTheBacklogGrows`.

@@ -26,7 +26,7 @@ If a bucket is at its quota, or another program has filled the folder, the delet
 
 `TestInsertsNeedRoomInAStoreOnAnotherDisk`, `TestNetBytesLeaveOutRowsThatWereDeleted`, `TestEmptiedRegionsAreDroppedFromAStoreThatIsNearlyFull`,
 `test_deletes_free_a_full_store` and `test_deletes_free_a_bucket_that_has_reached_its_quota`. The last failed twice on the way, when failed seals' and then failed compactions' files left no room for a view.
-`TestSealsThatKeepFailingLeaveNoFilesAndHoldBackCompactions` holds that part.
+`TestSealsThatKeepFailingLeaveNoFilesAndHoldBackCompactions` holds that part. The bucket's test still fails in about one run of six, which is [bug 156](bug-156-full-bucket-of-narrow-rows.md), so CI does not require it.
 
 ## Cost
 

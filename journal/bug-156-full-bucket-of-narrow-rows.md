@@ -28,6 +28,9 @@ a sure way to tell a quota from an outage, during which inserts must go on. The 
 
 `test_deletes_free_a_bucket_of_narrow_rows` is expected to fail.
 
+So is bug 112's `test_deletes_free_a_bucket_that_has_reached_its_quota`, which is otherwise unchanged, and usually passes. It failed once in a whole run of the tests at 48ea508.
+In repeated runs it then failed 2 times of 14, and 2 times of 9 at aa893e9. In the logs that we read, the bucket had no room for the next view's record, and nothing more was freed.
+
 ## Cost
 
 None.
