@@ -220,3 +220,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | shown impossible |
 | [182](bug-182-unreadable-logs-were-replaced.md) | Log files that were only unreadable were replaced, although they held the only copies of writes | fixed |
 | [183](bug-183-read-is-hedged-only-once.md) | A read waits for a silent owner although the other owner has come back | open |
+| [184](bug-184-failover-on-slow-disks.md) | A failover takes over 1.5 s while every disk is slow | open |
