@@ -13,7 +13,7 @@ Only a coordinator gives regions to query nodes, and none is elected without a m
 
 ## Fix
 
-force-recover now ends by recovering etcd, if the node that it asks has no lease there. Meta nodes answer the roll call too. If no majority of them does,
+force-recover now ends by recovering etcd, if no majority of etcd answers the node that it asks ([bug 185](bug-185-force-recover-trusts-an-old-lease.md)). Meta nodes answer the roll call too. If no majority of them does,
 the command leaves a permit in the store, with which those that are left found one new generation of etcd. A coordinator is elected, and places the regions as usual.
 This needs no consent, since etcd holds nothing that is not rebuilt.
 

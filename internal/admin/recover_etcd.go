@@ -13,7 +13,7 @@ import (
 // refoundTimeout is how long the meta nodes that are left get to give up their etcd, and to start another.
 const refoundTimeout = 20 * time.Second
 
-// EtcdRecovery says what RecoverEtcd found. It is zero if this node has its lease in etcd, or if etcd is external.
+// EtcdRecovery says what RecoverEtcd found. It is zero if a majority of etcd answers this node, or if etcd is external.
 type EtcdRecovery struct {
 	Running, Members int // meta nodes
 	// Rebuilt says that those that are running were too few, and have started a new etcd by themselves.
@@ -28,7 +28,7 @@ func (c Client) RecoverEtcd(ctx context.Context) (recovery EtcdRecovery, err err
 }
 
 func (s *Server) recoverEtcd(ctx context.Context, _ struct{}, out reply) error {
-	if len(s.EtcdMembers) == 0 || s.Meta.Connected() {
+	if len(s.EtcdMembers) == 0 || s.Meta.HasQuorum(ctx) {
 		return out.answer(EtcdRecovery{})
 	}
 	present, err := cluster.CallRoll(ctx, s.Store)
@@ -36,7 +36,7 @@ func (s *Server) recoverEtcd(ctx context.Context, _ struct{}, out reply) error {
 		return fmt.Errorf("cannot find out which meta nodes are running: %w", err)
 	}
 	r := EtcdRecovery{Running: len(withRole(present, meta.MetaRole)), Members: len(s.EtcdMembers)}
-	if r.Running == 0 || r.Running > r.Members/2 || s.Meta.Connected() {
+	if r.Running == 0 || r.Running > r.Members/2 || s.Meta.HasQuorum(ctx) {
 		return out.answer(r)
 	}
 	if err := meta.LetMinorityFound(ctx, s.Store, s.EtcdMembers); err != nil {
@@ -45,7 +45,7 @@ func (s *Server) recoverEtcd(ctx context.Context, _ struct{}, out reply) error {
 	s.Log.Warn("force-recover lets a minority of the meta nodes start a new etcd", "running", r.Running, "members", r.Members)
 	ctx, cancel := context.WithTimeout(ctx, refoundTimeout)
 	defer cancel()
-	for !s.Meta.Connected() {
+	for !s.Meta.HasQuorum(ctx) {
 		if wait.Sleep(ctx, inspectEvery) != nil {
 			return fmt.Errorf("the meta nodes that are left may now start a new etcd, but %s has not reached it yet; see their logs", s.Name)
 		}

@@ -28,6 +28,8 @@ const (
 	leaseTTL = 4 * time.Second
 	// heartbeat is the time between renewals, and the limit on each request.
 	heartbeat = time.Second
+	// quorumPoll is how often HasQuorum looks for its answer.
+	quorumPoll = 10 * time.Millisecond
 )
 
 // The roles that a node can have.
@@ -61,8 +63,8 @@ func (m Member) Serves(role string) bool { return m.Alive && m.Has(role) }
 // thousand of those, so they do not follow one another.
 func (m Member) InCrowd() bool { return len(m.Roles) == 1 && m.Has(QueryRole) }
 
-// Client is one node's registration, and its copy of what etcd holds. Only
-// Campaign and Close block. While etcd is away the copy stays as it was.
+// Client is one node's registration, and its copy of what etcd holds. Only Campaign,
+// HasQuorum and Close block. While etcd is away the copy stays as it was.
 type Client struct {
 	self Member
 	log  *slog.Logger
@@ -80,6 +82,8 @@ type Client struct {
 	noticed     broadcast
 	campaigning bool
 	leaseEnd    time.Time // the earliest that etcd could expire this node
+	// HasQuorum counts its questions, and the session answers them.
+	quorumAsked, quorumShown uint64
 }
 
 // Join registers self with the etcd at endpoints (host:port), and keeps it
@@ -113,6 +117,28 @@ func (c *Client) Connected() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.ready && time.Now().Before(c.leaseEnd)
+}
+
+// HasQuorum reports whether a majority of etcd's members answers a read that begins after the call. It waits for
+// at most a lease. Connected cannot tell: a lease outlives the majority, and a leader that has lost its majority
+// even renews leases until it notices.
+func (c *Client) HasQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaseTTL)
+	defer cancel()
+	c.mu.Lock()
+	c.quorumAsked++
+	question := c.quorumAsked
+	c.mu.Unlock()
+	c.wake.Raise()
+	for c.Connected() && wait.Sleep(ctx, quorumPoll) == nil {
+		c.mu.Lock()
+		shown := c.quorumShown >= question
+		c.mu.Unlock()
+		if shown {
+			return true
+		}
+	}
+	return false
 }
 
 // Members returns the nodes, dead ones too, sorted by name. A node that died

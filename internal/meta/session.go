@@ -96,6 +96,9 @@ func (s *session) follow(ctx context.Context) error {
 		if err := s.step(ctx, s.write); err != nil {
 			return err
 		}
+		if err := s.step(ctx, s.showQuorum); err != nil {
+			return err
+		}
 		select {
 		case err := <-broken:
 			return err
@@ -218,6 +221,23 @@ func (s *session) write(ctx context.Context) error {
 	}
 	_, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(coordinatorKey), "=", s.mirror.election)).Then(op).Commit()
 	return err
+}
+
+// showQuorum answers the calls of HasQuorum that have begun, with a linearizable read.
+func (s *session) showQuorum(ctx context.Context) error {
+	s.mu.Lock()
+	asked, shown := s.quorumAsked, s.quorumShown
+	s.mu.Unlock()
+	if asked == shown {
+		return nil
+	}
+	if _, err := s.kv.Get(ctx, coordinatorKey); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quorumShown = asked
+	return nil
 }
 
 func (s *session) unwritten() map[string]uint64 {
