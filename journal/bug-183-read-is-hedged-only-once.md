@@ -1,6 +1,6 @@
 # Bug 183: a read waits for a silent owner although the other owner has come back
 
-State: open
+State: fixed
 
 ## How it showed
 
@@ -9,19 +9,25 @@ Three bounded reads that were sent in the next 0.3 s took 1.2 to 3.0 s, and a st
 
 ## Cause
 
-A gateway hedges each leg of a read once: [`hedge`](../internal/gateway/hedge.go) sets `hedged`, and nothing clears it. If that hedge fails, because the other owner cannot be reached just then,
-the read waits for the node that it asked first, until that node answers or its connection is given up. It does not ask the other owner again, although new reads are being answered there.
+A leg of a read has two attempts: the call to the node first asked, and a hedge to the other owners. Each was made once. If one failed because its node could not be reached just then,
+the read waited for the other until that was answered or its connection was given up, although new reads were being answered by the node that had failed.
+That happened in either order: when the hedge failed, and when the first call failed and the hedge went to the silent node.
 
-The test shows this. That the run failed in the same way is probable and not proved, since the logs do not record single hedges. The bug is older than the changes for bugs 151 and 152, since the test fails at aa893e9 too.
+The tests show this. That the run failed in the same way is probable and not proved, since the logs do not record single hedges.
 
 ## Fix
 
-None has been tried, for lack of time. A leg whose hedge has failed for want of a connection could be hedged again at a later look.
+While a slow read's remaining attempt depends on a suspected node, the gateway [repeats](../internal/gateway/hedge.go) the failed attempt at each look, which is every 250 ms. It does so if the node was unreachable or lacked the view,
+but not if it was overloaded or its object store failed. A leg still has at most two attempts out, and is answered by exactly one of them.
+A quick read is unchanged, because it gives up on a silent node after 400 ms and starts again.
+
+The planner also skips a node that has failed an errand when it hedges that errand. We left that alone: each attempt has a timeout, after which the work is planned afresh, and no call waits for it.
 
 ## Tests
 
-`test_read_turns_to_an_owner_that_has_come_back`, which is expected to fail. In four runs, at aa893e9, 48ea508 and twice at 88d3907, a count waited for 2.9 to 3.1 s after the other owner had begun to answer. The limit is 1 s.
+`TestASlowReadTurnsToAnOwnerThatHasComeBack` covers both orders, and `TestRetriesDoNotKeepASlowReadFromGivingUp` checks that a read still ends.
+In `test_read_turns_to_an_owner_that_has_come_back` a count used to wait for 2.9 to 3.1 s after the other owner had begun to answer. The limit is 1 s. It now waited 0.22 to 0.25 s in six runs.
 
 ## Cost
 
-None so far.
+A slow read whose one owner is suspected and whose other is failing sends up to four more calls a second for each such leg. The effect on speed was not measured. No format or message changed.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
 )
@@ -59,8 +60,35 @@ func (f *flight) chase(ctx context.Context, left int) error {
 		if l.waiting == 1 && silence > f.pace.patience && !l.peer.awaitsStore(now, f.pace.patience) {
 			return failure.Unavailable.Errorf("%s has not answered for %v", l.peer.addr, silence.Round(time.Millisecond))
 		}
+		f.retryFailedAttempt(ctx, i, now)
 	}
 	return nil
+}
+
+// retryFailedAttempt repeats the attempt at a leg that has failed, if the other attempt seems to be waiting for a
+// node that has stopped. The owner that failed may be back long before that node's link breaks.
+// A quick read needs no such rule, because it soon runs out of patience and starts again.
+func (f *flight) retryFailedAttempt(ctx context.Context, i int, now int64) {
+	l := &f.legs[i]
+	if !l.retriable || f.pace.lane == quick.lane || !f.otherAttemptIsStuck(l, l.failedDirect, now) {
+		return
+	}
+	l.retriable = false
+	if l.failedDirect {
+		f.g.metrics.hedges.Inc()
+		f.sendLeg(new(codec.Writer), i)
+	} else {
+		f.hedge(ctx, i)
+	}
+}
+
+// otherAttemptIsStuck reports whether a leg's remaining attempt depends on a suspected node. That attempt
+// is the hedge if the direct call has failed, and otherwise the direct call.
+func (f *flight) otherAttemptIsStuck(l *leg, failedDirect bool, now int64) bool {
+	if failedDirect {
+		return !f.hasRelief(l, now)
+	}
+	return l.peer.suspected(now)
 }
 
 // sharesSlowStore reports whether a leg's node and one of its stand-ins are both waiting for the object
@@ -185,10 +213,7 @@ func (f *flight) stranded(l *leg, now int64) bool {
 	if l.refusal == nil || !f.canRestart || f.pace.lane == quick.lane || time.Duration(now-f.start) > restartWithin {
 		return false
 	}
-	if l.refusedDirect {
-		return !f.hasRelief(l, now)
-	}
-	return l.peer.suspected(now)
+	return f.otherAttemptIsStuck(l, l.refusedDirect, now)
 }
 
 // hasRelief reports whether a leg's stand-ins are likely to be quicker than it is. When
@@ -207,8 +232,10 @@ func (f *flight) hedge(ctx context.Context, i int) bool {
 		return false
 	}
 	f.g.metrics.hedges.Inc()
-	ctx, stop := context.WithCancel(ctx)
-	f.stops = append(f.stops, stop)
+	if l.stopHedge != nil {
+		l.stopHedge() // That hedge has failed.
+	}
+	ctx, l.stopHedge = context.WithCancel(ctx)
 	l.waiting++
 	go func() {
 		result := outcome{leg: i}

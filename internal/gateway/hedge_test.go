@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,5 +93,43 @@ func TestAFailureOfTheStoreIsNotHiddenByAStandInThatLacksTheView(t *testing.T) {
 	_, err := s.call(t.Context(), []share{first}, nil)
 	if !isStoreFailure(err) || errors.Is(err, failure.NotServed) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestASlowReadTurnsToAnOwnerThatHasComeBack(t *testing.T) {
+	for _, askedFirst := range []bool{true, false} {
+		var calls atomic.Int32
+		returning := func(r transport.Request) {
+			if calls.Add(1) <= 5 {
+				r.Fail(failure.Unavailable)
+			} else {
+				honest(r)
+			}
+		}
+		handlers := []func(transport.Request){silent, returning}
+		if askedFirst {
+			handlers = []func(transport.Request){returning, silent}
+		}
+		s, first := twoOwners(t, handlers[0], handlers[1])
+		s.pace.hedge = time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		replies, err := s.call(ctx, []share{first}, nil)
+		cancel()
+		if err != nil || len(replies) != 1 {
+			t.Errorf("the returning owner was asked first: %t; got %d replies after %d calls, and the error %v", askedFirst, len(replies), calls.Load(), err)
+		}
+	}
+}
+
+func TestRetriesDoNotKeepASlowReadFromGivingUp(t *testing.T) {
+	for _, handlers := range [][]func(transport.Request){{silent, refusing}, {refusing, silent}} {
+		s, first := twoOwners(t, handlers[0], handlers[1])
+		s.pace.hedge, s.pace.patience = time.Millisecond, 50*time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		_, err := s.call(ctx, []share{first}, nil)
+		cancel()
+		if !passing(err) {
+			t.Errorf("got %v", err)
+		}
 	}
 }

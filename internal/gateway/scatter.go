@@ -69,7 +69,11 @@ type leg struct {
 	waiting int // attempts still out: the call, its stand-ins, or both
 	hedged  bool
 	// hedgedAt is when its stand-ins were asked.
-	hedgedAt int64
+	hedgedAt  int64
+	stopHedge context.CancelFunc // or nil
+	// retriable says that one attempt has failed for a reason that may pass, and that the other
+	// is still out. failedDirect says that the failed one was the call to the node first asked.
+	retriable, failedDirect bool
 	// storeFailure is the error of an attempt that failed for want of the object store.
 	storeFailure error
 	// refusal is the error of an attempt whose node lacks the view, and refusedDirect says that it was the node first asked.
@@ -97,7 +101,7 @@ type outcome struct {
 // inbox collects a flight's outcomes. It wakes the flight only when that may be
 // able to finish, or has a failure to act on: a wake-up costs more than a reply.
 type inbox struct {
-	outcomes chan outcome // with room for every attempt, so that no sender blocks
+	outcomes chan outcome // with room for the two attempts that a leg may have out, so that no sender blocks
 	lacking  atomic.Int32 // the fewest outcomes that could finish the flight
 	wake     wait.Signal
 }
@@ -163,7 +167,6 @@ type flight struct {
 	start  int64
 	legs   []leg
 	inbox  *inbox
-	stops  []context.CancelFunc
 
 	lastLeft int // legs that were unanswered when chase last looked
 	stalls   int // looks in a row that have found that unchanged
@@ -183,28 +186,35 @@ func (f *flight) send(shares []share) {
 	}
 	f.legs = make([]leg, len(shares))
 	w := requestWriters.Get().(*codec.Writer)
-	g, inbox, peers, start, timed := f.g, f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge && !f.mayUseStore
 	for i, share := range shares {
-		w.Buf = w.Buf[:0]
-		f.encode(w, share.parts)
-		peer := share.peer
-		peer.asked(share.parts)
-		call := f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
-			peers.ended(peer, err)
-			took := time.Duration(elapsed() - start)
-			if timed && err == nil {
-				peers.timed(took)
-			}
-			if err == nil && took >= 2*peers.hedgeDelay(quick.hedge) {
-				g.checkLink(peer)
-			}
-			inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
-		})
-		f.legs[i] = leg{share: share, call: call, waiting: 1}
+		f.legs[i].share = share
+		f.sendLeg(w, i)
 	}
 	if cap(w.Buf) <= keptRequestBytes {
 		requestWriters.Put(w)
 	}
+}
+
+// sendLeg calls a leg's own node. It encodes the request in w.
+func (f *flight) sendLeg(w *codec.Writer, i int) {
+	l := &f.legs[i]
+	g, inbox, peers, start, timed := f.g, f.inbox, &f.g.peers, f.start, f.pace.hedge == quick.hedge && !f.mayUseStore
+	w.Buf = w.Buf[:0]
+	f.encode(w, l.parts)
+	peer := l.peer
+	peer.asked(l.parts)
+	l.waiting++
+	l.call = f.g.Net.Go(peer.addr, f.pace.lane, f.kind, w.Buf, func(reply []byte, err error) {
+		peers.ended(peer, err)
+		took := time.Duration(elapsed() - start)
+		if timed && err == nil {
+			peers.timed(took)
+		}
+		if err == nil && took >= 2*peers.hedgeDelay(quick.hedge) {
+			g.checkLink(peer)
+		}
+		inbox.put(outcome{leg: i, direct: true, reply: reply, err: err})
+	})
 }
 
 func (f *flight) gather(ctx context.Context) ([][]byte, error) {
@@ -291,6 +301,7 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 		noteReadAwaitsStore(ctx)
 	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
+		l.retriable, l.failedDirect = passing(o.err) && !isStoreFailure(o.err), o.direct
 		return replies, nil
 	}
 	return nil, cmp.Or(l.storeFailure, o.err)
@@ -304,11 +315,12 @@ func askersFault(err error) bool {
 // abandon ends whatever attempts are still out.
 func (f *flight) abandon() {
 	for i := range f.legs {
-		if l := &f.legs[i]; !l.done {
+		l := &f.legs[i]
+		if !l.done {
 			l.cancel()
 		}
-	}
-	for _, stop := range f.stops {
-		stop()
+		if l.stopHedge != nil {
+			l.stopHedge()
+		}
 	}
 }
