@@ -120,8 +120,8 @@ the writes in question, and a backup's checkpoints for a collection which that b
 **Cost.** A restore repeats each relative's latest deletes together, with one position. A row that was written between two of them, or to a third collection before the repetition, may therefore be left out of a later restore. Its key is listed if the write is on record.
 Finding those keys takes a read of the whole record of writes. No format changed.
 
-**What remains.** Only the name and the time of opening tell apart two collections with one ID. If a collection is created, not restored, after a rollback, and gets both the ID and the name of one that was lost, a restore takes it for that one,
-and does not warn that the lost one's last deletes are missing. Two of the guards compare times from before and after the rollback, and so assume that the clocks' error is less than the time that a rollback takes.
+**What remains.** A collection that was created after a rollback, with both the ID and the name of one that was lost, was taken for that one. That has since been fixed, as [bug 186](bug-186-new-collection-taken-for-a-lost-one.md).
+Two of the guards compare times from before and after the rollback, and so assume that the clocks' error is less than the time that a rollback takes.
 
 ### The third review
 

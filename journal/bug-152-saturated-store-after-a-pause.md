@@ -51,7 +51,7 @@ On a simulated clock: `TestReadsRecoverAfterAPauseOfABusyStore`, `TestAnOverload
 A store that becomes slow without being saturated at first looks like a congested one, so some reads can be shed or late for about ten seconds. If it was congested just before, and was never prompt in between,
 each query node can stay at 8 requests for two minutes. A store that stays overloaded is probed every two minutes. In a simulation with six nodes, each probe cost up to half of the answers for 10 s.
 With enough query nodes, 8 each can still saturate a small store: with ten, and gets of four requests in series, almost none was answered in time.
-All of a node's reads share one queue, so while the store is slow, one caller's or collection's reads can cause another's to be shed.
+All of a node's reads share one queue, so while the store is slow, one caller's or collection's reads can cause another's to be shed. That is [bug 190](bug-190-reads-of-a-busy-store-share-one-queue.md).
 Scans and exact searches that wait on silent nodes are still hedged, so on a congested store each may be run twice.
 
 Each request takes two more goroutines and a copy of its bytes; not measured. `ReadSealed` has one more field, in version 31 of the protocol.

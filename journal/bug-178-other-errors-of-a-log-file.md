@@ -25,7 +25,7 @@ A query node already loads a region afresh after any failed read of its local fi
 ## Cost
 
 A wrong permission on one replica's file now costs a copy of the log.
-If the shard's whole folder cannot be listed, there is nowhere to put a copy. That is still reported and retried until an operator repairs it.
+If the shard's whole folder cannot be listed, there is nowhere to put a copy. That is [bug 189](bug-189-folder-that-cannot-be-listed.md), which has been fixed since.
 
 ## Review
 

@@ -26,3 +26,4 @@ its neighbours have been compacted, as they do in a new category. The test is `T
 [Bug 157](bug-157-first-count-after-a-bulk-delete.md) says where its time goes, and has a test for what remains.
 
 By reading only: a gateway that cannot read a region's centroids tags rows without them, a little before a view marks that region. A compaction that is committed in between is not repeated.
+That has since been fixed, as [bug 187](bug-187-tags-from-a-gateway-that-lacks-cells.md).

@@ -16,7 +16,7 @@ slot for 6 s at most. `TestRequestsThatHangDoNotHoldEverySlot` fails without tha
 ## Not fixed
 
 A node's reads of the store share one queue, with no fairness between callers or collections. While it is long, a read with a short timeout is shed because of others' reads.
-This was found by reading the code, and was not measured. The other limits are under bug 152's costs.
+This was found by reading the code, and is now [bug 190](bug-190-reads-of-a-busy-store-share-one-queue.md). The other limits are under bug 152's costs.
 
 ## What held
 

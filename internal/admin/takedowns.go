@@ -23,6 +23,8 @@ type Relative struct {
 	Cluster string
 	ID      catalog.ID
 	Name    string // or empty, if the only catalog that had it is lost
+	// Created is that of its definition, and serves only to identify it. Older manifests lack it.
+	Created hlc.Timestamp `json:",omitempty"`
 	// Restored says that it came from a backup, and Since is when that restore finished.
 	Restored bool          `json:",omitempty"`
 	Since    hlc.Timestamp `json:",omitempty"`
@@ -39,6 +41,9 @@ func (r Relative) GlobalID() catalog.GlobalID { return r.ID.In(r.Cluster) }
 // Is reports whether two descriptions are of one collection. An ID does not show that, since a store that
 // has been rolled back gives out the same IDs again. Nothing else is known of one whose catalog is lost.
 func (r Relative) Is(other Relative) bool {
+	if r.Created != 0 && other.Created != 0 && r.Created != other.Created {
+		return false
+	}
 	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || r.Name == other.Name && r.Since == other.Since)
 }
 
@@ -84,7 +89,7 @@ func (s *Server) findRelatives(ctx context.Context, of Snapshot) (relatives []Re
 		if def.Restoring() {
 			continue
 		}
-		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
+		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Created: def.Created(), Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}

@@ -182,6 +182,9 @@ func parseManifest(name string, text []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("%s is damaged: it disagrees with itself about the backup's time", name)
 	}
 	for i := range m.Related {
+		if r := &m.Related[i]; r.ID == m.Collection.ID && r.Created == 0 {
+			r.Created = m.Collection.Created()
+		}
 		// The programs that did not record roots listed a restored collection only if it had the backup's.
 		switch r := &m.Related[i]; {
 		case r.Root != "":

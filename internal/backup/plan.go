@@ -160,7 +160,9 @@ func (p *Plan) read(ctx context.Context, visit func(*schema.Rows) error) error {
 
 // reflected returns up to when the backup's rows reflect the deletes made in a related collection.
 func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
-	if r.GlobalID() == p.Collection.ID.In(p.Cluster) {
+	// If the backup lists another collection under r's ID, whatever it has under that ID is about the other.
+	reused := slices.ContainsFunc(p.Related, func(noted Related) bool { return noted.GlobalID() == r.GlobalID() && !noted.Is(r) })
+	if r.GlobalID() == p.Collection.ID.In(p.Cluster) && !reused {
 		return p.Time
 	}
 	// What the backed-up collection's restore noted under the ID of one that opened later is about another collection.
@@ -168,12 +170,15 @@ func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
 	if origin == nil || r.Since > origin.Opened {
 		return r.Since
 	}
+	if reused {
+		return max(r.Since, origin.Replayed[longID(r)])
+	}
 	return max(r.Since, origin.Replayed[r.GlobalID()], origin.Replayed[longID(r)])
 }
 
 // longID stands for a collection whose ID another has taken, or may yet take, after a rollback of the store.
 func longID(r admin.Relative) catalog.GlobalID {
-	return catalog.GlobalID(fmt.Sprintf("%s/%s/%d", r.GlobalID(), r.Name, uint64(r.Since)))
+	return catalog.GlobalID(fmt.Sprintf("%s/%s/%d/%d", r.GlobalID(), r.Name, uint64(r.Since), uint64(r.Created)))
 }
 
 // source returns the state of a related collection, and on first sight decides which of its deletes count.

@@ -11,7 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,12 +64,12 @@ func (j Job) Import(ctx context.Context, file *archive.File, skip int64) (done i
 	def, err := j.Gateway.Describe(ctx, j.Collection)
 	switch missing := errors.Is(err, failure.NotFound); {
 	case missing && file.Collection != nil:
-		def, err = j.Gateway.Create(ctx, j.Collection, *file.Collection, nil)
+		def, err = j.Gateway.Create(ctx, j.Collection, file.Collection.ImportedAt(hlc.At(time.Now())), nil)
 	case missing:
 		err = fmt.Errorf("%w; create it first, since only a file from 'tidewater export' says how", err)
 	case err == nil && def.Restoring():
 		err = fmt.Errorf("collection %q is being restored", def.Name)
-	case err == nil && def.Schema.AutoID && (file.Collection == nil || !maps.Equal(def.Notes, file.Collection.Notes)):
+	case err == nil && def.Schema.AutoID && (file.Collection == nil || !def.SameNotes(file.Collection)):
 		err = fmt.Errorf("collection %q chooses its own IDs, which could collide with the file's; import into a new one", def.Name)
 	}
 	if done = skip; err != nil {

@@ -25,7 +25,7 @@ type History struct {
 }
 
 // Through returns the last definition, up to a version, of each collection, by rising ID. They
-// lack their schemas and notes. A version that is lost or damaged may have created a collection
+// lack their schemas, and their notes but for Created. A version that is lost or damaged may have created a collection
 // that no other mentions, which is returned with only its ID.
 func (h *History) Through(ctx context.Context, store blob.Store, version uint64) ([]*Collection, error) {
 	h.mu.Lock()
@@ -67,6 +67,6 @@ func (h *History) add(c *Catalog) {
 		return
 	}
 	for _, def := range c.Collections {
-		h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin}
+		h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin, Notes: def.creationNotes()}
 	}
 }

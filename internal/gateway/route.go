@@ -56,8 +56,9 @@ func (v *heldView) cellsIn(parts []part) (cells int) {
 
 // tag returns the cell for each of rows, or nil if the view has none. It is worked
 // out once, here, and travels with the write to the other gateways and the indexer.
+// It is also nil if this gateway lacks some cells, since those who have them would believe its tags.
 func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
-	if v.atlas.Table.Cells() == 0 || rows.Len() == 0 {
+	if v.atlas.Table.Cells() == 0 || v.LacksCells() || rows.Len() == 0 {
 		return nil
 	}
 	tags := make([]schema.Tag, rows.Len())
@@ -66,6 +67,9 @@ func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
 	}
 	return tags
 }
+
+// LacksCells implements growing.PartialTagger. It holds while a region's centroids cannot be read, and the view does not mark it as damaged.
+func (v *heldView) LacksCells() bool { return len(v.atlas.Damaged) > 0 }
 
 // Retag implements growing.Tagger. A view has no cells when its collection is empty, or when
 // every region was clustered for another metric. No search of it probes a cell, so any tag will do.

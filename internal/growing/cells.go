@@ -18,6 +18,13 @@ type Tagger interface {
 	Retag(hint schema.Tag, vec []float32) schema.Tag
 }
 
+// PartialTagger is a Tagger that may not know all its view's cells.
+type PartialTagger interface {
+	Tagger
+	// LacksCells reports that it does not, so that its choices are no hints for later views.
+	LacksCells() bool
+}
+
 // Cells files the rows that a segment holds above one view's frontier under that
 // view's cells, so that a search reads only those in the cells it probes. Like
 // a segment's history, it is brought up to date by its readers.

@@ -37,6 +37,9 @@ func (r *retagged) tags(c *Change, tagger Tagger) []schema.Tag {
 			tags[i] = cell
 		}
 	}
+	if partial, ok := tagger.(PartialTagger); ok && partial.LacksCells() {
+		return tags
+	}
 	if moved {
 		r.mu.Lock()
 		defer r.mu.Unlock()

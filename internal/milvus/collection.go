@@ -26,7 +26,6 @@ import (
 const (
 	noteSchema   = "schema"      // as the client declared it
 	noteLevel    = "consistency" // the default level's name
-	noteCreated  = "created"     // a timestamp
 	noteReleased = "released"    // present between a release and the next load
 	noteIndex    = "index/"      // and then the index's name
 
@@ -184,7 +183,7 @@ func (s *server) explainDrop(ctx context.Context, c *collection, err error) erro
 }
 
 func newCollection(def *catalog.Collection) (*collection, error) {
-	created, _ := strconv.ParseUint(def.Notes[noteCreated], 10, 64)
+	created, _ := strconv.ParseUint(def.Notes[catalog.NoteCreated], 10, 64)
 	c := &collection{
 		Collection: def, declared: &schemapb.CollectionSchema{}, indexes: make(map[string]index),
 		level:   commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[def.Notes[noteLevel]]),

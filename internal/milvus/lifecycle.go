@@ -45,7 +45,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	}
 	def.Notes = map[string]string{
 		noteSchema: string(note), noteLevel: r.ConsistencyLevel.String(),
-		noteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10),
+		catalog.NoteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10),
 	}
 	c, err := newCollection(&def)
 	if err == nil {

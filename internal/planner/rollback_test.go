@@ -5,14 +5,18 @@ import (
 	"errors"
 	"log/slog"
 	"path"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func TestNothingIsCollectedFromAStoreThatWasRolledBack(t *testing.T) {
@@ -245,5 +249,60 @@ func TestAHoldOnAnUndoneViewCondemnsNothingThatWasBroughtBack(t *testing.T) {
 	}
 	if _, err := store.Get(ctx, first.Regions[0].File); err != nil {
 		t.Error(err)
+	}
+}
+
+// slowFiles takes some time over each read.
+type slowFiles struct {
+	blob.Store
+	latency time.Duration
+}
+
+func (s slowFiles) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if err := wait.Sleep(ctx, s.latency); err != nil {
+		return err
+	}
+	return s.Store.ReadAt(ctx, name, p, offset)
+}
+
+// undoesForDamagedFile reports whether a view that lacks its new file is undone, although
+// the view before has a base or a delta whose last part is damaged, which nobody has reported.
+func undoesForDamagedFile(t *testing.T, kind string, latency time.Duration) (undone bool) {
+	w := settledWorld(t)
+	w.insert(301, 302)
+	w.untilSealed(5 * time.Second)
+	v, prev := w.view(), w.published[w.view().Number-1]
+	file := prev.Regions[0].File
+	if kind == "delta" {
+		file = prev.Deltas[len(prev.Deltas)-1].File
+	}
+	data, err := w.store.Get(t.Context(), file)
+	w.expect(err == nil && v.Oldest < v.Number, "the view cannot be undone: %v", err)
+	data = slices.Clone(data)
+	data[len(data)-9] ^= 1 // before any padding
+	err = errors.Join(w.store.Delete(t.Context(), file), w.store.Put(t.Context(), file, data), w.store.Delete(t.Context(), v.FilesSince(prev)[0]))
+	w.expect(err == nil, "the files cannot be changed: %v", err)
+	synctest.Test(t, func(t *testing.T) {
+		target, err := revertTarget(t.Context(), slowFiles{w.store, latency}, view.NewLedger(w.store, 1), v, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		undone = target != nil
+	})
+	return undone
+}
+
+func TestAViewIsNotUndoneForOneWithUnreportedDamage(t *testing.T) {
+	for _, kind := range []string{"base", "delta"} {
+		if undoesForDamagedFile(t, kind, 0) {
+			t.Errorf("the query nodes give up the only sound copy of a %s", kind)
+		}
+	}
+}
+
+// The slow store stands for a collection that is too large to be read in the time allowed.
+func TestAViewIsNotUndoneForDamageThatTakesLongToFind(t *testing.T) {
+	if undoesForDamagedFile(t, "base", 5*time.Second) {
+		regression.Fatalf(t, 188, "the query nodes give up the only sound copy of a base")
 	}
 }

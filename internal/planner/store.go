@@ -16,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
+	"github.com/parcelbright/tidewater/internal/segment"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -105,7 +106,45 @@ func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *
 			return nil, nil
 		}
 	}
+	if hasDamage(ctx, store, prev, damaged) {
+		return nil, nil
+	}
 	return prev, nil
+}
+
+// The search for damage holds up sealing, and must leave Resume the time to publish. It holds up to 16 MiB of each file that it is reading.
+const (
+	verifyTimeout = storeTimeout / 3
+	verifyAtOnce  = 8
+)
+
+// hasDamage reports whether one of a view's files is found to fail its checksums within verifyTimeout. It begins with the suspects.
+func hasDamage(ctx context.Context, store blob.Store, v *view.View, suspects []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	verifiers := map[string]func(context.Context, blob.Store, string) error{}
+	for _, r := range v.Regions {
+		verifiers[r.File] = segment.VerifyBase
+	}
+	for _, d := range v.Deltas {
+		verifiers[d.File] = segment.VerifyDelta
+	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(verifyAtOnce)
+	for _, file := range slices.Concat(suspects, slices.Sorted(maps.Keys(verifiers))) {
+		verify := verifiers[file]
+		if verify == nil || ctx.Err() != nil {
+			continue
+		}
+		checks.Go(func() error {
+			// The file has just been listed, so "not found" proves nothing.
+			if err := verify(ctx, store, file); errors.Is(err, segment.ErrDamaged) && !errors.Is(err, blob.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	return checks.Wait() != nil
 }
 
 // checksAtOnce hides the store's latency when a view has many new files.

@@ -276,6 +276,25 @@ func (f *file) visitSpan(span []part, fetched []byte, visit func(part, *codec.Re
 	return nil
 }
 
+// verify checks all of a file against its checksums.
+func verify(ctx context.Context, store blob.Store, name string, k kind) error {
+	f, err := open(ctx, store, name, k)
+	if err != nil {
+		return err
+	}
+	return f.stream(ctx, f.parts, func(part, *codec.Reader) error { return nil })
+}
+
+// VerifyBase reads all of a base file, and fails with ErrDamaged if it is not what was stored.
+func VerifyBase(ctx context.Context, store blob.Store, name string) error {
+	return verify(ctx, store, name, baseFile)
+}
+
+// VerifyDelta is VerifyBase for a delta file.
+func VerifyDelta(ctx context.Context, store blob.Store, name string) error {
+	return verify(ctx, store, name, deltaFile)
+}
+
 // finish reports whether a part decoded cleanly.
 func (f *file) finish(r *codec.Reader) error {
 	if err := r.Finish(); err != nil {

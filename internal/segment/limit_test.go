@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // queueingStore serves ranged reads in their order of arrival, even if their callers have left.
@@ -46,7 +47,8 @@ type getLoad struct {
 	t        *testing.T
 	nodes    []*Fetcher
 	timeout  time.Duration
-	together bool // they are made at once, and not one after another
+	together bool   // they are made at once, and not one after another
+	folder   string // of the collection that they read
 	running  sync.WaitGroup
 }
 
@@ -67,7 +69,7 @@ func (l *getLoad) get(f *Fetcher) error {
 	deadline := time.Now().Add(l.timeout)
 	ctx, cancel := context.WithDeadline(l.t.Context(), deadline)
 	defer cancel()
-	request := func(ctx context.Context) error { return f.store.ReadAt(ctx, "base", nil, 0) }
+	request := func(ctx context.Context) error { return f.store.ReadAt(ctx, l.folder+"base", nil, 0) }
 	err := f.Admit(deadline)
 	if err == nil && l.together {
 		return runAll(ctx, []func(context.Context) error{request, request, request, request})
@@ -243,4 +245,23 @@ func TestRequestsThatHangDoNotHoldEverySlot(t *testing.T) {
 			t.Errorf("10 s after the store recovered: %v", err)
 		}
 	})
+}
+
+func TestOneCollectionsReadsOfABusyStoreDoNotShutOutAnothers(t *testing.T) {
+	var alone, beside *getCounts
+	withGets(t, smallStore, 3*time.Second, func(t *testing.T, _ *queueingStore, light *getLoad) {
+		alone = light.run(2, 10*time.Second)
+		heavy := &getLoad{t: t, nodes: light.nodes, timeout: 30 * time.Second, folder: "collections/2/"}
+		heavy.running.Go(func() { heavy.run(50, 40*time.Second) })
+		time.Sleep(30 * time.Second)
+		beside = light.run(2, 10*time.Second)
+		light.running.Wait()
+		heavy.running.Wait()
+	})
+	if alone.answered != 20 {
+		t.Fatalf("with no other load, %d of 20 gets were answered", alone.answered)
+	}
+	if beside.answered < 18 {
+		regression.Fatalf(t, 190, "%d of 20 gets were answered, although they need only 8%% of the store", beside.answered)
+	}
 }

@@ -17,8 +17,14 @@ var errDamaged = errors.New("the stored log is damaged")
 // errUnreadable is damage that the file system reports. Unlike the rest, it may pass.
 var errUnreadable = fmt.Errorf("%w, or cannot be read at present", errDamaged)
 
+// ErrBadFolder means that a log's folder cannot be listed, so that it can hold neither that log nor a copy.
+var ErrBadFolder = errors.New("the log's folder cannot be used")
+
 // blameFile wraps an error from reading or reopening a log file in errUnreadable, unless a new file would fare no better.
-func blameFile(err error) error {
+func blameFile(err error) error { return blame(errUnreadable, err) }
+
+// blame wraps an error in a cause, unless it shows a shortage that is no fault of one file or folder.
+func blame(cause, err error) error {
 	for _, shortage := range []error{
 		syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS,
 	} {
@@ -26,7 +32,7 @@ func blameFile(err error) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: %w", errUnreadable, err)
+	return fmt.Errorf("%w: %w", cause, err)
 }
 
 // stored is what a folder holds.
@@ -41,7 +47,7 @@ type stored struct {
 func openWAL(fs FS) (*wal, *stored, error) {
 	names, err := fs.List()
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, blame(ErrBadFolder, err)
 	}
 	w := &wal{fs: fs, next: 1}
 	for _, name := range names {

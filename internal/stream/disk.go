@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -59,14 +60,14 @@ func (s *Server) watchDisk(ctx context.Context) {
 	}
 }
 
-// diskFailed reports whether nothing can be written here, or some replica cannot write its log.
+// diskFailed reports whether nothing can be written here, or some replica cannot write its log or list its folder.
 func (s *Server) diskFailed() bool {
 	// The first two checks pass before a probe starts.
 	if time.Duration(s.disk.idleChecks.Load()-2)*diskCheckEvery >= shardlog.DiskTimeout {
 		return true
 	}
 	for _, r := range s.all() {
-		if r.report().diskFailed {
+		if last := r.report(); last.diskFailed || errors.Is(last.openError, shardlog.ErrBadFolder) {
 			return true
 		}
 	}
@@ -79,6 +80,11 @@ func (s *Server) diskProblems() (problems []protocol.Problem) {
 		cause := "writes do not return"
 		if err := s.disk.lastError.Load(); err != nil {
 			cause = (*err).Error()
+		}
+		for _, r := range s.all() {
+			if err := r.report().openError; errors.Is(err, shardlog.ErrBadFolder) {
+				cause = err.Error()
+			}
 		}
 		problems = append(problems, protocol.Problem{
 			Kind: "log_disk_failed", Detail: fmt.Sprintf("logs cannot be written in %s (%s), so this node acknowledges no writes", s.Dir, cause),

@@ -868,3 +868,31 @@ def test_restore_undoes_no_takedown_in_a_copy_that_was_made_after_the_store_was_
     k.client().drop_collection("copy")
     done = k.cli("restore", "c", place, "--as", "copy", "--accept-missing-takedowns")
     assert live(k, "copy") == [key for key in range(20) if key != 7], f"a takedown was undone, or a row is missing: {done.stdout}"
+
+
+@bug(186)
+def test_restore_warns_of_a_lost_collection_whose_id_and_name_are_used_again(up):
+    """A collection is backed up. The cluster then starts afresh on a copy of its store from before that collection,
+    and the next one gets its ID and name. Any takedown since the backup is lost, so a restore must not go ahead without consent."""
+    k = up()
+    store, place = k.dir / "store", k.dir / "backups"
+    assert all_ready(k, 60), "set-up: the cluster did not start"
+    stop_all(k)
+    shutil.copytree(store, k.dir / "older")
+    start_all(k)
+    create_when_ready(k, "listings")
+    lost = k.client().describe_collection("listings")["collection_id"]
+    k.cli("backup", "listings", place)
+    k.cli("restore", "listings", place, "--as", "copy", "--dry-run")
+    stop_all(k)
+    shutil.rmtree(store)
+    (k.dir / "older").rename(store)
+    for node in k.nodes.values():
+        shutil.rmtree(node["dir"])
+        os.makedirs(node["dir"])
+    start_all(k)
+    create_when_ready(k, "listings")
+    assert k.client().describe_collection("listings")["collection_id"] == lost, "set-up: the ID was not used again"
+    done = k.cli("restore", "listings", place, "--as", "copy", check=False)
+    assert done.returncode and "no longer knows" in done.stdout, f"no warning: {done.stdout}"
+    k.cli("restore", "listings", place, "--as", "copy", "--accept-missing-takedowns")

@@ -599,3 +599,23 @@ def test_the_last_meta_node_goes_on_and_the_others_return(up):
         k.start(node)
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.nodes)), "the meta nodes did not return"
     assert ids(client) == [1, 2]
+
+
+@bug(189)
+def test_replica_whose_folder_cannot_be_listed(up):
+    """A follower comes back with a file in place of one shard's folder. Its other replicas work, and there is a spare node.
+    That replica is replaced (P63), and the node is ready again once the file has been removed."""
+    k = up(stream=4)
+    client, (_, damaged, _) = one_sealed_row(k)
+    create(client, "other", shards=4)
+    collection = client.describe_collection("c")["collection_id"]
+    k.kill(damaged)
+    folder, = Path(k.nodes[damaged]["dir"]).rglob(f"shard-{collection}-0")
+    shutil.rmtree(folder)
+    folder.touch()
+    k.start(damaged)
+    assert eventually(lambda: "not a directory" in str(k.status(damaged)["problems"])), "set-up: the node does not report the folder"
+    assert eventually(lambda: damaged not in k.replicas(), 60, every=1), "the replica has not been replaced"
+    assert comes_back(k, [1])
+    folder.unlink()
+    assert eventually(lambda: k.status(damaged)["ready"], 60), f"the node has not recovered: {k.status(damaged).get('problems')}"
