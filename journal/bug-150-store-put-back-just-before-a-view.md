@@ -34,6 +34,10 @@ The other case of that test is now `test_file_that_a_published_view_lacks_is_mad
 `TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles`, `TestAViewThatLacksANewFileIsUndone`, `TestAViewIsNotUndoneForOneThatLacksAFileToo`,
 `TestAHoldOnAnUndoneViewCondemnsNothingThatWasBroughtBack`, `TestNoRowOfAnUndoneViewIsServedAgain` and `TestKeysAreReadAgainAfterAViewIsUndone`.
 
+Some older tests took a flush to mean that the logs and the gateways had let go of the rows, so after this fix they could pass without testing their point. Their set-ups now wait for that, and their assertions are unchanged:
+`test_auto_id_inserts_go_on_without_the_query_nodes`, the users of `one_sealed_row`, `TestAGatewayThatCannotReadNewViewsKeepsAnswering`, `TestLargeReads`, `TestCountsBehindAnUnsealedBulkDelete` and `TestAPanicStopsOnlyItsOwnCollection`.
+`TestAClusterRestartsWithTheNewestRecordOfEveryLedgerDamaged` also damages every view that has the rows, since the one before the newest now has them too.
+
 ## Cost
 
 - The logs, the gateways' mirrors and the replaced files are kept for one view longer: until the next seal, or for 1 s in an idle collection.

@@ -8,10 +8,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 )
 
-// With far more unsealed changes than sealed rows, the gateway counts those rows itself.
+// There are far more unsealed changes than sealed rows, and too many to go with the request to the query nodes.
 func TestCountsBehindAnUnsealedBulkDelete(t *testing.T) {
 	t.Parallel()
-	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 2, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_SEAL=1000000,1h"}})
+	nodes := localtest.Start(t, local.Options{
+		Meta: 1, Stream: 1, Query: 2, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_FAILPOINTS=1", "TIDEWATER_SEAL=1000000,1h"},
+	})
 	c := open[int64](t, nodes, client.Spec{Name: "c", Dim: 2, Shards: 2})
 	insert := func(first, end int64) {
 		var rows []client.Row[int64]
@@ -23,6 +25,10 @@ func TestCountsBehindAnUnsealedBulkDelete(t *testing.T) {
 	}
 	insert(0, 1000)
 	must(t, c.Flush(t.Context()))
+	// With so long a seal age, only another seal makes the gateway let go of those rows.
+	insert(0, 1)
+	must(t, c.Flush(t.Context()))
+	awaitNeedOfQueryNodes(t, nodes, c)
 	deleted := make([]int64, 80_000)
 	for i := range deleted {
 		deleted[i] = int64(900 + i)

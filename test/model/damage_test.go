@@ -55,26 +55,29 @@ func TestADamagedFileIsMendedFromTheOtherCopy(t *testing.T) {
 	}
 }
 
-// The record before the catalog's newest still has the dropped collection, and the
-// one before the newest view lacks rows that the log no longer has.
+// The record before the catalog's newest still has the dropped collection, and every view that
+// has the rows is damaged. The earlier ones lack rows that the log no longer has.
 func TestAClusterRestartsWithTheNewestRecordOfEveryLedgerDamaged(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	nodes := localtest.Start(t, local.Options{Store: store, Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1})
 	kept := open[int64](t, nodes, client.Spec{Name: "kept", Dim: 2})
+	const views = "collections/1/views"
+	newest := func(ledger, kind string) string {
+		files, _ := filepath.Glob(filepath.Join(store, ledger, kind, "*"))
+		return filepath.Base(slices.Max(append(files, "")))
+	}
+	lastEmpty := newest(views, "records")
 	insert(t, kept, line(0, 100, nil))
 	must(t, kept.Flush(t.Context()))
+	awaitTrim(t, nodes, "kept", 1)
 	open[int64](t, nodes, client.Spec{Name: "dropped", Dim: 2})
 	c, err := client.Dial(nodes.Gateways...)
 	must(t, err)
 	defer c.Close()
 	must(t, c.Drop(t.Context(), "dropped"))
 
-	newest := func(ledger, kind string) string {
-		files, _ := filepath.Glob(filepath.Join(store, ledger, kind, "*"))
-		return filepath.Base(slices.Max(append(files, "")))
-	}
-	ledgers := []string{"catalog", "meta/generations", "collections/1/views"}
+	ledgers := []string{"catalog", "meta/generations", views}
 	waittest.Until(t, "spares of the newest records", func() bool {
 		return !slices.ContainsFunc(ledgers, func(l string) bool {
 			return newest(l, "records") != newest(l, "spares")
@@ -85,6 +88,12 @@ func TestAClusterRestartsWithTheNewestRecordOfEveryLedgerDamaged(t *testing.T) {
 	}
 	for _, ledger := range ledgers {
 		must(t, os.Truncate(filepath.Join(store, ledger, "records", newest(ledger, "spares")), 10))
+	}
+	records, _ := filepath.Glob(filepath.Join(store, views, "records", "*"))
+	for _, record := range records {
+		if name := filepath.Base(record); name > lastEmpty && name < newest(views, "spares") {
+			must(t, os.Truncate(record, 10))
+		}
 	}
 	for _, n := range nodes.Nodes {
 		must(t, nodes.Launch(n))

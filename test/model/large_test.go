@@ -42,6 +42,7 @@ func TestLargeReads(t *testing.T) {
 		c := open[int64](t, nodes, client.Spec{Name: "long", Dim: 2, Shards: 1})
 		insert(t, c, line(0, middle, nil))
 		must(t, c.Flush(t.Context()))
+		awaitTrim(t, nodes, "long", 1)
 		var writer sync.WaitGroup
 		var done atomic.Bool
 		defer writer.Wait()
@@ -74,6 +75,7 @@ func TestLargeReads(t *testing.T) {
 		c := open[int64](t, nodes, client.Spec{Name: "slow", Dim: 2})
 		insert(t, c, line(0, 10, nil))
 		must(t, c.Flush(t.Context()))
+		awaitTrim(t, nodes, "slow", 1)
 		for _, n := range nodes.WithRole(meta.QueryRole) {
 			for _, gateway := range nodes.WithRole(meta.GatewayRole) {
 				setFailpoint(t, n, "link/to/"+gateway.Addr, "sleep 600ms")

@@ -42,6 +42,7 @@ func panicAt(t *testing.T, nodes *local.Cluster, point, role string) {
 		must(t, api.insert("sick", key))
 	}
 	must(t, sick.Flush(t.Context()))
+	awaitTrim(t, nodes, "sick", 1)
 	_, err := sick.Delete(t.Context(), 2)
 	must(t, err)
 
@@ -69,6 +70,7 @@ func panicAt(t *testing.T, nodes *local.Cluster, point, role string) {
 	must(t, api.insert("healthy", 1))
 	must(t, api.insert("healthy", 2))
 	must(t, healthy.Flush(t.Context()))
+	awaitTrim(t, nodes, "healthy", 1)
 	_, err = healthy.Delete(t.Context(), 2)
 	must(t, err)
 	api.awaitScores("healthy", 1)
@@ -83,6 +85,7 @@ func panicAt(t *testing.T, nodes *local.Cluster, point, role string) {
 	_, err = sick.Delete(t.Context(), 0)
 	must(t, err)
 	must(t, sick.Flush(t.Context()))
+	awaitTrim(t, nodes, "sick", 1)
 	api.awaitScores("sick", 1)
 	for _, n := range nodes.Nodes {
 		if !n.Running() {

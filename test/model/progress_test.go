@@ -1,11 +1,13 @@
 package model_test
 
 import (
+	"context"
 	"fmt"
-	"slices"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
 	"github.com/parcelbright/tidewater/internal/meta"
@@ -25,25 +27,46 @@ func startSealing(t *testing.T, o local.Options) (*local.Cluster, api) {
 // insertAndAwaitTrim returns once every log replica has let go of the row.
 func insertAndAwaitTrim(t *testing.T, nodes *local.Cluster, a api, key int64) {
 	t.Helper()
-	streams := nodes.WithRole(meta.StreamRole)
-	held := func(n *local.Node) (bytes float64, reported bool) {
-		values, err := localtest.Metrics(n)
-		for shard := range 2 {
-			value, ok := values[fmt.Sprintf(`tidewater_stream_backlog_bytes{shard="c/%d"}`, shard)]
-			if err != nil || !ok {
-				return 0, false
-			}
-			bytes += value
-		}
-		return bytes, true
-	}
 	waittest.Until(t, "an insert to be taken", func() bool { return a.insert("c", key) == nil })
-	waittest.Until(t, "every replica to trim its log", func() bool {
-		return !slices.ContainsFunc(streams, func(n *local.Node) bool {
-			bytes, reported := held(n)
-			return !reported || bytes > 0
+	awaitTrim(t, nodes, "c", 2)
+}
+
+// awaitTrim returns once every log replica has let go of a collection's writes. That takes a view after
+// the one that sealed them. Until then a gateway keeps them too, and can answer without a query node.
+func awaitTrim(t *testing.T, nodes *local.Cluster, name string, shards int) {
+	t.Helper()
+	waittest.Until(t, "every replica to trim the log of "+name, func() bool { return trimmed(nodes, name, shards) })
+}
+
+// trimmed requires every stream node to have a replica of every shard.
+func trimmed(nodes *local.Cluster, name string, shards int) bool {
+	for _, n := range nodes.WithRole(meta.StreamRole) {
+		values, err := localtest.Metrics(n)
+		for shard := range shards {
+			bytes, reported := values[fmt.Sprintf(`tidewater_stream_backlog_bytes{shard="%s/%d"}`, name, shard)]
+			if err != nil || !reported || bytes > 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// awaitNeedOfQueryNodes returns once the gateway of c has let go of the view from before the
+// first seal. Until then it can fall back on that view, and answer without a query node.
+func awaitNeedOfQueryNodes(t *testing.T, nodes *local.Cluster, c *client.Collection[int64]) {
+	t.Helper()
+	for _, failing := range []bool{true, false} {
+		for _, n := range nodes.WithRole(meta.QueryRole) {
+			setFailpoint(t, n, "query/read", map[bool]string{true: "fail"}[failing])
+		}
+		waittest.Until(t, "counts to fail just while the query nodes do", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := c.Count(ctx, client.Options{Level: client.Strong})
+			return (err != nil) == failing
 		})
-	})
+	}
 }
 
 func loseStore(t *testing.T, n *local.Node) {

@@ -78,12 +78,20 @@ def rows_within(client, seconds, name="c"):
     return found[0] if eventually(lambda: not found.append(ids(client, name)), seconds) else None
 
 
+def await_release(k, shard="c/0"):
+    """Waits until every replica has let go of the shard's writes. That takes a view after the one that sealed them.
+    Until then a gateway keeps them too, and can answer without a query node."""
+    line, replicas = f'tidewater_stream_backlog_bytes{{shard="{shard}"}} 0', k.replicas(shard)
+    assert eventually(lambda: all(line in k.page(node, "/metrics").splitlines() for node in replicas), 60), "set-up: the log is not trimmed"
+
+
 def one_sealed_row(k):
     """Makes the collection c with key 1, and returns a client and the shard's replicas."""
     client = k.client()
     create(client)
     client.insert("c", [row(1)])
     client.flush("c", timeout=30)
+    await_release(k)
     time.sleep(1)
     return client, k.replicas()
 

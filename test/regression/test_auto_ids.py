@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from conftest import attempt, bug, eventually, ids
-from scenarios import restart
+from scenarios import await_release, restart
 
 
 @bug(14)
@@ -151,6 +151,7 @@ def test_auto_id_inserts_go_on_without_the_query_nodes(up):
     insert = lambda client: client.insert("c", [{"vector": [1.0, 0, 0, 0]}], timeout=10)
     insert(first)
     first.flush("c", timeout=30)
+    await_release(k)
     assert len(ids(second)) == 1, "set-up: the second gateway does not serve the collection"
     for node in "query-1", "query-2":
         k.kill(node)
