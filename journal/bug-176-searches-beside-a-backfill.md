@@ -23,7 +23,7 @@ The query nodes then used 1.3 cores, against under 0.4 on average. Why only writ
 
 A later look, at the regression test's load on two cores, sampled every thread's processor time and profiled the query nodes. It found two things.
 
-- **The test's own client stalls.** In three runs of three, searches stalled 12.87 s in while the nodes had time to spare. A timer in the third showed Python's garbage collector, which took 116 ms. That stall
+- **The test's own client stalled.** In three runs of three, searches stalled 12.87 s in while the nodes had time to spare. A timer in the third showed Python's garbage collector, which took 116 ms. That stall
   alone put 12 to 23 searches over the limit, of the 40 that a p99 allows.
 - **All query nodes do their upkeep at once.** The cluster used 1.2 to 1.3 cores on average, and up to all of both in most other slow spells. The three query nodes then took up to 1.2 cores, against under 0.3 on average.
   Loading compacted regions and applying deltas were 40% of their profile. Each node paces that work (`internal/sealed/pace.go`), but for itself, so nodes that share cores add up.
@@ -33,7 +33,7 @@ It is not a regression, since 624ed7e does the same. These are all the runs, as 
 
 | The client's garbage collector | 624ed7e | aa893e9 | Later |
 |---|---|---|---|
-| On, as in the test | 33, **82** | **124**, **81** | 50, 43, 39 |
+| On, as in the test then | 33, **82** | **124**, **81** | 50, 43, 39 |
 | Off | 35, 36, 36, 42 | not run | 40, 42, 34 |
 
 The `loads` backfill was also run three times on the later build, on three cores, with its client's collector timed. Every p99 was 20 to 34 ms. The only calls over 80 ms were ten in one run, during
@@ -45,6 +45,10 @@ None has been tried, since no defect was found, and what remains is work on spee
 
 ## Tests
 
-`test_searches_beside_a_backfill`, which is expected to fail, but depends on timing. On two cores it failed in one run of three, with a p99 of 9 ms before the backfill and 151 ms during it. An earlier form of it passed once on three cores.
-Its failures may owe much to its client's stall: with the collector off, it passed seven runs of seven.
-The `loads` profile shows the bug too. A pass of either does not show that it is gone.
+`test_searches_beside_a_backfill`, which is expected to fail, but depends on timing. Its first form counted its own client's pauses against the cluster, and failed in one run of three on two cores.
+It now turns off Python's garbage collector. Its load, seed and limit are unchanged. With the collector off it passed the seven runs above, and two more at 2bde2fa.
+So it measures the right thing, but has not yet been seen to show the bug. The bug stays open because the two misses of the `loads` profile are not explained. A pass of either does not show that it is gone.
+
+## Cost
+
+None, since nothing in the server has changed.

@@ -1,5 +1,5 @@
 """What a backfill does to the searches beside it."""
-import threading, time
+import gc, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -28,9 +28,17 @@ def search_request(vector):
                                     search_params=[common_pb2.KeyValuePair(key="topk", value="10")])
 
 
+@pytest.fixture
+def no_client_pauses():
+    """Turns off Python's garbage collector, whose pauses of over 100 ms would count against the cluster."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
 @bug(176)
 @pytest.mark.cores(2)
-def test_searches_beside_a_backfill(up):
+def test_searches_beside_a_backfill(up, no_client_pauses):
     """A cluster on two cores serves 200 strong searches a second, while a client inserts 2,000 rows at a time as fast as the gateway allows.
     The searches keep a p99 of 80 ms."""
     k, random = up(meta=3, query=3, index=2), np.random.default_rng(1)
