@@ -220,7 +220,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | shown impossible |
 | [182](bug-182-unreadable-logs-were-replaced.md) | Log files that were only unreadable were replaced, although they held the only copies of writes | fixed |
 | [183](bug-183-read-is-hedged-only-once.md) | A read waits for a silent owner although the other owner has come back | fixed |
-| [184](bug-184-failover-on-slow-disks.md) | A failover takes over 1.5 s while every disk is slow | open |
+| [184](bug-184-failover-on-slow-disks.md) | A failover takes over 1.5 s while every disk is slow | partly fixed |
 | [185](bug-185-force-recover-trusts-an-old-lease.md) | Force-recover leaves etcd without a majority while the node's lease has yet to run out | fixed |
 | [186](bug-186-new-collection-taken-for-a-lost-one.md) | After a rollback of the store, a new collection with a lost one's ID and name was taken for it | fixed |
 | [187](bug-187-tags-from-a-gateway-that-lacks-cells.md) | A gateway that could not read a region's centroids put rows where searches might not look | fixed |

@@ -68,7 +68,8 @@ allocations across the three replicas. We have not tried to reduce them.
 Raft's election timer draws from `crypto/rand`, so a seed could not replay. Only leaders tick Raft;
 followers keep their own timer and call `Campaign`. A tick counts for 100 ms at most, so a process that was
 descheduled does not blame its peers. Heartbeats go every 100 ms, a follower stays loyal for 400 ms, and the
-first campaigns at 500 ms. The others follow in roster order, 100 ms apart.
+first campaigns at 500 ms. The others follow in roster order, 100 ms apart. A replica whose vote was slow to sync
+gives the other voters' disks twice as long, up to 500 ms, before it begins or supports another election ([bug 184](bug-184-failover-on-slow-disks.md)).
 
 Until another replica leads and has applied its predecessor's entries, simulated, 200 seeds each:
 

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,6 +26,8 @@ const (
 	// doubles for each term spent in vain, in case the voters' disks are slow.
 	retryCampaign = 150 * time.Millisecond
 	maxDoublings  = 5
+	// maxGrace bounds what one slow disk can add to an election whose messages were lost.
+	maxGrace = electionTimeout
 )
 
 // election is a follower's timer.
@@ -32,6 +35,9 @@ type election struct {
 	quiet, timeout time.Duration
 	leader         uint64 // the last one heard
 	candidacies    int    // since then
+	// grace is how much longer the other voters' disks are waited for. They may be as slow as this replica's
+	// has just been, and may have to finish one write before they can record a vote.
+	grace time.Duration
 }
 
 // stagger returns this replica's extra wait before it campaigns. Founders go in
@@ -50,8 +56,15 @@ func (r *Replica) stagger() (wait time.Duration) {
 
 func (r *Replica) tickElection(elapsed time.Duration) {
 	e := &r.election
+	if r.syncingVote() {
+		e.grace = min(e.grace+2*elapsed, maxGrace)
+	}
 	if r.leader == raft.None && len(r.disk.held) > 0 && r.disk.err == nil {
 		return // The election is waiting for this replica's own disk.
+	}
+	if e.grace > 0 {
+		e.grace -= elapsed
+		return
 	}
 	e.quiet += elapsed
 	if e.quiet >= loyalty && r.leader != raft.None {
@@ -61,6 +74,18 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 		r.campaign()
 		r.inquire() // It may have been removed, or its floor may be out of date.
 	}
+}
+
+// syncingVote reports whether an election is waiting for this replica's disk to record its vote.
+func (r *Replica) syncingVote() bool {
+	isVote := func(m heldMessage) bool { return m.GetType() == pb.MsgVoteResp && !m.GetReject() }
+	return r.leader == raft.None && r.disk.err == nil && slices.ContainsFunc(r.disk.held, isVote)
+}
+
+// awaitsDisks reports whether an election is waiting for this replica's disk, or probably for another voter's.
+// The replica then neither begins another election nor helps to, since that would need all the syncs again.
+func (r *Replica) awaitsDisks() bool {
+	return r.syncingVote() || r.leader == raft.None && r.election.grace > 0
 }
 
 func (r *Replica) campaign() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelbright/tidewater/internal/transport"
@@ -234,6 +235,9 @@ func (r *Replica) concludeWithout(missing []transport.Addr) {
 func (r *Replica) resume(term uint64, answers []answer) {
 	r.log.hard.term, r.log.hard.vote = term, nobody
 	r.startRaft()
+	if r.recovery.floor.term < term {
+		r.awaitLeader(raft.None) // No log has an entry of that term, so its election may still be under way.
+	}
 	for _, a := range answers {
 		if a.leads && a.term == term { // Do not help to unseat it before its first heartbeat.
 			r.awaitLeader(a.id)
@@ -246,6 +250,8 @@ func (r *Replica) resume(term uint64, answers []answer) {
 func (r *Replica) admits(m *pb.Message) bool {
 	at := position{term: m.GetLogTerm(), index: m.GetIndex()}
 	switch kind := m.GetType(); {
+	case kind == pb.MsgPreVote && r.awaitsDisks():
+		return false
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
 		return !at.behind(r.recovery.floor)
 	case kind == pb.MsgTimeoutNow:

@@ -108,6 +108,34 @@ func TestNoNeedlessElections(t *testing.T) {
 	})
 }
 
+// An election needs three syncs in a row: the candidate's vote, another voter's, and the new leader's first entry.
+// If the old leader comes back meanwhile, that voter may learn the term from it, and sync the term before its vote.
+func TestSlowDisksNeedOnlyOneElection(t *testing.T) {
+	forSeeds(t, 120, func(t *testing.T, seed uint64) {
+		sync, busy, restart := time.Duration(100+seed%3*50)*time.Millisecond, seed/3%2 == 1, seed/6%2 == 1
+		c := running(t, seed, 3, 0)
+		c.run(2*time.Second + c.upTo(time.Second))
+		for _, n := range c.nodes {
+			n.slowDisk = sync
+		}
+		old := c.awaitLeader()
+		for i := 0; busy && i < 40; i++ {
+			c.propose(old)
+			c.run(10 * time.Millisecond)
+		}
+		term, limit := old.Status().Term, electionTimeout+2*TickEvery+3*sync
+		c.kill(old)
+		if restart {
+			c.after(electionTimeout+c.upTo(2*sync), func() { c.start(old) })
+			limit += sync
+		}
+		took := c.await("another leader", func() bool { return c.leader() != nil })
+		if terms := c.leader().Status().Term - term; terms != 1 || took > limit {
+			c.fail("with syncs of %v, the failover took %v and %d terms", sync, took, terms)
+		}
+	})
+}
+
 func TestElectionOutlastsSlowDisks(t *testing.T) {
 	forSeeds(t, 10, func(t *testing.T, seed uint64) {
 		c := running(t, seed, 3, 0)

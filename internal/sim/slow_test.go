@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/planner"
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 const slowDelay = 100 * time.Millisecond
@@ -173,5 +174,30 @@ func TestAGatewayThatWakesFromAPauseSoonHasItsLeases(t *testing.T) {
 		w.runFor(4 * time.Second)
 		resume()
 		w.runUntil("the gateway is ready", time.Second, func() bool { return g.machine.Ready(g.elapsed()) })
+	})
+}
+
+// Five syncs lie between a leader's death and the next insert: two votes, the new
+// leader's first entry, a tick that may just have begun, and the insert's own.
+func TestAFailoverOnSlowDisksTakesFiveSyncs(t *testing.T) {
+	const sync, besides = 150 * time.Millisecond, 650 * time.Millisecond
+	underLoad(t, "kill", func(w *world, l *load) {
+		for _, n := range w.streams {
+			n.slowness = sync
+		}
+		w.runFor(time.Second + w.upTo(time.Second))
+		kill(w.leader(0).process)
+		killed, waiting := w.now, 0
+		w.runFor(300 * time.Millisecond) // The gateways now hold back inserts until they have found a leader.
+		for _, g := range w.gateways {
+			waiting++
+			g.write(w.model.newWrite(nil, []schema.Key{{Int: 0}, {Int: 1}, {Int: 2}, {Int: 3}, {Int: 4}, {Int: 5}}), func(err error) {
+				waiting--
+				if took := w.now - killed; err != nil || took > besides+5*sync {
+					l.fail("promise 9: an insert ended %v after the leader died, with the error %v", took, err)
+				}
+			})
+		}
+		w.runUntil("the inserts have ended", 5*time.Second, func() bool { return waiting == 0 })
 	})
 }

@@ -17,4 +17,5 @@ def test_failover_while_every_sync_is_slow(up):
     k.kill(leader)
     resumed = eventually(lambda: attempt(client.upsert, "c", [row(1)], timeout=10))
     took = time.monotonic() - began
+    print(f"inserts resumed after {took:.2f} s")
     assert resumed and took <= 1.5, f"inserts were stopped for {took:.2f} s"
