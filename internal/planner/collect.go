@@ -17,6 +17,10 @@ const (
 	rushedRounds = 5
 	// sweepEvery is how often a quiet collection is searched for late orphans.
 	sweepEvery = time.Minute
+	// discardEvery is the pause between searches for unwanted files, while writes to the store fail.
+	discardEvery = 2 * time.Second
+	// maxUnwanted is how many attempts' names are remembered for those searches.
+	maxUnwanted = 4096
 )
 
 // collecting is the state of the deletion of files. It works in rounds, each of which
@@ -28,6 +32,11 @@ type collecting struct {
 	holds    view.Holds
 	last     time.Time
 	running  bool
+
+	// unwanted has the prefixes of recent files that no work needs and no view can ever name, oldest first.
+	unwanted    []string
+	discarding  bool
+	nextDiscard time.Time
 }
 
 // sighting is the oldest view that was in use at some time.
@@ -45,6 +54,7 @@ func (p *Planner) mustCondemn() bool {
 // discardInputs deletes what a cut was made from, once its view is published. It does so only in a
 // bulk load and the compactions that follow it, when ten seconds of such files are gigabytes.
 func (p *Planner) discardInputs(c *cut) {
+	p.noteUnwanted(c.attempted)
 	if !c.full && !p.rushing() {
 		return
 	}
@@ -59,6 +69,7 @@ func (p *Planner) discardInputs(c *cut) {
 // may be too full to take the view that would condemn them, and no view ever names such a file.
 func (p *Planner) discardSeals(c *cut) {
 	if len(c.attempted) > 0 {
+		p.noteUnwanted(c.attempted)
 		p.call(Call{Request: Discard{c.attempted}, Timeout: storeTimeout}, func(any, error) {})
 		c.attempted = nil
 	}
@@ -67,8 +78,27 @@ func (p *Planner) discardSeals(c *cut) {
 // discardJobs is discardSeals for the files of index jobs that have failed, or whose results will not be used.
 func (p *Planner) discardJobs(prefixes []string) {
 	if len(prefixes) > 0 {
+		p.noteUnwanted(prefixes)
 		p.call(Call{Request: DiscardJobs{p.collection.ID, prefixes}, Timeout: storeTimeout}, func(any, error) {})
 	}
+}
+
+func (p *Planner) noteUnwanted(prefixes []string) {
+	all := append(p.collecting.unwanted, prefixes...)
+	p.collecting.unwanted = all[max(0, len(all)-maxUnwanted):]
+}
+
+// discardUnwanted deletes the unwanted files again and again, while seals or views fail. Cancelling an attempt does not
+// stop a put that is under way, so its file may appear after the first deletion, and take the room that the next view needs.
+func (p *Planner) discardUnwanted() {
+	s := &p.collecting
+	if p.sealing.writeFailures == 0 || len(s.unwanted) == 0 || s.discarding || !p.due(s.nextDiscard) {
+		return
+	}
+	s.discarding = true
+	p.call(Call{Request: DiscardJobs{p.collection.ID, slices.Clone(s.unwanted)}, Timeout: storeTimeout}, func(any, error) {
+		s.discarding, s.nextDiscard = false, p.now.Add(discardEvery)
+	})
 }
 
 func (p *Planner) collect() {

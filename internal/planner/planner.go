@@ -129,6 +129,7 @@ func (p *Planner) Step(now time.Time) Actions {
 		p.watchLosses()
 		p.watchDamage()
 		p.makeRoom()
+		p.discardUnwanted()
 		p.compact()
 		p.cut()
 		p.merge()

@@ -132,3 +132,57 @@ func TestDiscardsSpareAViewWhosePublicationIsInDoubt(t *testing.T) {
 		})
 	}
 }
+
+// A cancelled attempt's put may reach the store after its file has been discarded. No view can condemn it in a full store.
+func TestFilesThatArriveAfterTheirDiscardGoWithoutAView(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.run(time.Minute)
+	before := len(w.calls)
+	w.fails = func(c Call) bool { return c.Kind == protocol.KindSealJob }
+	w.storeFails = func(work StoreWork) (fails, done bool) {
+		_, publishes := work.(Publish)
+		return publishes, !publishes
+	}
+	w.insert(300, 310)
+	w.until("it gives up", time.Minute, w.planner().cannotWrite)
+	abandoned := slices.Clone(w.calls[before:])
+	w.run(time.Minute)
+	var late []string
+	for _, c := range abandoned {
+		switch request := c.Request.(type) {
+		case protocol.Seal:
+			late = append(late, request.File)
+		case protocol.SealJob:
+			late = append(late, request.Prefix+".delta")
+		}
+	}
+	w.expect(len(late) > 0, "no attempt was abandoned")
+	for _, file := range late {
+		err := w.store.Put(t.Context(), file, []byte("late"))
+		w.expect(err == nil, "%s was not discarded: %v", file, err)
+	}
+	w.until("the late files are gone", 2*discardEvery, func() bool {
+		return !slices.ContainsFunc(w.files(), func(file string) bool { return slices.Contains(late, file) })
+	})
+	w.fails, w.storeFails = nil, nil
+	w.untilSealed(time.Minute)
+}
+
+// The seal files of the last view that fitted may hold the only room that is left.
+func TestAPublishedViewsSealFilesGoWithoutAnotherView(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.run(time.Minute)
+	w.insert(300, 310)
+	w.untilSealed(time.Minute)
+	w.storeFails = func(work StoreWork) (fails, done bool) {
+		_, publishes := work.(Publish)
+		return publishes, !publishes
+	}
+	hasSeals := func() bool {
+		return slices.ContainsFunc(w.files(), func(file string) bool { return strings.HasSuffix(file, ".seal") })
+	}
+	w.expect(hasSeals(), "no seal file was left")
+	w.until("the seal files are gone", time.Minute, func() bool { return !hasSeals() })
+}

@@ -207,8 +207,11 @@ func (w DiscardJobs) Do(ctx context.Context, store blob.Store, _ *view.Ledger) e
 		return err
 	}
 	var files []string
+	prefixes := slices.Sorted(slices.Values(w.Prefixes))
 	for _, object := range objects {
-		if slices.ContainsFunc(w.Prefixes, func(prefix string) bool { return strings.HasPrefix(object.Name, prefix) }) {
+		// A name sorts just after its prefix, since no attempt's prefix begins with another's.
+		i, found := slices.BinarySearch(prefixes, object.Name)
+		if found || i > 0 && strings.HasPrefix(object.Name, prefixes[i-1]) {
 			files = append(files, object.Name)
 		}
 	}
