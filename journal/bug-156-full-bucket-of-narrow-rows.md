@@ -1,6 +1,6 @@
 # Bug 156: a bucket at its quota may have no room to seal the deletes that would empty it
 
-State: open
+State: tried and failed
 
 ## How it showed
 
@@ -24,12 +24,19 @@ The deletes were not sealed in any of the four runs. The room went to deltas and
 So a placeholder is not enough. It must also be sized for the unsealed rows, and inserts must be refused while it is not whole, as they are for a folder's reserve. That needs
 a sure way to tell a quota from an outage, during which inserts must go on. The tests of this bug and of bug 112 also insert past the quota, and would have to change.
 
+A second attempt made two changes. Deleted keys no longer counted toward the size of a seal, and a seal with deletes stored no run of written keys. Each case below was run once.
+
+- The test still failed. The whole backlog was now tried as one seal, but the bucket already held 1.2 MB of sealed rows and 0.9 MB of written keys, and the deletes needed 2.6 MB more.
+  Their takedowns fitted, and their run of last writes did not. The rows can go only after that seal.
+- It passed when the bucket also withheld 2.8 MB until the delete, as a placeholder would. But that left room for no row to be sealed beforehand, and no node knows in advance how many rows will come.
+
+Neither change was kept. They do not help without a placeholder, the first lifts the bound on a seal's memory, and the second leaves a gap in the record of last writes.
+
 ## Tests
 
 `test_deletes_free_a_bucket_of_narrow_rows` is expected to fail.
 
-So is bug 112's `test_deletes_free_a_bucket_that_has_reached_its_quota`, which is otherwise unchanged, and usually passes. It failed once in a whole run of the tests at 48ea508.
-In repeated runs it then failed 2 times of 14, and 2 times of 9 at aa893e9. In the logs that we read, the bucket had no room for the next view's record, and nothing more was freed.
+For a while this bug was also blamed for the occasional failures of `test_deletes_free_a_bucket_that_has_reached_its_quota`. Those had [another cause](bug-112-full-store.md), which is fixed.
 
 ## Cost
 

@@ -192,7 +192,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [153](bug-153-resets-from-many-connections.md) | Calls that were reset from 900 connections delayed an honest client for seconds | fixed |
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | shown impossible |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
-| [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | open |
+| [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | tried and failed |
 | [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | partly fixed |
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |

@@ -695,7 +695,6 @@ def test_missing_delta_and_base_are_mended_for_every_role(up):
 
 
 @bug(112)
-@bug(156)
 def test_deletes_free_a_bucket_that_has_reached_its_quota(s3, up):
     """The S3 store holds 12 MB at most, which no node can measure. A client inserts 25 MB, so sealing stops, and then deletes every row.
     The deletes are sealed, and the bucket is all but emptied."""
