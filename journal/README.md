@@ -133,3 +133,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [What clients send, and the guard that is built on it](what-clients-send.md)
 - [The record of last writes](record-of-last-writes.md)
 - [Review of the challenge and of gaps in that record](review-of-the-challenge.md)
+- [Review of the fixes of bugs 32, 127, 128, 130, 131 and 148](review-of-identical-calls.md)
+- [Review of the fixes for outages](review-of-outages.md)
+- [An independent review of the fixes for bugs 68, 157, 158, 168 and 170](review-of-placement-and-indexes.md)
+- [An independent review of security](review-of-security.md)
+- [Review of the fixes of bugs 136 and 140 to 144](review-of-the-gaps-in-restores.md)

@@ -92,7 +92,7 @@ busy. A node took 375 resident bytes a row, and the page cache, an eighth the si
 The [next run](scaling/768-dimensions.txt), at 900 a second, met every limit of latency and recall over nine minutes, with a p99 of 65 ms. No region fell due in its first four, so we asked for a compaction of everything then, which took the
 bytes written to 7.8 for each inserted, a little over a soak's. Five of its 20 s intervals were over the limit, and it missed the condition that memory be flat.
 
-**2. Huge pages.** The kernel's count of stalls for defragmenting memory jumped every five seconds, which is when a node [gathers its heap](steady-state.md#huge-pages-for-the-heap). With the page cache
+**2. Huge pages.** The kernel's count of stalls for defragmenting memory jumped every five seconds, which is when a node [gathers its heap](../internal/node/huge_linux.go). With the page cache
 filling the machine, a trace showed that taking 135 to 300 ms. A query node now spends at most a two-thousandth of its time on it (`fd2fa44`).
 
 **3. The ration had no brake.** The [last run](scaling/768-dimensions-falling-behind.txt) compacted from its start, at 11 bytes for each inserted. For five minutes p99 was mostly 40 to 70 ms. Then the fullest node, which was loading about

@@ -354,7 +354,7 @@ def test_inserts_go_on_while_every_query_node_is_down(up):
 
 
 def under_steady_inserts(up, fault, seconds, older_rows=0):
-    """Starts a cluster with spares of each role, and 10,000 rows a second of 768 dimensions, a sixth of the brief's rate.
+    """Starts a cluster with spares of each role, and 10,000 rows a second of 768 dimensions, a sixth of the full load.
     Returns the longest gap between inserts in so many seconds after the fault, and the last refusal."""
     cluster = up(meta=3, query=3, index=2, gateways=1)
     create(cluster.client(), dimension=768)
@@ -816,7 +816,7 @@ def test_the_only_gateway_gets_new_views_while_its_store_hangs(up):
 @bug(123)
 @pytest.mark.cores(2)
 def test_counts_go_on_after_many_upserts_without_the_meta_nodes(up):
-    """P58. The same 10,000 rows are upserted a hundred times, which is under 20 s of the brief's writes, and then 100 counts
+    """P58. The same 10,000 rows are upserted a hundred times, which is under 20 s of the full load's writes, and then 100 counts
     a second are sent for 10 s. With the meta node up, all are answered. So must they be with it down, when nothing is sealed."""
     k = up(gateways=1)
     create(client := k.client(), shards=2)

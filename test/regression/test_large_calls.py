@@ -296,7 +296,7 @@ def test_takedown_of_a_large_category_under_searches(up):
 
 @bug(53)
 def test_counts_beside_a_backlog_fit_in_memory(up):
-    """300,000 changes are unsealed, which is five seconds of the brief's writes, and 500 counts arrive at once.
+    """300,000 changes are unsealed, which is five seconds of the full load's writes, and 500 counts arrive at once.
     They may be refused, but the gateway must stay within its budgets. docs/security.md allows counts three times
     288 MiB, and this allows 3 GB."""
     cluster = up(gateways=1)
