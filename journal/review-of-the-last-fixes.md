@@ -21,3 +21,9 @@
 - Bug 169: a write is still refused as unavailable if a new collection has the name.
 - Bug 152: the counts of open and overdue requests balance in whichever order the timer and the answer come.
 - The scenario `tight-bounds` changes no other. Its extra random draw is made only there, and each scenario's seed comes from its own name.
+
+## A later review of the reviewers' own fixes
+
+Another independent review read the fixes that reviewers had made for bugs 55, 150, 152, 153, 158, 168, 175 and 182, and those of bugs 169, 179 and 180. It ran no new faults against them.
+It found one mistake. A seal reserved room for its deletes in the record of writes, instead of the record of deletes, which wasted memory in a collection with relatives.
+That is corrected (`TestASealReservesRoomForItsDeletesOnlyInTheRecordOfDeletes`).

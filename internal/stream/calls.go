@@ -133,11 +133,6 @@ func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, chang
 }
 
 func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
-	deletes := 0
-	for _, c := range changes {
-		deletes += len(c.Deletes)
-	}
-	entries = slices.Grow(entries, deletes)
 	for _, c := range changes {
 		for _, key := range c.Rows.Keys {
 			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
@@ -148,6 +143,11 @@ func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
 
 // takedowns lists every delete, even one that a later insert hides from the seal file.
 func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
+	deletes := 0
+	for _, c := range changes {
+		deletes += len(c.Deletes)
+	}
+	entries = slices.Grow(entries, deletes)
 	for _, c := range changes {
 		for _, key := range c.Deletes {
 			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
