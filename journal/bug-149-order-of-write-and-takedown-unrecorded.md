@@ -137,3 +137,12 @@ The final form does: on the code from before that fix, seed 110 undoes a takedow
 The histories have one shard, no deletes by filter, no expired records, and no call that overlaps another in the same history. So they do not exercise the second review's fixes, which need a fault or a delete during a restore.
 
 `test_random_histories_of_restores_undo_no_takedown_and_lose_no_row` plays seeds 108 to 111, in about 15 s on two cores. `RESTORE_SEEDS=0-47 make regression ONLY=random_histories` plays others.
+
+### The fourth review
+
+A fourth independent review attacked the second review's fixes. It found [bug 191](bug-191-lost-write-overruled-a-takedown.md), which undid a takedown, and [bug 192](bug-192-forgotten-copy-removed-live-rows.md), which left out live rows. These held on real processes:
+
+- The generated histories were played with one or two shards while nodes were killed or paused, or had their store fail, 54 times in all. In 63 histories with 634 restores, 2,806 deletes raced with a restore, and no takedown was undone.
+  Seven newer rows were left out and named. Two rows were left out unnamed, but were older than a delete that an earlier restore may have repeated. That harness is not in the repository.
+- A copy that was dropped, and whose record has gone as if it had expired, is not taken for a forgotten one, since the catalog's history still lists it. No restore needed consent.
+- Backups by 624ed7e and by aa893e9, of an original and of its copy, gave exactly the right rows, both in the upgraded cluster and in a new one.

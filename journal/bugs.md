@@ -227,3 +227,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [188](bug-188-revert-to-a-damaged-file.md) | Undoing a view can give up the only sound copy of a damaged file | partly fixed |
 | [189](bug-189-folder-that-cannot-be-listed.md) | A replica whose folder could not be listed was never replaced | fixed |
 | [190](bug-190-reads-of-a-busy-store-share-one-queue.md) | One caller's reads of a saturated store can shut out another's | open |
+| [191](bug-191-lost-write-overruled-a-takedown.md) | A write that force-recover had given up overruled a takedown in a restore | fixed |
+| [192](bug-192-forgotten-copy-removed-live-rows.md) | A copy that a rollback had lost removed live rows from every later backup | fixed |

@@ -258,6 +258,10 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 		if !kept || e.Time <= s.start || e.Time > p.Until {
 			continue
 		}
+		// A delete that came before the backup, yet takes the backed-up collection for dropped, knew another by that ID.
+		if s.forgotten && e.Time <= s.atBackup && logs.positionIn(logs.writesIn, e).Time == hlc.Max {
+			e.Positions = nil
+		}
 		if !p.loaded && (e.Time <= s.atBackup || logs.mayPrecede(e, p.Time)) {
 			s.contested[e.Key] = append(s.contested[e.Key], e)
 			continue
@@ -312,6 +316,12 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 		return err
 	}
 	p.backups = backups
+	type note struct {
+		in *Manifest
+		Related
+		of *source
+	}
+	var notes []note
 	for _, m := range backups {
 		if m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster {
 			continue // The rows had left that cluster before this backup was made.
@@ -322,12 +332,27 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 			}
 			s := p.notedSource(r.Relative)
 			s.outlivedBackup = s.outlivedBackup || m.Time >= p.Time
-			if !s.abandoned && r.Position > s.start && p.replayCopy(ctx, m, r, s) {
-				s.covered = append(s.covered, r.Covered...)
+			notes = append(notes, note{m, r, s})
+		}
+	}
+	for _, n := range notes {
+		s := n.of
+		if p.forgottenBeforeBackup(s) {
+			s.atBackup = hlc.Max // All its deletes came before the backup, though that has no position for it.
+			if s.Name != p.target {
+				continue
 			}
+		}
+		if !s.abandoned && n.Position > s.start && p.replayCopy(ctx, n.in, n.Related, s) {
+			s.covered = append(s.covered, n.Covered...)
 		}
 	}
 	return ctx.Err()
+}
+
+// forgottenBeforeBackup reports whether the cluster had already lost a restored copy when it made the backup.
+func (p *Plan) forgottenBeforeBackup(s *source) bool {
+	return s.forgotten && !s.outlivedBackup && s.Cluster == p.Cluster && s.Restored && s.Since < p.Time
 }
 
 // replayCopy replays one backup's copy of one collection's deletes, and reports whether it was intact.

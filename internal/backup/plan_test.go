@@ -115,3 +115,26 @@ func TestAWriteThatWasGivenUpOverrulesNoTakedownInALaterBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName(t *testing.T) {
+	earlier, m := manifestAt(1, "x", 1, 1), manifestAt(2, "x", 1, 2)
+	for target, want := range map[string]int{"c": 0, "copy": 1} {
+		p := planOf(m, target, m.subject())
+		old := Related{Relative: copyOpenedAt(earlier.Time - 200), Position: hlc.Max}
+		deletes := takedown.Marshal([]takedown.Entry{{Key: listing, Time: earlier.Time - 100, Positions: &takedown.Positions{Catalog: 9}}})
+		if err := earlier.put(t.Context(), p.store, &old.Takedowns, "takedowns-%d", deletes); err != nil {
+			t.Fatal(err)
+		}
+		earlier.Related = append(earlier.Related[:1], old)
+		if err := earlier.commit(t.Context(), p.store); err != nil {
+			t.Fatal(err)
+		}
+		if err := p.replayBackups(t.Context()); err != nil || p.Kept() != 1 {
+			t.Errorf("restored as %s, the row is left out, whenever it was written: %v", target, err)
+		}
+		contested := p.notedSource(old.Relative).contested[listing]
+		if len(contested) != want || want == 1 && contested[0].Positions != nil {
+			t.Errorf("restored as %s, the row must be shown to follow the deletes %v", target, contested)
+		}
+	}
+}

@@ -126,6 +126,22 @@ func (r Record) add(ctx context.Context, f file, entries []Entry) error {
 	return err
 }
 
+// DiscardAfter deletes the files of one shard that reach beyond a time, which must be no earlier than the newest view's frontier.
+// They are from seals that were never published, and the next seal records again whatever the log has kept.
+func (r Record) DiscardAfter(ctx context.Context, shard int, t hlc.Timestamp) error {
+	files, err := r.list(ctx, Interval{t, max(t, hlc.At(time.Now().Add(time.Hour)))})
+	if err != nil {
+		return err
+	}
+	var objects []blob.Object
+	for _, f := range files {
+		if f.shard == shard {
+			objects = append(objects, blob.Object{Name: f.object})
+		}
+	}
+	return blob.DeleteAll(ctx, r.store, objects)
+}
+
 // Scan passes to visit, in batches, the deletes later than wanted.After. Some may come twice.
 // It returns the parts of wanted in which some shard's deletes are missing or unreadable.
 //

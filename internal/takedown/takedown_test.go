@@ -154,3 +154,17 @@ func FuzzUnmarshal(f *testing.F) {
 		}
 	})
 }
+
+func TestDiscardAfterRemovesOnlyOneShardsUnpublishedSeals(t *testing.T) {
+	record, frontier := NewWriteRecord(blob.NewMemory(), 1), hlc.At(time.Now().Add(-2*time.Hour))
+	sealed, unpublished := Interval{0, frontier}, Interval{frontier, hlc.At(time.Now())}
+	published, lost, other := Entry{Time: frontier}, Entry{Time: frontier + 1}, Entry{Time: frontier + 2}
+	check(t, record.AddSealed(t.Context(), 0, sealed, []Entry{published}))
+	check(t, record.AddSealed(t.Context(), 0, unpublished, []Entry{lost}))
+	check(t, record.AddSealed(t.Context(), 1, unpublished, []Entry{other}))
+	check(t, record.DiscardAfter(t.Context(), 0, frontier))
+	got, _ := scan(t, record, Interval{0, hlc.Max}, 2)
+	if len(got) != 2 || !slices.Contains(got, published) || !slices.Contains(got, other) {
+		t.Fatalf("the record has %v", got)
+	}
+}

@@ -896,3 +896,30 @@ def test_restore_warns_of_a_lost_collection_whose_id_and_name_are_used_again(up)
     done = k.cli("restore", "listings", place, "--as", "copy", check=False)
     assert done.returncode and "no longer knows" in done.stdout, f"no warning: {done.stdout}"
     k.cli("restore", "listings", place, "--as", "copy", "--accept-missing-takedowns")
+
+
+@bug(191)
+def test_restore_undoes_no_takedown_by_a_write_that_force_recover_gave_up(up):
+    """Row 7 is taken down in the copy, and listed again in c. A seal records that write but is never published, and force-recover
+    gives the write up. So c has its first row 7 again, which a restore under the copy's name leaves out."""
+    k = up(stream=6)
+    backup_and_copy(k)
+    lost = majority_of(k, "c/0", "copy/0")
+    (survivor,) = set(k.replicas("c/0")) - set(lost)
+    record = k.dir / f"store/takedowns/{k.client().describe_collection('c')['collection_id']}-writes"
+    take_down(k, 7, 8)
+    k.failpoint(k.streams, "seal/after", "fail")
+    k.kill(survivor)
+    relist(k, 7)
+    recorded = lambda: attempt(k.client().flush, "c", timeout=1) is None and any(file.name.split("-")[3] != "0" for file in record.glob("*/0-*"))
+    assert eventually(recorded, 60), "set-up: no seal recorded the write"
+    for node in lost:
+        k.kill(node)
+    k.start(survivor)
+    assert eventually(lambda: k.cli("force-recover", "c/0", "--accept-data-loss", node="meta-1"), 60), "set-up: force-recover failed"
+    k.failpoint([node for node in k.streams if node not in (*lost, survivor)], "seal/after", "")
+    relist(k, 8)
+    assert eventually(lambda: "title" not in k.client().get("c", ids=[7], consistency_level="Strong")[0]), "set-up: the write was not given up"
+    kept, printed = restore_the_copy_again(k, "--accept-missing-takedowns")
+    assert 7 not in kept, f"a takedown was undone: {printed}"
+    assert 8 in kept, f"the restore left out a row that was written after the recovery: {printed}"

@@ -1,0 +1,28 @@
+# Bug 192: a copy that a rollback had lost removed live rows from every later backup
+
+State: fixed
+
+## How it showed
+
+Ten keys were deleted in a test copy, and a backup of the original copied those deletes. The store was then rolled back to before the copy was made. A new backup of the original had all its 20 rows,
+but a restore of it under its own name left out ten. One of those keys was then written again and backed up, and the next restore left it out again, this time with no warning.
+
+## Cause
+
+A backup notes how far each related collection has got, and a restore takes the deletes in any collection that it does not list for later ones. But a backup made after a rollback does not list the lost copy either.
+Those deletes also took a new collection for a dropped one, if it had an ID that had been in use before the rollback.
+
+## Fix
+
+If only earlier backups tell of a copy that the cluster has forgotten, [all its deletes came before the backup](../internal/backup/plan.go). As for any other copy, they then count only under that copy's name,
+and only against rows that are not known to be newer.
+
+## Tests
+
+`TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName`.
+
+## Cost
+
+No format changed. The rule compares the backup's time with those of the copy's opening and of the backups that list it. Like the [other guards](bug-149-order-of-write-and-takedown-unrecorded.md#the-second-review), it assumes that the clocks' error is small beside the time between those events.
+It applies only to restored copies, and only in the cluster that made the backup. Otherwise such deletes still count, and the restore prints how many rows they removed.
+Under the lost copy's own name, a row that was written soon after the rollback may not be known to be newer. It is then left out, and its key is listed.
