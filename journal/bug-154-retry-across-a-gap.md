@@ -23,6 +23,10 @@ A shard did not know which keys were deleted in a gap. It challenged every call 
   A resent first takedown of any key still applies.
 - **A collection that was dropped before the upgrade gets a record.** Stream nodes find these [once](../internal/lastwrite/migrate.go), in the catalog's history, and copy their last week of deletes.
   A later collection of the name inherits those as usual, however much later it is created.
+- **A dropped collection's gaps are filled in the background,** since it has no replicas left to do that. Each stream node [looks for them](../internal/lastwrite/mend.go) in the store 20 s after it starts,
+  and within 20 s of each drop, and tries again until it succeeds. The drop itself is unchanged, and waits for none of this.
+- **A catalog version that cannot be read does not stop the migration.** Other versions give the names. If none has a collection that had deletes, they are tried for a minute more, and the low-water mark decides meanwhile.
+  Its deletes are then recorded with no name, and every later collection inherits them, whatever its name.
 - **A drop leaves out its calls** only if the store refuses them three times, then takes the deletes alone, and then refuses them three times more. After a plain outage the drop has stored them, or fails and is repeated.
 
 ### What is left
@@ -53,7 +57,8 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 
 `TestAnOldRetryAcrossAnUpgrade`, `TestDeletesFromBeforeAnUpgradeAreRecoveredAndKept`, `TestTheDeletesOfLostRunsAreRecovered`, `TestAReplicaStoresALostRunAgain`, `TestABriefOutageDuringADropLeavesNoGap`,
 `TestNoOutageDuringADropLeavesAGap`, `TestAGoRetryIsDatedByItsClientsConnect`, `TestAnOldGoDeleteAcrossAnUpgrade`,
-`TestACollectionThatWasDroppedBeforeTheUpgradePassesOnItsDeletes`, `TestAMigrationThatFailsHoldsUpNoOtherName` and `TestAGapCountsAtAnyAgeForAClientThatConnectedBeforeIt`.
+`TestACollectionThatWasDroppedBeforeTheUpgradePassesOnItsDeletes`, `TestAMigrationThatFailsHoldsUpNoOtherName`,
+`TestADropAfterTheMigrationKeepsTheDeletesFromBeforeTheUpgrade`, `TestOnlyADroppedCollectionWithAGapIsMended`, `TestTheMigrationGoesOnWithoutAnUnreadableCatalog` and `TestAGapCountsAtAnyAgeForAClientThatConnectedBeforeIt`.
 
 `TestAnOldRetryAcrossAGapInTheRecord` is the second history, and is expected to fail. `TestAGapInTheRecordCountsWhileACallIsLikelyToBeOlder` is the first.
 
@@ -64,6 +69,8 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 - A Go client's retries of inserts get "outcome unknown" after a gap, until it connects anew on a later day. That includes every client that connected to an earlier build, if the collection has a gap.
 - So does its resent takedown of a key that was taken down before and may have been listed again, even if the call is new. Outside a gap that already holds for an identical call.
 - Until one stream node has finished the migration, each reads the catalog's history before its first lookup. The time was not measured on a long history.
+- Each stream node lists `last-writes/` after it starts and after a drop, at most every 20 s. A replica lists one more folder when it starts. Neither was measured.
+- If a dropped collection's name is lost, a pymilvus insert of any key that it deleted is challenged in every later collection. So is every pymilvus insert, until an hour after its last delete.
 - Discarding old runs now needs the shard's replicas to be stopped.
 - The store has a new kind of run, whose name says that it may lack something up to its own end, and the object `last-writes/migrated`. The messages between nodes changed.
 
@@ -72,8 +79,8 @@ the parts stay until a longer merge covers them. The removal assumed that nobody
 An [independent review](review-of-the-challenge.md) closed the two parts that could be closed: Go's resent deletes, and collections that were dropped before the upgrade. It agrees that the rest cannot be.
 A gap's calls were never recorded, and its older deletes have expired, so each pair of histories above leaves the same data and sends the same request.
 A second reader of the migration found that it skips a dropped shard which has any run, even if the deletes of its gap were never recovered. That is so if the drop ended before a replica had stored them, as it may within moments of the upgrade.
-The migration now fills such gaps (`TestACollectionThatWasDroppedBeforeItsDeletesWereRecovered`). It does not see a drop that ends after it has begun. If such a drop also comes before any replica has stored those deletes,
-they are recovered only if the name is used again within their week. Only a retry that is more than a week late could then undo one.
+The migration now fills such gaps (`TestACollectionThatWasDroppedBeforeItsDeletesWereRecovered`). It does not see a drop that ends after it has begun, which is why dropped collections are also mended in the background.
 
-That reader also noted, without a test, that a catalog version which cannot be read keeps the migration from finishing, and that the node's pymilvus inserts are challenged until it can be.
-The review's other changes have had no second reader.
+That reader also noted that a catalog version which cannot be read kept the migration from finishing, so that the node's pymilvus inserts were all challenged. A test confirmed it, and showed a worse case:
+a collection whose versions were all lost was taken to have had no deletes. Both are fixed.
+The review's other changes, and these two, have had no second reader.

@@ -28,11 +28,16 @@ type namesake struct {
 // listNamesakes returns the records of the collections that have had the shard's name, the latest first.
 func (s Shard) listNamesakes(ctx context.Context) ([]namesake, error) {
 	objects, err := s.Store.List(ctx, s.nameFolder())
+	return namesakesIn(s.nameFolder(), objects), err
+}
+
+// namesakesIn sorts the objects of a name's folder into records, the latest first.
+func namesakesIn(nameFolder string, objects []blob.Object) []namesake {
 	byID := map[catalog.ID]namesake{}
 	for _, object := range objects {
 		var id catalog.ID
 		var index, shards int
-		_, err := fmt.Sscanf(strings.TrimPrefix(object.Name, s.nameFolder()), shardFolderFormat, &id, &index, &shards)
+		_, err := fmt.Sscanf(strings.TrimPrefix(object.Name, nameFolder), shardFolderFormat, &id, &index, &shards)
 		if err != nil || index < 0 || index >= shards {
 			continue
 		}
@@ -43,7 +48,12 @@ func (s Shard) listNamesakes(ctx context.Context) ([]namesake, error) {
 			byShard[index] = append(byShard[index], object)
 		}
 	}
-	return slices.SortedFunc(maps.Values(byID), func(a, b namesake) int { return int(b.id) - int(a.id) }), err
+	return slices.SortedFunc(maps.Values(byID), func(a, b namesake) int { return int(b.id) - int(a.id) })
+}
+
+// allInherited reports whether the collection's record makes those of the name's earlier collections needless.
+func (n namesake) allInherited() bool {
+	return !slices.ContainsFunc(n.byShard, func(objects []blob.Object) bool { return !hasInherited(objects) })
 }
 
 func hasInherited(objects []blob.Object) bool {
@@ -85,7 +95,7 @@ func (s Shard) sources(ctx context.Context) (found []source, err error) {
 // inherit stores the shard's inherited run, unless it has one or the name is new. It returns the run that it made, or nil.
 func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) {
 	if s.Migration != nil {
-		if err := s.Migration.migrate(ctx, s.Store, dir, func(name string) bool { return name == s.Name }); err != nil {
+		if err := s.Migration.migrate(ctx, s.Store, dir, func(name string) bool { return name == s.Name || name == unknownName }); err != nil {
 			return nil, err
 		}
 	}
@@ -190,7 +200,7 @@ func (s Shard) markHarmlessCalls(next cursor, lastDelete hlc.Timestamp) cursor {
 func (s Shard) removeInherited(ctx context.Context) error {
 	namesakes, err := s.listNamesakes(ctx)
 	own := slices.IndexFunc(namesakes, func(n namesake) bool { return n.id == s.ID.Collection })
-	if err != nil || own < 0 || slices.ContainsFunc(namesakes[own].byShard, func(objects []blob.Object) bool { return !hasInherited(objects) }) {
+	if err != nil || own < 0 || !namesakes[own].allInherited() {
 		return err
 	}
 	var earlier []blob.Object

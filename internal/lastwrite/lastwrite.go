@@ -40,6 +40,8 @@ const (
 	// harmlessBit is set in the digest of an inherited call whose rows left with their collection, and not by a delete.
 	harmlessBit = 1
 
+	// root has a folder for each collection name.
+	root = "last-writes/"
 	// shardFolderFormat gives a collection's ID, a shard's index, and the number of shards.
 	shardFolderFormat = "%d/%d-of-%d/"
 	// refreshEvery is the pause between reads of a record that is growing. The replica's tables reach back much further.
@@ -96,7 +98,7 @@ type Shard struct {
 
 func (s Shard) nameFolder() string {
 	digest := sha256.Sum256([]byte(s.Name))
-	return fmt.Sprintf("last-writes/%x/", digest[:16])
+	return fmt.Sprintf("%s%x/", root, digest[:16])
 }
 
 // lasting returns the folder of deletes and calls, which outlives the collection.
@@ -256,6 +258,12 @@ func (r *Record) update(ctx context.Context, t *tree, sealed hlc.Timestamp, comp
 			inherited, err = r.shard.inherit(ctx, t.folder.dir)
 		}
 		if err != nil {
+			return err
+		}
+		if err := r.shard.inheritUnnamed(ctx, t.folder.dir); err != nil {
+			if inherited != nil {
+				inherited.close()
+			}
 			return err
 		}
 	}

@@ -3,12 +3,17 @@ package lastwrite
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/takedown"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A gap in the deletes and calls is mended from two sources. A replica that still has a copy of a lost run stores
@@ -91,6 +96,85 @@ func (f *folder) putMissing(ctx context.Context, runs []*run, objects []blob.Obj
 		if errors.Is(err, io.EOF) {
 			err = f.put(blob.Gently(ctx), r)
 		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// MendDropped recovers the deletes that the records of dropped collections lack, until ctx ends. Those have no replicas
+// to do it, and a drop does not wait for them. It finds its work in the store, when it starts and after each drop
+// that the current catalog shows, so a crash loses none. Nodes need not coordinate. It keeps large runs in dir.
+func MendDropped(ctx context.Context, store blob.Store, dir string, current func() *catalog.Catalog, log *slog.Logger) {
+	previous, failures := &catalog.Catalog{}, 0
+	for wait.Sleep(ctx, refreshEvery) == nil {
+		c := current()
+		dropped := slices.ContainsFunc(previous.Collections, func(def *catalog.Collection) bool { return c.Dropped(def.ID) })
+		first := previous.Version == 0 && c.Version != 0
+		previous = c
+		if !first && !dropped && failures == 0 {
+			continue
+		}
+		err := mendDropped(ctx, store, dir, c)
+		if err == nil {
+			failures = 0
+			continue
+		}
+		failures++
+		if failures == 2 && ctx.Err() == nil {
+			log.Warn("cannot recover the deletes that a dropped collection's record of last writes lacks", "error", err)
+		}
+	}
+}
+
+// mendDropped fills the gaps of every collection that c has dropped. One that fails does not stop the others.
+func mendDropped(ctx context.Context, store blob.Store, dir string, c *catalog.Catalog) error {
+	objects, failure := store.List(ctx, root)
+	if failure != nil {
+		return failure
+	}
+	byFolder := map[string][]blob.Object{}
+	for _, object := range objects {
+		digest, _, _ := strings.Cut(strings.TrimPrefix(object.Name, root), "/")
+		nameFolder := root + digest + "/"
+		byFolder[nameFolder] = append(byFolder[nameFolder], object)
+	}
+	for nameFolder, objects := range byFolder {
+		for _, n := range namesakesIn(nameFolder, objects) {
+			for index, objects := range n.byShard {
+				stored := wholeRuns(objects)
+				if !c.Dropped(n.id) || len(stored) == 0 { // A shard with no runs is left to the Migration.
+					continue
+				}
+				path := nameFolder + fmt.Sprintf(shardFolderFormat, n.id, index, len(n.byShard))
+				f := &folder{store: store, path: path, dir: dir, owner: &catalog.ShardID{Collection: n.id, Index: index}}
+				if err := f.fillGaps(ctx, stored); err != nil {
+					failure = err
+				}
+			}
+			if n.allInherited() {
+				break
+			}
+		}
+	}
+	return failure
+}
+
+// fillGaps stores the deletes that a dropped shard's runs lack. The drop may have come before any replica had recovered them.
+func (f *folder) fillGaps(ctx context.Context, stored []header) error {
+	chosen, lost, _ := choose(stored, hlc.Max)
+	c := coverage{lost: lost}
+	for _, h := range chosen {
+		c.runs = append(c.runs, &run{header: h})
+	}
+	for _, gap := range c.unrecovered() {
+		r, err := f.deletesIn(ctx, gap)
+		if err != nil {
+			return err
+		}
+		err = f.put(ctx, r) // An empty run saves looking again.
+		r.close()
 		if err != nil {
 			return err
 		}

@@ -3,9 +3,11 @@ package lastwrite
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -14,8 +16,14 @@ import (
 	"github.com/parcelbright/tidewater/internal/wait"
 )
 
-// migratedName is that of an object which says that the Migration has finished.
-const migratedName = "last-writes/migrated"
+const (
+	// migratedName is that of an object which says that the Migration has finished.
+	migratedName = root + "migrated"
+	// unknownName stands for the name of a collection that is in no version of the catalog that can be read.
+	unknownName = ""
+	// namePatience is how long such versions are tried again, so that an outage is not taken for their loss.
+	namePatience = time.Minute
+)
 
 // Migration gives a record to each collection that was dropped by a build that kept none, so that a later collection of
 // its name inherits its deletes. They come from package takedown's record, and the names from the catalog's history.
@@ -29,6 +37,8 @@ type Migration struct {
 	listed   bool
 	finished bool                  // the store says so
 	pending  []*catalog.Collection // is replaced, never changed
+	// unnamedSince is when a collection was first found to have deletes and no name, or zero.
+	unnamedSince time.Time
 }
 
 // Run migrates every name, and returns when that is done or ctx ends. It keeps large runs in dir.
@@ -100,8 +110,83 @@ func (m *Migration) dropped(ctx context.Context, store blob.Store) ([]*catalog.C
 	if err != nil {
 		return nil, err
 	}
-	all, err := m.history.Through(ctx, store, latest.Version)
-	return slices.DeleteFunc(all, func(def *catalog.Collection) bool { return def.Name == "" || !latest.Dropped(def.ID) }), err
+	all, err := m.history.Readable(ctx, store, latest.Version)
+	if err != nil {
+		return nil, err
+	}
+	var dropped []*catalog.Collection
+	for _, def := range all {
+		if !latest.Dropped(def.ID) {
+			continue
+		}
+		if def.Name == unknownName { // The version with that number cannot be read. It matters only if it made a collection that had deletes.
+			shards, err := takedown.NewRecord(store, uint64(def.ID)).ShardsWithDeletes(ctx)
+			switch {
+			case err != nil:
+				return nil, err
+			case shards == 0:
+				continue
+			case m.awaitsNames():
+				return nil, fmt.Errorf("no version of the catalog that has collection %d can be read", def.ID)
+			}
+			def = &catalog.Collection{ID: def.ID, Shards: make([]catalog.Shard, shards)}
+		}
+		dropped = append(dropped, def)
+	}
+	return dropped, nil
+}
+
+// awaitsNames reports whether less than namePatience has passed since it was first called.
+func (m *Migration) awaitsNames() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.unnamedSince.IsZero() {
+		m.unnamedSince = time.Now()
+	}
+	return time.Since(m.unnamedSince) < namePatience
+}
+
+// inheritUnnamed gives the shard a copy of the deletes of each earlier collection whose name is unknown, since that may have been its own.
+// It must follow inherit, which takes any inherited run to mean that its work is done.
+func (s Shard) inheritUnnamed(ctx context.Context, dir string) error {
+	unnamed := Shard{Store: s.Store, Name: unknownName}
+	records, err := unnamed.listNamesakes(ctx)
+	records = slices.DeleteFunc(records, func(n namesake) bool { return n.id >= s.ID.Collection })
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	own, err := s.Store.List(ctx, s.lasting().path)
+	if err != nil {
+		return err
+	}
+	for _, n := range records {
+		for index, objects := range n.byShard { // Its number of shards is unknown too, so any of them may have this one's keys.
+			unnamed.ID, unnamed.Shards = catalog.ShardID{Collection: n.id, Index: index}, len(n.byShard)
+			source := unnamed.lasting()
+			source.dir = dir
+			for _, h := range wholeRuns(objects) {
+				copied := header{lost: h.lost, count: h.count, checksum: h.checksum}
+				if h.count == 0 || slices.Contains(wholeRuns(own), copied) {
+					continue
+				}
+				r, err := source.get(ctx, h)
+				if errors.Is(err, errDamaged) { // All that is left is the time of the last delete.
+					r, err = newRun(0, 0, nil), nil
+					copied.count, copied.checksum = r.count, r.checksum
+				}
+				if err != nil {
+					return err
+				}
+				r.header = copied
+				err = s.lasting().put(ctx, r)
+				r.close()
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // recordDropped stores the deletes of a dropped collection, unless its record has them already or it had none.
@@ -112,6 +197,9 @@ func recordDropped(ctx context.Context, store blob.Store, dir string, def *catal
 		return err
 	}
 	own := slices.IndexFunc(namesakes, func(n namesake) bool { return n.id == def.ID })
+	if own >= 0 {
+		s.Shards = len(namesakes[own].byShard) // Another node may have counted an unnamed collection's shards before some files expired.
+	}
 	deletes, needed := map[int]*run{}, own >= 0
 	for index := range s.Shards {
 		s.ID.Index = index
@@ -136,29 +224,6 @@ func recordDropped(ctx context.Context, store blob.Store, dir string, def *catal
 	for index, r := range deletes {
 		s.ID.Index = index
 		if err := s.addRecovered(ctx, r, namesakes); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// fillGaps stores the deletes that a dropped shard's runs lack. The drop may have come before any replica had recovered them.
-func (f *folder) fillGaps(ctx context.Context, stored []header) error {
-	chosen, lost, _ := choose(stored, hlc.Max)
-	c := coverage{lost: lost}
-	for _, h := range chosen {
-		c.runs = append(c.runs, &run{header: h})
-	}
-	for _, gap := range c.unrecovered() {
-		r, err := f.deletesIn(ctx, gap)
-		if err != nil {
-			return err
-		}
-		if r.count > 0 {
-			err = f.put(ctx, r)
-		}
-		r.close()
-		if err != nil {
 			return err
 		}
 	}

@@ -43,6 +43,11 @@ func (s *Server) migrateLastWrites(ctx context.Context) {
 	_ = s.Panics.Catch("", "the migration of last writes", func() { s.migration.Run(ctx, s.Store, s.Dir, s.Log) }) // Catch reports it.
 }
 
+func (s *Server) mendLastWrites(ctx context.Context) {
+	mend := func() { lastwrite.MendDropped(ctx, s.Store, s.Dir, s.State.Catalog, s.Log) }
+	_ = s.Panics.Catch("", "the mending of last writes", mend) // Catch reports it.
+}
+
 // keepLastWrites returns an error only if it panics.
 func (r *runner) keepLastWrites(ctx context.Context, record *lastwrite.Record) (err error) {
 	defer r.server.Panics.Recover(r.collection, "the record of last writes", &err)

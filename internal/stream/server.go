@@ -138,6 +138,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
 	go s.migrateLastWrites(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
+	go s.mendLastWrites(ctx)    // Nor for this.
 	for followed := uint64(0); ; {
 		failpoint.Panic("stream/run", "")
 		c := s.State.Catalog()

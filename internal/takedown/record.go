@@ -224,6 +224,17 @@ func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit
 	return wanted.Without(covered), nil
 }
 
+// ShardsWithDeletes returns one more than the index of the last shard that has a delete on record, or zero if none has.
+func (r Record) ShardsWithDeletes(ctx context.Context) (shards int, err error) {
+	files, err := r.list(ctx, Interval{Through: hlc.Max})
+	for _, f := range files {
+		if f.count > 0 {
+			shards = max(shards, f.shard+1)
+		}
+	}
+	return shards, err
+}
+
 // list returns the files that may hold deletes in an interval.
 func (r Record) list(ctx context.Context, wanted Interval) (files []file, err error) {
 	folders := []string{r.folder}
