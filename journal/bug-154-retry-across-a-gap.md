@@ -31,7 +31,7 @@ A shard did not know which keys were deleted in a gap. It challenged every call 
 
 ### What is left
 
-The cluster has no record of deletes from over a week before the gap was found, or from another cluster, and none of a gap's calls.
+The cluster has no record of deletes from over a week before they were recovered, or from another cluster, and none of a gap's calls.
 So a pymilvus retry that is over an hour late can still undo such a takedown. It can also repeat a call from the gap, which brings back an auto-ID row, or erases or overwrites a later write. So can a Go retry of a delete by filter, or of a delete that could not be recovered.
 
 These two histories leave the same data, and send the same request.
