@@ -7,7 +7,7 @@ func TestTheHistoryTellsTwoImportsOfOneFileApart(t *testing.T) {
 	first, second := exported.ImportedAt(6), exported.ImportedAt(7)
 	for want, def := range map[uint64]*Collection{5: exported, 6: &first, 7: &second} {
 		h := History{last: map[ID]*Collection{}}
-		h.add(&Catalog{Collections: []*Collection{def}})
+		h.add(h.version+1, &Catalog{Collections: []*Collection{def}})
 		if got := uint64(h.last[1].Created()); got != want {
 			t.Errorf("it was created at %d, and not at %d", want, got)
 		}
