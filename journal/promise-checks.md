@@ -405,3 +405,63 @@ The first run was `make promises PROFILE=calm` in a fresh clone, which had been 
   Eleven were REST calls that sent no `Request-Timeout`, which is [a known limit](review-of-outages.md#limits-that-remain). Nine gRPC calls were still waiting when that storm dropped their gateway's packets, and timed out during the drop.
   One was refused because a node had not answered.
 - **The last results** in the list of promises are from the runs at 48ea508, or else at 7365f60. The three runs at 88d3907 are left out, so that they hide no failure of a profile that was not run there.
+
+## 2bde2fa
+
+Each run had a random seed, and lasted 90 s, or 20 s after the drills of `loads` and `programs`. `loads`, `busy` and `s3` got three cores, and the others two. The machine's other cores were busy.
+There were 28 runs, with 741,024 calls and 473 faults, and 23 of them kept every promise. No bug is new, and the only wrong answers were those of bugs 40 and 162. No run was repeated.
+
+There was no time for `calm`, `strings`, `auto`, `wide`, `zones`, `slow`, `slow-bulk`, `balancer`, `long-outage`, `callers` and `timing`.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 2bde2fa | `operations` | 345004 | 23,427 | 13 | held |
+| 2bde2fa | `damage` | 936625 | 24,389 | 23 | held |
+| 2bde2fa | `takedowns` | 369472 | 29,470 | 27 | held |
+| 2bde2fa | `erasure` | 992435 | 44,095 | 35 | held |
+| 2bde2fa | `durability` | 151681 | 31,969 | 16 | held |
+| 2bde2fa | `long-no-meta` | 648545 | 50,872 | 2 | held |
+| 2bde2fa | `catalog` | 80223 | 23,274 | 21 | held |
+| 2bde2fa | `storms` | 425523 | 21,819 | 44 | held |
+| 2bde2fa | `machines` | 921472 | 32,117 | 13 | held |
+| 2bde2fa | `store` | 552898 | 22,249 | 15 | **P58.** 710 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| 2bde2fa | `store`, with the default vector cache | 220920 | 25,253 | 14 | held |
+| 2bde2fa | `loads` | 392762 | 24,695 | 8 | held |
+| 2bde2fa | `busy` | 661213 | 40,505 | 20 | **Times not judged** for one slow node: p99 of 0.11 s with no fault, on three cores. No promise was broken |
+| 2bde2fa | `programs` | 36110 | 50,835 | 7 | **P35.** Under inserts, the Node SDK's iterator skipped 143 rows. [Bug 162](bug-162-node-iterator-under-inserts.md) |
+| 2bde2fa | `s3` | 179086 | 18,488 | 13 | **P58.** 1,822 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| 2bde2fa | `s3`, with the default vector cache | 70563 | 28,019 | 6 | held |
+| 2bde2fa | `late` | 619600 | 20,394 | 1 | **P42**, 1,033 times. Bug 40. **P21, P29 and P31** follow: with its inserts counted as concurrent with their takedowns, nothing was broken |
+| 2bde2fa | `security` | 637594 | 19,748 | 17 | held |
+| 2bde2fa | `bulk` | 969720 | 17,798 | 21 | held |
+| 2bde2fa | `late-dated` | 432089 | 17,863 | 20 | held |
+| 2bde2fa | `back-to-back` | 669446 | 17,576 | 20 | held |
+| 2bde2fa | `metrics` | 416535 | 24,142 | 20 | held |
+| 2bde2fa | `retries` | 315495 | 20,841 | 19 | held |
+| 2bde2fa | `twins` | 436885 | 22,477 | 23 | held |
+| 2bde2fa | `clocks` | 331678 | 20,428 | 8 | held |
+| 2bde2fa | `balancer-auto` | 123077 | 21,709 | 13 | held |
+| 2bde2fa | `network` | 888462 | 23,126 | 18 | held |
+| 2bde2fa | `auto-strings` | 956864 | 23,446 | 16 | held |
+
+- **Errors with the cache at zero.** No read that was sent between the end of an outage and the next fault failed. Of the 1,677 reads that failed during outages, ten got no error that names the store.
+  All ten were REST calls that sent no `Request-Timeout`, which is [a known limit](review-of-outages.md#limits-that-remain).
+- Bugs 157, 176 and 183 were open at this commit, although `bulk`, `loads` and `back-to-back` held.
+
+### TCP's backoff after a storm
+
+The fault of the check that `s3` 684578 showed is mended, in all of these runs but the first three. A run now notes when each drop of packets begins and ends. A probe is left out of the calm figure only if it went to the gateway
+whose packets were dropped, and ended no later than 0.5 s after as long again as the drop had lasted. That figure decides only whether a run's times can be judged. No fault, limit or timing changed, and those probes are still judged by every rule.
+
+The record of `s3` 684578 was judged again with such a note added by hand, and then falsified:
+
+| The record | p99 with no fault | Result, besides the reads that need vectors |
+|---|---|---|
+| As it was | 0.64 s | times not judged |
+| With the drop noted | 0.08 s | P52 to P54 were judged, and held |
+| With the drop noted for the other gateway | 0.64 s | times not judged |
+| The gateway stays silent for 0.5 s after the backoff must have ended | 1.94 s | times not judged |
+| The other gateway is slow during the backoff | 0.31 s | times not judged |
+| Strong reads stall for 2 s when one node fails | 0.08 s | **P52** |
+
+`storms` 425523 met such a storm, and held. One thing is lost, as after a drop by itself: a gateway that is really slow within the backoff, and only then, no longer fails the run as "times not judged".
