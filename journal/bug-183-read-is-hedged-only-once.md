@@ -31,3 +31,8 @@ In `test_read_turns_to_an_owner_that_has_come_back` a count used to wait for 2.9
 ## Cost
 
 A slow read whose one owner is suspected and whose other is failing sends up to four more calls a second for each such leg. The effect on speed was not measured. No format or message changed.
+
+## Review
+
+An independent review found that both attempts could be repeated in turn. If each owner took longer than a look to fail, one attempt was always out, so the read went on until its deadline and never tried another view.
+Retries now stop once both attempts have failed. `TestASlowReadEndsOnceBothOwnersHaveFailed` shows this. The review read the code for leaked calls and for parts counted twice or left out, and found none.

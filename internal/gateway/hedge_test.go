@@ -133,3 +133,17 @@ func TestRetriesDoNotKeepASlowReadFromGivingUp(t *testing.T) {
 		}
 	}
 }
+
+// Each owner takes many looks to fail, so that the other's retry is out by then.
+func TestASlowReadEndsOnceBothOwnersHaveFailed(t *testing.T) {
+	failingSlowly := func(r transport.Request) {
+		time.AfterFunc(100*time.Millisecond, func() { r.Fail(failure.Unavailable) })
+	}
+	s, first := twoOwners(t, failingSlowly, failingSlowly)
+	s.pace.hedge = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := s.call(ctx, []share{first}, nil); !passing(err) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -71,9 +71,11 @@ type leg struct {
 	// hedgedAt is when its stand-ins were asked.
 	hedgedAt  int64
 	stopHedge context.CancelFunc // or nil
-	// retriable says that one attempt has failed for a reason that may pass, and that the other
-	// is still out. failedDirect says that the failed one was the call to the node first asked.
-	retriable, failedDirect bool
+	// failedDirect and failedHedge say that a call to the node first asked, or a hedge, has failed at some time.
+	failedDirect, failedHedge bool
+	// retriable says that one attempt has failed for a reason that may pass, and that the other has never failed.
+	// If both could be repeated, two owners that are slow to fail would keep the read from trying another view.
+	retriable bool
 	// storeFailure is the error of an attempt that failed for want of the object store.
 	storeFailure error
 	// refusal is the error of an attempt whose node lacks the view, and refusedDirect says that it was the node first asked.
@@ -300,8 +302,13 @@ func (f *flight) settle(ctx context.Context, o outcome, replies [][]byte) ([][]b
 		l.storeFailure = o.err
 		noteReadAwaitsStore(ctx)
 	}
+	if o.direct {
+		l.failedDirect = true
+	} else {
+		l.failedHedge = true
+	}
 	if !l.hedged && f.hedge(ctx, o.leg) || l.waiting > 0 {
-		l.retriable, l.failedDirect = passing(o.err) && !isStoreFailure(o.err), o.direct
+		l.retriable = l.failedDirect != l.failedHedge && passing(o.err) && !isStoreFailure(o.err)
 		return replies, nil
 	}
 	return nil, cmp.Or(l.storeFailure, o.err)
