@@ -26,6 +26,7 @@ And a replica that was syncing its vote still granted pre-votes, so the other fo
 ## Fix
 
 An election is [no longer interrupted](../internal/shardlog/election.go) while it waits for disks. A replica ignores pre-votes while it syncs its vote. For twice as long again, up to 500 ms, it still ignores them and does not campaign.
+The candidate that has its vote is exempt, since that asks again only when it has given up.
 A restarted replica that finds a term in which no log has an entry waits a whole election timeout before it campaigns.
 This only delays campaigns and drops messages, either of which Raft allows at any time. What is synced, and what waits for a sync, is unchanged.
 
@@ -59,3 +60,14 @@ That is too near its limit of 1.5 s to count on, so it is still marked as expect
 
 If an election's messages are lost while a disk is slow, the next attempt comes up to 500 ms later. So does a restarted replica's first campaign, if the last election had no winner.
 With fast disks, the simulated failovers of `TestFailover` take as long as before. No format or message changed.
+
+## Review
+
+An independent review simulated 23 kinds of failover before and after the change, with 300 seeds each at three speeds of disk. They included hung and full disks, a candidate that dies, handing over, and a restart of every replica. Each run elected a leader.
+
+The change had made one case slower. If only the voter's disk is slow, the candidate gives up before the vote arrives, and the voter then ignored its next pre-vote for up to 500 ms.
+With syncs of 250 ms on that one disk, a new leader took 1.79 s, where it used to take 1.24 s. The exemption above restores 1.24 s, and `TestASlowVoterHelpsItsCandidateToTryAgain` fails without it.
+That case still needs two elections, so with the first write's syncs it can exceed 1.5 s, as it could before.
+
+Two costs remain with fast disks. If the candidate, or every replica, restarts during an election, the median time to a leader grows from 0.1 s to about 0.5 s.
+If the heir dies while it is being handed the lead, the worst time grows from 0.52 s to 0.62 s.

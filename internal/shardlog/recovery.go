@@ -250,8 +250,8 @@ func (r *Replica) resume(term uint64, answers []answer) {
 func (r *Replica) admits(m *pb.Message) bool {
 	at := position{term: m.GetLogTerm(), index: m.GetIndex()}
 	switch kind := m.GetType(); {
-	case kind == pb.MsgPreVote && r.awaitsDisks():
-		return false
+	case kind == pb.MsgPreVote && r.awaitsDisks() && m.GetFrom() != r.log.hard.vote:
+		return false // If the candidate that has this replica's vote asks again, it has given that election up.
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
 		return !at.behind(r.recovery.floor)
 	case kind == pb.MsgTimeoutNow:

@@ -136,6 +136,22 @@ func TestSlowDisksNeedOnlyOneElection(t *testing.T) {
 	})
 }
 
+// A candidate with a quick disk gives up before the slow voter has answered. The second election
+// must follow at once, and not wait until the voter has stopped protecting the first.
+func TestASlowVoterHelpsItsCandidateToTryAgain(t *testing.T) {
+	forSeeds(t, 20, func(t *testing.T, seed uint64) {
+		c := running(t, seed, 3, 0)
+		c.run(2*time.Second + c.upTo(time.Second))
+		leader, _, voter := c.roles()
+		voter.slowDisk = 250 * time.Millisecond
+		c.kill(leader)
+		limit := electionTimeout + 2*TickEvery + 3*voter.slowDisk // two votes and the new leader's first entry
+		if took := c.await("another leader", func() bool { return c.leader() != nil }); took > limit {
+			c.fail("the failover took %v", took)
+		}
+	})
+}
+
 func TestElectionOutlastsSlowDisks(t *testing.T) {
 	forSeeds(t, 10, func(t *testing.T, seed uint64) {
 		c := running(t, seed, 3, 0)
