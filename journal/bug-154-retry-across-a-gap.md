@@ -83,4 +83,6 @@ The migration now fills such gaps (`TestACollectionThatWasDroppedBeforeItsDelete
 
 That reader also noted that a catalog version which cannot be read kept the migration from finishing, so that the node's pymilvus inserts were all challenged. A test confirmed it, and showed a worse case:
 a collection whose versions were all lost was taken to have had no deletes. Both are fixed.
-The review's other changes, and these two, have had no second reader.
+A further reader checked these two and found no defect. No version of the catalog is ever pruned, so a collection loses its name only after a fault, and its low-water mark is the fixed time of its last delete.
+A gap is searched once, since even an empty result is stored. While the store refuses that, each stream node repeats the listing and the search every 20 s, without backing off.
+No test checks that a stream node starts the background mending. The review's other changes have had no second reader.

@@ -16,7 +16,7 @@ The call has the same bytes and headers as the retry of an insert from before th
 
 - **`retry_on_rate_limit=False` works.** Every pymilvus challenge is now the gRPC status `ABORTED`, as that of a delete was. pymilvus resends after it whatever that option says.
 - **The time to send a batch no longer counts.** An absence now ends when the attempt's headers arrive, and not when its rows have been read and decoded.
-- **A first takedown, and the insert of a fresh key, pass in [the hour after an upgrade](#the-hour-after-an-upgrade).** Every pymilvus write used to be challenged then.
+- **A first takedown passes in [the hour after an upgrade](#the-hour-after-an-upgrade).** Every pymilvus write used to be challenged then.
 
 No server can fix the other two cases, and we let the takedown win. A [retry ID](../docs/compatibility.md#retry-ids) avoids the challenge, except with auto IDs.
 
@@ -50,10 +50,6 @@ A delete by keys is the one call that leaves a trace among the deletes. A shard 
 It is then judged as it would be with no gap. A recovered run's name now says from when it has every delete, which is the end of the last interval whose file had expired, or was lost or damaged.
 A delete on record counts at any age. So the only retry that newly passes is one whose own delete is missing from the record, and is over an hour old (or older than its timeout and 15 s). Bug 154 lets that one through anyway once the hour has ended.
 
-The insert or upsert of a fresh key needs one more fact, since a key with no delete on record may have a row that the call would overwrite. If only the gap stops such a call, the shard says so with the verdict `SupersededUnlessAbsent`.
-The gateway then makes a strong read of its keys. If none has a row, it sends the write again with the flag `Absent`, and the gap counts only as far as it lacks deletes. A key with no row has no write to overwrite,
-and had the call applied, the key would have a delete on record. Whatever follows the read is in the shard's tables. Here too, the only retry that newly passes is one whose takedown is over an hour old and missing from the record.
-
 These calls cannot be let through. In each pair the first history must apply and the second must not, and both send the same request and, once compacted, leave the same rows and deletes.
 
 | Call | A new call | A retry |
@@ -62,35 +58,36 @@ These calls cannot be let through. In each pair the first history must apply and
 | A delete whose keys were all deleted before | The row was taken down and listed again in the gap. It is now taken down again | The same, but the reply to the first takedown was lost, and that call is resent |
 | A delete by filter | A matching row was listed in the gap, and is now taken down | The delete matched nothing, its reply was lost, and the row was listed. The delete is resent |
 | An insert with auto IDs | Some other row was listed and taken down in the gap. This one is new | This row was listed, the reply was lost, and it was taken down. The insert is resent |
+| The insert of a fresh key, if any older delete has expired | The key was never used | The key was inserted, the reply was lost, and it was taken down by a delete that has expired. The insert is resent |
 
-A first takedown or a fresh key is also challenged while the evidence that would clear it is missing. The retry that must be stopped then looks the same.
+These calls are still challenged too, though we have not shown that they must be.
 
-| What is missing | A new call | A retry |
-|---|---|---|
-| Some of the hour's deletes, because their file is lost or damaged, or they were made in another cluster | The key was never used | The key was inserted and taken down in what is missing, and the insert is resent. Or it was taken down and listed again there, and the delete is resent |
-| The recovered deletes, because the lookup ran out of time | The same | The same |
-| The rows, because the query nodes did not answer within 2 s | The key was never used | The key has a later write, and the insert is resent |
+- **The insert of a fresh key, if every delete that the name has ever had is on record.** Deletes were kept for a week, so that needs a young collection, and a shard cannot tell that no earlier one's have expired. See [the attempt](#an-attempt-that-was-undone).
+- **A first takedown under an inherited gap,** as when the name's earlier collection had a gap, or a delete before the upgrade, within the hour. An inherited run does not say how far back its deletes are complete.
+  After a restore from another cluster there are no deletes to recover.
+- **A first takedown that arrives before the deletes have been recovered,** if its lookup runs out of time, or one whose hour has a lost or damaged file.
 
-Waiting for longer would clear more of the last two, and would hold up every other caller, who can answer the challenge instead.
+### An attempt that was undone
 
-One case has neither a proof nor an attempt. A first takedown or a fresh key is challenged **under an inherited gap**: the name's earlier collection had a gap, or a delete before the upgrade, within the hour.
-An inherited run does not say how far back its deletes are complete. It could be made to, and we did not build that. The call fails with a clear error, and nothing is undone.
+We built a way for fresh keys to pass in that hour (commit 10a91e6). If only the gap stopped an insert, the gateway made a strong read of its keys. If none had a row, it sent the write again, and the gap
+counted only if it lacked some of the last hour's deletes. In an upgrade from 624ed7e, all of 20 fresh keys then applied with `_async=True`, and none of 20 deleted keys or 20 live keys.
+
+An independent review showed at the shard that it let a retry undo a takedown whose delete was older than that and missing from the record, because it had expired or its file was lost. Without the change that retry is stopped during the hour.
+[Bug 154](bug-154-retry-across-a-gap.md) lets it through afterwards, so the change only widened that bug. But an undone takedown is worse than a refused insert, so we took the change out.
+To require every delete would have helped no collection that is over a week old, and would still have missed the expired deletes of an earlier collection of the name.
 
 ## Tests
 
 `test_relisting_by_a_caller_that_does_not_retry_rate_limits` and `TestTheUploadOfABatchDoesNotCountAsItsSleep`.
 `test_relisting_by_a_caller_that_cannot_be_challenged` and `test_relisting_in_a_batch_that_is_slow_to_encode` are expected to fail.
 
-For the hour after an upgrade: `TestOnlyAFirstTakedownPassesInTheHourAfterAnUpgrade`, `TestAFirstTakedownPassesOnlyIfTheLastHoursDeletesAreAllKnown` and `TestARecoveredRunSaysHowFarBackItIsComplete`.
-For fresh keys: `TestAFreshKeyPassesInTheHourAfterAnUpgrade`, `TestAFreshKeyPassesOnlyIfTheLastHoursDeletesAreAllKnown` and `test_a_fresh_key_in_the_hour_after_an_upgrade`.
+For the hour after an upgrade: `TestOnlyAFirstTakedownPassesInTheHourAfterAnUpgrade`, `TestAFirstTakedownPassesOnlyIfTheLastHoursDeletesAreAllKnown`, `TestNoInsertPassesInTheHourAfterAnUpgrade` and `TestARecoveredRunSaysHowFarBackItIsComplete`.
 We also upgraded a cluster from 624ed7e once, with two shards and 60,000 deletes. All of 20 first takedowns with `_async=True` applied, and none did without this fix. An insert, a delete and an upsert whose replies a proxy had withheld across the upgrade were all stopped.
-In a second such upgrade, all of 20 fresh keys and of 5 batches of 5,000 applied with `_async=True`, and none did without this fix. None of 20 deleted keys, 20 live keys, or 8 batches with one such key applied.
 
 ## Cost
 
 A challenged insert or drop gets a gRPC error instead of code 8, so a proxy counts it as a failed call. A call that passes is held for longer by the time that its upload took.
 In the hour after a gap a takedown is looked up twice. In that upgrade the median one took 11 ms. A recovered run's name may end in `-from-` and a timestamp.
-In that hour an insert is sent to its shards twice, with a read between. The median insert of one fresh key took 15 ms. One of a live key is challenged only after that read. The messages between nodes have a new flag and a new verdict.
 
 ## Review
 
@@ -103,4 +100,4 @@ An [independent review](review-of-the-challenge.md) checked both arguments again
 
 The second argument shows that no gateway can be right in every case. It does not show that such a batch must usually fail: that follows from letting the takedown win.
 
-The review also suggested that the recovered deletes could clear calls in the hour after an upgrade. The two changes that followed have had no second reader.
+The review also suggested that the recovered deletes could clear calls in the hour after an upgrade. The change that followed has had no second reader.

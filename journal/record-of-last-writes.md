@@ -41,7 +41,7 @@ A filter of fixed size would do the latter as it filled. Only the written keys c
 - A new call that does conflict, and cannot answer a challenge, fails. It is byte for byte the retry that must be stopped, so the takedown wins. A retry ID avoids it.
 - The record has a gap for what was sealed before this version, for a run that the store has lost or damaged, for the last calls of a collection that was dropped from a full store, and for the past of a collection that was restored from another cluster.
   A later collection of the same name inherits the gap. It is [mended](bug-154-retry-across-a-gap.md) as far as other evidence allows.
-  The rest is treated as the mark used to be. For an hour after it, or a call's timeout and 15 s, every such call is challenged, except [a first takedown or the insert of a fresh key](bug-155-relisting-that-cannot-be-challenged.md#the-hour-after-an-upgrade). After that, only a Go retry is checked against it.
+  The rest is treated as the mark used to be. For an hour after it, or a call's timeout and 15 s, every such call is challenged, except [a first takedown](bug-155-relisting-that-cannot-be-challenged.md#the-hour-after-an-upgrade). After that, only a Go retry is checked against it.
 - A full store may leave a gap in the written keys, so that deletes can still be sealed. Calls that repeat an older one are then challenged.
 - A replica that starts reads its copy again from the store. If it leads before that has ended, as it may with gigabytes, writes are challenged meanwhile.
   So are they if the tables overflow while the store is down, or if the disk has no room for the copy. A takedown is challenged only if the table of calls has overflowed.

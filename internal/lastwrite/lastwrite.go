@@ -322,7 +322,7 @@ type Answer struct {
 	Written hlc.Timestamp
 	// PastDeletes has that of a delete of each key in Query.Deleted, if the query asks for them.
 	PastDeletes []hlc.Timestamp
-	// PastDeletesLost is the time up to which those, Deleted and Down may lack something. It is no later than OfDeletesAndCalls.Lost.
+	// PastDeletesLost is the time up to which those may lack something. It is no later than OfDeletesAndCalls.Lost.
 	PastDeletesLost hlc.Timestamp
 
 	OfDeletesAndCalls, OfWritten Coverage
@@ -367,8 +367,6 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	}
 	if q.PastDeletes {
 		deletedAt, a.PastDeletes = deletedAt[:len(keys)], deletedAt[len(keys):]
-	}
-	if c.lost != 0 {
 		a.PastDeletesLost = c.deletesLost()
 	}
 	for _, t := range deletedAt {

@@ -2,7 +2,6 @@ package milvus
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -95,25 +94,10 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 			return s.explainDrop(ctx, c, err)
 		}
 		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
-		if errors.Is(err, snapshot.ErrUnlessAbsent) && s.allAbsent(ctx, c, rows.Keys) {
-			retry.Absent = true
-			t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
-		}
 		result.Timestamp = uint64(t)
 		return s.explainDrop(ctx, c, err)
 	})
 	return result, err
-}
-
-// absencePatience is how long an insert waits to learn that its keys have no rows, before its caller is challenged instead.
-const absencePatience = 2 * time.Second
-
-// allAbsent reports whether a strong read shows in time that none of the keys has a row.
-func (s *server) allAbsent(ctx context.Context, c *collection, keys []schema.Key) bool {
-	ctx, cancel := context.WithTimeout(ctx, absencePatience)
-	defer cancel()
-	keys = slices.Compact(slices.SortedFunc(slices.Values(keys), schema.Key.Compare))
-	return s.noneMatch(ctx, c, (*filter.Expr)(nil).Among(&c.Schema, keys))
 }
 
 func itself(key schema.Key) schema.Key { return key }

@@ -62,13 +62,10 @@ type GuardFlags struct {
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
-	// Absent says that a strong read, which began after Since, found no row with any of the keys that the write inserts.
-	// An earlier gap in the shard's durable record then counts only as far as it lacks deletes.
-	Absent bool
 }
 
-func (f *GuardFlags) all() [8]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Absent}
+func (f *GuardFlags) all() [7]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun}
 }
 
 // Encode implements codec.Encoder.

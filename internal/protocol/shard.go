@@ -186,8 +186,6 @@ const (
 	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may
 	// resend it, before one of its keys was deleted. Several identical retries may be on their way.
 	SupersededTwins
-	// SupersededUnlessAbsent is Superseded for an insert that would have applied with GuardFlags.Absent.
-	SupersededUnlessAbsent
 )
 
 // Encode implements codec.Encoder.
@@ -224,7 +222,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	}
 	for i := range m.Outcomes {
 		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r)}
-		if m.Outcomes[i].Verdict > SupersededUnlessAbsent {
+		if m.Outcomes[i].Verdict > SupersededTwins {
 			r.Fail("unknown verdict")
 		}
 	}

@@ -90,9 +90,6 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if late.hasTwins(a) {
 		return protocol.SupersededTwins
 	}
-	if late.passesIfAbsent(a, t) {
-		return protocol.SupersededUnlessAbsent
-	}
 	return protocol.Superseded
 }
 

@@ -32,8 +32,6 @@ type lateCheck struct {
 	autoIDs  bool
 	past     *lastwrite.Answer // what the durable record says of it, or nil
 	needs    needs             // what else the record could have settled
-	since    hlc.Timestamp     // its Guard's
-	inGap    bool              // a gap in the record has counted against it
 }
 
 // guardedKeys returns the keys whose past matters to an attempt.
@@ -56,7 +54,6 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := guardedKeys(a)
 	c.flags, c.takedown, c.autoIDs = g.GuardFlags, a.Takedown, g.Unkeyed && !a.Takedown
-	c.since, c.inGap = g.Since, false
 	if g.ResentSince != 0 {
 		since := g.ResentSince
 		if g.AnyAge || g.Unkeyed {
@@ -87,17 +84,6 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	// deletes that are known, or such a client could never insert anything.
 	oldest := gaps.rewind(t.Add(-protocol.SendTimeLife), hlc.Max)
 	return sent >= oldest && c.forgotten(deletedKeys, sent) || c.anyDeleted(inserted, max(sent, oldest), sent)
-}
-
-// passesIfAbsent reports whether an insert that has just been superseded would pass if its keys were known to have no rows.
-// A gap hides which keys were written. But a key with no row has no write to overwrite, and had the call applied, the key would have a delete.
-func (c *lateCheck) passesIfAbsent(a *protocol.Attempt, t hlc.Timestamp) bool {
-	if g := &a.Guard; !c.inGap || !g.AnyAge || g.Absent || g.Unkeyed || g.GapsSince != 0 || a.Takedown {
-		return false
-	}
-	supposed := *a
-	supposed.Guard.Absent = true
-	return !c.supersedes(&supposed, t)
 }
 
 // takenDown reports whether one of some keys may have been deleted after likely, or else after since and not written again.
@@ -279,7 +265,6 @@ func (c *lateCheck) forgotten(which table, since hlc.Timestamp) bool {
 func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
 	lost := c.lost(which)
 	if lost > likely || c.flags.GapsSince != 0 && !c.takedown && lost > max(c.flags.GapsSince, since) {
-		c.inGap = true
 		return true
 	}
 	unread := c.unread(which)
@@ -292,16 +277,7 @@ func (c *lateCheck) unknown(which table, since, likely hlc.Timestamp) bool {
 
 // lost returns the time up to which a table and the record may both lack writes for good, or zero.
 func (c *lateCheck) lost(which table) hlc.Timestamp {
-	unrecorded := c.coverage(which).Lost
-	if c.flags.Absent && unrecorded != 0 {
-		switch {
-		case which == deletedKeys:
-			unrecorded = c.past.PastDeletesLost
-		case which == insertedKeys && unrecorded < c.since:
-			unrecorded = 0
-		}
-	}
-	return c.lostGiven(which, unrecorded)
+	return c.lostGiven(which, c.coverage(which).Lost)
 }
 
 // lostGiven is lost, given the time up to which this collection's own record may lack those writes.

@@ -283,7 +283,8 @@ func TestAnOldGoDeleteAcrossAnUpgrade(t *testing.T) {
 
 // upgradedShard has just been upgraded from a build that kept no record of last writes. That build listed keys 1 to 4,
 // took down 1 and 2, listed 2 again and updated 3. Its tables have forgotten it all. It recorded its deletes
-// for restores in two files, of which the first ends two hours before the second, and spoil may alter that record.
+// for restores in two files, of which the first ends two hours before the second and has the takedowns of 6 and 7.
+// spoil may alter that record.
 func upgradedShard(t *testing.T, spoil func(store blob.Store, older, newer string) error) *recordedShard {
 	s := newRecordedShard(t, nil)
 	var files []string
@@ -309,7 +310,9 @@ func upgradedShard(t *testing.T, spoil func(store blob.Store, older, newer strin
 		}
 		s.seal(false)
 	}
-	s.try(oneDelete(7), protocol.Guard{})
+	for _, w := range []schema.Write{wideRow(6, 1), oneDelete(6), oneDelete(7)} {
+		s.try(w, protocol.Guard{})
+	}
 	seal()
 	s.wait(2 * time.Hour)
 	for _, w := range []schema.Write{wideRow(1, 1), wideRow(2, 1), wideRow(3, 1), wideRow(4, 1), oneDelete(1), oneDelete(2), wideRow(2, 2), wideRow(3, 2), wideRow(7, 1)} {
@@ -338,7 +341,7 @@ func TestOnlyAFirstTakedownPassesInTheHourAfterAnUpgrade(t *testing.T) {
 		{"a resent delete over a relisting", oneDelete(2), false, protocol.Superseded},
 		{"the same, two hours late", oneDelete(7), false, protocol.Superseded},
 		{"a resent delete of several keys", schema.Write{Deletes: []schema.Key{{Int: 1}, {Int: 2}}}, false, protocol.Superseded},
-		{"a resent upsert over a later one", wideRow(3, 1), false, protocol.SupersededUnlessAbsent},
+		{"a resent upsert over a later one", wideRow(3, 1), false, protocol.Superseded},
 		{"a delete by filter", oneDelete(4), true, protocol.Superseded},
 		{"a first takedown", oneDelete(4), false, protocol.Applied},
 		{"one that also has a key which was deleted before", schema.Write{Deletes: []schema.Key{{Int: 2}, {Int: 3}}}, false, protocol.Applied},
@@ -377,44 +380,12 @@ func TestAFirstTakedownPassesOnlyIfTheLastHoursDeletesAreAllKnown(t *testing.T) 
 	}
 }
 
-// Bug 155. The gateway sets Absent only for keys that have no rows, which here are 1, 8 and 9.
-func TestAFreshKeyPassesInTheHourAfterAnUpgrade(t *testing.T) {
+// Bug 155. Key 6 has neither a row nor a delete on record, and so looks just like a fresh key.
+func TestNoInsertPassesInTheHourAfterAnUpgrade(t *testing.T) {
 	s := upgradedShard(t, func(store blob.Store, older, _ string) error { return store.Delete(t.Context(), older) })
-	expect := func(what string, w schema.Write, g protocol.Guard, absent bool, want protocol.Verdict) {
-		t.Helper()
-		g.Absent = absent
-		if got := s.try(w, g); got != want {
-			t.Errorf("%s has the verdict %v, want %v", what, got, want)
-		}
-	}
-	expect("a fresh key", wideRow(9, 1), s.pymilvus(1), false, protocol.SupersededUnlessAbsent)
-	expect("a fresh key that has been read", wideRow(9, 1), s.pymilvus(1), true, protocol.Applied)
-	for _, absent := range []bool{false, true} {
-		expect("a resent insert over a takedown in the gap", wideRow(1, 1), s.pymilvus(2), absent, protocol.Superseded)
-	}
-	read := s.pymilvus(3)
-	s.try(wideRow(8, 1), protocol.Guard{Fingerprint: 3})
-	s.try(wideRow(8, 2), protocol.Guard{})
-	expect("a resent insert over an upsert that followed the read", wideRow(8, 1), read, true, protocol.Superseded)
-	s.try(oneDelete(8), protocol.Guard{})
-	expect("a resent insert over a takedown that followed the read", wideRow(8, 1), read, true, protocol.Superseded)
-
-	autoIDs, restored, early := s.pymilvus(4), s.pymilvus(5), s.pymilvus(6)
-	autoIDs.Unkeyed, restored.Restored, restored.ResentSince = true, true, 1
-	expect("an insert with auto IDs", wideRow(10, 1), autoIDs, false, protocol.Superseded)
-	expect("an insert after a restore from another cluster", wideRow(10, 1), restored, true, protocol.Superseded)
-	early.Since = early.Since.Add(-time.Minute)
-	expect("an insert whose keys may have been read before the gap ended", wideRow(10, 1), early, true, protocol.Superseded)
-}
-
-// Bug 155.
-func TestAFreshKeyPassesOnlyIfTheLastHoursDeletesAreAllKnown(t *testing.T) {
-	s := upgradedShard(t, func(store blob.Store, _, newer string) error { return store.Delete(t.Context(), newer) })
-	for _, absent := range []bool{false, true} {
-		g := s.pymilvus(1)
-		g.Absent = absent
-		if got := s.try(wideRow(1, 1), g); got != protocol.Superseded {
-			t.Errorf("with Absent %v, a resent insert over a takedown that was lost has the verdict %v", absent, got)
+	for what, key := range map[string]int64{"a later upsert": 3, "a takedown on record": 1, "a takedown that has expired": 6} {
+		if got := s.try(wideRow(key, 1), s.pymilvus(uint64(key))); got != protocol.Superseded {
+			t.Errorf("a resent insert over %s has the verdict %v", what, got)
 		}
 	}
 }

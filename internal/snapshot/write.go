@@ -54,9 +54,6 @@ var ErrSuperseded = errors.New("a delayed or resent write must not undo a later 
 // ErrTwins is the ErrSuperseded of the verdict protocol.SupersededTwins.
 var ErrTwins = fmt.Errorf("%w", ErrSuperseded)
 
-// ErrUnlessAbsent is the ErrSuperseded of the verdict protocol.SupersededUnlessAbsent. It is matched only if no shard has applied its part.
-var ErrUnlessAbsent = fmt.Errorf("%w", ErrSuperseded)
-
 // Retry is what is known about a write that may have been delayed, or sent before.
 type Retry struct {
 	// ID, unless zero, makes every write that bears it apply once at most on each
@@ -265,8 +262,6 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.end(p.link.errSuperseded(ErrSuperseded))
 	case protocol.SupersededTwins:
 		p.end(p.link.errSuperseded(ErrTwins))
-	case protocol.SupersededUnlessAbsent:
-		p.end(p.link.errSuperseded(ErrUnlessAbsent))
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
 	case protocol.Expired:

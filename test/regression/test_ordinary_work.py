@@ -186,25 +186,6 @@ def test_relisting_by_a_caller_that_cannot_be_challenged(up):
 
 
 @pytest.mark.cores(2)
-def test_a_fresh_key_in_the_hour_after_an_upgrade(up):
-    """The record of last writes lacks what was sealed, as after an upgrade. A new key is listed with `_async=True`, and one that was taken down is not (bug 155)."""
-    k = up()
-    create(other := k.client(1))
-    other.insert("c", [row(1)])
-    other.delete("c", ids=[1, *range(10_000, 240_000)])  # too many for the shard to remember
-    other.flush("c", timeout=60)
-    for node in k.streams:
-        k.kill(node)
-    shutil.rmtree(record := k.dir / "store/last-writes")
-    for node in k.streams:
-        k.start(node)
-    assert eventually(lambda: list(record.glob("**/*-from-*")), 90), "set-up: the deletes were not recovered"
-    insert, fresh = unchallenged(k), itertools.count(2)
-    assert eventually(lambda: insert(next(fresh)), 45), "no fresh key could be listed"
-    assert not insert(1) and ids(other, among=[1]) == [], "an insert that may be a retry undid a takedown"
-
-
-@pytest.mark.cores(2)
 def test_relisting_by_a_caller_that_does_not_retry_rate_limits(up):
     """A row is listed and taken down. pymilvus lists it again with `retry_on_rate_limit=False`. The row is there (bug 155)."""
     k = up()
