@@ -130,6 +130,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of the limits on deletes, shards and floods, and of slow links](review-of-bounds.md)
 - [An independent review of the fixes for bugs 89, 151 and 152](review-of-slow-nodes-and-stores.md)
 - [An independent review of the fixes for bugs 161, 162, 164, 169 and 177 to 181](review-of-the-last-fixes.md)
+- [A review of the fixes of bugs 185 to 189](review-of-bugs-185-to-189.md)
 - [What clients send, and the guard that is built on it](what-clients-send.md)
 - [The record of last writes](record-of-last-writes.md)
 - [Review of the challenge and of gaps in that record](review-of-the-challenge.md)

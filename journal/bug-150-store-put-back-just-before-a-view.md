@@ -60,6 +60,6 @@ No confirmed takedown showed and no row was missing or doubled, before or after 
 
 These weaknesses remain.
 
-- A revert gives up the query nodes' copy of a damaged file, unless it finds the damage within 10 s. That is [bug 188](bug-188-revert-to-a-damaged-file.md).
+- Lest it give up the query nodes' copy of a damaged file, a revert first reads the whole collection, and nothing is sealed meanwhile. See [bug 188](bug-188-revert-to-a-damaged-file.md).
 - If reverts come within seconds of each other, a gateway refuses calls, deletes included, for about 250 ms after each.
 - While a new file of the newest view can be neither read nor found missing, a new coordinator does not begin to seal.

@@ -29,3 +29,7 @@ A stream node is not [cut off](bug-131-majority-cut-off-from-everything.md) whil
 ## Cost
 
 One read of etcd for each force-recover. Just after the majority is lost, the command waits up to 4 s for that read. No format or protocol changed.
+
+## Review
+
+See [the review of bugs 185 to 189](review-of-bugs-185-to-189.md).

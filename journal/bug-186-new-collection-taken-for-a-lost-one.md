@@ -19,13 +19,20 @@ An import notes its own time, since it copies the rest of the definition from it
 The lost collection then counts as forgotten, so the restore names the interval and refuses without `--accept-missing-takedowns`.
 
 A backup by an older program has the time of its own collection only. Its notes of other collections are still matched by ID, name and time of opening.
-A new collection with the lost one's name and a lower ID is not taken for its successor, so its deletes are not replayed. The restore refuses in the same way, and its warning covers every delete under that name since the backup.
+
+A new collection with the lost one's name may also get a lower ID. So if the cluster no longer knows the backed-up collection, every collection of that name is related to it.
+Only clocks can order such a one's deletes and the backup, as for a namesake in another cluster, and the later ones are replayed. The restore still needs consent.
 
 ## Tests
 
 `test_restore_warns_of_a_lost_collection_whose_id_and_name_are_used_again`, which fails at 2bde2fa. `TestANewCollectionWithALostOnesIDAndNameLeavesAGap`,
 `TestNotesOfADroppedOriginalAreNotAppliedToANewCollectionWithItsIDAndName` and `TestTheHistoryTellsTwoImportsOfOneFileApart`.
+For a lower ID, `TestANamesakeWithALowerIDIsRelatedOnlyIfTheStoreHasLostTheCollection` and `TestOnlyTheLaterDeletesOfANamesakeWithALowerIDAreReplayed`.
 
 ## Cost
 
 Manifests gain an optional field, and an imported collection gains a note. Older programs ignore both, except that they refuse to resume this one's import of a collection with auto IDs.
+
+## Review
+
+See [the review of bugs 185 to 189](review-of-bugs-185-to-189.md).

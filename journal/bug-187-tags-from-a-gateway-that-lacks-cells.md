@@ -24,3 +24,7 @@ The cells that such a gateway chooses for its copy of the unsealed rows are [not
 ## Cost
 
 Until a view marks the region, the seal and every gateway route that gateway's rows for themselves. This was not measured. No format changed.
+
+## Review
+
+See [the review of bugs 185 to 189](review-of-bugs-185-to-189.md).

@@ -1,6 +1,6 @@
 # Bug 188: undoing a view can give up the only sound copy of a damaged file
 
-State: partly fixed
+State: fixed
 
 ## How it showed
 
@@ -16,14 +16,24 @@ The coordinator checked only that the earlier view's files were listed, and that
 Before a revert, the coordinator now [reads the earlier view's files](../internal/planner/store.go) against their checksums, beginning with those that have been reported. If one is damaged it does not revert,
 and both files are mended from the query nodes.
 
-That attempt does not close the bug. It ends after 10 s, and the view is then undone, so in a large collection it can miss damage that nobody has reported. It also passes over a file whose read gives an error.
-Neither simple way out is safe, and neither was built. With no limit, sealing would stop while one node read the whole collection. Never undoing a view that cannot be checked in time would bring bug 150 back for large collections, and that takes one fault fewer.
-A full fix would have the query nodes keep their rows until they had loaded the earlier view.
+The check has no time limit, so it holds at any size. A file whose read gives an error is read again, and the files already checked are not. If a whole round
+checks no further file, the coordinator reports the error and starts afresh. It neither reverts nor goes on until it knows, and the logs keep the rows meanwhile.
+
+A file that is damaged after it has been checked, and before the query nodes have loaded it again, still loses its rows. So does one that is damaged while they restart.
 
 ## Tests
 
-`TestAViewIsNotUndoneForOneWithUnreportedDamage`. `TestAViewIsNotUndoneForDamageThatTakesLongToFind` is expected to fail.
+`TestAViewIsNotUndoneForOneWithUnreportedDamage`, `TestAViewIsNotUndoneForDamageThatTakesLongToFind`, `TestAViewIsUndoneHoweverLongTheCheckTakes` and
+`TestAFileThatCannotBeReadIsNeitherSoundNorDamaged`. They run on a simulated clock. No large collection was tried on real processes.
 
 ## Cost
 
-A revert, and the seals behind it, wait up to 10 s longer. If a file is damaged and the query nodes are lost before they have mended it, the rows of the view's missing file are now lost too. No format changed.
+Before a revert, the coordinator reads the whole collection, eight files at a time. That time was not measured. Meanwhile that collection is not sealed, so its inserts are refused once its backlog is full,
+and the regions of a query node that fails are not reassigned. A file that can never be read keeps it so, until it is repaired or deleted from the store. The error names the file.
+
+If a file is damaged and the query nodes are lost before they have mended it, the rows of the view's missing file are now lost too. No format changed.
+
+## Review
+
+The first fix gave up after 10 s, and passed over a file whose read gave an error. In both cases it then reverted, which could still lose rows.
+[An independent review](review-of-bugs-185-to-189.md) removed the limit, at the cost above.

@@ -23,3 +23,7 @@ The replica does not start afresh, since the folder may hold the best log. Its f
 ## Cost
 
 All that node's replicas are moved to spare nodes, and it is given no others until an operator has repaired or removed the folder. If too few stream nodes are left, no collection can be created meanwhile.
+
+## Review
+
+See [the review of bugs 185 to 189](review-of-bugs-185-to-189.md).

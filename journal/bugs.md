@@ -224,7 +224,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [185](bug-185-force-recover-trusts-an-old-lease.md) | Force-recover leaves etcd without a majority while the node's lease has yet to run out | fixed |
 | [186](bug-186-new-collection-taken-for-a-lost-one.md) | After a rollback of the store, a new collection with a lost one's ID and name was taken for it | fixed |
 | [187](bug-187-tags-from-a-gateway-that-lacks-cells.md) | A gateway that could not read a region's centroids put rows where searches might not look | fixed |
-| [188](bug-188-revert-to-a-damaged-file.md) | Undoing a view can give up the only sound copy of a damaged file | partly fixed |
+| [188](bug-188-revert-to-a-damaged-file.md) | Undoing a view can give up the only sound copy of a damaged file | fixed |
 | [189](bug-189-folder-that-cannot-be-listed.md) | A replica whose folder could not be listed was never replaced | fixed |
 | [190](bug-190-reads-of-a-busy-store-share-one-queue.md) | One caller's reads of a saturated store can shut out another's | open |
 | [191](bug-191-lost-write-overruled-a-takedown.md) | A write that force-recover had given up overruled a takedown in a restore | fixed |

@@ -57,6 +57,23 @@ func (s Snapshot) RelatedTo(other Relative) bool {
 	return later && (other.Name == s.Collection.Name || other.Name == "")
 }
 
+// mayBeOf reports whether a definition in the cluster's history may be that of the snapshot's collection.
+// Either may lack its time of creation, and one whose catalog is lost has only an ID.
+func (s Snapshot) mayBeOf(def *catalog.Collection) bool {
+	own := s.Collection
+	if def.ID != own.ID || def.Name != own.Name {
+		return def.ID == own.ID && def.Name == ""
+	}
+	return def.Created() == 0 || own.Created() == 0 || def.Created() == own.Created() && openedAt(def) == openedAt(own)
+}
+
+func openedAt(def *catalog.Collection) hlc.Timestamp {
+	if def.Origin == nil {
+		return 0
+	}
+	return def.Origin.Opened
+}
+
 type relativesReply struct {
 	Cluster   string
 	Relatives []Relative
@@ -79,11 +96,17 @@ func (s *Server) relatives(ctx context.Context, of Snapshot, out reply) error {
 	return out.answer(relativesReply{s.ClusterID, relatives})
 }
 
-func (s *Server) findRelatives(ctx context.Context, of Snapshot) (relatives []Relative, err error) {
+func (s *Server) findRelatives(ctx context.Context, of Snapshot) ([]Relative, error) {
 	if of.Collection == nil {
 		return nil, failure.Invalid.Errorf("the request names no collection")
 	}
 	current, all, err := s.allCollections(ctx)
+	return s.relativesAmong(current, all, of), err
+}
+
+func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collection, of Snapshot) (relatives []Relative) {
+	// A store that was rolled back to before the collection gives out lower IDs again, so they no longer show which had the name first.
+	forgotten := !slices.ContainsFunc(all, of.mayBeOf)
 	for _, def := range all {
 		// A collection whose restore has not finished has never accepted a client's delete.
 		if def.Restoring() {
@@ -93,11 +116,11 @@ func (s *Server) findRelatives(ctx context.Context, of Snapshot) (relatives []Re
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}
-		if of.RelatedTo(r) {
+		if of.RelatedTo(r) || forgotten && r.Name == of.Collection.Name {
 			relatives = append(relatives, r)
 		}
 	}
-	return relatives, err
+	return relatives
 }
 
 // allCollections returns the newest catalog, and every collection that there has ever been.

@@ -208,8 +208,9 @@ func (p *Plan) sourceAt(key catalog.GlobalID, r admin.Relative) *source {
 	}
 	atBackup, known := p.position(r)
 	s := &source{Relative: r, atBackup: atBackup, start: max(atBackup, p.reflected(r)), contested: map[takedown.Digest][]takedown.Entry{}}
-	if !known && r.Cluster != p.Cluster && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
-		s.start = max(r.Since, p.Time) // It merely has the same name, in another cluster, so only clocks can order the two.
+	unordered := r.Cluster != p.Cluster || r.ID < p.Collection.ID // A lower ID is related by name only after a rollback of the store.
+	if !known && unordered && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
+		s.start = max(r.Since, p.Time) // It merely has the same name, and only clocks can order the two.
 	}
 	if known && r.Name == p.target {
 		s.start = p.reflected(r)

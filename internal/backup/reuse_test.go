@@ -48,3 +48,19 @@ func TestNotesOfADroppedOriginalAreNotAppliedToANewCollectionWithItsIDAndName(t 
 		t.Error("a takedown was undone")
 	}
 }
+
+// After a rollback of the store, such a collection may have had the name before the backed-up one, or after it, or both.
+func TestOnlyTheLaterDeletesOfANamesakeWithALowerIDAreReplayed(t *testing.T) {
+	for _, later := range []bool{false, true} {
+		m := manifestAt(1, "x", 5, 1)
+		namesake, at := createdAt(6), m.Time-200
+		if later {
+			at = m.Time + 200
+		}
+		p := planOf(m, "c", namesake)
+		p.replay(p.source(namesake), []takedown.Entry{{Key: listing, Time: at}})
+		if replayed := p.Kept() == 0; replayed != later {
+			t.Errorf("the delete is later than the backup: %t, and it is replayed: %t", later, replayed)
+		}
+	}
+}

@@ -98,9 +98,7 @@ func (d *driver) noteNotPlanning(err error) {
 
 func (d *driver) plan() (err error) {
 	defer d.node.Panics.Recover(d.collection.Name, "the planning", &err)
-	ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
-	defer cancel()
-	latest, err := planner.Resume(ctx, d.node.Store, d.views, d.damaged, rand.Uint64(), d.log)
+	latest, err := planner.Resume(d.ctx, d.node.Store, d.views, d.damaged, rand.Uint64(), d.log)
 	if err != nil {
 		return err
 	}

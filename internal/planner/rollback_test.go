@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/transport"
 	"github.com/parcelbright/tidewater/internal/view"
 	"github.com/parcelbright/tidewater/internal/wait"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func TestNothingIsCollectedFromAStoreThatWasRolledBack(t *testing.T) {
@@ -265,44 +265,88 @@ func (s slowFiles) ReadAt(ctx context.Context, name string, p []byte, offset int
 	return s.Store.ReadAt(ctx, name, p, offset)
 }
 
-// undoesForDamagedFile reports whether a view that lacks its new file is undone, although
-// the view before has a base or a delta whose last part is damaged, which nobody has reported.
-func undoesForDamagedFile(t *testing.T, kind string, latency time.Duration) (undone bool) {
-	w := settledWorld(t)
+// failsOnce fails the first read of one file, or every read of it if it is stuck.
+type failsOnce struct {
+	blob.Store
+	file   string
+	stuck  bool
+	failed *atomic.Bool
+}
+
+func (s failsOnce) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if name == s.file && (s.stuck || !s.failed.Swap(true)) {
+		return errors.New("the store is busy")
+	}
+	return s.Store.ReadAt(ctx, name, p, offset)
+}
+
+// lostNewFile returns a world whose newest view lacks its new file, and a base or a delta of the view before.
+func lostNewFile(t *testing.T, kind string) (w *world, older string) {
+	w = settledWorld(t)
 	w.insert(301, 302)
 	w.untilSealed(5 * time.Second)
 	v, prev := w.view(), w.published[w.view().Number-1]
-	file := prev.Regions[0].File
-	if kind == "delta" {
-		file = prev.Deltas[len(prev.Deltas)-1].File
-	}
-	data, err := w.store.Get(t.Context(), file)
+	err := w.store.Delete(t.Context(), v.FilesSince(prev)[0])
 	w.expect(err == nil && v.Oldest < v.Number, "the view cannot be undone: %v", err)
+	if kind == "delta" {
+		return w, prev.Deltas[len(prev.Deltas)-1].File
+	}
+	return w, prev.Regions[0].File
+}
+
+// damageLastPart damages a file where only a reader of all of it would notice.
+func (w *world) damageLastPart(file string) {
+	ctx := w.t.Context()
+	data, err := w.store.Get(ctx, file)
+	w.expect(err == nil, "the file cannot be read: %v", err)
 	data = slices.Clone(data)
 	data[len(data)-9] ^= 1 // before any padding
-	err = errors.Join(w.store.Delete(t.Context(), file), w.store.Put(t.Context(), file, data), w.store.Delete(t.Context(), v.FilesSince(prev)[0]))
-	w.expect(err == nil, "the files cannot be changed: %v", err)
-	synctest.Test(t, func(t *testing.T) {
-		target, err := revertTarget(t.Context(), slowFiles{w.store, latency}, view.NewLedger(w.store, 1), v, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		undone = target != nil
+	err = errors.Join(w.store.Delete(ctx, file), w.store.Put(ctx, file, data))
+	w.expect(err == nil, "the file cannot be changed: %v", err)
+}
+
+// undoes reports whether a coordinator that starts on a store undoes the newest view.
+func (w *world) undoes(store blob.Store) (undone bool, err error) {
+	synctest.Test(w.t, func(t *testing.T) {
+		var v *view.View
+		v, err = Resume(t.Context(), store, view.NewLedger(w.store, 1), nil, 1, slog.New(slog.DiscardHandler))
+		undone = err == nil && v.Number > w.view().Number
 	})
-	return undone
+	return undone, err
 }
 
 func TestAViewIsNotUndoneForOneWithUnreportedDamage(t *testing.T) {
 	for _, kind := range []string{"base", "delta"} {
-		if undoesForDamagedFile(t, kind, 0) {
-			t.Errorf("the query nodes give up the only sound copy of a %s", kind)
-		}
+		w, older := lostNewFile(t, kind)
+		w.damageLastPart(older)
+		undone, err := w.undoes(w.store)
+		w.expect(err == nil && !undone, "with a damaged %s, the view is undone: %t, and the error is %v", kind, undone, err)
 	}
 }
 
-// The slow store stands for a collection that is too large to be read in the time allowed.
+// The slow store stands for a collection that takes longer to read than any one deadline allows.
 func TestAViewIsNotUndoneForDamageThatTakesLongToFind(t *testing.T) {
-	if undoesForDamagedFile(t, "base", 5*time.Second) {
-		regression.Fatalf(t, 188, "the query nodes give up the only sound copy of a base")
+	for _, latency := range []time.Duration{5 * time.Second, 25 * time.Second} {
+		w, older := lostNewFile(t, "base")
+		w.damageLastPart(older)
+		undone, err := w.undoes(slowFiles{w.store, latency})
+		w.expect(err == nil && !undone, "at %v a read, the view is undone: %t, and the error is %v", latency, undone, err)
 	}
+}
+
+func TestAViewIsUndoneHoweverLongTheCheckTakes(t *testing.T) {
+	w, older := lostNewFile(t, "base")
+	undone, err := w.undoes(slowFiles{failsOnce{w.store, older, false, new(atomic.Bool)}, 25 * time.Second})
+	w.expect(undone, "the view is not undone: %v", err)
+}
+
+func TestAFileThatCannotBeReadIsNeitherSoundNorDamaged(t *testing.T) {
+	w, older := lostNewFile(t, "base")
+	for _, store := range []blob.Store{failsOnce{w.store, older, true, nil}, deniesFile{w.store, older}} {
+		undone, err := w.undoes(store)
+		w.expect(err != nil, "the coordinator went ahead, and the view is undone: %t", undone)
+	}
+	w.damageLastPart(older)
+	undone, err := w.undoes(failsOnce{w.store, older, false, new(atomic.Bool)})
+	w.expect(err == nil && !undone, "after one failed read, the view is undone: %t, and the error is %v", undone, err)
 }

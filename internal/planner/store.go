@@ -53,15 +53,31 @@ func (w Publish) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 // Resume returns the view from which a new planner must start. That is the newest, unless the store lacks
 // one of its new files while all that it replaced is still kept. Resume then publishes a view, with
 // that stamp, which undoes it, so that its rows are sealed again from the logs. The last planner, if any, knew some files to be damaged.
+//
+// It sets its own deadlines, since it reads the whole collection before it undoes a view.
 func Resume(ctx context.Context, store blob.Store, views *view.Ledger, damaged []string, stamp uint64, log *slog.Logger) (*view.View, error) {
-	latest, err := views.Latest(ctx)
+	looking, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	latest, err := views.Latest(looking)
 	if err != nil {
 		return nil, err
 	}
-	prev, err := revertTarget(ctx, store, views, latest, damaged)
+	prev, err := revertTarget(looking, store, views, latest, damaged)
 	if err != nil {
 		return nil, err
 	}
+	if prev != nil {
+		log.Warn("a view's new files are not all in the store; checking the files of the view before", "view", latest.Number)
+		switch err := verifyFiles(ctx, store, prev, damaged); {
+		case errors.Is(err, segment.ErrDamaged):
+			log.Warn("the view is not undone, since the query nodes may have the only sound copy of a file", "view", latest.Number, "error", err)
+			prev = nil
+		case err != nil:
+			return nil, err
+		}
+	}
+	ctx, cancel = context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	// The files were checked, and jobs will write theirs, in a store that must have the view.
 	if err := views.Verify(ctx, latest.Number); err != nil || prev == nil {
 		return latest, err
@@ -71,7 +87,7 @@ func Resume(ctx context.Context, store blob.Store, views *view.Ledger, damaged [
 	return next, views.Publish(ctx, latest, next)
 }
 
-// revertTarget returns the view before v if v should be undone, and otherwise nil.
+// revertTarget returns the view before v if v should be undone, provided that its files prove sound. Otherwise it returns nil.
 func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View, damaged []string) (*view.View, error) {
 	if v.Oldest == v.Number {
 		return nil, nil
@@ -106,45 +122,72 @@ func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *
 			return nil, nil
 		}
 	}
-	if hasDamage(ctx, store, prev, damaged) {
-		return nil, nil
-	}
 	return prev, nil
 }
 
-// The search for damage holds up sealing, and must leave Resume the time to publish. It holds up to 16 MiB of each file that it is reading.
 const (
-	verifyTimeout = storeTimeout / 3
-	verifyAtOnce  = 8
+	// verifyAtOnce files are read at a time, and up to 16 MiB of each is held.
+	verifyAtOnce = 8
+	// verifyReadTimeout ends a request that hangs. There is no limit on a whole file or view.
+	verifyReadTimeout = 2 * time.Minute
 )
 
-// hasDamage reports whether one of a view's files is found to fail its checksums within verifyTimeout. It begins with the suspects.
-func hasDamage(ctx context.Context, store blob.Store, v *view.View, suspects []string) bool {
-	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+// timedReads gives each ranged read a deadline of its own.
+type timedReads struct{ blob.Store }
+
+func (s timedReads) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	ctx, cancel := context.WithTimeout(ctx, verifyReadTimeout)
 	defer cancel()
-	verifiers := map[string]func(context.Context, blob.Store, string) error{}
+	return s.Store.ReadAt(ctx, name, p, offset)
+}
+
+// verifyFiles checks every file of a view against its checksums, beginning with the suspects, and fails with segment.ErrDamaged
+// if one is damaged. Files that cannot be read are tried again for as long as they become fewer, so that an error wastes no progress.
+func verifyFiles(ctx context.Context, store blob.Store, v *view.View, suspects []string) error {
+	unchecked := map[string]func(context.Context, blob.Store, string) error{}
 	for _, r := range v.Regions {
-		verifiers[r.File] = segment.VerifyBase
+		unchecked[r.File] = segment.VerifyBase
 	}
 	for _, d := range v.Deltas {
-		verifiers[d.File] = segment.VerifyDelta
+		unchecked[d.File] = segment.VerifyDelta
 	}
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(verifyAtOnce)
-	for _, file := range slices.Concat(suspects, slices.Sorted(maps.Keys(verifiers))) {
-		verify := verifiers[file]
-		if verify == nil || ctx.Err() != nil {
-			continue
-		}
-		checks.Go(func() error {
-			// The file has just been listed, so "not found" proves nothing.
-			if err := verify(ctx, store, file); errors.Is(err, segment.ErrDamaged) && !errors.Is(err, blob.ErrNotFound) {
-				return err
+	for len(unchecked) > 0 {
+		files := slices.Sorted(maps.Keys(unchecked))
+		for _, suspect := range suspects {
+			if i := slices.Index(files, suspect); i > 0 {
+				files = slices.Insert(slices.Delete(files, i, i+1), 0, suspect)
 			}
-			return nil
-		})
+		}
+		errs := make([]error, len(files))
+		checks, round := errgroup.WithContext(ctx)
+		checks.SetLimit(verifyAtOnce)
+		for i, file := range files {
+			checks.Go(func() error {
+				if err := round.Err(); err != nil {
+					return err
+				}
+				errs[i] = unchecked[file](round, timedReads{store}, file)
+				// The file has just been listed, so "not found" proves nothing.
+				if errors.Is(errs[i], segment.ErrDamaged) && !errors.Is(errs[i], blob.ErrNotFound) {
+					return errs[i]
+				}
+				return nil
+			})
+		}
+		if err := checks.Wait(); err != nil {
+			return err
+		}
+		if !slices.Contains(errs, nil) {
+			// The cause is not wrapped, since a missing file would pass for a damaged one.
+			return fmt.Errorf("view %d must be undone, but the files of the view before cannot all be checked: %v", v.Number+1, errs[0])
+		}
+		for i, file := range files {
+			if errs[i] == nil {
+				delete(unchecked, file)
+			}
+		}
 	}
-	return checks.Wait() != nil
+	return nil
 }
 
 // checksAtOnce hides the store's latency when a view has many new files.
