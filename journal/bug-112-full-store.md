@@ -24,7 +24,7 @@ The test's bucket lets concurrent puts overshoot the quota, which makes that lik
 - The files of failed seals and compactions are deleted at once, since the store may have no room for the view that would condemn them.
   After three failures in a row the planner also [gives up](../internal/planner/space.go) the compactions that wait for a seal, and starts no more until one succeeds.
 - While seals or views fail, the planner [deletes those files again](../internal/planner/collect.go) every 2 s, and the seal files of published views too. It remembers the names of its last 4,096 such attempts.
-  No view can name any of them. A new coordinator does not know the names, so what its predecessor left still waits for a view.
+  No view can name any of them, and none is deleted from a store that was rolled back. A new coordinator does not know the names, so what its predecessor left still waits for a view.
 - Files that record little but deletes, and the compaction of a region that is all but empty, may use the last of the reserve.
 
 If a bucket is at its quota, or another program has filled the folder, the deletes must include the rows that are not yet sealed. A store that cannot take even a small file needs space or a drop.
@@ -46,3 +46,11 @@ While sealing fails, each such question reads up to one seal's worth of keys. A 
 ## Review
 
 See [the review of damage and full disks](review-of-damage-and-full-disks.md).
+
+A second independent review examined the repeated deletion, and found one fault. It deleted published views' seal files from a snapshot that had taken the store's place.
+No program reads those files again, but they may be all that the snapshot has of some rows, and [bug 116](bug-116-store-rolled-back.md) requires that nothing be collected there.
+The deletion now first looks for the newest view, which costs three small reads whenever there is something to delete: `TestNoPublishedSealIsDiscardedFromAStoreThatWasRolledBack`.
+
+It found no way to delete a file that a view or unfinished work needs. Each attempt's name has 64 random bits, so no other coordinator and no attempt after a revert uses it again.
+It checked that at every step of the planner's random tests, which pause coordinators and leave publications in doubt. It also built a server that deletes every 100 ms, whether or not writes fail.
+That passed the fault scenarios `handoff-races` and `random-short`, and the real-process tests of bugs 99, 100, 143 and 150, once each.

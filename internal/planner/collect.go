@@ -79,7 +79,7 @@ func (p *Planner) discardSeals(c *cut) {
 func (p *Planner) discardJobs(prefixes []string) {
 	if len(prefixes) > 0 {
 		p.noteUnwanted(prefixes)
-		p.call(Call{Request: DiscardJobs{p.collection.ID, prefixes}, Timeout: storeTimeout}, func(any, error) {})
+		p.call(Call{Request: DiscardJobs{p.collection.ID, p.view.Number, prefixes}, Timeout: storeTimeout}, func(any, error) {})
 	}
 }
 
@@ -96,7 +96,7 @@ func (p *Planner) discardUnwanted() {
 		return
 	}
 	s.discarding = true
-	p.call(Call{Request: DiscardJobs{p.collection.ID, slices.Clone(s.unwanted)}, Timeout: storeTimeout}, func(any, error) {
+	p.call(Call{Request: DiscardJobs{p.collection.ID, p.view.Number, slices.Clone(s.unwanted)}, Timeout: storeTimeout}, func(any, error) {
 		s.discarding, s.nextDiscard = false, p.now.Add(discardEvery)
 	})
 }

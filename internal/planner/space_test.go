@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/disk"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/view"
 )
 
 func TestCompactionWaitsForRoomInTheStore(t *testing.T) {
@@ -185,4 +187,35 @@ func TestAPublishedViewsSealFilesGoWithoutAnotherView(t *testing.T) {
 	}
 	w.expect(hasSeals(), "no seal file was left")
 	w.until("the seal files are gone", time.Minute, func() bool { return !hasSeals() })
+}
+
+// A snapshot's seal files may be all that it has of rows which the logs have since let go of.
+func TestNoPublishedSealIsDiscardedFromAStoreThatWasRolledBack(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(300)
+	w.run(time.Minute)
+	w.insert(300, 310)
+	w.until("a seal is written", time.Minute, func() bool { return slices.ContainsFunc(w.planner().sealing.cuts, (*cut).written) })
+	seals, snapshot := w.planner().sealing.cuts[0].seals, blob.NewMemory()
+	objects, err := w.store.List(t.Context(), w.collection.ID.Folder())
+	w.expect(err == nil, "cannot list the store: %v", err)
+	for _, object := range objects {
+		data, err := w.store.Get(t.Context(), object.Name)
+		w.expect(err == nil && snapshot.Put(t.Context(), object.Name, data) == nil, "cannot copy %s", object.Name)
+	}
+	w.untilSealed(time.Minute)
+
+	discards := 0
+	w.storeFails = func(work StoreWork) (fails, done bool) {
+		if _, ok := work.(DiscardJobs); ok {
+			discards++
+			_ = work.Do(t.Context(), snapshot, view.NewLedger(snapshot, 1))
+		}
+		return true, false
+	}
+	w.until("files have been discarded", time.Minute, func() bool { return discards >= 3 })
+	for _, file := range seals {
+		_, err := snapshot.Get(t.Context(), file)
+		w.expect(err == nil, "the snapshot has lost %s: %v", file, err)
+	}
 }

@@ -240,11 +240,12 @@ func (w Discard) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error
 // DiscardJobs deletes every file that some jobs wrote. No view may ever name one of them.
 type DiscardJobs struct {
 	Collection catalog.ID
+	Newest     view.Number // a published view; nothing is deleted from a store that ends before it
 	Prefixes   []string
 }
 
 // Do implements StoreWork.
-func (w DiscardJobs) Do(ctx context.Context, store blob.Store, _ *view.Ledger) error {
+func (w DiscardJobs) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
 	objects, err := store.List(ctx, view.FileFolder(w.Collection))
 	if err != nil {
 		return err
@@ -257,6 +258,13 @@ func (w DiscardJobs) Do(ctx context.Context, store blob.Store, _ *view.Ledger) e
 		if found || i > 0 && strings.HasPrefix(object.Name, prefixes[i-1]) {
 			files = append(files, object.Name)
 		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	// In a store that was rolled back, a seal file may be all that is left of its rows.
+	if err := views.Verify(ctx, w.Newest); err != nil {
+		return err
 	}
 	return deleteFiles(ctx, store, files, 1)
 }
