@@ -26,3 +26,12 @@ The next seal records again whatever the log still has. The other shards' files 
 A forced recovery lists the record from the shard's last certain time on, and does not go ahead if it cannot delete such a file. The time was not measured.
 If a seal that was complete before the recovery is published after it, the record has a gap, which can only make a restore leave out rows and name them.
 A recovery that an older program made is not corrected.
+
+## Review
+
+An independent review found that the search for such files ended an hour after the recovering node's clock. So if the log was further ahead than that, it missed a seal that ended in the next hour's folder.
+It now goes an hour beyond the log's time too (`TestDiscardAfterFindsTheSealsOfALogThatIsAheadOfTheClock`).
+
+The rest was only read. Deleting needs no free space in a folder, and a store that takes no writes already stopped a recovery at an earlier step.
+If the last certain time is about a day old or more, the collection's whole record of writes is listed, which must fit in the recovery's 52 s.
+Two recoveries of one shard at once could delete a file that was published between them. That leaves a gap, with the effect described above.

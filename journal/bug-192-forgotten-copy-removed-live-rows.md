@@ -19,10 +19,20 @@ and only against rows that are not known to be newer.
 
 ## Tests
 
-`TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName`.
+`TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName` and `TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead`.
 
 ## Cost
 
-No format changed. The rule compares the backup's time with those of the copy's opening and of the backups that list it. Like the [other guards](bug-149-order-of-write-and-takedown-unrecorded.md#the-second-review), it assumes that the clocks' error is small beside the time between those events.
+No format changed. Where nothing else orders two backups (see the review below), the rule compares the backup's time with those of the copy's opening and of the backups that list it. Like the [other guards](bug-149-order-of-write-and-takedown-unrecorded.md#the-second-review), it assumes that the clocks' error is small beside the time between those events.
 It applies only to restored copies, and only in the cluster that made the backup. Otherwise such deletes still count, and the restore prints how many rows they removed.
 Under the lost copy's own name, a row that was written soon after the rollback may not be known to be newer. It is then left out, and its key is listed.
+
+## Review
+
+An independent review found that the first form of this rule **undid a takedown** if a clock was wrong. On real processes, the original was backed up while its log was ten minutes ahead.
+With the clocks corrected, that backup was restored as a copy, a row was taken down there, the copy was backed up, and the store was rolled back.
+The copy then seemed older than the backup that it came from, so the next restore had the row, and no warning named the copy.
+
+A backup now also counts as the later of two if it notes the other's collection at or beyond the other's time, if its collection was restored from the other or from a later backup of the same collection,
+or if it has the same name and a higher sequence number. The same case then left the row out, and warned of the copy.
+Clocks still decide if none of those holds, as when the original had been dropped and the copy, under another name, came from an older backup or from another copy. There a wrong clock and a rollback together can still undo a takedown.

@@ -72,6 +72,22 @@ func (m *Manifest) position(of admin.Relative) (hlc.Timestamp, bool) {
 	return 0, false
 }
 
+// mayFollow reports whether anything shows m to be no older than another backup. Their times
+// alone do not tell, since they may be from different logs, and a log follows a wrong clock.
+func (m *Manifest) mayFollow(other *Manifest) bool {
+	if m.Time >= other.Time || m.Collection.Name == other.Collection.Name && m.Sequence > other.Sequence {
+		return true
+	}
+	id := other.subject().GlobalID()
+	if origin := m.Collection.Origin; origin != nil && origin.Parent == id && origin.BackupTime >= other.Time {
+		return true
+	}
+	// A dropped collection's position says nothing, since a rollback of the store may have undone the drop.
+	return slices.ContainsFunc(m.Related, func(r Related) bool {
+		return r.GlobalID() == id && r.Position >= other.Time && r.Position != hlc.Max
+	})
+}
+
 // subject identifies the collection that was backed up.
 func (m *Manifest) subject() admin.Relative {
 	return admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID, Name: m.Collection.Name, Root: m.Collection.Root(m.Cluster)}

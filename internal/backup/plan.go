@@ -332,7 +332,7 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 				continue // It is related only to a namesake.
 			}
 			s := p.notedSource(r.Relative)
-			s.outlivedBackup = s.outlivedBackup || m.Time >= p.Time
+			s.outlivedBackup = s.outlivedBackup || m.mayFollow(p.Manifest)
 			notes = append(notes, note{m, r, s})
 		}
 	}

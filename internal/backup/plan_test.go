@@ -138,3 +138,32 @@ func TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName(t 
 		}
 	}
 }
+
+func TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead(t *testing.T) {
+	m := manifestAt(5, "x", 1, 1)
+	for evidence, add := range map[string]func(*Manifest){
+		"the original's position": func(later *Manifest) {
+			later.Related = append(later.Related, Related{Relative: m.subject(), Position: m.Time})
+		},
+		"the copy's origin": func(later *Manifest) { later.Collection.Origin.BackupTime = m.Time },
+		"the sequence":      func(later *Manifest) { later.Collection.Name, later.Sequence = "c", 2 },
+	} {
+		p, later := planOf(m, "other", m.subject()), manifestAt(2, "x", 9, 1)
+		later.Collection.Name, later.Collection.Origin = "copy", &catalog.Origin{Root: "x/1", Parent: "x/1"}
+		later.Related[0].Relative = copyOpenedAt(later.Time - 200)
+		add(later)
+		deletes := takedown.Marshal([]takedown.Entry{{Key: listing, Time: later.Time - 100}})
+		if err := later.put(t.Context(), p.store, &later.Related[0].Takedowns, "takedowns-%d", deletes); err != nil {
+			t.Fatal(err)
+		}
+		if err := later.commit(t.Context(), p.store); err != nil {
+			t.Fatal(err)
+		}
+		if err := p.replayBackups(t.Context()); err != nil || p.Kept() != 0 {
+			t.Errorf("%s shows the order, but a takedown was undone: %v", evidence, err)
+		}
+		if len(p.gapsElsewhere()) == 0 {
+			t.Errorf("%s shows the order, but there is no warning of the copy's further deletes", evidence)
+		}
+	}
+}

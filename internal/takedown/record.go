@@ -129,7 +129,7 @@ func (r Record) add(ctx context.Context, f file, entries []Entry) error {
 // DiscardAfter deletes the files of one shard that reach beyond a time, which must be no earlier than the newest view's frontier.
 // They are from seals that were never published, and the next seal records again whatever the log has kept.
 func (r Record) DiscardAfter(ctx context.Context, shard int, t hlc.Timestamp) error {
-	files, err := r.list(ctx, Interval{t, max(t, hlc.At(time.Now().Add(time.Hour)))})
+	files, err := r.list(ctx, Interval{t, hlc.At(max(t, hlc.At(time.Now())).Time().Add(time.Hour))})
 	if err != nil {
 		return err
 	}

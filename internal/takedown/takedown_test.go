@@ -168,3 +168,13 @@ func TestDiscardAfterRemovesOnlyOneShardsUnpublishedSeals(t *testing.T) {
 		t.Fatalf("the record has %v", got)
 	}
 }
+
+func TestDiscardAfterFindsTheSealsOfALogThatIsAheadOfTheClock(t *testing.T) {
+	hour := time.Now().Add(48 * time.Hour).Truncate(time.Hour)
+	record, unpublished := NewWriteRecord(blob.NewMemory(), 1), Interval{hlc.At(hour.Add(-time.Second)), hlc.At(hour.Add(time.Second))}
+	check(t, record.AddSealed(t.Context(), 0, unpublished, []Entry{{Time: unpublished.Through}}))
+	check(t, record.DiscardAfter(t.Context(), 0, unpublished.After))
+	if got, _ := scan(t, record, Interval{0, hlc.Max}, 1); len(got) != 0 {
+		t.Fatalf("the record has %v", got)
+	}
+}
