@@ -46,3 +46,16 @@ The checker allows a race of 200 ms, and 250 ms for Node. Those are the two time
 `TestTheCheckerAllowsOnlyTheDocumentedRace` now pins them. The documents allow 250 ms only while no gateway has measured the client's clock. A client cannot see that, so
 the checker allows it for every Node call. It holds only the stock clients' inserts to these times. By hand, upserts were held for 240 ms and their keys deleted after 210 ms.
 None of 15 came back with pymilvus, and none of 15 with Node's headers.
+
+### Set-ups that changed later
+
+Another independent review read 15210d2, which makes tests wait until flushed rows have left the logs ([bug 150](bug-150-store-put-back-just-before-a-view.md)), and 2db6edb. Neither changed an assertion. Every new wait gives up after a minute.
+
+| Test | Verdict |
+|---|---|
+| `TestCountsBehindAnUnsealedBulkDelete` | Stricter, but it could fail by chance. If a query node was behind at the second flush, no later view came to release the rows. With one node's loads slowed by 2 s it failed. It now flushes until the log is trimmed, and passes with that delay |
+| `TestAGatewayThatCannotReadNewViewsKeepsAnswering` | Stricter. It also counts while it waits, and its 5 s begin only once the gateway's view is no longer needed |
+| `TestAClusterRestartsWithTheNewestRecordOfEveryLedgerDamaged` | Stricter. Going back to an earlier view loses the rows again. Only garbage collection and the check for a revert read the older damaged views, and a restart waits for neither |
+| `TestLargeReads`, `TestAPanicStopsOnlyItsOwnCollection` | Stricter, since their reads now need a query node. The last wait may include a replica's pause after a panic, which is 30 s at most |
+| `test_auto_id_inserts_go_on_without_the_query_nodes`, and the users of `one_sealed_row` | Stricter. An idle collection is trimmed about a second after its flush, or after 30 s if an owner lags |
+| `test_searches_beside_a_backfill` | Its load, seed and limit are the same, and it has no new wait. It no longer counts its client's pauses, so it passes more easily, and has not been seen to show [bug 176](bug-176-searches-beside-a-backfill.md) since |

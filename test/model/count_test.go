@@ -6,6 +6,8 @@ import (
 	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/local"
 	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/wait/waittest"
 )
 
 // There are far more unsealed changes than sealed rows, and too many to go with the request to the query nodes.
@@ -24,10 +26,17 @@ func TestCountsBehindAnUnsealedBulkDelete(t *testing.T) {
 		must(t, err)
 	}
 	insert(0, 1000)
+	stream := nodes.WithRole(meta.StreamRole)[0]
+	backlog := func() float64 { return metric(t, `tidewater_stream_backlog_bytes{shard="c/0"}`, stream) }
+	held := backlog()
 	must(t, c.Flush(t.Context()))
-	// With so long a seal age, only another seal makes the gateway let go of those rows.
-	insert(0, 1)
-	must(t, c.Flush(t.Context()))
+	// With so long a seal age, only another seal makes the gateway let go of those rows,
+	// and only one that begins after both query nodes have loaded them.
+	waittest.Until(t, "the log to let go of the first rows", func() bool {
+		insert(0, 1)
+		must(t, c.Flush(t.Context()))
+		return backlog() <= held/2
+	})
 	awaitNeedOfQueryNodes(t, nodes, c)
 	deleted := make([]int64, 80_000)
 	for i := range deleted {
