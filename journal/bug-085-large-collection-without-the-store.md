@@ -33,4 +33,4 @@ and less of the file fits in the page cache. The effect on speed was not measure
 
 ## Review
 
-An [independent review](review-of-outages.md) filled a real disk that the logs shared. The fix held, and the review names one limit.
+An [independent review](review-of-outages.md) filled a real disk that the logs shared. The fix held, and the review names one limit, which is now [bug 193](bug-193-vectors-on-a-disk-that-fills-at-once.md).

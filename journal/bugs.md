@@ -229,3 +229,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [190](bug-190-reads-of-a-busy-store-share-one-queue.md) | One caller's reads of a saturated store can shut out another's | open |
 | [191](bug-191-lost-write-overruled-a-takedown.md) | A write that force-recover had given up overruled a takedown in a restore | fixed |
 | [192](bug-192-forgotten-copy-removed-live-rows.md) | A copy that a rollback had lost removed live rows from every later backup | fixed |
+| [193](bug-193-vectors-on-a-disk-that-fills-at-once.md) | A query node whose disk fills at once cannot give up its spare vectors | open |
+| [194](bug-194-drop-with-replicas-that-panic.md) | A collection whose log replicas panic at every start cannot be dropped | open |

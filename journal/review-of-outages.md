@@ -25,7 +25,7 @@ their vectors. That was not confirmed, and the case was missing from the list in
 - The other two of that run's twelve unexplained timeouts were REST calls. Their client hung up after 8 s and had sent no `Request-Timeout`, so the gateway allowed them the default of 30 s.
   With that header, a REST call gets the error in time. This is not a fault of the server, which cannot know when a client will hang up. In a later run with a store that hung,
   a REST get with no header waited, and after 29.5 s got the error that names the store.
-- To give vectors up, a node needs the store, and room for a smaller copy of one region. If something fills the disk at a stroke, the node cannot do so until it is restarted. This was found by reading.
+- To give vectors up, a node needs the store, and room for a smaller copy of one region. If something fills the disk at once, the node keeps them until there is room again or it is restarted. That is [bug 193](bug-193-vectors-on-a-disk-that-fills-at-once.md).
 
 ## What held
 

@@ -64,7 +64,7 @@ mistake for a later page. It does not. The mending of damaged regions and the si
 - **An unexplained refusal.** In the first run of the last trial, two calls were refused with "guarantee timestamp is later
   than any that this collection has issued". We guessed that a new log's first timestamp, which is rounded down to 200 ms, can precede
   the last write to a dropped collection of the same name. Three trials aimed at that did not reproduce it, so we changed nothing.
-- A collection whose replicas all panic at every start cannot be dropped, since a drop needs its logs. We found this by reading.
+- A collection whose replicas all panic at every start cannot be dropped, since a drop needs its logs. That is [bug 194](bug-194-drop-with-replicas-that-panic.md).
 
 ## Were the changed tests as strict as before?
 

@@ -1,5 +1,5 @@
 """One slow or broken part does not stop the cluster."""
-import collections, os, random, re, signal, socket, subprocess, threading, time
+import collections, os, random, re, shutil, signal, socket, subprocess, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -873,3 +873,26 @@ def test_inserts_go_on_during_a_backfill_of_identical_vectors(up):
         else:
             time.sleep(0.05)
     print(f"the longest gap was {longest:.1f} s, over {sent} rows")
+
+
+@bug(193)
+def test_query_node_gives_up_vectors_on_a_disk_that_fills_at_once(up):
+    """A query node has 650 MB of vectors on a disk of 3 GiB. Another program takes, at once, all but the 96 MiB that are kept for deletes.
+    The node gives up the vectors beyond the first 512 MiB, as it does when its disk fills slowly, and needs no restart for that."""
+    small_disk = lambda folder: ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=3g tmpfs "$0" && exec "$@"', folder]
+    if not attempt(subprocess.run, [*small_disk(os.environ["REGRESSION_CACHE"]), "true"], check=True, capture_output=True):
+        pytest.skip("unshare cannot mount a tmpfs here")
+    k, rng = up(query=1, gateways=1), np.random.default_rng(0)
+    node = k.nodes["query-1"]
+    k.kill("query-1")
+    os.makedirs(node["dir"], exist_ok=True)
+    k.start("query-1", small_disk(node["dir"]))
+    assert eventually(lambda: k.status("query-1")["ready"], 60), "set-up: the query node did not start"
+    create(k.client(), dimension=4096)
+    k.load("c", rng.standard_normal((40_000, 8), dtype="f4") @ rng.standard_normal((8, 4096), dtype="f4"))
+    disk = f"/proc/{node['pid']}/root{node['dir']}"
+    lacking = lambda: metric(k, "query-1", "tidewater_query_regions_lacking_vectors")
+    eventually(lambda: shutil.disk_usage(disk).used < 700e6 and not lacking(), 60)  # or a replaced region may yet make room
+    with open(f"{disk}/filler", "wb") as filler:
+        attempt(os.posix_fallocate, filler.fileno(), 0, shutil.disk_usage(disk).free - (96 << 20))
+    assert eventually(lacking, 15), "15 s after its disk filled, the node still has every vector"

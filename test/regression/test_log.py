@@ -8,7 +8,7 @@ import pytest
 from pymilvus import DataType
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import SECRET, background, comes_back, live, one_sealed_row, put_disk, reconnect, rest, rows_within
+from scenarios import SECRET, background, comes_back, live, metric, one_sealed_row, put_disk, reconnect, rest, rows_within
 
 
 def test_force_recover_on_lagging_replica(up):
@@ -619,3 +619,17 @@ def test_replica_whose_folder_cannot_be_listed(up):
     assert comes_back(k, [1])
     folder.unlink()
     assert eventually(lambda: k.status(damaged)["ready"], 60), f"the node has not recovered: {k.status(damaged).get('problems')}"
+
+
+@bug(194)
+def test_drop_of_a_collection_whose_replicas_always_panic(up):
+    """Every replica of a shard panics whenever it starts. The operator follows docs/operations.md for a drop
+    that finds a shard stalled: force-recover, and drop it again. The collection is then gone."""
+    up.__self__.env["TIDEWATER_EXIT_ON_PANIC"] = "0"
+    k = up()
+    client, replicas = one_sealed_row(k)
+    k.failpoint(replicas, "stream/replica", "panic c")
+    assert eventually(lambda: all(metric(k, node, "tidewater_panics_total") >= 2 for node in replicas), 60), "set-up: the replicas do not panic"
+    attempt(k.spawn([BINARY, "force-recover", "--accept-data-loss", "--node", k.dir]).wait, 20)
+    reply = attempt(rest, k, 0, "collections/drop", collectionName="c")
+    assert eventually(lambda: not client.has_collection("c"), 5), f"the collection is still there after force-recover and a drop: {reply}"
