@@ -182,7 +182,7 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | fixed |
 | [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | fixed |
 | [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
-| [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | fixed |
+| [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | partly fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |
 | [149](bug-149-order-of-write-and-takedown-unrecorded.md) | A restore leaves out a relisted row if its order after the takedown could not be recorded | partly fixed |
@@ -231,3 +231,5 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [192](bug-192-forgotten-copy-removed-live-rows.md) | A copy that a rollback had lost removed live rows from every later backup | fixed |
 | [193](bug-193-vectors-on-a-disk-that-fills-at-once.md) | A query node whose disk fills at once cannot give up its spare vectors | open |
 | [194](bug-194-drop-with-replicas-that-panic.md) | A collection whose log replicas panic at every start cannot be dropped | open |
+| [195](bug-195-quick-retry-of-a-delete-by-filter.md) | A delete by filter that was challenged or has deleted rows misses a retry that ends within 200 ms | tried and failed |
+| [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | open |

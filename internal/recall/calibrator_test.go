@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // traffic imitates searches whose real misses are some multiple of the rule's prediction.
@@ -115,6 +117,14 @@ func TestAClassThatBecomesHarderForgetsItsSamples(t *testing.T) {
 	tr.run(20_000, usual, 0.3, 4)
 	if got, _ := tr.run(10_000, usual, 0.3, 4); got < Default {
 		t.Errorf("the recall is still %.3f", got)
+	}
+}
+
+func TestRecallHoldsWhileAClassBecomesHarder(t *testing.T) {
+	tr := newTraffic()
+	tr.run(500_000, usual, 0.3, 0.5)
+	if got, _ := tr.run(20_000, usual, 0.3, 4); got < Default {
+		regression.Fatalf(t, 196, "the 20,000 searches after the change had a recall of %.3f", got)
 	}
 }
 

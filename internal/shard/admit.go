@@ -52,9 +52,14 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				outcome.Time, e.time, l.proposedIDs[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				w.Positions = s.Positions
-				w.fingerprint = late.fingerprintOf(&s.Guard)
-				if s.Condition.Set() {
-					checked += l.applyCondition(&w, &s.Condition, e)
+				condition := s.Condition
+				if !isRecheck(s.Attempt) {
+					w.fingerprint = late.fingerprintOf(&s.Guard)
+				} else if late.supersedes(s.Attempt, t) {
+					condition.OrMatches = nil
+				}
+				if condition.Set() {
+					checked += l.applyCondition(&w, &condition, e)
 				}
 				deletes := w.DeleteMemory()
 				p.deletes += deletes
@@ -84,7 +89,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if overfull && a.Write.Rows.Len() > 0 || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
 	}
-	if !late.supersedes(a, t) {
+	if isRecheck(a) || !late.supersedes(a, t) {
 		return protocol.Applied
 	}
 	if late.hasTwins(a) {

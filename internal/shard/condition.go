@@ -33,6 +33,13 @@ type rowState struct {
 	attrs            []byte
 }
 
+// isRecheck reports whether an attempt is the step of a delete by filter that may delete rows newer than its snapshot.
+// If the same call has ended since, those may be its caller's later writes, so the guard makes the step skip
+// them. The step does not end the call, so its fingerprint is not recorded.
+func isRecheck(a *protocol.Attempt) bool {
+	return a.Takedown && a.Guard.Unkeyed && a.Condition.OrMatches != nil
+}
+
 // applyCondition removes from w the keys that do not meet c, and records them in w.skipped.
 // The entry e is the one being built. It returns the work done, counted in keys.
 func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work int) {

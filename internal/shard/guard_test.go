@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/codec"
+	"github.com/parcelbright/tidewater/internal/filter"
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
@@ -140,5 +141,40 @@ func TestARetryOverAnHourAfterAForgottenTakedown(t *testing.T) {
 	s.until(func() bool { return len(s.answered) == 3 })
 	if s.verdicts[3] == protocol.Applied {
 		regression.Fatalf(t, 138, "the retry brought back a row that was taken down")
+	}
+}
+
+// Bug 146. A row is written after the snapshot of a delete by filter, and passes the filter.
+func TestARecheckSparesNewRowsOnceItsCallHasEnded(t *testing.T) {
+	all, err := filter.Parse("id >= 0", &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, ended := range []bool{false, true} {
+		s := newSoloShard(t)
+		apply := func(a protocol.Attempt) {
+			a.Number = uint64(len(s.answered) + 1)
+			s.submitAttempt(a)
+			s.until(func() bool { return len(s.answered) == int(a.Number) })
+			if s.verdicts[a.Number] != protocol.Applied {
+				t.Fatalf("the verdict on write %d is %v", a.Number, s.verdicts[a.Number])
+			}
+		}
+		apply(protocol.Attempt{Write: wideRow(1, 0)})
+		at := s.newest
+		if ended {
+			apply(protocol.Attempt{Takedown: true, Guard: protocol.Guard{Fingerprint: 7}})
+		}
+		for range 2 { // The first recheck must not count as the end of the call.
+			apply(protocol.Attempt{Write: wideRow(1, 0)})
+			apply(protocol.Attempt{
+				Takedown: true, Write: oneDelete(1), Condition: protocol.Condition{UnchangedSince: at, OrMatches: all},
+				Guard: protocol.Guard{Since: at, Fingerprint: 7, GuardFlags: protocol.GuardFlags{Unkeyed: true}},
+			})
+			changes := s.changes()
+			if deleted := len(changes[len(changes)-1].Deletes) > 0; deleted == ended {
+				t.Errorf("the call had ended: %v; the row was deleted: %v", ended, deleted)
+			}
+		}
 	}
 }

@@ -1,0 +1,170 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/gateway"
+	"github.com/parcelbright/tidewater/internal/hlc"
+	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/read"
+	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/test/regression"
+)
+
+// twinShard is a gateway with one shard, whose rows all match. A test may pause each scan and each delete.
+type twinShard struct {
+	*stub
+	written            map[int64]hlc.Timestamp // the live rows
+	clock              hlc.Timestamp
+	ended              time.Time // when the other attempt did
+	scans, deletes     int
+	onScan, onDeleting func(n int)
+}
+
+func newTwinShard(t *testing.T) (*twinShard, *server) {
+	stub, s := newStub(t)
+	g := &twinShard{stub: stub, written: map[int64]hlc.Timestamp{1: 1, 2: 1}, clock: 1, onScan: func(int) {}, onDeleting: func(int) {}}
+	s.gateway = g
+	g.onWrite = func(m gateway.Mutation) error {
+		if g.supersedes(m.Retry) {
+			return failure.Invalid.Errorf("%w", snapshot.ErrSuperseded)
+		}
+		return nil
+	}
+	return g, s
+}
+
+func (g *twinShard) supersedes(r snapshot.Retry) bool {
+	return r.Unkeyed && r.Fingerprint != 0 && !r.New && !r.Earliest.IsZero() && r.Earliest.Before(g.ended)
+}
+
+func (g *twinShard) upsert(key int64) {
+	g.clock++
+	g.written[key] = g.clock
+}
+
+// endTwin has an identical call end after a pause. Row 1 is then listed again.
+func (g *twinShard) endTwin(pause time.Duration) {
+	time.Sleep(pause)
+	clear(g.written)
+	g.ended = time.Now()
+	time.Sleep(time.Millisecond)
+	g.upsert(1)
+}
+
+func (g *twinShard) Read(context.Context, catalog.ID, gateway.Query) (gateway.Answer, error) {
+	g.scans++
+	g.onScan(g.scans)
+	var hits []read.Hit
+	for key := range int64(3) {
+		if g.written[key] != 0 {
+			hits = append(hits, read.Hit{Row: schema.Row{Key: schema.Key{Int: key}}})
+		}
+	}
+	return gateway.Answer{Results: []read.Result{{Hits: hits}}, Snapshot: g.clock}, nil
+}
+
+func (g *twinShard) WriteIf(_ context.Context, _ catalog.ID, m gateway.Mutation, c protocol.Condition) (_ hlc.Timestamp, skipped []schema.Key, _ error) {
+	g.deletes++
+	g.onDeleting(g.deletes)
+	for _, key := range m.Deletes {
+		if at := g.written[key.Int]; at != 0 && (at <= c.UnchangedSince || c.OrMatches != nil && !g.supersedes(m.Retry)) {
+			delete(g.written, key.Int)
+		} else {
+			skipped = append(skipped, key)
+		}
+	}
+	return g.clock, skipped, nil
+}
+
+func (g *twinShard) delete(ctx context.Context, s *server) error {
+	_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
+	return err
+}
+
+// Bug 146. The hooks play a retry that ends while the first attempt is held up.
+func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
+	const soon = protocol.RaceWindow / 4
+	for name, c := range map[string]struct {
+		bug  int
+		play func(*twinShard)
+	}{
+		"a quick retry, before the scan": {146, func(g *twinShard) {
+			g.onScan = func(n int) {
+				if n == 1 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+		"a quick retry, before the delete": {146, func(g *twinShard) {
+			g.onDeleting = func(n int) {
+				if n == 1 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+		"a retry, before the delete of a rewritten row": {146, func(g *twinShard) {
+			g.onDeleting = func(n int) {
+				switch n {
+				case 1:
+					g.upsert(1)
+				case 2:
+					g.endTwin(time.Second)
+				}
+			}
+		}},
+		"a quick retry, after some rows were deleted": {195, func(g *twinShard) {
+			g.onDeleting = func(n int) {
+				if n == 1 {
+					g.upsert(1)
+				}
+			}
+			g.onScan = func(n int) {
+				if n == 2 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var kept bool
+			synctest.Test(t, func(t *testing.T) {
+				g, s := newTwinShard(t)
+				c.play(g)
+				_ = g.delete(sdkCall(t, s, goSDK)(0), s) // Nobody reads the first attempt's reply.
+				if g.ended.IsZero() {
+					t.Fatal("set-up: the retry did not run")
+				}
+				kept = g.written[1] != 0
+			})
+			if !kept {
+				regression.Fatalf(t, c.bug, "the first attempt erased a row that was listed after its retry had ended")
+			}
+		})
+	}
+}
+
+func TestANewDeleteByFilterSucceedsBesideIdenticalOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newTwinShard(t)
+		g.onScan = func(int) { g.endTwin(time.Millisecond) }
+		attempt := sdkCall(t, s, goSDK)
+		err := g.delete(attempt(0), s)
+		if errors.Is(err, errResend) {
+			time.Sleep(goBackoff)
+			err = g.delete(attempt(0, "x-retry-attempty", "1"), s)
+		}
+		if err != nil || len(g.written) > 0 {
+			t.Errorf("%d rows are left, and the error is %v", len(g.written), err)
+		}
+	})
+}
