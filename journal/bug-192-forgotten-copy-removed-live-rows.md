@@ -23,8 +23,8 @@ and only against rows that are not known to be newer.
 
 ## Cost
 
-No format changed. Where nothing else orders two backups (see the review below), the rule compares the backup's time with those of the copy's opening and of the backups that list it. Like the [other guards](bug-149-order-of-write-and-takedown-unrecorded.md#the-second-review), it assumes that the clocks' error is small beside the time between those events.
-It applies only to restored copies, and only in the cluster that made the backup. Otherwise such deletes still count, and the restore prints how many rows they removed.
+No format changed. Where nothing but clocks orders two backups (see the review below), the lost copy's deletes still count, and the restore warns of that copy and needs consent.
+The rule applies only to restored copies, and only in the cluster that made the backup. Otherwise such deletes still count, and the restore prints how many rows they removed.
 Under the lost copy's own name, a row that was written soon after the rollback may not be known to be newer. It is then left out, and its key is listed.
 
 ## Review
@@ -35,4 +35,5 @@ The copy then seemed older than the backup that it came from, so the next restor
 
 A backup now also counts as the later of two if it notes the other's collection at or beyond the other's time, if its collection was restored from the other or from a later backup of the same collection,
 or if it has the same name and a higher sequence number. The same case then left the row out, and warned of the copy.
-Clocks still decide if none of those holds, as when the original had been dropped and the copy, under another name, came from an older backup or from another copy. There a wrong clock and a rollback together can still undo a takedown.
+Clocks still decided if none of those held, as when the original had been dropped, and a unit test then showed the takedown undone again.
+So the burden of proof is now reversed. A backup counts as the earlier one only if its sequence number or its note of the other's log shows it, and no other evidence disagrees.

@@ -72,20 +72,24 @@ func (m *Manifest) position(of admin.Relative) (hlc.Timestamp, bool) {
 	return 0, false
 }
 
-// mayFollow reports whether anything shows m to be no older than another backup. Their times
-// alone do not tell, since they may be from different logs, and a log follows a wrong clock.
+// mayFollow reports whether m may be no older than another backup. Their times alone cannot
+// show that it is older, since they may be from different logs, and a log follows a wrong clock.
 func (m *Manifest) mayFollow(other *Manifest) bool {
-	if m.Time >= other.Time || m.Collection.Name == other.Collection.Name && m.Sequence > other.Sequence {
+	sameName := m.Collection.Name == other.Collection.Name
+	if m.Time >= other.Time || sameName && m.Sequence > other.Sequence {
 		return true
 	}
 	id := other.subject().GlobalID()
 	if origin := m.Collection.Origin; origin != nil && origin.Parent == id && origin.BackupTime >= other.Time {
 		return true
 	}
-	// A dropped collection's position says nothing, since a rollback of the store may have undone the drop.
-	return slices.ContainsFunc(m.Related, func(r Related) bool {
-		return r.GlobalID() == id && r.Position >= other.Time && r.Position != hlc.Max
-	})
+	for _, r := range other.Related {
+		// A dropped collection's position says nothing, since a rollback of the store may have undone the drop.
+		if position, noted := m.position(r.Relative); r.GlobalID() == id && noted && position != hlc.Max {
+			return position >= other.Time
+		}
+	}
+	return !sameName || m.Sequence == other.Sequence
 }
 
 // subject identifies the collection that was backed up.

@@ -79,7 +79,7 @@ type source struct {
 	excused bool
 	// forgotten means that it was in this cluster, but only backups tell of it, as after a rollback of the store.
 	forgotten bool
-	// outlivedBackup says that a backup no older than the one being restored lists it.
+	// outlivedBackup says that a backup lists it which is not known to be older than the one being restored.
 	outlivedBackup bool
 	// contested has the keys in kept that it deleted before the backup, or may have, with those deletes.
 	contested map[takedown.Digest][]takedown.Entry

@@ -147,6 +147,10 @@ func TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead(t *testing.T
 		},
 		"the copy's origin": func(later *Manifest) { later.Collection.Origin.BackupTime = m.Time },
 		"the sequence":      func(later *Manifest) { later.Collection.Name, later.Sequence = "c", 2 },
+		"nothing":           func(*Manifest) {},
+		"a drop": func(later *Manifest) {
+			later.Related = append(later.Related, Related{Relative: m.subject(), Position: hlc.Max})
+		},
 	} {
 		p, later := planOf(m, "other", m.subject()), manifestAt(2, "x", 9, 1)
 		later.Collection.Name, later.Collection.Origin = "copy", &catalog.Origin{Root: "x/1", Parent: "x/1"}
@@ -160,10 +164,10 @@ func TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead(t *testing.T
 			t.Fatal(err)
 		}
 		if err := p.replayBackups(t.Context()); err != nil || p.Kept() != 0 {
-			t.Errorf("%s shows the order, but a takedown was undone: %v", evidence, err)
+			t.Errorf("with %s as evidence of the order, a takedown was undone: %v", evidence, err)
 		}
 		if len(p.gapsElsewhere()) == 0 {
-			t.Errorf("%s shows the order, but there is no warning of the copy's further deletes", evidence)
+			t.Errorf("with %s as evidence of the order, there is no warning of the copy's further deletes", evidence)
 		}
 	}
 }
