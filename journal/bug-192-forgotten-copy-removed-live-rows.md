@@ -19,7 +19,8 @@ and only against rows that are not known to be newer.
 
 ## Tests
 
-`TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName` and `TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead`.
+`TestACopyThatWasForgottenBeforeABackupContestsItsRowsOnlyUnderItsOwnName`, `TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead`
+and `TestABackupThatDoesNotListARestoredCollectionPrecedesItsBackups`.
 
 ## Cost
 
@@ -37,3 +38,7 @@ A backup now also counts as the later of two if it notes the other's collection 
 or if it has the same name and a higher sequence number. The same case then left the row out, and warned of the copy.
 Clocks still decided if none of those held, as when the original had been dropped, and a unit test then showed the takedown undone again.
 So the burden of proof is now reversed. A backup counts as the earlier one only if its sequence number or its note of the other's log shows it, and no other evidence disagrees.
+
+A further review found that this went too far, with every clock right. After a rollback, a lost collection was restored under a new name and backed up. Nothing ordered that backup after the old ones,
+so on real processes its restore needed consent, which it had not at 2bde2fa. In a unit test a lost copy's deletes also removed its live rows again.
+A backup lists every collection of its root. So it now also counts as the earlier one if it does not list the other's restored collection, provided that the cluster still knows that collection. Both cases then passed.

@@ -332,7 +332,7 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 				continue // It is related only to a namesake.
 			}
 			s := p.notedSource(r.Relative)
-			s.outlivedBackup = s.outlivedBackup || m.mayFollow(p.Manifest)
+			s.outlivedBackup = s.outlivedBackup || m.mayFollow(p.Manifest) && !p.restoredAfter(m)
 			notes = append(notes, note{m, r, s})
 		}
 	}
@@ -349,6 +349,18 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// restoredAfter reports whether the backed-up collection was restored after m was made. A backup lists every
+// collection of its root, so one that it leaves out, and that the cluster has not lost, came later.
+func (p *Plan) restoredAfter(m *Manifest) bool {
+	own := p.sources[p.subject().GlobalID()]
+	if own == nil || !own.Restored || p.Cluster != p.cluster || m.Cluster != p.cluster || m.subject().Root != own.Root {
+		return false
+	}
+	_, backedUp := p.position(own.Relative) // Otherwise it has only taken the ID.
+	_, listed := m.position(own.Relative)
+	return backedUp && !listed && m.Time < p.Time
 }
 
 // forgottenBeforeBackup reports whether the cluster had already lost a restored copy when it made the backup.

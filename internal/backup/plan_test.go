@@ -171,3 +171,30 @@ func TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead(t *testing.T
 		}
 	}
 }
+
+// Bug 192. A rollback lost the copy. The backed-up collection was restored after that, under a name of its own.
+func TestABackupThatDoesNotListARestoredCollectionPrecedesItsBackups(t *testing.T) {
+	earlier, m := manifestAt(1, "x", 1, 1), manifestAt(3, "x", 12, 1)
+	own := admin.Relative{Cluster: "x", ID: 12, Name: "new", Root: "x/1", Restored: true, Since: m.Time - 100}
+	m.Collection.Name, m.Collection.Origin = own.Name, &catalog.Origin{Root: "x/1", Parent: "x/1", Opened: own.Since}
+	m.Related[0].Relative = own
+	// If the cluster has lost that collection too, it may have done so before the other backup.
+	for known, relatives := range map[bool][]admin.Relative{true: {own}, false: nil} {
+		p := planOf(m, "other", relatives...)
+		old := Related{Relative: copyOpenedAt(earlier.Time - 200), Position: earlier.Time}
+		deletes := takedown.Marshal([]takedown.Entry{{Key: listing, Time: earlier.Time - 100}})
+		if err := earlier.put(t.Context(), p.store, &old.Takedowns, "takedowns-%d", deletes); err != nil {
+			t.Fatal(err)
+		}
+		earlier.Related = append(earlier.Related[:1], old)
+		if err := earlier.commit(t.Context(), p.store); err != nil {
+			t.Fatal(err)
+		}
+		if err := p.replayBackups(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if gaps := p.gapsElsewhere(); (p.Kept() == 1) != known || (len(gaps) == 0) != known {
+			t.Errorf("the cluster knows the collection: %t, yet %d rows are kept, and there are %d gaps", known, p.Kept(), len(gaps))
+		}
+	}
+}
