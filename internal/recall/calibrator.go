@@ -94,6 +94,7 @@ type Search struct {
 	budget     float64 // the fraction of the neighbours that the class plans to miss
 	allowed    float64 // the prediction at which it stops, in order to miss that much
 	predicted  float64 // as of the last call of Growth
+	extra      bool    // whether a sample of it would be an extra one, as of Finish
 }
 
 // Begin starts a search of a collection that has so many cells.
@@ -166,6 +167,9 @@ func (s *Search) enter(key classKey) {
 	if s.class.samples < keptOnChange {
 		penalty = max(penalty, k.pooled.penalty())
 	}
+	if s.class.catchUp > 0 {
+		penalty *= catchUpFactor
+	}
 	s.allowed = s.budget / (s.class.correction(prior) * penalty)
 }
 
@@ -179,7 +183,8 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
-	return s.class.sampleDue(now)
+	s.extra = !s.class.sampleDue(now)
+	return !s.extra || s.class.extraSampleDue()
 }
 
 // adjustFirstRound tracks a quantile of the cells that searches need, by stochastic approximation.
@@ -203,6 +208,9 @@ func (k *kind) adjustFirstRound(c *class, short bool) {
 func (k *kind) count(c *class, probed int) {
 	c.searches++
 	c.unsampled++
+	c.sinceBegun++
+	c.sinceAdded++
+	c.catchUp = max(0, c.catchUp-1)
 	k.searches++
 	k.probed += float64(probed)
 	if k.searches < trafficWindow {
@@ -226,7 +234,10 @@ func (s *Search) HasFewSamples() bool {
 func (s *Search) BeginSample(now time.Duration) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
-	s.class.unsampled, s.class.sampledAt = 0, now
+	s.class.sinceBegun = 0
+	if !s.extra {
+		s.class.unsampled, s.class.sampledAt = 0, now
+	}
 	s.kind.sampled++
 }
 
@@ -234,6 +245,10 @@ func (s *Search) BeginSample(now time.Duration) {
 func (s *Search) AddSample(missed float64) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
+	if s.extra {
+		s.class.detectChange(missed, s.budget)
+		return
+	}
 	allowed := s.allowed
 	// While the first round is too large, a search goes far beyond where it was allowed to stop.
 	// That it then misses little says nothing about stopping there, as it will once the round has shrunk.

@@ -124,7 +124,57 @@ func TestRecallHoldsWhileAClassBecomesHarder(t *testing.T) {
 	tr := newTraffic()
 	tr.run(500_000, usual, 0.3, 0.5)
 	if got, _ := tr.run(20_000, usual, 0.3, 4); got < Default {
-		regression.Fatalf(t, 196, "the 20,000 searches after the change had a recall of %.3f", got)
+		t.Errorf("the 20,000 searches after the change had a recall of %.3f", got)
+	}
+}
+
+// recallAfterChange returns the mean, over five seeds, of the recall of the searches that follow
+// a change of a settled class's bias from 1.
+func recallAfterChange(searches int, bias float64) (recall float64) {
+	const seeds = 5
+	for seed := range uint64(seeds) {
+		tr := &traffic{random: rand.New(rand.NewPCG(seed, 0))}
+		tr.run(200_000, usual, 0.3, 1)
+		got, _ := tr.run(searches, usual, 0.3, bias)
+		recall += got / seeds
+	}
+	return recall
+}
+
+func TestAClassThatBecomesHarderMakesUpForWhatItMissed(t *testing.T) {
+	for _, bias := range []float64{2, 4} {
+		if got := recallAfterChange(40_000, bias); got < Default {
+			t.Errorf("the 40,000 searches after a change to a bias of %v had a recall of %.3f", bias, got)
+		}
+	}
+}
+
+func TestRecallHoldsRightAfterAClassBecomesHarder(t *testing.T) {
+	if got := recallAfterChange(4000, 2); got < Default {
+		regression.Fatalf(t, 196, "the 4,000 searches after the change had a recall of %.3f", got)
+	}
+}
+
+func TestASteadyClassTakesFewExtraSamples(t *testing.T) {
+	const searches = 500_000
+	tr := newTraffic()
+	tr.run(200_000, usual, 0.3, 1)
+	k := tr.Begin(usual, 1).kind
+	before := k.sampled
+	tr.run(searches, usual, 0.3, 1)
+	if gap := searches / (k.sampled - before); gap < maxSampleGap/3 {
+		t.Errorf("one search in %d was sampled", gap)
+	}
+}
+
+func TestForgettingNeverLowersTheCorrection(t *testing.T) {
+	for _, ratio := range []float64{0.3, 1, 10, 50} {
+		c := class{samples: 1000, missed: 40, allowed: 40 / ratio, squares: 5, excess: 1.5}
+		before := c.correction(priorCorrection)
+		c.forget(0.06)
+		if after := c.correction(priorCorrection); after < before {
+			t.Errorf("a correction of %.2f became %.2f", before, after)
+		}
 	}
 }
 
