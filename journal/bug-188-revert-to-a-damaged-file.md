@@ -37,3 +37,6 @@ If a file is damaged and the query nodes are lost before they have mended it, th
 
 The first fix gave up after 10 s, and passed over a file whose read gave an error. In both cases it then reverted, which could still lose rows.
 [An independent review](review-of-bugs-185-to-189.md) removed the limit, at the cost above.
+
+A second review read that change. Each request still has a deadline, and a drop or a change of coordinator ends the check. There is no pause between rounds, so an outage in which every read fails
+makes the check begin again from the first file. A collection that takes longer to read than the time between such outages stays unsealed until the store is steadier.

@@ -59,3 +59,20 @@ Another independent review read 15210d2, which makes tests wait until flushed ro
 | `TestLargeReads`, `TestAPanicStopsOnlyItsOwnCollection` | Stricter, since their reads now need a query node. The last wait may include a replica's pause after a panic, which is 30 s at most |
 | `test_auto_id_inserts_go_on_without_the_query_nodes`, and the users of `one_sealed_row` | Stricter. An idle collection is trimmed about a second after its flush, or after 30 s if an owner lags |
 | `test_searches_beside_a_backfill` | Its load, seed and limit are the same, and it has no new wait. It no longer counts its client's pauses, so it passes more easily, and has not been seen to show [bug 176](bug-176-searches-beside-a-backfill.md) since |
+
+### The last changes
+
+A further independent review, which wrote none of these changes, read every line that has been removed from a test or changed in one since 2bde2fa. It agrees with the table above.
+
+| Change | Verdict |
+|---|---|
+| 49ec1a7 leaves probes within [TCP's backoff](promise-checks.md#tcps-backoff-after-a-storm) out of the calm figure | As strict about every promise, since each rule still sees those probes, and more runs have their times judged. It is looser in one way: a gateway that is slow only within that backoff no longer fails the run as "times not judged" |
+| `TestCountsBehindAnUnsealedBulkDelete` flushes until the log is trimmed | Stricter. Its deletes and expected counts are the same, and the rows must now come from the query nodes. It passed three runs of three on two cores |
+| The tests of bug 188 call `Resume` | Stricter. They cover the whole start of a coordinator, add a slower store, and may no longer fail. A new test shows that the same set-up is undone when nothing is damaged |
+| `upgradedShard` also lists and takes down key 6, and `getLoad` has a folder | As strict. The existing cases make the same calls and assertions |
+| Bugs 183 and 188 left the open list, and the test of a full bucket lost its mark for bug 156 | Stricter, since those tests must now pass |
+
+It also tried the new tests that are expected to fail, on two cores. Those of bugs 190 and 195 use a simulated clock, and their set-ups held in 100 runs. That of bug 196 has a fixed seed.
+Those of bugs 193 and 194 failed as expected, in three runs and two. The first is skipped where no tmpfs can be mounted. Its import took 23 s of the 180 s allowed, and its flush 1 s of 60 s.
+
+The revert 05cc9b4 leaves nothing of 10a91e6 but a test and the journal's account. The review read 66102c1, d11d91c and 380195c, and found no fault. It found and fixed one in the fix of [bug 192](bug-192-forgotten-copy-removed-live-rows.md#review).
