@@ -40,24 +40,19 @@ type filterDelete struct {
 	deleted    int64
 	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
 	others snapshot.Retry
-	// raceEnds is the time until which an identical call that ends counts as merely concurrent. It applies
-	// only where a challenge could not rescue an honest call: after one, or once some rows have been deleted.
-	raceEnds   time.Time
-	challenged bool
 }
 
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's
 // SDK resends deletes, another attempt at the same call may run beside this one.
-func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry, resends, challenged bool) (*milvuspb.MutationResult, error) {
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry, resends bool) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: snapshot.Retry{Sent: retry.Sent}}
 	if resends {
-		d.raceEnds, d.challenged = time.Now().Add(protocol.RaceWindow), challenged
 		d.others = snapshot.Retry{
-			Earliest: retry.Earliest, Fingerprint: retry.Fingerprint,
+			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,
 			GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true},
 		}
 	}
@@ -101,9 +96,6 @@ func (d *filterDelete) checkAge(ctx context.Context, retry snapshot.Retry) error
 // running. The caller has then moved on, and the rows that this one has just found may be its later writes.
 func (d *filterDelete) checkOthers(ctx context.Context) error {
 	now := time.Now()
-	if d.challenged || d.deleted > 0 {
-		d.others.Earliest = later(d.others.Earliest, d.raceEnds)
-	}
 	if d.others.Fingerprint == 0 || !now.After(d.others.Earliest) {
 		return nil
 	}

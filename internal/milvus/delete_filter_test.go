@@ -2,7 +2,6 @@ package milvus
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,21 +90,21 @@ func (g *twinShard) delete(ctx context.Context, s *server) error {
 	return err
 }
 
-// Bug 146. The hooks play a retry that ends while the first attempt is held up.
+// Bugs 146 and 195. The hooks play a retry that ends while the first attempt is held up.
 func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 	const soon = protocol.RaceWindow / 4
 	for name, c := range map[string]struct {
 		bug  int
 		play func(*twinShard)
 	}{
-		"a quick retry, before the scan": {146, func(g *twinShard) {
+		"a quick retry, before the scan": {195, func(g *twinShard) {
 			g.onScan = func(n int) {
 				if n == 1 {
 					g.endTwin(soon)
 				}
 			}
 		}},
-		"a quick retry, before the delete": {146, func(g *twinShard) {
+		"a quick retry, before the delete": {195, func(g *twinShard) {
 			g.onDeleting = func(n int) {
 				if n == 1 {
 					g.endTwin(soon)
@@ -153,16 +152,12 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 	}
 }
 
+// The call must not be challenged, since pymilvus with _async=True cannot answer.
 func TestANewDeleteByFilterSucceedsBesideIdenticalOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, s := newTwinShard(t)
 		g.onScan = func(int) { g.endTwin(time.Millisecond) }
-		attempt := sdkCall(t, s, goSDK)
-		err := g.delete(attempt(0), s)
-		if errors.Is(err, errResend) {
-			time.Sleep(goBackoff)
-			err = g.delete(attempt(0, "x-retry-attempty", "1"), s)
-		}
+		err := g.delete(sdkCall(t, s, goSDK)(0), s)
 		if err != nil || len(g.written) > 0 {
 			t.Errorf("%d rows are left, and the error is %v", len(g.written), err)
 		}

@@ -153,7 +153,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		if sufficient {
 			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
 		} else {
-			result, err = s.deleteMatching(ctx, c, which, retry, call.sdk != otherSDK, call.challenge.Reason != "")
+			result, err = s.deleteMatching(ctx, c, which, retry, call.sdk != otherSDK)
 		}
 		return s.explainDrop(ctx, c, err)
 	})

@@ -232,7 +232,11 @@ func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.
 	var call *Call
 	f.do(func(m *Machine, now time.Duration) {
 		if !w.Retry.Earliest.IsZero() {
-			w.Age = max(now-w.Retry.Earliest.Sub(f.origin), 1)
+			w.Age = now - w.Retry.Earliest.Sub(f.origin)
+			// Only the recheck of a delete by filter is guarded from a time that may be yet to come.
+			if w.Age == 0 || w.Age < 0 && w.Condition.OrMatches == nil {
+				w.Age = 1
+			}
 		}
 		if !w.Retry.ResentSince.IsZero() {
 			w.ResentAge = max(now-w.Retry.ResentSince.Sub(f.origin), 1)
