@@ -232,4 +232,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [193](bug-193-vectors-on-a-disk-that-fills-at-once.md) | A query node whose disk fills at once cannot give up its spare vectors | open |
 | [194](bug-194-drop-with-replicas-that-panic.md) | A collection whose log replicas panic at every start cannot be dropped | open |
 | [195](bug-195-quick-retry-of-a-delete-by-filter.md) | A delete by filter misses a retry that ends within 200 ms | tried and failed |
-| [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | partly fixed |
+| [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | tried and failed |

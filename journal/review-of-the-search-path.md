@@ -106,5 +106,5 @@ We compared 8c1df86 with the versions from before the takedown fixes, and it res
 - A caller who cycles through 128 kinds evicts the rarer kinds of others, which then probe more cells and lose their series until they are sampled again. One with very costly filters can
   hold the sampler for 10 s at a time. We found both by reading, and did not measure them.
 - After a class suddenly becomes several times harder, the model takes about 20,000 searches to recover, with a recall of 0.89 meanwhile, since a settled class is sampled once in 800.
-  That is now [bug 196](bug-196-recall-after-a-class-becomes-harder.md), which is partly fixed.
+  That is still so, and is now [bug 196](bug-196-recall-after-a-class-becomes-harder.md).
 - We did not run real embeddings again after these changes, or one-core nodes in a large cluster, which are the only ones that shed cells.

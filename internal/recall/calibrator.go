@@ -94,7 +94,6 @@ type Search struct {
 	budget     float64 // the fraction of the neighbours that the class plans to miss
 	allowed    float64 // the prediction at which it stops, in order to miss that much
 	predicted  float64 // as of the last call of Growth
-	extra      bool    // whether a sample of it would be an extra one, as of Finish
 }
 
 // Begin starts a search of a collection that has so many cells.
@@ -167,9 +166,6 @@ func (s *Search) enter(key classKey) {
 	if s.class.samples < keptOnChange {
 		penalty = max(penalty, k.pooled.penalty())
 	}
-	if s.class.catchUp > 0 {
-		penalty *= catchUpFactor
-	}
 	s.allowed = s.budget / (s.class.correction(prior) * penalty)
 }
 
@@ -183,8 +179,7 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
-	s.extra = !s.class.sampleDue(now)
-	return !s.extra || s.class.extraSampleDue()
+	return s.class.sampleDue(now)
 }
 
 // adjustFirstRound tracks a quantile of the cells that searches need, by stochastic approximation.
@@ -208,9 +203,6 @@ func (k *kind) adjustFirstRound(c *class, short bool) {
 func (k *kind) count(c *class, probed int) {
 	c.searches++
 	c.unsampled++
-	c.sinceBegun++
-	c.sinceAdded++
-	c.catchUp = max(0, c.catchUp-1)
 	k.searches++
 	k.probed += float64(probed)
 	if k.searches < trafficWindow {
@@ -234,10 +226,7 @@ func (s *Search) HasFewSamples() bool {
 func (s *Search) BeginSample(now time.Duration) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
-	s.class.sinceBegun = 0
-	if !s.extra {
-		s.class.unsampled, s.class.sampledAt = 0, now
-	}
+	s.class.unsampled, s.class.sampledAt = 0, now
 	s.kind.sampled++
 }
 
@@ -245,10 +234,6 @@ func (s *Search) BeginSample(now time.Duration) {
 func (s *Search) AddSample(missed float64) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
-	if s.extra {
-		s.class.detectChange(missed, s.budget)
-		return
-	}
 	allowed := s.allowed
 	// While the first round is too large, a search goes far beyond where it was allowed to stop.
 	// That it then misses little says nothing about stopping there, as it will once the round has shrunk.

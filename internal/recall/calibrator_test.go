@@ -15,6 +15,7 @@ type traffic struct {
 	Calibrator
 	random *rand.Rand
 	now    time.Duration
+	lost   float64 // the fraction of the neighbours that is missed however many cells are probed
 }
 
 func newTraffic() *traffic { return &traffic{random: rand.New(rand.NewPCG(1, 2))} }
@@ -34,7 +35,7 @@ func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64
 		}
 	}
 	for range 10 {
-		if tr.random.Float64() < bias*p.missed() {
+		if tr.random.Float64() < bias*p.missed()+tr.lost {
 			missed += 0.1
 		}
 	}
@@ -124,57 +125,18 @@ func TestRecallHoldsWhileAClassBecomesHarder(t *testing.T) {
 	tr := newTraffic()
 	tr.run(500_000, usual, 0.3, 0.5)
 	if got, _ := tr.run(20_000, usual, 0.3, 4); got < Default {
-		t.Errorf("the 20,000 searches after the change had a recall of %.3f", got)
+		regression.Fatalf(t, 196, "the 20,000 searches after the change had a recall of %.3f", got)
 	}
 }
 
-// recallAfterChange returns the mean, over five seeds, of the recall of the searches that follow
-// a change of a settled class's bias from 1.
-func recallAfterChange(searches int, bias float64) (recall float64) {
-	const seeds = 5
-	for seed := range uint64(seeds) {
-		tr := &traffic{random: rand.New(rand.NewPCG(seed, 0))}
-		tr.run(200_000, usual, 0.3, 1)
-		got, _ := tr.run(searches, usual, 0.3, bias)
-		recall += got / seeds
-	}
-	return recall
-}
-
-func TestAClassThatBecomesHarderMakesUpForWhatItMissed(t *testing.T) {
-	for _, bias := range []float64{2, 4} {
-		if got := recallAfterChange(40_000, bias); got < Default {
-			t.Errorf("the 40,000 searches after a change to a bias of %v had a recall of %.3f", bias, got)
-		}
-	}
-}
-
-func TestRecallHoldsRightAfterAClassBecomesHarder(t *testing.T) {
-	if got := recallAfterChange(4000, 2); got < Default {
-		regression.Fatalf(t, 196, "the 4,000 searches after the change had a recall of %.3f", got)
-	}
-}
-
-func TestASteadyClassTakesFewExtraSamples(t *testing.T) {
-	const searches = 500_000
+func TestABriefLossOfRecallDoesNotMultiplyTheEffort(t *testing.T) {
 	tr := newTraffic()
-	tr.run(200_000, usual, 0.3, 1)
-	k := tr.Begin(usual, 1).kind
-	before := k.sampled
-	tr.run(searches, usual, 0.3, 1)
-	if gap := searches / (k.sampled - before); gap < maxSampleGap/3 {
-		t.Errorf("one search in %d was sampled", gap)
-	}
-}
-
-func TestForgettingNeverLowersTheCorrection(t *testing.T) {
-	for _, ratio := range []float64{0.3, 1, 10, 50} {
-		c := class{samples: 1000, missed: 40, allowed: 40 / ratio, squares: 5, excess: 1.5}
-		before := c.correction(priorCorrection)
-		c.forget(0.06)
-		if after := c.correction(priorCorrection); after < before {
-			t.Errorf("a correction of %.2f became %.2f", before, after)
-		}
+	_, before := tr.run(100_000, usual, 0.3, 1)
+	tr.lost = 0.08
+	tr.run(5000, usual, 0.3, 1)
+	tr.lost = 0
+	if _, after := tr.run(40_000, usual, 0.3, 1); after > 2*before {
+		t.Errorf("searches probed %.0f cells before the loss, and %.0f after it", before, after)
 	}
 }
 

@@ -23,16 +23,10 @@ const (
 	correctionWindow = 1024
 	reportWindow     = 128
 	// When the searches of a class become harder, all but about keptOnChange samples are
-	// forgotten. That happens once the recent ones have missed more than changeSlack times their
-	// budget, which for a common class is about what its target allows, by changeMisses times the
-	// size of a typical miss.
-	changeSlack  = 1.15
-	changeMisses = 12
+	// forgotten. That happens once the recent ones have missed more than twice their budget by
+	// changeMisses times the size of a typical miss.
+	changeMisses = 8
 	keptOnChange = 24
-	// The class then plans to miss catchUpFactor times less, until it has made up for what it
-	// missed before the change was noticed, but for at most maxCatchUp searches.
-	catchUpFactor = 3
-	maxCatchUp    = 50_000
 
 	// A correction above misjudged is more than any class of the data behind the rule needed.
 	// From there on, each typical miss beyond the budget multiplies the penalty by e to the power
@@ -46,11 +40,6 @@ const (
 	// once in n²/sampleRamp searches: each of its first twenty, and one in 25 when it has a hundred.
 	maxSampleGap = 800
 	sampleRamp   = 400
-	// Evidence of a change brings extra samples. Each typical miss of it beyond ignoredEvidence
-	// divides maxSampleGap by e, down to minExtraGap. They serve only to detect the change, so
-	// the correction stays as it would be without them unless they find one.
-	ignoredEvidence = 0.5
-	minExtraGap     = 50
 	// sampleAtLeastEvery keeps the samples of a class with little traffic from growing old.
 	sampleAtLeastEvery = 2 * time.Second
 )
@@ -69,13 +58,7 @@ type class struct {
 	excess       float64 // the CUSUM statistic that detects a change
 	overrun      float64 // the misses beyond the budget, in typical misses; see penalty
 
-	sinceBegun float64 // searches since the last sample of either sort began
-	sinceAdded float64 // and since one was added; the next stands for these
-	suspects   float64 // samples since excess was zero
-	overspent  float64 // an estimate of what all searches have missed beyond their budget since then
-	catchUp    float64 // for how many more searches catchUpFactor applies
-
-	unsampled int           // searches since the last regular sample began
+	unsampled int           // searches since the last sample began
 	sampledAt time.Duration // when it did
 }
 
@@ -96,25 +79,12 @@ func (c *class) penalty() float64 {
 	return math.Exp(penaltyRate * c.overrun)
 }
 
-// evidence returns the CUSUM statistic in typical misses.
-func (c *class) evidence() float64 {
-	if c.excess == 0 {
-		return 0
-	}
-	return c.excess * c.missed / c.squares
-}
-
 func (c *class) sampleDue(now time.Duration) bool {
 	gap := min(c.samples*c.samples/sampleRamp, maxSampleGap)
 	return float64(c.unsampled) >= gap || now-c.sampledAt >= sampleAtLeastEvery
 }
 
-func (c *class) extraSampleDue() bool {
-	evidence := c.evidence() - ignoredEvidence
-	return evidence > 0 && c.sinceBegun >= max(maxSampleGap*math.Exp(-evidence), minExtraGap)
-}
-
-// add takes a regular sample of a search that could afford to miss the fraction budget.
+// add takes a sample of a search that could afford to miss the fraction budget.
 func (c *class) add(missed, allowed, budget float64) {
 	c.scale(1 - 1.0/correctionWindow)
 	c.samples++
@@ -124,37 +94,12 @@ func (c *class) add(missed, allowed, budget float64) {
 	c.recentMissed += (missed - c.recentMissed) / min(c.samples, reportWindow)
 
 	c.addOverrun(missed - budget)
-	c.detectChange(missed, budget)
-}
-
-// detectChange takes a sample of either sort, and acts on it if the class has become harder.
-func (c *class) detectChange(missed, budget float64) {
-	c.excess = max(0, c.excess+missed-changeSlack*budget)
-	c.overspent += (missed - budget) * c.sinceAdded
-	c.sinceAdded = 0
-	c.suspects++
-	if c.samples > 2*keptOnChange && c.evidence() > changeMisses {
-		c.forget(changeSlack*budget + c.excess/c.suspects)
+	c.excess = max(0, c.excess+missed-2*budget)
+	if c.samples > 2*keptOnChange && c.excess*c.missed > changeMisses*c.squares {
+		c.scale(keptOnChange / c.samples)
+		c.missed += c.excess
 		c.excess = 0
-		if c.overspent > 0 {
-			savedPerSearch := budget - budget/catchUpFactor
-			c.catchUp = min(c.catchUp+c.overspent/savedPerSearch, maxCatchUp)
-		}
 	}
-	if c.excess == 0 {
-		c.suspects, c.overspent = 0, 0
-	}
-}
-
-// forget drops most of the samples of a class that has become harder, and takes the rest to have
-// missed as much as the mean of those since the change. It never lowers the correction, although
-// the prior weighs more afterwards.
-func (c *class) forget(meanMissed float64) {
-	before := c.correction(priorCorrection)
-	c.scale(keptOnChange / c.samples)
-	lift := max(c.missed+c.excess, c.samples*meanMissed, before*(c.allowed+priorWeight)) / c.missed
-	c.missed *= lift
-	c.squares *= lift
 }
 
 func (c *class) addOverrun(overBudget float64) {
