@@ -196,7 +196,16 @@ func (c *collection) answer(ctx context.Context, at snapshot.Snapshot, q Query, 
 		head = nil
 	}
 	var storeFailure error // says more than that the nodes have dropped an older view
+	triedNewer := false
 	for _, v := range views {
+		// The mirrors are trimmed past a view that was released during an earlier try. The newest
+		// view takes its turn, once, unless it has been tried or would wait for the store again.
+		if held := c.views(); !slices.Contains(held, v) {
+			if triedNewer || held[0] == views[0] || storeFailure != nil {
+				continue
+			}
+			v, triedNewer = held[0], true
+		}
 		answer, err = c.answerFrom(ctx, v, at, q, head)
 		if !passing(err) {
 			return answer, err
