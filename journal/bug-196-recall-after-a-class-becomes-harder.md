@@ -49,6 +49,10 @@ So the attempt turned a brief loss of recall into a hundredfold load that faded 
 Without it, the effort still rises as far if such misses last: 20 s of the first case led to 34,000 cells. Sampling once in 800 searches is all that keeps a short episode from doing so.
 A further attempt should bound how fast the effort can rise, and be measured on a cluster under overload.
 
+The review also saw a dip that is older than a520ed4. With exactly every 41st search in the harder class and 200 samples a second, a new kind's common class had a recall of 0.940
+from its 500th search to its 2,500th. With the same mix in random order it had 0.953 or more, at 50 to 500 samples a second. The likely cause is that the harder class's second rounds
+reset `kind.sufficed`, so samples from a first round that is still too large are trusted. Never trusting them gave 0.977, but cost about a third more cells, so nothing was changed.
+
 ## Tests
 
 `TestRecallHoldsWhileAClassBecomesHarder` is expected to fail, with a recall of 0.890 over 20,000 searches. `TestAClassThatBecomesHarderForgetsItsSamples` shows the recovery.
