@@ -1,5 +1,5 @@
 """The parts of scenarios that tests of several subjects share."""
-import base64, hashlib, http.server, json, random, re, shutil, socket, threading, time, urllib.parse
+import base64, hashlib, http.server, json, os, random, re, shutil, socket, subprocess, threading, time, urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import parse_qs, urlsplit
 from xml.sax.saxutils import escape
@@ -14,6 +14,15 @@ from conftest import BINARY, Cluster, attempt, create, eventually, free_ports, i
 
 
 SERVICE = "/milvus.proto.milvus.MilvusService/"
+
+
+def node_sdk():
+    """The folder of the stock Node SDK. It is installed only once, since npm may replace files that another test is loading."""
+    folder = os.path.join(os.environ["REGRESSION_CACHE"], "node")
+    once = 'test -e "$1/$2" || { npm install --prefer-offline --no-audit --prefix "$1" "@zilliz/milvus2-sdk-node@$2" && touch "$1/$2"; }'
+    if not attempt(subprocess.run, ["flock", folder + ".lock", "sh", "-c", once, "sh", folder, "3.0.6"], check=True, capture_output=True, timeout=120):
+        pytest.skip("npm could not install the Node SDK")
+    return folder
 
 
 def peak_mb(k, node):

@@ -1,11 +1,9 @@
 """The stock Node SDK's query iterator, which must skip no row that exists throughout."""
-import json, os, subprocess
+import json, subprocess
 from pathlib import Path
 
-import pytest
-
-from conftest import attempt, bug, create, eventually, row
-from scenarios import live_keys
+from conftest import bug, create, eventually, row
+from scenarios import live_keys, node_sdk
 
 DRIVER = Path(__file__).resolve().parents[1] / "promises/iterate.js"
 KEYS = range(0, 1000, 2)
@@ -13,10 +11,7 @@ KEYS = range(0, 1000, 2)
 
 def iterate(up, after_first_page, how="queryIterator"):
     """Returns the lasting keys that the iterator skipped, and "ok" or the error that ended it."""
-    folder = os.path.join(os.environ["REGRESSION_CACHE"], "node")
-    install = ["flock", folder + ".lock", "npm", "install", "--prefer-offline", "--no-audit", "--prefix", folder, "@zilliz/milvus2-sdk-node@3.0.6"]
-    if not attempt(subprocess.run, install, check=True, capture_output=True, timeout=120):
-        pytest.skip("npm could not install the Node SDK")
+    folder = node_sdk()
     k, found = up(), []
     client = k.client()
     create(client)

@@ -10,7 +10,7 @@ from pymilvus import Collection, DataType, connections, utility
 from pymilvus.grpc_gen import milvus_pb2, milvus_pb2 as milvus, milvus_pb2_grpc
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import background, live_keys, metric, rows_within, stub_of, upsert_request
+from scenarios import background, live_keys, metric, node_sdk, rows_within, stub_of, upsert_request
 
 
 class Relay:
@@ -81,10 +81,7 @@ require('readline').createInterface({input: process.stdin}).on('line', key =>
 def test_node_insert_retry_after_takedown(up):
     """The same with the Node SDK, and a takedown that comes within moments of the insert.
     The row stays deleted, and a new insert of that key still works."""
-    folder = os.path.join(os.environ["REGRESSION_CACHE"], "node")
-    install = ["flock", folder + ".lock", "npm", "install", "--prefer-offline", "--no-audit", "--prefix", folder, "@zilliz/milvus2-sdk-node@3.0.6"]
-    if not attempt(subprocess.run, install, check=True, capture_output=True, timeout=120):
-        pytest.skip("npm could not install the Node SDK")
+    folder = node_sdk()
     k = up()
     moderator, relay = k.client(1), Relay(k.gateways[0])
     create(moderator)
@@ -631,10 +628,7 @@ require('readline').createInterface({input: process.stdin}).on('line', key =>
 def test_node_retry_while_log_clocks_are_set_back(up):
     """A Node upsert is lost on its way. A second later the row is taken down, and the SDK then resends the upsert through the other
     gateway. The row stays deleted, and so it does after the stream nodes' wall clocks have been set back by a minute."""
-    folder = os.path.join(os.environ["REGRESSION_CACHE"], "node")
-    install = ["flock", folder + ".lock", "npm", "install", "--prefer-offline", "--no-audit", "--prefix", folder, "@zilliz/milvus2-sdk-node@3.0.6"]
-    if not attempt(subprocess.run, install, check=True, capture_output=True, timeout=120):
-        pytest.skip("npm could not install the Node SDK")
+    folder = node_sdk()
     k = up()
     moderator = k.client(1)
     create(moderator)
