@@ -39,6 +39,19 @@ It is not a regression, since 624ed7e does the same. These are all the runs, as 
 The `loads` backfill was also run three times on the later build, on three cores, with its client's collector timed. Every p99 was 20 to 34 ms. The only calls over 80 ms were ten in one run, during
 a 101 ms pause of that collector. The two misses above had no such timer, so the client's part in them is not known.
 
+### Beside a slow log replica
+
+At c40d27d, `slow-bulk` 420380 broke P56. It too has 13 nodes and the clients on three cores, and a loader that sends 2,500 rows in a call. The lead had left a replica with 300 ms of delay after 0.8 s.
+Three seconds into that fault, the second of two such inserts in a row took 0.50 s, where about 0.09 s is usual. Writes and strong reads through both gateways waited with it, for up to 0.52 s. None of them failed.
+One delete by filter through each gateway was among them. That made 2 of 18 over 150 ms, and the check allows a tenth.
+
+It is filed here because small writes waited for a large insert on shared cores, as in 521368. **Its cause is not proved**, since the run recorded no processor times.
+
+- No node logged an election or a warning then. Bounded reads, which need no commit, slowed from 6 ms to between 40 and 150 ms, which suggests busy cores.
+- The slow replica may have a part, since every commit then needs both of the others. Beside the next such replica, another large insert took 0.56 s and held small ones for 0.19 s, while bounded reads stayed quick.
+  None of the 12 large inserts that met no fault held a small one for over 0.05 s. At aa893e9, in `slow-bulk` 205058, nor did any of the five beside such a replica.
+- The six earlier runs of this profile held, the last at 48ea508. We read the changes since then to the log, the shard and the stream node, and found none on the path of an insert under a settled leader. The transport has not changed.
+
 ## Fix
 
 None has been tried, since no defect was found, and what remains is work on speed. The pace could fall while searches are slow, or query nodes on one machine could take turns at their upkeep.
@@ -47,7 +60,7 @@ None has been tried, since no defect was found, and what remains is work on spee
 
 `test_searches_beside_a_backfill`, which is expected to fail, but depends on timing. Its first form counted its own client's pauses against the cluster, and failed in one run of three on two cores.
 It now turns off Python's garbage collector. Its load, seed and limit are unchanged. With the collector off it passed the seven runs above, and two more at 2bde2fa.
-So it measures the right thing, but has not yet been seen to show the bug. The bug stays open because the two misses of the `loads` profile are not explained. A pass of either does not show that it is gone.
+So it measures the right thing, but has not yet been seen to show the bug. The bug stays open because the two misses of the `loads` profile and that of `slow-bulk` are not explained. No test has a backfill beside a slow follower. A pass of either does not show that it is gone.
 
 ## Cost
 

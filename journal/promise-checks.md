@@ -465,3 +465,58 @@ The record of `s3` 684578 was judged again with such a note added by hand, and t
 | Strong reads stall for 2 s when one node fails | 0.08 s | **P52** |
 
 `storms` 425523 met such a storm, and held. One thing is lost, as after a drop by itself: a gateway that is really slow within the backoff, and only then, no longer fails the run as "times not judged".
+
+## c40d27d
+
+This is the closing check of the round, and it ran every profile. Each run had a random seed, and lasted 90 s, or 20 s after the drills of `loads` and `programs`.
+`timing`, `zones`, `slow`, `slow-bulk`, `busy`, `callers`, `loads` and `s3` got three cores, and the others two. The machine's other cores were busy.
+There were 39 runs, with 959,691 calls and 641 faults, and 33 of them kept every promise. The only wrong answers were those of bugs 40 and 162. No run was repeated.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| c40d27d | `programs` | 822837 | 24,633 | 8 | **P35.** Under inserts, the Node SDK's iterator skipped 144 rows. [Bug 162](bug-162-node-iterator-under-inserts.md) |
+| c40d27d | `erasure` | 969241 | 45,183 | 33 | held |
+| c40d27d | `long-no-meta` | 338091 | 50,811 | 2 | held |
+| c40d27d | `long-outage` | 31966 | 50,056 | 2 | held |
+| c40d27d | `takedowns` | 740159 | 28,783 | 27 | held |
+| c40d27d | `loads` | 266038 | 23,776 | 9 | held |
+| c40d27d | `damage` | 805863 | 23,734 | 24 | held |
+| c40d27d | `durability` | 766810 | 31,814 | 20 | held |
+| c40d27d | `security` | 676187 | 20,496 | 20 | held |
+| c40d27d | `callers` | 893211 | 23,080 | 26 | held |
+| c40d27d | `busy` | 253104 | 37,220 | 20 | **Times not judged** for one stuttering gateway: p99 of 0.11 s with no fault, on three cores, as at 2bde2fa. No promise was broken |
+| c40d27d | `s3` | 745839 | 17,463 | 6 | **P58.** 2,727 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| c40d27d | `s3`, with the default vector cache | 691185 | 26,210 | 12 | held |
+| c40d27d | `bulk` | 30851 | 16,803 | 25 | held |
+| c40d27d | `zones` | 50507 | 21,096 | 18 | held |
+| c40d27d | `slow` | 478859 | 16,756 | 8 | held |
+| c40d27d | `slow-bulk` | 420380 | 16,465 | 9 | **P56.** Beside a slow log replica, 2 of 18 deletes by filter took 0.52 s, during one large insert. Filed under [bug 176](bug-176-searches-beside-a-backfill.md#beside-a-slow-log-replica); its cause is not proved |
+| c40d27d | `timing` | 546173 | 14,472 | 14 | held |
+| c40d27d | `calm` | 516984 | 26,541 | 1 | held |
+| c40d27d | `strings` | 684077 | 21,571 | 27 | held |
+| c40d27d | `auto` | 808780 | 24,045 | 16 | held |
+| c40d27d | `auto-strings` | 776265 | 25,619 | 14 | held |
+| c40d27d | `wide` | 959356 | 18,283 | 18 | held |
+| c40d27d | `catalog` | 581501 | 22,285 | 19 | held |
+| c40d27d | `store` | 459321 | 21,466 | 12 | **P58.** 712 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| c40d27d | `storms` | 278428 | 24,574 | 43 | held |
+| c40d27d | `retries` | 196504 | 22,318 | 19 | held |
+| c40d27d | `late` | 988474 | 20,156 | 1 | **P42**, 721 times. Bug 40. **P21 and P31** follow: with its inserts counted as concurrent with their takedowns, nothing was broken |
+| c40d27d | `late-dated` | 446073 | 19,923 | 21 | held |
+| c40d27d | `network` | 530539 | 23,315 | 19 | held |
+| c40d27d | `machines` | 969606 | 31,206 | 17 | held |
+| c40d27d | `back-to-back` | 325938 | 16,211 | 18 | held |
+| c40d27d | `balancer` | 836567 | 20,836 | 20 | held |
+| c40d27d | `balancer-auto` | 579084 | 22,499 | 19 | held |
+| c40d27d | `clocks` | 445325 | 19,554 | 5 | held |
+| c40d27d | `twins` | 341294 | 20,842 | 22 | held |
+| c40d27d | `metrics` | 411018 | 21,583 | 22 | held |
+| c40d27d | `operations` | 162575 | 22,742 | 12 | held |
+| c40d27d | `store`, with the default vector cache | 368314 | 25,271 | 13 | held |
+
+- **`slow-bulk` 420380** is this profile's first failure in seven runs. One stall of half a second began just as the 3 s that P56 allows had ended, and caught one delete by filter at each gateway. The other 63 judgements of P56 in that run held.
+  It resembles bug 176, but a part played by the slow replica has not been ruled out.
+- **Errors with the cache at zero.** Of the 3,048 reads that were sent during an outage and failed, 210 got no error that names the store. Sixteen were REST calls whose client hung up after 8 s, which is [a known limit](review-of-outages.md#limits-that-remain).
+  The other 194, in `s3` 745839, were still waiting when every node was killed, 2.1 s after a pause of 35 s had ended. That run had two such pauses 2 s apart, which explains its larger count.
+  Some reads that were sent in those two gaps failed too, since the next fault came before their answers. No read failed that did not overlap a fault.
+- Bugs 157 and 176 are open at this commit, although `bulk` and `loads` held.

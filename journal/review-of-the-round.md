@@ -76,3 +76,13 @@ It also tried the new tests that are expected to fail, on two cores. Those of bu
 Those of bugs 193 and 194 failed as expected, in three runs and two. The first is skipped where no tmpfs can be mounted. Its import took 23 s of the 180 s allowed, and its flush 1 s of 60 s.
 
 The revert 05cc9b4 leaves nothing of 10a91e6 but a test and the journal's account. The review read 66102c1, d11d91c and 380195c, and found no fault. It found and fixed one in the fix of [bug 192](bug-192-forgotten-copy-removed-live-rows.md#review).
+
+One more independent review read the two changes that came after that.
+
+| Change | Verdict |
+|---|---|
+| 203733e drops the answer to a challenge from `TestANewDeleteByFilterSucceedsBesideIdenticalOnes` | Stricter. The first attempt must now succeed. It fails with the code of 7dc64bb, and so does the new `TestARecheckIsGuardedOnlyFromTheEndOfItsRace` |
+| 203733e moves two cases of `TestADeleteByFilterSparesARowListedAfterItsRetry` from bug 146 to bug 195 | Weaker than at 7dc64bb, where they had to pass, because their fix was undone. Their steps and assertion are the same, and they fail as expected. The README and [bug 195](bug-195-quick-retry-of-a-delete-by-filter.md) describe the fault. The test is newer than 2bde2fa, so nothing that was required there is lost |
+| cde734b installs the Node SDK once | As strict. The version, the lock, the time limit and the skip when npm fails are the same, and no assertion changed. The installation is marked as done only after npm has succeeded. This was judged by reading |
+
+The revert 2acff4a leaves the calibrator exactly as it was before a520ed4. Its test of bug 196 is again expected to fail, with the same limit. The tests that went with the attempt are gone, and one that guards against its fault is new.
