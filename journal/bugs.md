@@ -234,3 +234,4 @@ how it showed, what caused it, how it was fixed, which tests show it and what th
 | [195](bug-195-quick-retry-of-a-delete-by-filter.md) | A delete by filter misses a retry that ends within 200 ms | tried and failed |
 | [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | tried and failed |
 | [197](bug-197-read-falls-back-on-a-released-view.md) | A slow read fell back on a view that its gateway had released, and was refused | fixed |
+| [198](bug-198-no-service-on-saturated-cores.md) | On saturated cores, a cluster with many small regions is slow to serve again after a fault | open |

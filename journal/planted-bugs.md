@@ -156,3 +156,5 @@ At aa893e9, `make mutants` ran whole, two at a time on six cores, in 35 minutes.
 **"Ignore a bound under the default" survived `stranded-gateway`.** The tightest bound that the clients asked for was 100 ms, and a stranded gateway stops answering after 130 ms,
 so a read had to fall in a window of 30 ms. `slow-everywhere` caught the bug in one run of three. The new scenario `tight-bounds` plays the same faults with bounds of 1 to 20 ms, which a healthy gateway's
 snapshot often exceeds. It caught the bug within the first second in three runs of three, and passed three times without it. The other scenarios are unchanged.
+
+At 2bde2fa it ran whole again, in 30 minutes on six cores, and caught all 79.
