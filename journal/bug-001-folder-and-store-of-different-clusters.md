@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Nodes that started before their store was mounted, or with another cluster's store, deleted all three logs of a shard. A spare with a

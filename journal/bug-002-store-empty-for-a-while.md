@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The store was unmounted under a running cluster for 20 s. After the remount and a restart every read failed, while `tidewater status` exited with 0.

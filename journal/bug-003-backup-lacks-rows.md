@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With the store unmounted, or behind a proxy that answered some requests with 404, `backup` exited with 0 and had some of the rows, or none.

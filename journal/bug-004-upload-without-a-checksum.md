@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A bit flipped while a merged delta was uploaded. Its inputs were then deleted, and its regions could not be loaded after a restart.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 One replica died and was replaced, and another was drained. After a power cut the third came back with an old disk, and

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 force-recover went on from one replica, which acknowledged a delete. After a power cut only the other two returned. A second

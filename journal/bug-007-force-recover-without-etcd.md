@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Two machines of three were lost, and etcd's majority with them. force-recover refused, saying that the dead nodes were running.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A seller deleted a row in the original, and then upserted it in the copy as soon as that opened. The upsert was acknowledged, and the row was gone when the restore ended.

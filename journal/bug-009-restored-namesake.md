@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A rebuilt collection was restored under the name `c`, and a row was taken down in it. Restoring the old `c` brought the row back, with no warning.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The gateway that ran the last step stalled. A row was taken down, and the operator killed the command. Ten seconds later the gateway went on, and opened the copy with that row.

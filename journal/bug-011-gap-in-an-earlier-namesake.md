@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A row was taken down in a copy, and two more copies were restored under its name. Once the first copy's record was lost, the next restore brought the row back silently.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A key was deleted in the copy `c2`, and later written again in `c`. A new backup of `c`, restored as `c2`, lacked the row. The API fuzzer found this, and 9eca142 changed the fuzzer to avoid it.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The logs followed clocks that were an hour ahead. A backup made then was chosen over one that was made later, after the clocks were corrected.

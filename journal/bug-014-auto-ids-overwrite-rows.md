@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Rows were copied, with their keys, into a collection with auto IDs. The next inserts were given the same keys, and replaced them.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A restored collection gave out IDs that its original had given out after the backup. Deleting those in the original then made a later restore leave out the copy's rows.

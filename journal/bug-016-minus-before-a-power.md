@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A delete by `balance < -10**6` removed 100 rows of 100 that did not match.

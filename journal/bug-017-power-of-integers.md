@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With keys from 10^18, a delete by `id % 2**4 == 0` or by `id == 10**18 + 1` removed rows that did not match.

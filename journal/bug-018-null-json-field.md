@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A delete by `info != "keep"` removed a row whose nullable JSON field was null.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A delete with `"exprParams": {"keys": [9007199254740993, 2.0]}` removed key 9007199254740992.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Two different UUIDs became the same string of U+FFFD, and the import exited with 0.

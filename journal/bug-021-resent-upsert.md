@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 An upsert applied and its connection broke. Another client changed the price, and pymilvus or the Go SDK resent the first upsert, which replaced it.

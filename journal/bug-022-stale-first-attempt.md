@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 An upsert was stuck in a proxy. The SDK's retry and then a later upsert were acknowledged, and the first attempt arrived last and won.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Deletes waited in a paused gateway's sockets after their callers had left. The keys were inserted again, and the gateway woke and deleted them.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A delete of over 224,000 keys came between a delete and its retry, and the retry erased a newer row.

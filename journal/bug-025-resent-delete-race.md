@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The gateway read that a resent delete's rows were gone and repeated it. A row inserted after the read was erased.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 On a connection over 10 s old, a resent insert undid a takedown, a resent delete erased a new row, and a resent drop destroyed a new collection.

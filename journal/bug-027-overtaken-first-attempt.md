@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 An insert took 170 ms to reach its shard. Its retry through another gateway, and then a takedown, were acknowledged first. The row came back.

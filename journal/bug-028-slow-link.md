@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 After two requests were late by the same time, or if Connect had been, that lateness was put down to the client's clock. A late insert then undid a takedown.

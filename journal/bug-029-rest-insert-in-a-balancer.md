@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A load balancer queued a request, then connected, delivered it and passed on that its client had left. The row came back.

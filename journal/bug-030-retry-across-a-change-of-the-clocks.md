@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With the stream nodes' clocks a minute slow, a Node upsert that was resent through another gateway undid a takedown. So did a pymilvus

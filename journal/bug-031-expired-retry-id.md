@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A replica started while its clock was ten minutes slow, and was elected once it had been put right. A late attempt with an expired ID then applied a second

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 The histories that no server can tell apart are [bug 127](bug-127-twins-that-never-applied.md).
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 State: fixed, in part as [bug 138](bug-138-retry-older-than-assumed.md)
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A proxy sat on a reply for 305 s. pymilvus then resent the insert, and the row came back. For Go the limit was two minutes.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A row was taken down, and its collection was dropped and restored. pymilvus resent the row's insert, and it came back.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A drop applied and its reply was lost. The collection was made anew, and a job dropped 260 other names. pymilvus resent the drop, which destroyed the new collection.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A drop applied through one gateway, and the collection was made anew. pymilvus resent the drop through a gateway whose clock was a minute fast, and it applied again.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A write applied and its reply was lost. Its retry found no leader, and the caller was told `refused`.

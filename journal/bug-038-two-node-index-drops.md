@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 `Promise.all([dropIndex(a), dropIndex(b)])` returned success twice, and dropped one index.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With no fault, a script that took a relisted row down again with `AsyncMilvusClient` did not remove it.

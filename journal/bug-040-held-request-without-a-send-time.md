@@ -2,6 +2,8 @@
 
 State: shown impossible
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A proxy held a REST insert until its client had timed out and the row had been taken down. It then delivered it, and kept the connection open. The row came back.

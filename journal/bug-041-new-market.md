@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 After a new category or language arrived, searches for the new rows' own vectors found 55 to 94% of them. Recall there stayed at

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Under IP, a relisting was found at k = 1 half the time. Under L2, recall@1 among pairs was 0.74 to 0.82.

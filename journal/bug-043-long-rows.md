@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With one row in 5,000 twice as long as the others, default recall@10 was 0.69 to 0.86.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 After 50,000 near-identical rows were sealed, a third were found by their own vectors until compaction ended.

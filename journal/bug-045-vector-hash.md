@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Beyond the query nodes' cache of vectors, a get or an exact search gave one row the vector of another.

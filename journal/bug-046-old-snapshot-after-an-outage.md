@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Just after a shard regained its majority, bounded queries reported a `session_ts` up to 6.5 s old. Their rows were right, since

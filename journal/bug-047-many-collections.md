@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With 30 ms for each request to the store, the logs of all but about 15 busy collections were never trimmed, and a new collection

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With one query node of three paused, reloading, slow to load, cut off from the store or out of disk, the backlog filled and inserts

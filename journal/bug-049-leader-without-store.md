@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A shard's leader lost the object store, or had a slow one. Its followers sealed everything, yet it refused inserts until it was healed.

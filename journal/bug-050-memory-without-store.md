@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A gateway and a follower lost the store while 1 GB was written and sealed. Both kept it all, and the gateway said that it was ready.

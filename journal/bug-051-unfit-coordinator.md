@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A coordinator that alone had lost the store, or its links to the index nodes, stayed elected. Nothing was sealed, and inserts stopped.

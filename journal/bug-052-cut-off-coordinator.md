@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Three machines had every role and no zones. The coordinator's was cut off from the others, except for etcd. It moved every region to its own

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A category of a million rows was taken down while buyers searched for it 300 times a second. The gateway grew to 15.7 GB,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Three million keys were deleted while the index node was paused. Every bounded count then took seconds, against promise 9.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The gateways lost the store a few seconds before the other nodes, and so were some views behind. Five minutes later every search failed.

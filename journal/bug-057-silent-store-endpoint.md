@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With one endpoint of three silent, a flush did not finish in a minute. A node whose first reply stopped halfway never started.

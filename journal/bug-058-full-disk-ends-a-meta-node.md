@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Another program filled the disk of a node with the meta role. The process ended, with its gateway, logs and regions. A meta node that was started on a

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A follower came back with a log file that gave `EIO` when read. It tried to open the log for ever, and the shard stalled when another replica restarted.

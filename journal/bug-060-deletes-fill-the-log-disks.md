@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Sealing paused, and deletes filled every replica's disk. Sealing resumed and sealed them all, but the shard never took another write.

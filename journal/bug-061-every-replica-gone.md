@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 All three machines of a shard were lost, with their addresses. `force-recover --accept-data-loss` said "no replica answers",

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A stream node came back with its folder and another `--addr`. It never caught up, while `tidewater status` exited with 0.

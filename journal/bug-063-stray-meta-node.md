@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Somebody ran a node with the cluster's `--store` and no `--meta` for a few seconds. A meta node that restarted afterwards never became ready.

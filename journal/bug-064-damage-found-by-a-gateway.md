@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 One bit flipped in a region's base file. A restarted gateway could not open the collection's view, and a restarted index node failed

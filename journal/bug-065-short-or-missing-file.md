@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A region's file lost its second half, or was lost altogether. A restarted query node never became ready, although the other owner had every row.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Two query nodes were restarted in turn, each once the last was ready. No search was answered for a whole reload.

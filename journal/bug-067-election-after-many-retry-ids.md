@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 One client sent 15,000 deletes a second, each with an ID that lived for five minutes. After one election the shard had 68 more in 300 s.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Compacting identical vectors takes quadratic time, and stopped inserts for 30 s. It broke P57 of [the

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A stream node died and was replaced, and the shard's other two replicas were drained. When the node returned it kept its log,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With no token, one connection sent 13 MB of 15-byte gRPC calls that named an unknown method or encoding, and read nothing.

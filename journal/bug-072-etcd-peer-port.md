@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With no certificate, somebody opened 5,000 connections to the port between etcd's members, and closed them again. A meta node that

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Ten searches whose filter took remainders of 1e308 by tiny numbers stopped seals for over 20 s, and held up other searches.

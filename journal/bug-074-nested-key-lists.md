@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A filter with a million keys inside 120 levels of `or` kept the gateway busy long after its client had gone. Smaller ones held up searches on the query nodes.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A search of 64 vectors used a template of 60,000 bytes 1,000 times, and took the gateway past 2 GB.

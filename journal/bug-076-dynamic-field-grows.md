@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A search that returned a field of 60,000 `<` 2,500 times took the gateway past 1 GB.

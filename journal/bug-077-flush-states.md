@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A read token asked whether tens of thousands of flushes had finished, a few hundred times at once. The calls held the budget for other

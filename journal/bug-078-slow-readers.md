@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A read token made 19 gets whose replies repeated 60 MB of field names, and read each at 2.5 MB a second. Meanwhile another token's

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A search for 1,024 dynamic fields of 600,000 hits kept the gateway busy after it was cancelled.

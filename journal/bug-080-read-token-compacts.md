@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A read token asked for the state of a compaction with a made-up number, and the regions were rewritten.

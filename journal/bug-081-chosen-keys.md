@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A writer inserted 300,000 rows under integer keys whose hashes agree in their low 32 bits. They were never sealed.

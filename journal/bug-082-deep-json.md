@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A dynamic field of 9,999 nested arrays was accepted over gRPC. A REST search that found the row then failed.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 An operator ran `tidewater certs` again, as the documents say. Clients could then no longer connect by the name that they had used.

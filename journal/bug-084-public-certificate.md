@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With a public certificate in the security folder, `tidewater backup` and the other commands failed their TLS handshakes.

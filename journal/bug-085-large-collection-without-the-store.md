@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A collection of 650 MB was sealed and served, with default settings. When the object store failed, so did gets, exact searches and searches for

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A collection's vectors took 60% of the cache. After a compaction, gets and exact searches failed while the object store was down.

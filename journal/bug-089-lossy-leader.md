@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A leader that lost one packet in twenty kept its lead while a loader sent 5 MB every second. That broke P56 of [the promises](../docs/promises.md).

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A row was deleted by a filter and sealed. The same delete was sent again, matched nothing, and the collection then lay idle.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Both commands failed with "permission denied" if the place had a `lost+found` that the operator could not read.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The API fuzzer failed once, with `make fuzz SEED=28258204`: a search during which the index was changed eight times got code 2.

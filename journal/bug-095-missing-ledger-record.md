@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With its newest catalog record missing, a cluster started on the one before. The next change deleted a collection's files, or gave its rows to a

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A gateway reached the store through a proxy that had lost its routes. It concluded that the catalog had not changed, and that the collection did not exist.

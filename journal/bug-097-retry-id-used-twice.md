@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 An application passed one retry ID to two calls. The second, even a delete, succeeded and did nothing.

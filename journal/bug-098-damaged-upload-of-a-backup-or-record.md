@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 One flipped bit left a backup that exited with 0 and could not be restored, or a view that stopped sealing.

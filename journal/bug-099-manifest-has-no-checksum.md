@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 One digit of a log position changed in `manifest.json`. The restore replayed deletes from that later position, and a row came back.

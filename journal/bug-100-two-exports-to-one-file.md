@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A stalled export and a later one wrote to the same path. One exited with 0, and the file was not valid Parquet.

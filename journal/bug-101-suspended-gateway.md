@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A gateway's machine was suspended for 3 s, and a row was taken down meanwhile. A bounded query that reached the gateway as it woke returned the row.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Of the dynamic prices 74.5, 75, 75.0 and 99, the delete removed 75 and 99. JavaScript and Go write 75.0 as 75.

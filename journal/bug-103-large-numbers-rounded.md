@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A delete by `listed >= 1800000060` removed a row whose Float was 1800000000. With keys from 10^18, `id % 1e3 == 0` removed keys that did not match.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A row with `{"state": "sold", "state": "listed"}` read as listed, and was deleted by `state == "sold"`.

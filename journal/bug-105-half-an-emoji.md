@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Inserts of the keys `"bike \ud83d"` and `"bike \ud83e"` were both acknowledged, and left one row.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A nil `*int64` in a nullable field read back as 0, which a delete by `price < 1` would match.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Two replicas of a shard were paused for 5 s. For the next minute its writes and snapshots were stamped about 4 s behind, though

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With three clumps that lay 1,400 times as far apart as they were wide, about half of all loads left 5 to 10% of the rows unfound.

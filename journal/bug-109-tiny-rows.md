@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 Under IP, with rows of that norm and queries of norm 1, recall was 0.002.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 At 10,000 rows a second of 768 dimensions, one index node of two became slow. Inserts stopped for 24 s, though the other could carry the load.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 One bit flipped in each of two regions' files. After an index node was restarted neither was mended, and nothing was sealed.

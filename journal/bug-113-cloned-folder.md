@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A machine that was made from another's image started with its logs. It never became ready, while `tidewater status` exited with 0.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The store was put back from a snapshot, and the logs had been trimmed since. Every read failed, inserts were acknowledged, and `tidewater status` exited with 0.

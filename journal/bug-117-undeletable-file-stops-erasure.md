@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 The store refused to delete one old file. Other files that held overwritten rows then piled up, while `status` exited with 0.

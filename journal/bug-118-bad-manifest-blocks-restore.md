@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 An older backup's manifest was damaged, or of another version. No backup of that collection could then be restored, even by name.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 A stream node that started on a log written by 5685f9e panicked again and again with "malformed encoding".

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent review of 624ed7e.
+
 ## How it showed
 
 With a Bool field named `False`, a delete by `False == false` removed a row whose field was true.

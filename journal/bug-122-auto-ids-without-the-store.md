@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the [promise check](promise-checks.md), `auto` 334553 at 624ed7e, both gateways refused inserts during an outage of the store,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the [promise check](promise-checks.md), `long-no-meta` 615708 at 624ed7e, on two cores, every meta node was down for 320 s. The median

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the work on the retry guard.
+
 ## How it showed
 
 A row was taken down, and its collection was dropped and created again. pymilvus then resent the row's insert, which applied to the new collection.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the log's simulator.
+
 ## How it showed
 
 `TestStorm` in `internal/shardlog` stranded a shard in 2 of 3,000 seeds, once the work on [bug 5](bug-005-old-disk-and-replaced-replica.md) had changed

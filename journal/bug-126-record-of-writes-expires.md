@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of restores and auto IDs](review-of-restores-and-auto-ids.md).
+
 ## How it showed
 
 This was what remained of [bug 12](bug-012-row-written-after-its-takedown.md). A key was deleted in the copy `c2`, and written again in `c`. From a week later, every backup of `c` that

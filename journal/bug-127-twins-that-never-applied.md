@@ -2,6 +2,8 @@
 
 State: shown impossible
 
+Found by: the work on bug 32.
+
 ## How it showed
 
 A proxy held two identical upserts from one pymilvus client while their row was taken down, and then failed them 20 ms apart. The row came back.

@@ -2,6 +2,8 @@
 
 State: shown impossible
 
+Found by: the work on bug 39.
+
 ## How it showed
 
 Behind a proxy that is itself a gRPC client, `AsyncMilvusClient` took a relisted row down again. The call was challenged, failed with code 8, and left the row.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the log](review-of-the-log.md).
+
 ## How it showed
 
 Two replicas and a gateway were paused, and `force-recover --accept-data-loss` went on from the third. When they woke, they went on with

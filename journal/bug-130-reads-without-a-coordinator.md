@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the log](review-of-the-log.md).
+
 ## How it showed
 
 Two machines of three, each with every role, were lost. force-recover brought the log back on the third, and writes worked.

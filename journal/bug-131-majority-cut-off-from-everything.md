@@ -2,6 +2,8 @@
 
 State: partly fixed; the rest is shown impossible
 
+Found by: the independent [review of the log](review-of-the-log.md).
+
 ## How it showed
 
 Two replicas and a gateway were cut off from the other nodes, from etcd and from the object store, but not from their clients.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the fault suite.
+
 ## How it showed
 
 The new scenario `proxy-retries` failed in its third run, with `-seed 1198930510228930344`. A proxy held a Node insert for 350 ms, its row was taken down

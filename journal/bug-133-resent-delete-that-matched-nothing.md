@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the fault suite.
+
 ## How it showed
 
 The scenario `proxy-retries` failed with `-seed 16079119301257307242`, while one of its two gateways was dead. A Go client's delete by filter succeeded after 225 ms,

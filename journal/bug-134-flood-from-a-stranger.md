@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of masks and callers](review-of-masks-and-callers.md).
+
 ## How it showed
 
 With no token, 900 connections sent HTTP/2 settings without a pause. An honest client's searches and takedowns waited up to 8 s, and

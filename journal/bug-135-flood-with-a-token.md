@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of masks and callers](review-of-masks-and-callers.md).
+
 ## How it showed
 
 With a read token, 100 connections sent calls and reset each at once, or gave each 400 headers and its reply no window. An honest client's

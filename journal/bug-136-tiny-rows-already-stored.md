@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the fixes to recall](review-of-the-fixes-to-recall.md).
+
 ## How it showed
 
 8,000 rows with a norm of 1e-25 were written under COSINE, and the index was then changed to IP. Recall@10 was 0.01. An exact search found them all.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the retry guard](review-of-the-retry-guard.md).
+
 ## How it showed
 
 [The rebuilt guard](what-clients-send.md) caused most of this. An independent review deleted 230,000 keys from a shard in one call, and then wrote other keys with no timeout, on two cores.

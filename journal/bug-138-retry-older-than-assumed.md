@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the retry guard](review-of-the-retry-guard.md).
+
 ## How it showed
 
 This is what is left of [bug 33](bug-033-slow-retry.md). An independent review showed two cases.

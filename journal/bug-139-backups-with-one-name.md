@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of restores and auto IDs](review-of-restores-and-auto-ids.md).
+
 ## How it showed
 
 A backup that began just as another of the same idle collection ended failed with "object already exists". The earlier backup was unharmed.

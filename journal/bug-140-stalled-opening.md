@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of restores and auto IDs](review-of-restores-and-auto-ids.md).
+
 ## How it showed
 
 The write that opens a restored copy was stalled for 8 s, and no client called the copy. A row was taken down in the original meanwhile.

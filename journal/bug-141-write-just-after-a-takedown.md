@@ -2,6 +2,8 @@
 
 State: partly fixed; the rest is bug 149
 
+Found by: the independent [review of restores and auto IDs](review-of-restores-and-auto-ids.md).
+
 ## How it showed
 
 Keys were deleted in a copy, and each was written to the original as soon as its delete was acknowledged. A new backup of the original, restored under the copy's name, lacked those rows.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the store](review-of-the-store.md).
+
 ## How it showed
 
 One bit of an object was changed between its write and its sync. The put succeeded, and the object was then read back with that bit wrong.

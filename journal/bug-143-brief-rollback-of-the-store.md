@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the store](review-of-the-store.md).
+
 ## How it showed
 
 A snapshot of the store took its place while a seal's files were written, and the current store was back before their view was published.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of restores and auto IDs](review-of-restores-and-auto-ids.md).
+
 ## How it showed
 
 Both query nodes were killed. Inserts with auto IDs went on through the gateway that had taken one before, and failed through the other.

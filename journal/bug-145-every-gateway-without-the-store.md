@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of progress](review-of-progress.md).
+
 ## How it showed
 
 The only gateway lost the store, while the other nodes kept it and sealed 1.2 GB of upserts. The gateway then refused reads, although P58 says that they go on.

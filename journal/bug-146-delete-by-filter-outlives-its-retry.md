@@ -2,6 +2,8 @@
 
 State: partly fixed, and the rest is bug 195
 
+Found by: the independent [review of the retry guard](review-of-the-retry-guard.md).
+
 ## How it showed
 
 An independent review paused a gateway while the scan of a delete by filter kept failing. A proxy gave up on that attempt without cancelling it, and pymilvus resent the delete through

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the regression tests.
+
 ## How it showed
 
 `test_largest_insert` failed once at c7b147b, while other clusters on the same machine were taking gigabytes of memory. The leader logged nothing, but was silent for

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the regression tests.
+
 ## How it showed
 
 Six threads of one client listed and took down one row while two more kept the interpreter busy. 39 of 224 calls failed, five of them takedowns.

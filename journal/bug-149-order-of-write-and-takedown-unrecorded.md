@@ -2,6 +2,8 @@
 
 State: partly fixed; the rest is shown impossible
 
+Found by: the independent [review of the gaps in restores](review-of-the-gaps-in-restores.md).
+
 ## How it showed
 
 A key was deleted in a copy, and then written to the original. A new backup of the original, restored under the copy's name, lacked the row. It took one of these faults, within a second of the delete:

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the gaps in restores](review-of-the-gaps-in-restores.md).
+
 ## How it showed
 
 A view was published in a store that lacked its new file. That happens if the file is written and checked in a snapshot of the store, and the current store is put back

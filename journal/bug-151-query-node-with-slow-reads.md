@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the promise check's `slow` 390123, at 348d1ec, one query node took 300 ms over each read for 8 s. After the first 3 s, 5 of 33 queries with a limit took 0.25 s,

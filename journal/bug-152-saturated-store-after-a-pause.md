@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the promise check's `s3` 259830, at 348d1ec, the vector cache was set to zero, and 40 reads a second needed vectors from SeaweedFS. The store shared two cores

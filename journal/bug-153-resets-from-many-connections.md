@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 After the fix of [bug 135](bug-135-flood-with-a-token.md), 900 connections with a read token reset each call at once. An honest client's takedown took 3.5 s,

@@ -2,6 +2,8 @@
 
 State: shown impossible
 
+Found by: the work on bug 138.
+
 ## How it showed
 
 This is what remains of [bug 138](bug-138-retry-older-than-assumed.md). A row is taken down under a build that kept no [record of last writes](record-of-last-writes.md), and the cluster is upgraded.

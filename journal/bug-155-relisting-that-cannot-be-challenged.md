@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the work on bug 137.
+
 ## How it showed
 
 This is what remains of [bug 137](bug-137-honest-calls-fail-the-challenge.md). A key is deleted, and pymilvus lists it again with `_async=True`, with `retry_on_rate_limit=False`, or in a batch that takes over 1.6 s to encode and send.

@@ -2,6 +2,8 @@
 
 State: tried and failed
 
+Found by: the independent [review of damage and full disks](review-of-damage-and-full-disks.md).
+
 ## How it showed
 
 This is what remains of [bug 112](bug-112-full-store.md), and [an independent review](review-of-damage-and-full-disks.md) found it. A bucket of 3 MB with 60,000 rows of 8 dimensions did not drain after every row was deleted.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the promise check's `bulk` 239698, at ff720cd and on two cores, a delete of 239,000 keys was acknowledged while one query node restarted on an empty disk. Four bounded counts that were

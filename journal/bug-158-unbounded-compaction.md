@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review.
+
 ## How it showed
 
 An independent review asked why an index node had grown to 1.5 GB in a draft of [the scenarios on S3](fault-suite-on-s3.md). That was probably its cache of files, which is bounded.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 A renewal in a folder that had `ca-key.pem` but not `ca.pem` reported success. It had made a new authority, which no running node or client trusts, and overwritten the only copy of the old key.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 It was found by reading, and shown by a unit test. The guide says to put an external etcd's authority in `ca.pem`. Whoever held any client certificate from that authority then passed

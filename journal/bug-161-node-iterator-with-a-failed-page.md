@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the promise check's `programs` 65531, at aa893e9, the stock Node SDK iterated over a collection, and two of the three log replicas were killed after its fifth page.

@@ -2,6 +2,8 @@
 
 State: shown impossible
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the promise check's `programs` 65531, at aa893e9, 20 rows were inserted after each page of the stock Node SDK's iterator. It ended with no error, and had skipped 142 of the 1,000 rows that existed throughout.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the developers, while fixing other bugs.
+
 ## How it showed
 
 A copy opened and took writes. The command and every gateway died before the last replay of deletes, and files under `takedowns/` were lost. The copy then refused every read, backup and export for ever,

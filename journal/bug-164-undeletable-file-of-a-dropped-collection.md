@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the round's changes](review-of-the-round.md).
+
 ## How it showed
 
 The store refused to delete one file of a dropped collection. The rows of that collection, and of others that had been dropped, then stayed in the store, and no problem was reported.

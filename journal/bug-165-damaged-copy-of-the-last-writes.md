@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the round's changes](review-of-the-round.md).
+
 ## How it showed
 
 512 bytes of a replica's copy of a large run were overwritten on its disk. Lookups then said that 32 deleted keys had never been deleted, which is the answer that lets a resent insert through.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the round's changes](review-of-the-round.md).
+
 ## How it showed
 
 The merge of the two largest runs did not fit in the store, or one replaced run could not be deleted. A hundred seals then left a hundred runs, in each case.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the developers, while fixing other bugs.
+
 ## How it showed
 
 While seals failed, each attempt left one more file under `takedowns/` with every unsealed delete, at 17 bytes a key, every 4 s. Those files stay for a week.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of damage and full disks](review-of-damage-and-full-disks.md).
+
 ## How it showed
 
 [An independent review](review-of-damage-and-full-disks.md) of [bug 64](bug-064-damage-found-by-a-gateway.md) saw this by reading. A region's compaction had read its file, which a seal then could not read.

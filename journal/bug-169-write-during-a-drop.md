@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the API fuzzer.
+
 ## How it showed
 
 The API fuzzer, with seed 12452907 at aa893e9, sent an upsert while its collection was being dropped. The reply was "refused: unavailable", which tells a client to try again, instead of "not found".

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: following up the independent [review of values and filters](review-of-values-and-filters.md).
+
 ## How it showed
 
 A collection had 60,000 rows, each with 3 KB of JSON. A caller sent a few searches whose filter had six operands, each a sum of three paths into that JSON.

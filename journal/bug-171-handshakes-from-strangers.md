@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 With no credentials, 900 connections replayed a ClientHello to each log node. A takedown failed after 5 s, for want of a leader. On the API, 900 requests

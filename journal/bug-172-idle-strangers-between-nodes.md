@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 With no certificate, somebody kept 3,500 silent connections open to the log nodes. A gateway that was restarted meanwhile could reach no leader, and every takedown through it failed.

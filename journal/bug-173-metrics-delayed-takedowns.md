@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 With a read token, 250 connections asked each log node for `/metrics` without a pause. A takedown took 3.8 s.

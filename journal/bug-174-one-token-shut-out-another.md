@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of security](review-of-security.md).
+
 ## How it showed
 
 With a read token, 900 connections searched without a pause. Another token's search was refused again and again, for all of its 8 s.

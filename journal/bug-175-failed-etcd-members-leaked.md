@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of damage and full disks](review-of-damage-and-full-disks.md).
+
 ## How it showed
 
 A test gave the embedded member six fatal errors in a row. Each left 1.9 MB of heap, five goroutines, an open database file and 10 GB of addresses. At one failure a minute,

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 The promise check's `loads` profile serves 200 queries a second under churn, on 100,000 rows, with all 13 nodes and the clients on three cores. It then adds a backfill, which the gateway paced to 3.9 MiB a second.

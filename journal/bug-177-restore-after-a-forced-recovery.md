@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the round's changes](review-of-the-round.md).
+
 ## How it showed
 
 A row was backed up and taken down, and `force-recover --accept-data-loss` then gave up the takedown. A restore of that backup had the row, printed no warning and needed no consent.

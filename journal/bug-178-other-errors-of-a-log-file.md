@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the round's changes](review-of-the-round.md).
+
 ## How it showed
 
 A replica came back with a folder in place of one of its log files. It reported `log_not_open`, and tried to open the log for ever.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of the round's changes](review-of-the-round.md).
+
 ## How it showed
 
 A collection was created again with eight shards, so that each had the whole record. When it was created once more with another number, each replica of each new shard

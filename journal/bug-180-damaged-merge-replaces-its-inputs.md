@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review of the fix of bug 165.
+
 ## How it showed
 
 16 bytes of a newly merged run of the record of last writes were overwritten on the leader's disk, while it was being stored. The damaged run went to the store, and its inputs were deleted.

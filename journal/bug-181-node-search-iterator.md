@@ -2,6 +2,8 @@
 
 State: shown impossible
 
+Found by: the work on bug 161.
+
 ## How it showed
 
 It was found by reading the SDK's source for [bug 161](bug-161-node-iterator-with-a-failed-page.md). Tidewater does not support search iterators, and refuses their pages.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review of the fix of bug 178.
+
 ## How it showed
 
 An independent review of [bug 178](bug-178-other-errors-of-a-log-file.md) restarted stream nodes with no permission to read their log files, as after an upgrade with the wrong owner.

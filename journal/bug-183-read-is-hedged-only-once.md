@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [promise check](promise-checks.md).
+
 ## How it showed
 
 In the promise check's `back-to-back` 190934, at 48ea508, one query node's packets were dropped for 6 s. About 0.2 s after that ended, another query node was cut off for 2 s.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the fault suite.
+
 ## How it showed
 
 In a run of CI at c4e34d4, with seed 495313862611479280, `late-retries` killed a shard's leader. Strong queries stopped for 1.66 s and inserts for 1.70 s, which breaks promise 9. No answer was wrong.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the regression tests.
+
 ## How it showed
 
 `test_the_last_meta_node_goes_on_and_the_others_return` failed once in CI at 2bde2fa, and then in 3 of 60 runs of its first half.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review of the fix of bug 149.
+
 ## How it showed
 
 A review of [bug 149](bug-149-order-of-write-and-takedown-unrecorded.md) saw this by reading, and it was then shown on real processes. A collection was backed up, and the cluster was started on a copy of its store from before that collection.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the independent [review of placement and indexes](review-of-placement-and-indexes.md).
+
 ## How it showed
 
 [A review](review-of-placement-and-indexes.md) of [bug 168](bug-168-damage-found-during-a-compaction.md) saw this by reading. In a unit test, a gateway that lacked one region tagged a row for a distant one, and a node that had both regions kept that tag.

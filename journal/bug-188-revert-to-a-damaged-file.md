@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review of the fix of bug 150.
+
 ## How it showed
 
 A review of [bug 150](bug-150-store-put-back-just-before-a-view.md) saw this by reading, and a unit test shows it. It takes two faults at once. The store loses a view's new file as that view is published,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the work on bug 178.
+
 ## How it showed
 
 [Bug 178](bug-178-other-errors-of-a-log-file.md) left this case. A follower came back with a file in place of one shard's folder. It reported `log_not_open`, but the shard stayed at two working replicas

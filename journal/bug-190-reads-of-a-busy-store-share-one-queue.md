@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the independent [review of slow nodes and stores](review-of-slow-nodes-and-stores.md).
+
 ## How it showed
 
 [A review](review-of-slow-nodes-and-stores.md) of [bug 152](bug-152-saturated-store-after-a-pause.md) saw this by reading. On a simulated clock, one collection's gets asked for twice what the store could serve, with timeouts of 30 s.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review of the fix of bug 149.
+
 ## How it showed
 
 A key was taken down in a copy, and then written again to the original. A seal of that write failed, two of the original's replicas were lost, and `force-recover --accept-data-loss` gave the write up.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an independent review of the fix of bug 149.
+
 ## How it showed
 
 Ten keys were deleted in a test copy, and a backup of the original copied those deletes. The store was then rolled back to before the copy was made. A new backup of the original had all its 20 rows,

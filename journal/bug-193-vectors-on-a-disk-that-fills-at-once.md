@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the independent [review of outages](review-of-outages.md).
+
 ## How it showed
 
 [A review](review-of-outages.md) of [bug 85](bug-085-large-collection-without-the-store.md) saw this by reading. The only query node had 650 MB of vectors on a disk of 3 GiB, and another file then took all but 96 MiB.

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the independent [review of the fixes to takedowns](review-of-takedown-fixes.md).
+
 ## How it showed
 
 [A review](review-of-takedown-fixes.md) saw this by reading. A failpoint made all three replicas of a shard panic whenever they started. A drop then failed, as P50 of [the promises](../docs/promises.md) says it must.

@@ -2,6 +2,8 @@
 
 State: tried and failed
 
+Found by: the work on bug 146.
+
 ## How it showed
 
 This is what remains of [bug 146](bug-146-delete-by-filter-outlives-its-retry.md). It was reproduced against a model of a shard, and has not been seen on a cluster.

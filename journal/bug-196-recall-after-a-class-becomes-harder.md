@@ -2,6 +2,8 @@
 
 State: tried and failed
 
+Found by: the independent [review of the search path](review-of-the-search-path.md).
+
 ## How it showed
 
 [A review of the search path](review-of-the-search-path.md#what-is-left) found it in the calibrator's model. It has not been shown on a cluster. A class of searches settles over 500,000 searches,

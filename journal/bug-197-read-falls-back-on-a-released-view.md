@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the API fuzzer.
+
 ## How it showed
 
 The API fuzzer failed at 2bde2fa with seed 439139790. It injected no fault, but its four cores were heavily shared, and it sealed every 100 ms.

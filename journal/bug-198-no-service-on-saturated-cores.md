@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the fault suite.
+
 ## How it showed
 
 In the closing check of c40d27d, the scenario `zone-long-outage` ran its six machines and their clients on three cores. The suite usually allows four for a cluster.

@@ -31,6 +31,9 @@ func TestEveryBugIsAccountedFor(t *testing.T) {
 		if open == fixed && (open || !restElsewhere.MatchString(read(t, name))) {
 			t.Errorf("%s and test/regression/open-bugs.txt disagree about whether the bug is fixed", name)
 		}
+		if !strings.Contains(read(t, name), "\nFound by: ") {
+			t.Errorf("%s does not say who found the bug", name)
+		}
 		if open != strings.Contains(knownIssues, fmt.Sprintf("(%d)", bug)) {
 			t.Errorf("the README's known issues must name bug %d just while it is open", bug)
 		}
