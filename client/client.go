@@ -78,6 +78,10 @@ func Dial(gateways ...string) (*Client, error) { return DialTLS(nil, "", gateway
 
 // DialTLS is Dial for a secured cluster. A nil config means no TLS, and then the
 // token is not sent.
+//
+// TLS and a token keep calls private and let a secured cluster serve them; no gain was measured. Dial leaves them off
+// because a cluster has neither by default. Use DialTLS whenever the nodes run with --security. No journal entry
+// discusses this function; journal/review-of-security.md covers the server's side.
 func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("tidewater: no gateway was given")

@@ -41,9 +41,12 @@ const (
 	caKeyFile   = "ca-key.pem" // needed only to make more certificates
 	NodeFile    = "node.pem"
 	NodeKeyFile = "node-key.pem"
-	apiFile     = "api.pem" // if present, what clients are shown if they ask for one of its names
-	apiKeyFile  = "api-key.pem"
-	tokensFile  = "tokens"
+	// The optional public certificate spares clients a copy of ca.pem; no gain was measured. It is absent by default
+	// because a public authority must issue it. Add it when clients connect by a public name. See
+	// journal/bug-084-public-certificate.md.
+	apiFile    = "api.pem" // if present, what clients are shown if they ask for one of its names
+	apiKeyFile = "api-key.pem"
+	tokensFile = "tokens"
 )
 
 // PeerName is the name that nodes expect in each other's certificates. Any holder

@@ -22,6 +22,10 @@ type Caller struct {
 
 // CallerFromEnv reads TIDEWATER_TOKEN, and the file that TIDEWATER_CA names. They
 // are not flags, because a command line is there for every user to see.
+//
+// Either one turns on TLS, so that the commands can reach a secured cluster; no gain was measured. They are unset by
+// default because a cluster without --security has no TLS. Set both when the nodes run with it. No journal entry
+// discusses them; journal/review-of-security.md covers the server's side.
 func CallerFromEnv() (c Caller, err error) {
 	if c.Token = os.Getenv("TIDEWATER_TOKEN"); c.Token != "" {
 		c.TLS = &tls.Config{}

@@ -229,6 +229,9 @@ func templateList(items []json.RawMessage, f schema.Field) (*schemapb.TemplateVa
 type speller struct{ quoteInt64 bool }
 
 func spellerOf(ctx context.Context) speller {
+	// "Accept-Type-Allow-Int64: false" puts Int64 values in quotes, so that a client does not round them; no gain was
+	// measured. It is off because JSON numbers suit clients that have 64-bit integers. Send it from JavaScript. No
+	// journal entry discusses the header; see docs/compatibility.md.
 	return speller{strings.EqualFold(header(ctx, "accept-type-allow-int64"), "false")}
 }
 

@@ -372,6 +372,10 @@ func errResent(reason string) error {
 }
 
 // retryIDOf reads the idempotency key that a client may give a write.
+//
+// With one, a write applies at most once, and a pymilvus write is spared the challenge, which takes it from about 20 ms
+// to 130 (journal/bug-032-identical-retries.md). It is optional because only the caller knows which attempts are one
+// call. Send one with any write that names its keys and may be resent. See journal/api.md.
 func retryIDOf(ctx context.Context) (retry snapshot.Retry, err error) {
 	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
 	// This is the only metadata that pymilvus lets a call set.

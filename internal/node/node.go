@@ -86,6 +86,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		Name: "tidewater_node_info", Help: "Always 1. Its label gives the node's zone.", ConstLabels: prometheus.Labels{"zone": c.Zone},
 	}, func() float64 { return 1 }))
 	n.panics = panics.NewMonitor(n.log, n.metrics)
+	// TIDEWATER_EXIT_ON_PANIC=1 makes every panic end the process, so that recovery cannot hide a bug; no gain was
+	// measured. It is off because one collection's bug once crashed every gateway at once, for all collections. Turn it
+	// on in tests, or if you would rather have a node exit than recover. See journal/panics.md.
 	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
 	switch lock, err := lockFolder(ctx, c.Dir); {
 	case errors.Is(err, errLocked):

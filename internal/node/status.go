@@ -81,6 +81,8 @@ func rateLimited(perSecond int, next http.Handler) http.Handler {
 // serveMetrics serves all the metrics, or with ?only=a,b just those. Somebody who
 // watches a thousand nodes needs few.
 func (n *node) serveMetrics(w http.ResponseWriter, r *http.Request) {
+	// The parameter "only" makes the reply smaller; the saving was not measured. It is off because an ordinary scrape
+	// wants every metric. Give it when polling very many nodes, as the benchmark does. See journal/benchmark.md.
 	only := r.URL.Query().Get("only")
 	promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		families, err := n.metrics.Gather()
