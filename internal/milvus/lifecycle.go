@@ -116,10 +116,20 @@ func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCol
 	}
 	return &milvuspb.DescribeCollectionResponse{
 		Status: success, Schema: c.declared, CollectionID: int64(c.ID), CollectionName: c.Name, DbName: defaultDatabase,
-		ShardsNum: int32(len(c.Shards)), NumPartitions: 1, ConsistencyLevel: c.level, Properties: c.declared.Properties,
+		ShardsNum: int32(len(c.Shards)), NumPartitions: 1, ConsistencyLevel: c.describedLevel(ctx), Properties: c.declared.Properties,
 		CreatedTimestamp: uint64(c.created), CreatedUtcTimestamp: c.createdMillis(), UpdateTimestamp: uint64(c.created),
 		UpdateTimestampStr: strconv.FormatUint(uint64(c.created), 10),
 	}, nil
+}
+
+// describedLevel returns the level at which the caller's reads are served if they name none. For the Node SDK that
+// is always Strong. Its queries send no level, which means Strong. Its searches send the level described here, and do
+// so for ConsistencyLevelEnum.Strong too, since they take that zero for no level.
+func (c *collection) describedLevel(ctx context.Context) commonpb.ConsistencyLevel {
+	if mayBeNodeCall(ctx) {
+		return commonpb.ConsistencyLevel_Strong
+	}
+	return c.level
 }
 
 func (s *server) collectionNamedOrNumbered(ctx context.Context, name string, id int64) (*collection, error) {

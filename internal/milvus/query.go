@@ -53,6 +53,9 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	if !slices.ContainsFunc(r.OutputFields, isCount) {
+		if r.Expr == "" && o.limit == unset && mayBeNodeCall(ctx) {
+			return nil, invalid("give some ids, a filter or a limit: the Node SDK sends an empty list of ids as a query for every row")
+		}
 		return s.scan(ctx, c, q, read.Request{Filter: which}, r.OutputFields, o)
 	}
 	if len(r.OutputFields) > 1 || o.limit != unset || o.offset != 0 {

@@ -87,6 +87,12 @@ func mayBeNodeSDK(ctx context.Context) bool {
 	return kind == nodeSDK || kind == otherSDK && identifier == "" && header(ctx, "client-request-unixmsec") != ""
 }
 
+// mayBeNodeCall is mayBeNodeSDK for code that also serves REST, whose callers may give a send time too.
+func mayBeNodeCall(ctx context.Context) bool {
+	_, isGRPC := grpc.Method(ctx)
+	return isGRPC && mayBeNodeSDK(ctx)
+}
+
 // goRetries returns how many attempts at a call the Go SDK has made before this one.
 func goRetries(ctx context.Context) int {
 	n, _ := strconv.Atoi(header(ctx, "x-retry-attempty")) // The SDK spells it so.
