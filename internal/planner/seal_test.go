@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func TestAnIdleCollectionPublishesNothing(t *testing.T) {
@@ -42,6 +43,30 @@ func TestABacklogIsClearedInBoundedStepsWithoutPause(t *testing.T) {
 	w.insert(0, 3000)
 	w.untilSealed(3 * time.Second)
 	w.expect(len(w.started(protocol.KindSealJob)) >= 7, "3000 rows took under 7 seals of 400")
+}
+
+// Each poll of the shards' backlogs yields one cut of a fixed size. When polls are slow, as they are on
+// saturated cores, that limits the rate of sealing, although every other step has time to spare.
+func TestSealsKeepUpWhilePollsAreSlow(t *testing.T) {
+	const pause, batch, keys = 100 * time.Millisecond, 200, 600
+	// lagAfter rewrites 2,000 rows a second for some time, and returns the age of the oldest unsealed write.
+	lagAfter := func(length, pollTime time.Duration) time.Duration {
+		w := newWorld(t, 1)
+		w.delay(protocol.KindBacklog, "", pollTime)
+		for i := range int64(length / pause) {
+			first := i * batch % keys
+			w.insert(first, first+batch)
+			w.run(pause)
+		}
+		return w.now.Sub(w.view().Frontier.Time())
+	}
+	const length, limit = 8 * time.Second, 3 * time.Second
+	if lag := lagAfter(length, 0); lag > limit {
+		t.Fatalf("with quick polls, the seals were %v behind", lag)
+	}
+	if lag := lagAfter(length, 400*time.Millisecond); lag > limit {
+		regression.Fatalf(t, 198, "with polls of 400 ms, the seals were %v behind after %v of steady writes", lag, length)
+	}
 }
 
 func TestAFlushOfTheFutureDoesNotDragTheLogs(t *testing.T) {
