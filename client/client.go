@@ -165,6 +165,9 @@ func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Du
 		abandon()
 	}).Stop()
 
+	if method == "DescribeCollection" {
+		ctx = dated(ctx) // The gateway measures this clock by it, so that a slow one does not make writes look late.
+	}
 	var reached peer.Peer // set only once the request has a connection to go on
 	if err := gateway.Invoke(ctx, "/milvus.proto.milvus.MilvusService/"+method, request, reply, grpc.Peer(&reached)); err != nil {
 		if _, err := proto.Marshal(request); err != nil {

@@ -103,7 +103,7 @@ func Open[K Key](ctx context.Context, c *Client, name string) (*Collection[K], e
 
 // Drop removes a collection, if it exists, and everything in it.
 func (c *Client) Drop(ctx context.Context, name string) error {
-	return c.call(ctx, "DropCollection", once, &milvuspb.DropCollectionRequest{CollectionName: name}, &commonpb.Status{})
+	return c.call(dated(ctx), "DropCollection", once, &milvuspb.DropCollectionRequest{CollectionName: name}, &commonpb.Status{})
 }
 
 // Token returns what the session has seen, so that another can Observe it.

@@ -47,7 +47,7 @@ func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error
 // DeleteWhere removes the rows that pass a filter. It is not retried once an
 // attempt may have applied, since the next would also match newer rows.
 func (c *Collection[K]) DeleteWhere(ctx context.Context, filter string) (Timestamp, error) {
-	return c.write(ctx, "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, Expr: filter})
+	return c.write(dated(ctx), "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, Expr: filter})
 }
 
 func (c *Collection[K]) write(ctx context.Context, method string, effect effect, request proto.Message) (Timestamp, error) {
@@ -59,14 +59,17 @@ func (c *Collection[K]) write(ctx context.Context, method string, effect effect,
 	return Timestamp(reply.Timestamp), nil
 }
 
+// dated gives a call its send time, which lets a gateway tell a delayed call from a new one.
+func dated(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.FormatInt(time.Now().UnixMilli(), 10))
+}
+
 // identified gives all attempts at one write the same ID, so that a late one
-// cannot undo whatever came after the first. The send time lets a gateway
-// tell a delayed write from a new one.
+// cannot undo whatever came after the first.
 func identified(ctx context.Context) context.Context {
 	var id [16]byte
 	rand.Read(id[:])
-	return metadata.AppendToOutgoingContext(ctx,
-		"client-request-unixmsec", strconv.FormatInt(time.Now().UnixMilli(), 10),
+	return metadata.AppendToOutgoingContext(dated(ctx),
 		"tidewater-retry-id", hex.EncodeToString(id[:]),
 		"tidewater-retry-expiry", strconv.FormatInt(time.Now().Add(writeLife).UnixMilli(), 10))
 }

@@ -76,6 +76,22 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	return at, skipped, g.explain(id, err)
 }
 
+// CheckInsert returns the error that the guard would give an insert of some keys, and writes nothing.
+func (g *Gateway) CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry snapshot.Retry) error {
+	c, err := g.writableCollection(ctx, id)
+	if err != nil {
+		return err
+	}
+	parts := make([]schema.Write, len(c.def.Load().Shards))
+	for _, key := range keys {
+		rows := &parts[key.Shard(len(parts))].Rows
+		rows.Keys = append(rows.Keys, key)
+	}
+	retry.DryRun, retry.Restored = true, c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
+	_, _, err = c.logs.Write(ctx, snapshot.Write{Parts: parts, Retry: retry})
+	return g.explain(id, err)
+}
+
 // conditionalKeyBytes ends one conditional delete. Those are not staged, so a leader judges and logs each in a single step.
 const conditionalKeyBytes = 1 << 20
 

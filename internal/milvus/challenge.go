@@ -129,6 +129,7 @@ func (c *writeCall) challengeAgain(ctx context.Context) error {
 	}
 	ask := c.asking(protocol.PutChallenge)
 	ask.Challenge = c.nextRecord()
+	ask.Challenge.Soonest = nodeBackoff // Another attempt that was held up beside this one is no answer.
 	if c.sdk == goSDK {
 		ask.Challenge.Soonest = goBackoff
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -119,6 +120,10 @@ func (g *stub) Write(_ context.Context, _ catalog.ID, m gateway.Mutation) (hlc.T
 	m.Retry.Earliest = time.Time{} // so that two calls' mutations can be compared
 	g.mutation = &m
 	return snapshotTime, nil
+}
+
+func (g *stub) CheckInsert(context.Context, catalog.ID, []schema.Key, snapshot.Retry) error {
+	return nil
 }
 
 func (g *stub) WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, _ protocol.Condition) (hlc.Timestamp, []schema.Key, error) {

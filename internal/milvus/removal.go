@@ -31,6 +31,7 @@ func (s *server) guardRemoval(ctx context.Context, request string, remove func(r
 	if err != nil {
 		return err
 	}
+	call.undatedBy = otherSDK // An attempt that never arrived has removed nothing, and the catalog knows the ID of any other.
 	call.identify(keyedWrite, xxhash.Sum64String(request))
 	return call.submit(ctx, func(retry snapshot.Retry) error {
 		err := remove(removal{&call, retry})

@@ -39,6 +39,8 @@ const (
 	pythonOverrun = 15 * time.Second
 	// nodeBackoff is under the Node SDK's shortest sleep, by the rounding of send times.
 	nodeBackoff = 17 * time.Millisecond
+	// nodePatience is under the sum of the Node SDK's three sleeps, so it cannot have run out of attempts any sooner.
+	nodePatience = 135 * time.Millisecond
 	// A REST request may have been held by a proxy if its connection has been idle for minIdle.
 	// If its client has given up, the end of the connection follows it within closeWait.
 	minIdle, closeWait = 200 * time.Millisecond, 25 * time.Millisecond
@@ -54,6 +56,8 @@ type writeCall struct {
 	sendTime hlc.Timestamp // by the client's clock, or 0
 	client   clientFacts
 	sdk      sdk // otherSDK unless it resends this call by itself
+	// undatedBy is the SDK of a call that has a retry ID, if nothing says when its first attempt was sent.
+	undatedBy sdk
 
 	// lateSince, unless zero, says that this attempt may have been held up, and since when.
 	lateSince time.Time
@@ -94,7 +98,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	call.sendTime = millis(sendTime)
 	client := s.clients.observe(ctx, identifier, call.sendTime, call.arrived)
 	call.client, call.Earliest = client, call.arrived.Add(-client.delay)
-	if !client.clockMeasured && call.Expiry == 0 {
+	if !client.clockMeasured {
 		call.Sent = client.sent
 	}
 	if client.possibleDelay > 0 {
@@ -107,8 +111,12 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		// Its client may have timed out or resent it, and then it does not merely race the deletes since.
 		call.Strict = true
 	}
-	if call.Expiry != 0 { // The client's own ID settles whether it is a retry, and its send time may be the first attempt's.
+	if call.Expiry != 0 { // The client's own ID settles whether it has applied, and its send time may be the first attempt's.
 		call.timedOut = false
+		call.allowForLostAttempts(ctx)
+		if client.possibleDelay > protocol.RaceWindow { // Its caller may have given up, which only a challenge shows.
+			call.sdk, call.retries = sdkOf(ctx), goRetries(ctx)
+		}
 		return call, nil
 	}
 
@@ -121,8 +129,15 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		}
 	case nodeSDK:
 		call.nodeCall = xxhash.Sum64String(identifier + " " + sendTime)
-		// Until its timeout it resends the call or waits for it, and either way the call applies once.
-		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < deadline.Sub(call.arrived)
+		// Until its timeout or its last attempt it resends the call or waits for it, and either way the call applies once.
+		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < min(deadline.Sub(call.arrived), nodePatience)
+		age := client.sentAgo
+		if !client.clockMeasured { // The correction of a send time hides any multiple of zoneUnit.
+			age = max(age, behindWallClock(call.sendTime, call.arrived))
+		}
+		if age > protocol.SendTimeLife/2 { // The shards may forget its ID before it reaches them, but not its fingerprint.
+			call.ResentSince, call.AnyAge = call.arrived.Add(-age), true
+		}
 	case pythonSDK:
 		// It gives every attempt the call's whole timeout, and stops retrying once that has passed. But it
 		// checks that before it sleeps and not after, so a process that stalls resends a call at any age.
@@ -133,6 +148,21 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		}
 	}
 	return call, nil
+}
+
+// allowForLostAttempts dates a call that has a retry ID, if its SDK gives each attempt a new send time.
+// An attempt that never arrived has left no ID behind, so the ID alone does not show that the call is new.
+func (c *writeCall) allowForLostAttempts(ctx context.Context) {
+	sdk, made := sdkOf(ctx), retryIDMade(ctx)
+	switch {
+	case sdk == pythonSDK && made != 0 && c.sendTime != 0:
+		// Both times are by the client's clock. The margin spares a relisting that follows its takedown at once.
+		if age := c.sendTime.Time().Sub(made.Time()) - protocol.RaceWindow/2; age > 0 {
+			c.Earliest = c.Earliest.Add(-age)
+		}
+	case sdk == pythonSDK, sdk == goSDK && goRetries(ctx) > 0:
+		c.undatedBy = sdk
+	}
 }
 
 // allowForPause accounts for the time that a call may have spent in a socket's buffer while
@@ -183,16 +213,40 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 	case c.Expiry != 0:
 		// An ID that is used again for another write must not make that one pass for applied.
 		binary.LittleEndian.PutUint64(c.ID[8:], binary.LittleEndian.Uint64(c.ID[8:])^content)
+		c.request ^= xxhash.Sum64(c.ID[:])
+		switch since := c.arrived.Add(-protocol.MaxRetryLife); {
+		case c.takedown:
+			c.Sent = 0 // Dated by its first attempt, it would not stop the inserts that were sent while it was being resent.
+		case c.undatedBy == pythonSDK:
+			c.sdk, c.resentSince = pythonSDK, since
+		case c.undatedBy == goSDK:
+			c.ResentSince = since
+		}
+		return
 	case c.sdk == nodeSDK && kind == keyedWrite:
 		binary.LittleEndian.PutUint64(c.ID[:], c.nodeCall)
 		binary.LittleEndian.PutUint64(c.ID[8:], content)
-	default:
-		c.Fingerprint = max(c.request%protocol.FingerprintLimit, 1)
 	}
-	if c.sdk == nodeSDK && kind == unkeyedWrite {
+	c.Fingerprint = max(c.request%protocol.FingerprintLimit, 1)
+	if c.sdk == nodeSDK && kind == unkeyedWrite && c.ResentSince.IsZero() {
 		// Attempts at these differ in the keys that they write, so they cannot share an ID. No other call has this fingerprint.
 		c.ResentSince = c.Earliest.Add(-2 * transitJitter)
 	}
+}
+
+// mayRestart reports whether this may be a retry that its SDK would replace with a new call, if it were told that the
+// schema has changed. That call would show neither its age nor its earlier attempts. If so, it sets the guard to allow for them.
+func (c *writeCall) mayRestart() bool {
+	switch {
+	case c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff:
+		if c.ResentSince.IsZero() {
+			c.ResentSince = c.arrived.Add(-c.client.sentAgo - c.client.slack)
+		}
+		return true
+	case c.sdk == goSDK:
+		return c.retries > 0
+	}
+	return c.undatedBy == goSDK
 }
 
 // worstCase returns the guard of the first step.
@@ -373,14 +427,15 @@ func errResent(reason string) error {
 
 // retryIDOf reads the idempotency key that a client may give a write.
 //
-// With one, a write applies at most once, and a pymilvus write is spared the challenge, which takes it from about 20 ms
-// to 130 (journal/bug-032-identical-retries.md). It is optional because only the caller knows which attempts are one
-// call. Send one with any write that names its keys and may be resent. See journal/api.md.
+// With one, a write applies at most once. If it says when it was made, a pymilvus write is also spared the challenge,
+// which takes it from about 20 ms to 130 (journal/bug-032-identical-retries.md). It is optional because only the caller
+// knows which attempts are one call. Send one with any write that names its keys and may be resent. See journal/api.md.
 func retryIDOf(ctx context.Context) (retry snapshot.Retry, err error) {
 	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
 	// This is the only metadata that pymilvus lets a call set.
-	if both, ok := strings.CutPrefix(header(ctx, "client-request-id"), "tidewater-retry:"); ok {
-		id, expiry, _ = strings.Cut(both, ":")
+	if fields, ok := strings.CutPrefix(header(ctx, "client-request-id"), requestIDPrefix); ok {
+		id, expiry, _ = strings.Cut(fields, ":")
+		expiry, _, _ = strings.Cut(expiry, ":")
 	} else if id == "" {
 		return retry, nil
 	}
@@ -391,6 +446,18 @@ func retryIDOf(ctx context.Context) (retry snapshot.Retry, err error) {
 		}
 	}
 	return retry, invalid("a retry ID must be 32 hex digits, and have an expiry in Unix milliseconds")
+}
+
+// requestIDPrefix begins a request ID of the form "tidewater-retry:ID:EXPIRY:MADE", whose last field is optional.
+const requestIDPrefix = "tidewater-retry:"
+
+// retryIDMade returns when the client made the retry ID in its request ID, by its own clock, or 0.
+func retryIDMade(ctx context.Context) hlc.Timestamp {
+	fields, ok := strings.CutPrefix(header(ctx, "client-request-id"), requestIDPrefix)
+	if parts := strings.SplitN(fields, ":", 3); ok && len(parts) == 3 {
+		return millis(parts[2])
+	}
+	return 0
 }
 
 // millis reads a time in Unix milliseconds, or returns 0.

@@ -27,6 +27,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/snapshot"
 	"github.com/parcelbright/tidewater/internal/view"
 )
 
@@ -42,6 +43,7 @@ type Gateway interface {
 	FirstVersionAfter(time.Time) uint64
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
+	CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry snapshot.Retry) error
 	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)
 	Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -51,14 +52,29 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if err != nil {
 		return nil, err
 	}
+	var mismatch error
 	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
-		return nil, coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
+		mismatch = coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
+		if !call.mayRestart() {
+			return nil, mismatch
+		}
 	}
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
 	}
 	keyed := upsert || !c.Schema.AutoID
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+	if err != nil && mismatch != nil {
+		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
+		i := slices.IndexFunc(r.GetFieldsData(), func(d *schemapb.FieldData) bool { return d.FieldName == c.key.Name })
+		if n := int(r.GetNumRows()); i >= 0 && keyed && n > 0 && n <= maxBatch {
+			rows = schema.Rows{}
+			rows.Keys, err = c.keys(r.GetFieldsData()[i], n, true)
+		}
+		if err != nil {
+			return nil, mismatch
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +87,12 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	if err != nil {
 		return nil, err
+	}
+	if mismatch != nil {
+		err := call.submit(ctx, func(retry snapshot.Retry) error {
+			return s.explainDrop(ctx, c, s.gateway.CheckInsert(ctx, c.ID, rows.Keys, retry))
+		})
+		return nil, cmp.Or(err, mismatch)
 	}
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),

@@ -7,9 +7,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
-// SendTimeLife is how long a client may go on sending one call with the same send time.
-// The Node SDK makes four attempts of 15 s.
+// SendTimeLife is how long a client usually goes on sending one call with the same send time, and so how long
+// a shard remembers the ID that is made from it. The Node SDK makes four attempts of 15 s at most calls.
 const SendTimeLife = 65 * time.Second
+
+// MaxSendAge is the oldest that a send time is believed to be. It is the timeout of the Node SDK's inserts.
+const MaxSendAge = 24 * time.Hour
+
+// MaxRetryLife is the longest that a shard remembers a retry ID, and so the oldest that a call with one can be.
+const MaxRetryLife = 5 * time.Minute
 
 // RaceWindow is how long a write may be under way and still count as merely racing the
 // deletes that overtook it. Refusing those would fail ordinary concurrent calls.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxRetryLife is the longest that a retry ID is remembered.
-	maxRetryLife = 5 * time.Minute
+	maxRetryLife = protocol.MaxRetryLife
 	// maxRetryIDs bounds the IDs that clients can make a shard remember, at about 100 MB. It is over
 	// 15,000 calls a second from Node, or from the Go client. Those that are to live for
 	// longer than usualRetryLife, which is all that the documents offer, may fill only half.

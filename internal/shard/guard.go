@@ -80,10 +80,24 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	if a.Sent == 0 || len(inserted) == 0 || t <= sent {
 		return false
 	}
-	// A send time older than any retry shows a slow clock. It is held only against the
-	// deletes that are known, or such a client could never insert anything.
-	oldest := gaps.rewind(t.Add(-protocol.SendTimeLife), hlc.Max)
-	return sent >= oldest && c.forgotten(deletedKeys, sent) || c.anyDeleted(inserted, max(sent, oldest), sent)
+	recent := gaps.rewind(t.Add(-protocol.SendTimeLife), hlc.Max)
+	if sent < recent && sent < t.Add(-protocol.MaxSendAge) {
+		// This is a wrong clock. Only recent deletes count, or such a client could never list a key again.
+		return c.anyDeleted(inserted, recent, sent)
+	}
+	if sent >= recent {
+		return c.forgotten(deletedKeys, sent) || c.anyDeleted(inserted, sent, sent)
+	}
+	// This may be a slow clock, so only the deletes that are known count. Those that the
+	// tables have forgotten are looked up, but a gap in the record does not stop every insert.
+	if c.anyDeleted(inserted, sent, sent) || max(c.mark(deletedKeys), c.inheritedUpTo(deletedKeys)) > sent && c.recorded(deletedKeys) > sent {
+		return true
+	}
+	if c.unread(deletedKeys) <= sent {
+		return false
+	}
+	c.need(deletedKeys, c.mark(deletedKeys))
+	return true
 }
 
 // takenDown reports whether one of some keys may have been deleted after likely, or else after since and not written again.

@@ -25,7 +25,8 @@ def ids(rows, key="id"):
 
 
 def once():
-    return {"client_request_id": f"tidewater-retry:{uuid.uuid4().hex}:{int(time.time() * 1000) + 60_000}"}
+    now = int(time.time() * 1000)
+    return {"client_request_id": f"tidewater-retry:{uuid.uuid4().hex}:{now + 60_000}:{now}"}
 
 
 class BrokenConnection(grpc.RpcError):
