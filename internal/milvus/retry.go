@@ -41,6 +41,9 @@ const (
 	nodeBackoff = 17 * time.Millisecond
 	// nodePatience is under the sum of the Node SDK's three sleeps, so it cannot have run out of attempts any sooner.
 	nodePatience = 135 * time.Millisecond
+	// inheritedError is how much too early a shard may date the deletes that it has inherited. It puts them
+	// before its log's first entry, whose time may be rounded down to an idle tick of 200 ms.
+	inheritedError = 250 * time.Millisecond
 	// A REST request may have been held by a proxy if its connection has been idle for minIdle.
 	// If its client has given up, the end of the connection follows it within closeWait.
 	minIdle, closeWait = 200 * time.Millisecond, 25 * time.Millisecond
@@ -58,6 +61,7 @@ type writeCall struct {
 	sdk      sdk // otherSDK unless it resends this call by itself
 	// undatedBy is the SDK of a call that has a retry ID, if nothing says when its first attempt was sent.
 	undatedBy sdk
+	idAge     time.Duration // how old a pymilvus call's retry ID was when this attempt was sent, if it says
 
 	// lateSince, unless zero, says that this attempt may have been held up, and since when.
 	lateSince time.Time
@@ -157,9 +161,8 @@ func (c *writeCall) allowForLostAttempts(ctx context.Context) {
 	switch {
 	case sdk == pythonSDK && made != 0 && c.sendTime != 0:
 		// Both times are by the client's clock. The margin spares a relisting that follows its takedown at once.
-		if age := c.sendTime.Time().Sub(made.Time()) - protocol.RaceWindow/2; age > 0 {
-			c.Earliest = c.Earliest.Add(-age)
-		}
+		c.idAge = c.sendTime.Time().Sub(made.Time())
+		c.Earliest = c.Earliest.Add(-max(c.idAge-protocol.RaceWindow/2, 0))
 	case sdk == pythonSDK, sdk == goSDK && goRetries(ctx) > 0:
 		c.undatedBy = sdk
 	}
@@ -238,9 +241,9 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 // schema has changed. That call would show neither its age nor its earlier attempts. If so, it sets the guard to allow for them.
 func (c *writeCall) mayRestart() bool {
 	switch {
-	case c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff:
+	case c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff, c.idAge >= protocol.FirstBackoff:
 		if c.ResentSince.IsZero() {
-			c.ResentSince = c.arrived.Add(-c.client.sentAgo - c.client.slack)
+			c.ResentSince = c.arrived.Add(-max(c.client.sentAgo, 0) - max(c.idAge, 0) - inheritedError)
 		}
 		return true
 	case c.sdk == goSDK:

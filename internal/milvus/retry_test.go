@@ -420,8 +420,9 @@ func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
 				age = time.Since(m.Retry.Earliest)
 				return conflicting(m)
 			}
-			for range 2 { // The first attempt is challenged.
-				s.insert(attempt(delay), validInsert(nil))
+			for i := range 2 { // The first attempt is challenged. The second follows the SDK's sleep, with the same send time.
+				s.insert(attempt(delay+time.Duration(i)*20*time.Millisecond), validInsert(nil))
+				time.Sleep(20 * time.Millisecond)
 			}
 			if (age >= delay) != counts {
 				t.Errorf("a request that is %v late is guarded for %v", delay, age)
