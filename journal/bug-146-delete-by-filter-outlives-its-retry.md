@@ -22,7 +22,7 @@ The first fix left two gaps, which were later reproduced in Go tests.
 
 - **A pause just after the question could erase a row's next version.** A row that was rewritten during the call is deleted if it matches when the delete reaches its shard.
   That delete now carries the call's fingerprint. If the call has ended, the shard skips the rewritten rows, and the next scan's question stops the attempt.
-- **A retry that ends within 200 ms of the first attempt's start is not noticed.** That is [bug 195](bug-195-quick-retry-of-a-delete-by-filter.md). Two attempts to close it made honest takedowns fail.
+- **A retry that ends within 200 ms of the first attempt's start is not noticed.** That is [bug 195](bug-195-quick-retry-of-a-delete-by-filter.md). Two attempts to close it made honest takedowns fail, and a third closed most of it.
 
 ## Tests
 

@@ -38,22 +38,62 @@ type filterDelete struct {
 	which      *filter.Expr
 	retry      snapshot.Retry
 	deleted    int64
+	began      hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
 	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
 	others snapshot.Retry
 }
 
-// deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's
-// SDK resends deletes, another attempt at the same call may run beside this one.
-func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry, resends bool) (*milvuspb.MutationResult, error) {
+// firstSnapshot is the Strong snapshot that an attempt asks for as soon as it arrives. The attempt need not
+// delete a row that is written after it. The request runs beside the attempt, so that it delays no challenge.
+type firstSnapshot struct {
+	arrived time.Time
+	at      hlc.Timestamp // set before done is closed
+	done    chan struct{}
+	cancel  context.CancelFunc
+}
+
+func (s *server) takeFirstSnapshot(ctx context.Context, c *collection, arrived time.Time) *firstSnapshot {
+	raceEnds := arrived.Add(protocol.RaceWindow)
+	ctx, cancel := context.WithDeadline(ctx, raceEnds)
+	f := &firstSnapshot{arrived: arrived, done: make(chan struct{}), cancel: cancel}
+	go func() {
+		defer close(f.done)
+		at, err := s.gateway.Now(ctx, c.ID)
+		if err == nil && time.Now().Before(raceEnds) {
+			f.at = at
+		}
+	}()
+	return f
+}
+
+// wait returns the snapshot, or zero if it did not come within protocol.RaceWindow of the attempt's arrival.
+func (f *firstSnapshot) wait() hlc.Timestamp {
+	<-f.done
+	return f.at
+}
+
+func (f *firstSnapshot) stop() {
+	f.cancel()
+	<-f.done
+}
+
+// deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's SDK resends
+// deletes, another attempt at the same call may run beside this one. Otherwise start is nil.
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry snapshot.Retry, start *firstSnapshot) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: snapshot.Retry{Sent: retry.Sent}}
-	if resends {
+	if start != nil {
 		d.others = snapshot.Retry{
 			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,
 			GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true},
+		}
+		d.began = start.wait()
+		if d.began == 0 {
+			// Nothing shows which rows are newer than this attempt, so any call that has ended since its arrival stops it.
+			d.others.Earliest = start.arrived
 		}
 	}
 	err := d.checkAge(ctx, retry)
@@ -69,7 +109,8 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		// acknowledged, got there first. This write waits until every gateway
 		// knows of that one too. It also records that this call has run to its end.
 		var t hlc.Timestamp
-		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: snapshot.Retry{Fingerprint: retry.Fingerprint}})
+		ended := snapshot.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Began: d.began}}
+		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ended})
 		result.Timestamp = uint64(t)
 	}
 	if err != nil && result.DeleteCnt > 0 {
@@ -99,6 +140,7 @@ func (d *filterDelete) checkOthers(ctx context.Context) error {
 	if d.others.Fingerprint == 0 || !now.After(d.others.Earliest) {
 		return nil
 	}
+	d.others.Began = d.began
 	_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: d.others})
 	d.others.Earliest = now // A long delete must not need the shards to remember back to its start.
 	return err
@@ -138,6 +180,9 @@ func pageLimit(keyLength int) int { return min(read.MaxLimit, pageKeyBytes/max(k
 func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
 	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
 	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}, Reserve: callOf(ctx).reserveScratch})
+	if err == nil && d.began == 0 {
+		d.began = answer.Snapshot
+	}
 	if err == nil && len(answer.Results[0].Hits) > 0 {
 		err = d.checkOthers(ctx)
 	}
@@ -174,6 +219,9 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 			return err
 		}
 		skipped, err := d.deleteIf(ctx, matching, protocol.Condition{UnchangedSince: at, OrMatches: d.which})
+		if err == nil {
+			skipped, err = d.dropCovered(ctx, skipped)
+		}
 		if err != nil || len(skipped) == 0 {
 			return err
 		}
@@ -187,6 +235,23 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 		"retry, use a simpler filter, or delete them by key", len(keys))
 }
 
+// dropCovered returns the keys for which no identical call has done this one's work. The shards would go on skipping the others.
+func (d *filterDelete) dropCovered(ctx context.Context, keys []schema.Key) ([]schema.Key, error) {
+	if d.others.Fingerprint == 0 || len(keys) == 0 {
+		return keys, nil
+	}
+	ask := snapshot.Retry{Fingerprint: d.others.Fingerprint, GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true, Began: d.began}}
+	_, covered, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: ask}, protocol.Condition{UnchangedSince: d.began})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(covered, schema.Key.Compare)
+	return slices.DeleteFunc(slices.Clone(keys), func(key schema.Key) bool {
+		_, found := slices.BinarySearchFunc(covered, key, schema.Key.Compare)
+		return found
+	}), nil
+}
+
 // deleteIf deletes the keys that meet a condition, counts them, and returns the others in order.
 func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, condition protocol.Condition) ([]schema.Key, error) {
 	copies := min(len(keys), len(d.collection.Shards)) // Each shard is sent the condition's filter.
@@ -194,9 +259,12 @@ func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, conditio
 		return nil, err
 	}
 	retry := d.retry
-	if condition.OrMatches != nil && d.others.Fingerprint != 0 {
-		// Another attempt may end after checkOthers has answered, so the shards must check again as they delete.
-		retry.Earliest, retry.Fingerprint, retry.Unkeyed = d.others.Earliest, d.others.Fingerprint, true
+	if d.others.Fingerprint != 0 {
+		retry.Fingerprint, retry.Unkeyed, retry.Began = d.others.Fingerprint, true, d.began
+		if condition.OrMatches != nil {
+			// Another attempt may end after checkOthers has answered, so the shards must check again as they delete.
+			retry.Earliest = d.others.Earliest
+		}
 	}
 	_, skipped, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: retry}, condition)
 	if err != nil {

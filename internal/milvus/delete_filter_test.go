@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/read"
 	"github.com/parcelbright/tidewater/internal/schema"
 	"github.com/parcelbright/tidewater/internal/snapshot"
+	"github.com/parcelbright/tidewater/internal/wait"
 	"github.com/parcelbright/tidewater/test/regression"
 )
 
@@ -24,7 +26,9 @@ type twinShard struct {
 	*stub
 	written            map[int64]hlc.Timestamp // the live rows
 	clock              hlc.Timestamp
-	ended              time.Time // when the other attempt did
+	ended              time.Time      // when the other attempt did
+	owed               map[int64]bool // the rows that were written between the other attempt's first snapshot and this one's
+	nowTakes           time.Duration
 	scans, deletes     int
 	onScan, onDeleting func(n int)
 }
@@ -44,6 +48,15 @@ func newTwinShard(t *testing.T) (*twinShard, *server) {
 
 func (g *twinShard) supersedes(r snapshot.Retry) bool {
 	return r.Unkeyed && r.Fingerprint != 0 && !r.New && !r.Earliest.IsZero() && r.Earliest.Before(g.ended)
+}
+
+func (g *twinShard) covers(r snapshot.Retry, key int64) bool {
+	return r.Unkeyed && r.Fingerprint != 0 && r.Began != 0 && !g.ended.IsZero() && !g.owed[key]
+}
+
+func (g *twinShard) Now(ctx context.Context, _ catalog.ID) (hlc.Timestamp, error) {
+	err := wait.Sleep(ctx, g.nowTakes)
+	return g.clock, err
 }
 
 func (g *twinShard) upsert(key int64) {
@@ -73,10 +86,13 @@ func (g *twinShard) Read(context.Context, catalog.ID, gateway.Query) (gateway.An
 }
 
 func (g *twinShard) WriteIf(_ context.Context, _ catalog.ID, m gateway.Mutation, c protocol.Condition) (_ hlc.Timestamp, skipped []schema.Key, _ error) {
+	if m.Retry.DryRun {
+		return 0, slices.DeleteFunc(slices.Clone(m.Deletes), func(key schema.Key) bool { return !g.covers(m.Retry, key.Int) }), nil
+	}
 	g.deletes++
 	g.onDeleting(g.deletes)
 	for _, key := range m.Deletes {
-		if at := g.written[key.Int]; at != 0 && (at <= c.UnchangedSince || c.OrMatches != nil && !g.supersedes(m.Retry)) {
+		if at := g.written[key.Int]; at != 0 && !g.covers(m.Retry, key.Int) && (at <= c.UnchangedSince || c.OrMatches != nil && !g.supersedes(m.Retry)) {
 			delete(g.written, key.Int)
 		} else {
 			skipped = append(skipped, key)
@@ -90,7 +106,7 @@ func (g *twinShard) delete(ctx context.Context, s *server) error {
 	return err
 }
 
-// Bugs 146 and 195. The hooks play a retry that ends while the first attempt is held up.
+// Bugs 146, 195 and 207. The hooks play a retry that ends while the first attempt is held up.
 func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 	const soon = protocol.RaceWindow / 4
 	for name, c := range map[string]struct {
@@ -118,6 +134,23 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 					g.upsert(1)
 				case 2:
 					g.endTwin(time.Second)
+				}
+			}
+		}},
+		"a quick retry, before a slow first snapshot": {195, func(g *twinShard) {
+			g.nowTakes, g.owed = time.Second, map[int64]bool{1: true}
+			g.onScan = func(n int) {
+				if n == 1 {
+					g.endTwin(0)
+					g.ended = g.ended.Add(-soon) // It ended while the attempt was waiting.
+				}
+			}
+		}},
+		"a quick retry that overtook the first snapshot, and missed a row": {207, func(g *twinShard) {
+			g.nowTakes, g.owed = soon, map[int64]bool{1: true}
+			g.onScan = func(n int) {
+				if n == 1 {
+					g.endTwin(soon)
 				}
 			}
 		}},
@@ -156,7 +189,10 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 func TestANewDeleteByFilterSucceedsBesideIdenticalOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, s := newTwinShard(t)
+		// Row 1 was written after the others scanned, and goes on being rewritten, so only this call can remove it.
+		g.owed = map[int64]bool{1: true}
 		g.onScan = func(int) { g.endTwin(time.Millisecond) }
+		g.onDeleting = func(int) { g.upsert(1) }
 		err := g.delete(sdkCall(t, s, goSDK)(0), s)
 		if err != nil || len(g.written) > 0 {
 			t.Errorf("%d rows are left, and the error is %v", len(g.written), err)

@@ -161,6 +161,11 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	default:
 		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which)))
 	}
+	var start *firstSnapshot
+	if !sufficient && call.sdk != otherSDK {
+		start = s.takeFirstSnapshot(ctx, c, call.arrived)
+		defer start.stop()
+	}
 	var result *milvuspb.MutationResult
 	possible := possibleKeys(keys)
 	write := func(m gateway.Mutation) error {
@@ -175,7 +180,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		if sufficient {
 			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
 		} else {
-			result, err = s.deleteMatching(ctx, c, which, retry, call.sdk != otherSDK)
+			result, err = s.deleteMatching(ctx, c, which, retry, start)
 		}
 		return s.explainDrop(ctx, c, err)
 	})
@@ -184,6 +189,9 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	confirm := gateway.Mutation{Confirm: true}
 	if !sufficient {
 		confirm.Retry.Fingerprint = call.Fingerprint
+	}
+	if call.stopped && start != nil {
+		confirm.Retry.Began = start.wait()
 	}
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.

@@ -19,7 +19,7 @@ type Condition struct {
 	UnchangedSince hlc.Timestamp
 	// OrMatches, unless nil, also accepts a changed key whose newest row passes this filter.
 	// Without it, a key that is rewritten more often than once a round trip is always skipped.
-	// A delete whose Guard is Unkeyed is not refused if its call has ended since. It only loses OrMatches.
+	// A delete whose Guard is Unkeyed is not refused if its call has ended since. It loses OrMatches. See also GuardFlags.Began.
 	OrMatches *filter.Expr
 	// AutoIDs says that the write inserts rows whose keys no other such write has. The shard may then
 	// check it against only the rows that clients gave keys to, so that concurrent inserts do not crowd each other out.

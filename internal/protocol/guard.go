@@ -58,6 +58,10 @@ type GuardFlags struct {
 	// GapsSince, unless zero, is a time before which the call cannot have begun. A gap counts from then on, even before ResentSince.
 	// It then counts against a takedown only if all its keys are known to have been deleted since, and one may have been written again.
 	GapsSince hlc.Timestamp
+	// Began, unless zero, is a Strong snapshot that a delete by filter took after it arrived and before its scans.
+	// The write that ends the call records it. The call's conditional deletes skip any key for which an identical call has
+	// done the work since, and a dry run of one lists just those keys as skipped.
+	Began hlc.Timestamp
 	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
 	New bool
 	// Unkeyed says that any repetition does harm, since it would write other keys: the
@@ -88,6 +92,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 	}
 	w.Byte(bits)
 	w.Uint(uint64(g.GapsSince))
+	w.Uint(uint64(g.Began))
 }
 
 // Decode implements codec.Decoder.
@@ -97,5 +102,5 @@ func (g *Guard) Decode(r *codec.Reader) {
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}
-	g.GapsSince = hlc.Timestamp(r.Uint())
+	g.GapsSince, g.Began = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/growing"
@@ -48,19 +49,25 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			if outcome.Verdict == protocol.Applied {
 				outcome.Verdict = l.takeRoom(now, &s)
 			}
-			if outcome.Verdict == protocol.Applied && !s.Guard.DryRun {
+			owed, covered, work := late.splitCovered(s.Attempt)
+			checked += work
+			if outcome.Verdict == protocol.Applied && s.Guard.DryRun {
+				outcome.Skipped = covered
+			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, e.time, l.proposedIDs[s.ID] = t, t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				w.Positions = s.Positions
 				condition := s.Condition
-				if !isRecheck(s.Attempt) {
-					w.fingerprint = late.fingerprintOf(&s.Guard)
+				if !isFilterStep(s.Attempt) {
+					w.fingerprint, w.sent = late.fingerprintOf(&s.Guard), cmp.Or(s.Guard.Began, s.Sent)
 				} else if late.supersedes(s.Attempt, t) {
 					condition.OrMatches = nil
 				}
+				w.Deletes = owed
 				if condition.Set() {
 					checked += l.applyCondition(&w, &condition, e)
 				}
+				w.skipped = append(w.skipped, covered...)
 				deletes := w.DeleteMemory()
 				p.deletes += deletes
 				l.proposedDeletes += deletes
@@ -89,7 +96,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if overfull && a.Write.Rows.Len() > 0 || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
 	}
-	if isRecheck(a) || !late.supersedes(a, t) {
+	if isFilterStep(a) || !late.supersedes(a, t) {
 		return protocol.Applied
 	}
 	if late.hasTwins(a) {

@@ -33,11 +33,11 @@ type rowState struct {
 	attrs            []byte
 }
 
-// isRecheck reports whether an attempt is the step of a delete by filter that may delete rows newer than its snapshot.
-// If the same call has ended since, those may be its caller's later writes, so the guard makes the step skip
-// them. The step does not end the call, so its fingerprint is not recorded.
-func isRecheck(a *protocol.Attempt) bool {
-	return a.Takedown && a.Guard.Unkeyed && a.Condition.OrMatches != nil
+// isFilterStep reports whether an attempt is one of the conditional deletes of a delete by filter. If the same call
+// has ended since, the rows may be its caller's later writes, so the guard makes the step skip them, and never refuses it.
+// The step does not end the call, so its fingerprint is not recorded.
+func isFilterStep(a *protocol.Attempt) bool {
+	return a.Takedown && a.Guard.Unkeyed && a.Condition.Set()
 }
 
 // applyCondition removes from w the keys that do not meet c, and records them in w.skipped.

@@ -74,7 +74,7 @@ type write struct {
 	growing.Change
 	id     [16]byte
 	expiry hlc.Timestamp
-	sent   hlc.Timestamp
+	sent   hlc.Timestamp // see protocol.Attempt; in the write that ends a delete by filter, its protocol.GuardFlags.Began
 	// skipped lists the keys that failed the write's condition. The Change lacks them.
 	skipped      []schema.Key
 	clientExpiry bool   // see protocol.Attempt

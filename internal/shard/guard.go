@@ -64,6 +64,9 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 		}
 	}
 	if g.Since != 0 {
+		if g.Began != 0 && g.DryRun && c.coverageUnknown(g) {
+			g.Since = min(g.Since, g.Began)
+		}
 		if g.Late && c.changed(inserted, deleted, g.Since) || c.repeats(g, inserted, deleted, g.Since, g.Since) {
 			return true
 		}

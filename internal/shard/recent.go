@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
@@ -62,6 +64,11 @@ func (r *recentWrites) recordIn(which table, w *write) {
 	case appliedCalls:
 		if w.clientExpiry {
 			r.calls.add(tombstone{hashID(w.id), times})
+		}
+		if w.fingerprint != 0 && len(w.Deletes)+w.Rows.Len() == 0 {
+			// A delete by filter has ended. An identical one that ended before it may have begun after it.
+			last, _ := r.calls.find(w.fingerprint, 0)
+			times.sent = min(cmp.Or(max(w.sent, last.callBegan()), w.Time), w.Time)
 		}
 		if w.fingerprint != 0 {
 			r.calls.add(tombstone{w.fingerprint &^ twinBit, times})

@@ -55,6 +55,15 @@ type tombstone struct {
 // deleteTimes says when a delete was stamped, and when it was sent (see write.deleteSent).
 type deleteTimes struct{ time, sent hlc.Timestamp }
 
+// callBegan reads the record of a delete by filter in the table of calls. It returns the latest snapshot
+// at which such a call began, of those that have ended, or zero if the record does not say.
+func (d deleteTimes) callBegan() hlc.Timestamp {
+	if d.sent == d.time {
+		return 0
+	}
+	return d.sent
+}
+
 // record adds the tombstones of the next write in the log.
 func (t *tombstones) record(w *write) {
 	if len(w.Deletes) > maxKeysPerWrite {

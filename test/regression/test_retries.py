@@ -1277,6 +1277,46 @@ def test_delete_by_filter_that_outlives_its_retry(up):
     assert ids(seller) == [1], "the delete's first attempt erased a row that was listed after the call had returned"
 
 
+@bug(195)
+@pytest.mark.parametrize("key", [1, 2])
+def test_delete_by_filter_that_outlives_a_quick_retry(up, key):
+    """A gateway cannot reach the query nodes, so the scan of a delete by filter is held up. A proxy gives up after 40 ms, and pymilvus resends
+    the delete through the other gateway. It then lists the same key again, or another that matches, and the links heal. The new row stays."""
+    k = up()
+    seller, p = k.client(1), ImpatientProxy(k.gateways)
+    create(seller)
+    seller.insert("c", [row(1, shop=7)])
+    seller.flush("c", timeout=30)
+    assert eventually(lambda: not any(metric(k, node, "tidewater_stream_backlog_bytes") for node in k.streams)), "set-up: the log is not trimmed"
+    moderator, shopper = k.client(url=p.url), k.client(0)
+    assert ids(moderator) == ids(seller) == [1]
+
+    def cut(action):
+        for point in "detour", *(f"link/to/{k.nodes[node]['addr']}" for node in ("query-1", "query-2")):
+            k.failpoint(["gateway-1"], point, action)
+    k.failpoint(["query-1", "query-2"], "query/read", "fail")
+    assert eventually(lambda: attempt(shopper.query, "c", filter="shop == 7", timeout=0.5) is None), "set-up: the gateway answers without a query node"
+    k.failpoint(["query-1", "query-2"], "query/read", "")
+    assert ids(shopper) == [1]
+    cut("fail")
+    pending = background(moderator.delete, "c", filter="shop == 7")
+    while not (p.first or pending.done()):
+        time.sleep(0.001)
+    time.sleep(0.04)
+    p.give_up.set()
+    assert pending.result() is not None and not ids(seller), "set-up: the retry did not apply"
+    seller.insert("c", [row(key, shop=7, edition=2)])
+    restarts = lambda: metric(k, "gateway-1", "tidewater_read_restarts_total")
+    before = restarts()
+    k.failpoint(["query-1", "query-2"], "query/read", "fail")
+    cut("")
+    assert eventually(lambda: restarts() > before or p.first.done()), "set-up: the scan did not start again at a newer snapshot"
+    k.failpoint(["query-1", "query-2"], "query/read", "")
+    assert eventually(p.first.done), "set-up: the first attempt did not end"
+    p.server.stop(0)
+    assert ids(seller) == [key], "the delete's first attempt erased a row that was listed after the call had returned"
+
+
 @bug(138)
 def test_retry_by_a_client_that_stalled(up, proxy, monkeypatch):
     """An insert with a timeout applies, its row is taken down, and its reply is lost. The client's process stalls for 20 s
