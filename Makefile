@@ -23,7 +23,7 @@ race: tools ## the tests again under the race detector, less the long ones
 	$(GO_TEST) -race -short $(PACKAGES)
 
 ONLY ?=
-regression: ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
+regression: $(TOOLS)/goclient.test ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
 	test/regression/run $(ONLY)
 
 SUITE ?= full

@@ -238,3 +238,11 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [199](bug-199-node-strong-search.md) | A Node search that named Strong by its enum was served at the collection's level | fixed |
 | [200](bug-200-node-get-of-no-keys.md) | A Node get of no keys returned every row | fixed |
 | [207](bug-207-retry-that-overtakes-a-delete-by-filter.md) | A retry that overtakes a delete by filter does not protect a row that was written meanwhile | tried and failed |
+| [202](bug-202-retry-id-dropped-the-send-time.md) | A retry ID switched off the check of a write's send time | fixed |
+| [203](bug-203-retry-restarted-by-a-new-schema.md) | A retry into a collection that was created anew became a new call, and undid a takedown | fixed |
+| [204](bug-204-own-client-sent-no-time.md) | The Go client's DeleteWhere and Drop had no send time | fixed |
+| [205](bug-205-calls-older-than-65-seconds.md) | A Node retry or a dated REST insert that was over 65 s old undid a later write | fixed |
+| [206](bug-206-retry-id-of-a-lost-attempt.md) | A pymilvus retry with a retry ID undid a takedown if its first attempt had been lost | fixed |
+| [208](bug-208-stuck-attempt-of-a-failed-call.md) | A stuck attempt of a Node call, or of one with a retry ID, replaced a write made after the call had failed | fixed |
+| [214](bug-214-delete-by-filter-held-before-its-scan.md) | A delete by filter that was held before its scan erased a row listed after its retry | fixed |
+| [219](bug-219-customized-read-had-no-bound.md) | A Customized read with no timestamp had no bound on its staleness | fixed |

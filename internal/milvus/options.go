@@ -188,11 +188,12 @@ func (c *collection) freshness(r readRequest, o options) (snapshot.Freshness, er
 	}
 	if r.GetUseDefaultConsistency() {
 		level = c.level
-	} else if level == commonpb.ConsistencyLevel_Strong && f.Token == 0 {
-		level = commonpb.ConsistencyLevel_Customized // older clients send only the timestamp
 	}
 	switch level {
 	case commonpb.ConsistencyLevel_Strong:
+		if !r.GetUseDefaultConsistency() && f.Token == 0 { // Older clients send only the timestamp.
+			f.Level = guaranteedLevels[guarantee]
+		}
 	case commonpb.ConsistencyLevel_Session:
 		// Stock clients track no reads, and most no writes: only Strong keeps
 		// their snapshots from going backward.
@@ -204,8 +205,10 @@ func (c *collection) freshness(r readRequest, o options) (snapshot.Freshness, er
 	case commonpb.ConsistencyLevel_Eventually:
 		f.Level = snapshot.Eventually
 	case commonpb.ConsistencyLevel_Customized:
-		if f.Level = snapshot.Session; f.Token == 0 {
-			f.Level = guaranteedLevels[guarantee]
+		if f.Token != 0 {
+			f.Level = snapshot.Session
+		} else if guarantee != 0 { // pymilvus sends 1 if it was given no timestamp, and that must not lift the bound.
+			f.Level = snapshot.Bounded
 		}
 	default:
 		return f, invalid("there is no consistency level %d", level)

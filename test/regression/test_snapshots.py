@@ -238,3 +238,21 @@ def test_bounded_snapshot_after_an_outage(up, fault):
             keep_asking(pool, 3)
     assert len(ages) > 100, "set-up: service did not resume"
     assert max(ages) < 3, f"{sum(age >= 3 for age in ages)} bounded queries reported snapshots of 3 to {max(ages)} s before they were sent"
+
+
+@bug(219)
+def test_customized_read_without_a_timestamp(up):
+    """The logs are paused for longer than the default bound, so a Customized read must fail as a Bounded one does."""
+    k = up()
+    create(client := k.client())
+    client.insert("c", [row(1)])
+    read = lambda: attempt(client.query, "c", "id >= 0", consistency_level="Customized", timeout=1)
+    assert eventually(read), "set-up: the read does not work"
+    for node in k.streams:
+        k.signal(node, SIGSTOP)
+    try:
+        time.sleep(4)
+        assert read() is None, "a Customized read answered from a snapshot that was 4 s old"
+    finally:
+        for node in k.streams:
+            k.signal(node, SIGCONT)

@@ -1,0 +1,26 @@
+# Bug 206: a pymilvus retry with a retry ID undid a takedown if its first attempt had been lost
+
+State: fixed
+
+Found by: an independent tester of the clients.
+
+## How it showed
+
+An upsert with a retry ID was lost in a load balancer. Its row was taken down a second later. The connection broke, pymilvus resent the call, and the row came back. Without the ID it was stopped.
+
+## Cause
+
+The gateway took an ID that the shard had not seen for a new call. But an attempt that never arrived leaves no ID, and pymilvus and the Go SDK give each attempt a new send time.
+
+## Fix
+
+pymilvus's request ID may now end with the time at which the call was made. That and the attempt's send time are by one clock, so they give the call's age exactly, and an insert fails if a key was deleted since.
+An ID without that time still applies at most once, and its insert is challenged if a key was deleted within the five minutes that an ID can live. A Go retry with an ID is stopped in that case.
+
+## Tests
+
+`test_pymilvus_retry_whose_first_attempt_was_lost`, in both forms, and `test_relistings_with_a_retry_id`, which checks that ordinary work goes on. The Go SDK was not run.
+
+## Cost
+
+An ID of the old form no longer spares such a relisting the challenge, so it takes about 130 ms, and fails with `_async=True`. A caller must add the time, as [the guide](../docs/compatibility.md#retry-ids) now does. `test/sdk` does too.
