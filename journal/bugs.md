@@ -246,3 +246,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [208](bug-208-stuck-attempt-of-a-failed-call.md) | A stuck attempt of a Node call, or of one with a retry ID, replaced a write made after the call had failed | fixed |
 | [214](bug-214-delete-by-filter-held-before-its-scan.md) | A delete by filter that was held before its scan erased a row listed after its retry | fixed |
 | [219](bug-219-customized-read-had-no-bound.md) | A Customized read with no timestamp had no bound on its staleness | fixed |
+| [201](bug-201-takedown-after-an-undone-drop.md) | A restore undid a takedown made in a collection whose drop a rollback had undone | fixed |

@@ -50,6 +50,8 @@ type Finish struct {
 	Until hlc.Timestamp
 	// Replayed becomes the target's Origin.Replayed. An entry that equals its position advances with it.
 	Replayed map[catalog.GlobalID]hlc.Timestamp
+	// Drops becomes the target's Origin.Drops.
+	Drops map[catalog.GlobalID]hlc.Timestamp
 
 	// catchUpOnly marks a replay that no restore command is waiting for. It applies nothing once the target has caught up.
 	catchUpOnly bool
@@ -293,6 +295,7 @@ func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collecti
 		}
 		// The catalog is immutable, and later replays advance f's maps.
 		newest.Origin.Phase, newest.Origin.Opened, newest.Origin.Replayed = next, logs.Through, maps.Clone(f.Replayed)
+		newest.Origin.Drops = f.Drops
 		if next == catalog.RestoreDone {
 			backedUp := f.Backup.Collection
 			newest.Origin.CatchUp = &catalog.CatchUp{

@@ -29,6 +29,8 @@ type Relative struct {
 	Restored bool          `json:",omitempty"`
 	Since    hlc.Timestamp `json:",omitempty"`
 	Dropped  bool          `json:",omitempty"`
+	// DroppedAt is that of its definition. Older manifests lack it.
+	DroppedAt hlc.Timestamp `json:",omitempty"`
 	// Root is the collection that its rows were first written to. Older manifests lack it.
 	Root catalog.GlobalID `json:",omitempty"`
 	// Namesakes is that of its catalog.Origin.
@@ -113,6 +115,7 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 			continue
 		}
 		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Created: def.Created(), Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
+		r.DroppedAt = def.DroppedAt()
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}
@@ -137,6 +140,8 @@ func (s *Server) allCollections(ctx context.Context) (*catalog.Catalog, []*catal
 type Reading struct {
 	// Through is how far the collection was read: hlc.Max if it has been dropped.
 	Through hlc.Timestamp
+	// DroppedAt identifies that drop, which a rollback of the store may yet undo. See catalog.Collection.DroppedAt.
+	DroppedAt hlc.Timestamp `json:",omitempty"`
 	// Gaps are the intervals whose deletes may be missing. One that ends at hlc.Max means that
 	// the collection's logs could not be read. Otherwise, every delete that was acknowledged
 	// before the call is at or before Through.
@@ -195,7 +200,7 @@ func (s *Server) readTakedowns(ctx context.Context, r takedownsRequest, send sen
 	var reading Reading
 	switch {
 	case dropped:
-		reading.Through = hlc.Max
+		reading.Through, reading.DroppedAt = hlc.Max, all[i].DroppedAt()
 		reading.Gaps, err = s.scanRecord(ctx, all[i], takedown.Interval{After: r.After, Through: hlc.Max}, send)
 	case unreachable != nil:
 		reading, err = s.readStalled(ctx, all[i], r.After, send)

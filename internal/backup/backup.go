@@ -55,6 +55,7 @@ type Related struct {
 	admin.Relative
 	// Position is how far that collection's logs had got when the backup was made. Clocks
 	// differ, so this, and not the backup's time, says which of its deletes came later.
+	// It is hlc.Max if the collection had been dropped, which holds only while that drop does: see reach.
 	Position hlc.Timestamp
 	// Takedowns has its deletes since the previous backup, for the sake of earlier backups.
 	// They are complete over the intervals in Covered.
@@ -63,13 +64,36 @@ type Related struct {
 }
 
 // position returns how far a collection's logs had got when the backup was made, if it knew of it.
+// The description must be the newest that is known.
 func (m *Manifest) position(of admin.Relative) (hlc.Timestamp, bool) {
+	noted, ok := m.note(of)
+	return m.reach(noted, of), ok
+}
+
+// note returns what the backup knows of a collection, if anything.
+func (m *Manifest) note(of admin.Relative) (Related, bool) {
 	for _, r := range m.Related {
 		if r.Is(of) {
-			return r.Position, true
+			return r, true
 		}
 	}
-	return 0, false
+	return Related{}, false
+}
+
+// reach returns the position that m has noted for a collection, given the newest description of that one.
+func (m *Manifest) reach(noted Related, now admin.Relative) hlc.Timestamp {
+	return limitToDrop(noted.Position, noted.DroppedAt, m.Time, now)
+}
+
+// limitToDrop interprets a position that was noted at some time. One of hlc.Max says that the collection had been dropped, and
+// so can have no later deletes. But a rollback of the store may have undone that drop, and the collection is then live, or has been
+// dropped at another time. The note then reaches only to the drop, or to its own time if an older program made the drop.
+func limitToDrop(position, droppedAt, notedAt hlc.Timestamp, now admin.Relative) hlc.Timestamp {
+	sameDrop := now.DroppedAt == droppedAt && (now.Dropped || droppedAt != 0)
+	if position != hlc.Max || sameDrop {
+		return position
+	}
+	return cmp.Or(droppedAt, notedAt)
 }
 
 // mayFollow reports whether m may be no older than another backup. Their times alone cannot
@@ -84,9 +108,12 @@ func (m *Manifest) mayFollow(other *Manifest) bool {
 		return true
 	}
 	for _, r := range other.Related {
+		if r.GlobalID() != id {
+			continue
+		}
 		// A dropped collection's position says nothing, since a rollback of the store may have undone the drop.
-		if position, noted := m.position(r.Relative); r.GlobalID() == id && noted && position != hlc.Max {
-			return position >= other.Time
+		if noted, ok := m.note(r.Relative); ok && noted.Position != hlc.Max {
+			return noted.Position >= other.Time
 		}
 	}
 	return !sameName || m.Sequence == other.Sequence
@@ -198,7 +225,7 @@ func parseManifest(name string, text []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("%s is damaged: it fails its checksum", name)
 	}
 	// This is as much as can be checked in a manifest that has none.
-	if position, ok := m.position(admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID}); !ok || position != m.Time {
+	if own, ok := m.note(admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID}); !ok || own.Position != m.Time {
 		return nil, fmt.Errorf("%s is damaged: it disagrees with itself about the backup's time", name)
 	}
 	for i := range m.Related {
@@ -343,6 +370,7 @@ func (j Job) positions(ctx context.Context, def *catalog.Collection) (related []
 		if err != nil {
 			return nil, err
 		}
+		r.Dropped, r.DroppedAt = reading.Through == hlc.Max, reading.DroppedAt // It may have been dropped since it was listed.
 		related = append(related, Related{Relative: r, Position: reading.Through})
 	}
 	return related, nil

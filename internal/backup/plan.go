@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,8 @@ type source struct {
 	atBackup hlc.Timestamp
 	// position is how far its deletes have been read.
 	position hlc.Timestamp
+	// droppedAt identifies the drop for which a position of hlc.Max stands. The drop may have come during the restore.
+	droppedAt hlc.Timestamp
 	// covered has the intervals for which other backups held all its deletes.
 	covered []takedown.Interval
 	// lost has the intervals that force-recover gave up, and that the plan's gaps allow for.
@@ -170,10 +173,13 @@ func (p *Plan) reflected(r admin.Relative) hlc.Timestamp {
 	if origin == nil || r.Since > origin.Opened {
 		return r.Since
 	}
-	if reused {
-		return max(r.Since, origin.Replayed[longID(r)])
+	replayed := func(id catalog.GlobalID) hlc.Timestamp {
+		return limitToDrop(origin.Replayed[id], origin.Drops[id], origin.Opened, r)
 	}
-	return max(r.Since, origin.Replayed[r.GlobalID()], origin.Replayed[longID(r)])
+	if reused {
+		return max(r.Since, replayed(longID(r)))
+	}
+	return max(r.Since, replayed(r.GlobalID()), replayed(longID(r)))
 }
 
 // longID stands for a collection whose ID another has taken, or may yet take, after a rollback of the store.
@@ -215,7 +221,7 @@ func (p *Plan) sourceAt(key catalog.GlobalID, r admin.Relative) *source {
 	if known && r.Name == p.target {
 		s.start = p.reflected(r)
 	}
-	s.position = s.start
+	s.position, s.droppedAt = s.start, r.DroppedAt
 	s.abandoned = r.Restored && slices.Contains(p.Ignore, r.Name)
 	p.sources[key] = s
 	return s
@@ -259,8 +265,9 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 		if !kept || e.Time <= s.start || e.Time > p.Until {
 			continue
 		}
-		// A delete that came before the backup, yet takes the backed-up collection for dropped, knew another by that ID.
-		if s.forgotten && e.Time <= s.atBackup && logs.positionIn(logs.writesIn, e).Time == hlc.Max {
+		// A delete that came before the backup, yet takes the backed-up collection for dropped, knew another by that ID,
+		// or a drop that a rollback has undone.
+		if e.Time <= s.atBackup && logs.positionIn(logs.writesIn, e).Time == hlc.Max {
 			e.Positions = nil
 		}
 		if !p.loaded && (e.Time <= s.atBackup || logs.mayPrecede(e, p.Time)) {
@@ -322,16 +329,17 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 		Related
 		of *source
 	}
+	backups = slices.DeleteFunc(slices.Clone(backups), func(m *Manifest) bool {
+		return m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster // The rows had left that cluster before this backup was made.
+	})
+	states := lastNoted(backups)
 	var notes []note
 	for _, m := range backups {
-		if m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster {
-			continue // The rows had left that cluster before this backup was made.
-		}
 		for _, r := range m.Related {
 			if !p.RelatedTo(r.Relative) {
 				continue // It is related only to a namesake.
 			}
-			s := p.notedSource(r.Relative)
+			s := p.notedSource(states.update(r.Relative))
 			s.outlivedBackup = s.outlivedBackup || m.mayFollow(p.Manifest) && !p.restoredAfter(m)
 			notes = append(notes, note{m, r, s})
 		}
@@ -345,10 +353,57 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 			}
 		}
 		if !s.abandoned && n.Position > s.start && p.replayCopy(ctx, n.in, n.Related, s) {
-			s.covered = append(s.covered, n.Covered...)
+			reach := n.in.reach(n.Related, s.Relative)
+			for _, covered := range n.Covered {
+				s.covered = append(s.covered, takedown.Interval{After: covered.After, Through: min(covered.Through, reach)})
+			}
 		}
 	}
 	return ctx.Err()
+}
+
+// notedStates says whether the collections that some backups list were last seen live or dropped.
+// It stands in for the catalog, for those that the cluster does not know.
+type notedStates map[catalog.GlobalID][]notedState
+
+type notedState struct {
+	Related
+	// at is the collection's position if it was live, and otherwise the time of its drop.
+	at hlc.Timestamp
+}
+
+func lastNoted(backups []*Manifest) notedStates {
+	states := notedStates{}
+	for _, m := range backups {
+		for _, r := range m.Related {
+			state := notedState{r, r.Position}
+			if r.Position == hlc.Max {
+				state.at = cmp.Or(r.DroppedAt, m.Time)
+			}
+			if last := states.find(r.Relative); last == nil {
+				states[r.GlobalID()] = append(states[r.GlobalID()], state)
+			} else if state.at > last.at || state.at == last.at && r.Position == hlc.Max {
+				*last = state
+			}
+		}
+	}
+	return states
+}
+
+func (states notedStates) find(r admin.Relative) *notedState {
+	same := states[r.GlobalID()]
+	if i := slices.IndexFunc(same, func(state notedState) bool { return state.Is(r) }); i >= 0 {
+		return &same[i]
+	}
+	return nil
+}
+
+// update returns one backup's description of a collection, with the state in which it was last seen.
+func (states notedStates) update(r admin.Relative) admin.Relative {
+	if last := states.find(r); last != nil {
+		r.Dropped, r.DroppedAt = last.Position == hlc.Max, last.DroppedAt
+	}
+	return r
 }
 
 // restoredAfter reports whether the backed-up collection was restored after m was made. A backup lists every
@@ -426,6 +481,9 @@ func (j Job) replayCluster(ctx context.Context, p *Plan, target catalog.ID) (gap
 		}
 		s.lost = append(s.lost, reading.Lost...)
 		s.position = max(s.position, reading.Through)
+		if reading.Through == hlc.Max {
+			s.droppedAt = reading.DroppedAt
+		}
 		s.abandoned = slices.ContainsFunc(reading.Gaps, func(gap takedown.Interval) bool { return gap.Through == hlc.Max })
 	}
 	return gaps, nil
@@ -499,4 +557,21 @@ func (p *Plan) replayedByTarget() map[catalog.GlobalID]hlc.Timestamp {
 		}
 	}
 	return replayed
+}
+
+// dropsAmong returns the drop for which each position of hlc.Max in replayedByTarget stands.
+func (p *Plan) dropsAmong(replayed map[catalog.GlobalID]hlc.Timestamp) map[catalog.GlobalID]hlc.Timestamp {
+	drops := map[catalog.GlobalID]hlc.Timestamp{}
+	for id, position := range replayed {
+		var at hlc.Timestamp
+		if s := p.sources[id]; s != nil {
+			at = s.droppedAt
+		} else {
+			at = p.Collection.Origin.Drops[id] // The position was inherited.
+		}
+		if position == hlc.Max && at != 0 {
+			drops[id] = at
+		}
+	}
+	return drops
 }

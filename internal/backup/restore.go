@@ -113,6 +113,7 @@ func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) 
 		Target: def.ID, Backup: p.Snapshot, Until: p.Until,
 		Positions: map[catalog.GlobalID]hlc.Timestamp{}, Replayed: p.replayedByTarget(),
 	}
+	f.Drops = p.dropsAmong(f.Replayed)
 	for id, s := range p.sources {
 		f.Positions[id] = s.position
 		if s.abandoned {

@@ -90,12 +90,20 @@ func (p *Plan) addCopiedWrites(ctx context.Context, deletesIn admin.Relative, q 
 			continue
 		}
 		// If the backup does not list the collection, whatever it says of that ID is about another, or takes it for a dropped one.
-		_, listed := m.position(deletesIn)
+		noted, listed := m.note(deletesIn)
+		// If a rollback has undone a drop that it lists, its writes follow only the deletes from before that drop.
+		reach := m.reach(noted, deletesIn)
+		dropUndone := reach != noted.Position
 		intact := true
 		for _, part := range m.Writes.Checkpoints {
 			var checkpoints map[catalog.ID]takedown.Checkpoints
 			data, err := m.get(ctx, p.store, part)
 			intact = intact && err == nil && json.Unmarshal(data, &checkpoints) == nil
+			if dropUndone {
+				for i, c := range checkpoints[q.DeletedIn] {
+					checkpoints[q.DeletedIn][i].Deletes = min(c.Deletes, reach)
+				}
+			}
 			if listed {
 				answer.Checkpoints = takedown.NewCheckpoints(append(answer.Checkpoints, checkpoints[q.DeletedIn]...)...)
 			}
@@ -117,9 +125,11 @@ func (p *Plan) addCopiedWrites(ctx context.Context, deletesIn admin.Relative, q 
 				entries, err = takedown.Unmarshal(data)
 			}
 			intact = intact && err == nil
-			if !listed {
-				for i := range entries {
+			for i, e := range entries {
+				if id := uint64(deletesIn.ID); !listed {
 					entries[i].Positions = nil
+				} else if dropUndone && e.Positions.Of(id).Time == hlc.Max {
+					entries[i].Positions = &takedown.Positions{Catalog: e.Positions.Catalog, Live: []takedown.Position{{Collection: id, Time: reach, Current: true}}}
 				}
 			}
 			if err := visit(slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time > through })); err != nil {

@@ -86,6 +86,8 @@ type Origin struct {
 	Opened hlc.Timestamp `json:",omitempty"`
 	// Replayed says, for each related collection, up to when its deletes are reflected here.
 	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	// Drops has the DroppedAt of each collection for which Replayed has hlc.Max. That entry holds only while that drop does.
+	Drops map[GlobalID]hlc.Timestamp `json:",omitempty"`
 	// Follows says how far some related collections' logs had got before this one was created.
 	// It lists only those whose deletes until then are not all reflected here.
 	Follows map[ID]hlc.Timestamp `json:",omitempty"`

@@ -26,7 +26,7 @@ type History struct {
 }
 
 // Through returns the last definition, up to a version, of each collection, by rising ID. They
-// lack their schemas, and their notes but for Created. A version that is lost or damaged may have created a collection
+// lack their schemas, and their notes but for Created and DroppedAt. A version that is lost or damaged may have created a collection
 // that no other mentions, which is returned with only its ID.
 func (h *History) Through(ctx context.Context, store blob.Store, version uint64) ([]*Collection, error) {
 	return h.read(ctx, store, version, false)
@@ -94,7 +94,7 @@ func (h *History) add(version uint64, c *Catalog) {
 	}
 	for _, def := range c.Collections {
 		if known := h.last[def.ID]; next || known == nil || known.Name == "" {
-			h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin, Notes: def.creationNotes()}
+			h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin, Notes: def.historyNotes()}
 		}
 	}
 }

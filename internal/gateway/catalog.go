@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/catalog"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/failure"
+	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/snapshot"
@@ -280,11 +281,23 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 		if marked == nil {
 			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
 		}
-		marked.Epoch = catalog.DropEpoch
+		marked.MarkDropped(g.dropTime(def))
 		c.RecordDrop(def.Name, call)
 		return nil
 	})
 	return marked, err
+}
+
+// dropTime returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
+func (g *Gateway) dropTime(def *catalog.Collection) hlc.Timestamp {
+	at := hlc.At(time.Now())
+	if c := (*g.open.Load())[def.ID]; c != nil {
+		for _, mirror := range c.logs.Mirrors() {
+			_, newest := mirror.Bounds()
+			at = max(at, newest)
+		}
+	}
+	return at
 }
 
 // change publishes the next catalog and tells the other nodes.
