@@ -111,9 +111,13 @@ func (m *Manifest) mayFollow(other *Manifest) bool {
 		if r.GlobalID() != id {
 			continue
 		}
-		// A dropped collection's position says nothing, since a rollback of the store may have undone the drop.
-		if noted, ok := m.note(r.Relative); ok && noted.Position != hlc.Max {
+		noted, ok := m.note(r.Relative)
+		if ok && noted.Position != hlc.Max {
 			return noted.Position >= other.Time
+		}
+		// A backup of a collection that is later than its drop was made after a rollback had undone that drop.
+		if ok && noted.DroppedAt != 0 {
+			return noted.DroppedAt >= other.Time
 		}
 	}
 	return !sameName || m.Sequence == other.Sequence

@@ -148,6 +148,9 @@ func TestAForgottenCopysTakedownCountsThoughTheBackupsClockWasAhead(t *testing.T
 		"the copy's origin": func(later *Manifest) { later.Collection.Origin.BackupTime = m.Time },
 		"the sequence":      func(later *Manifest) { later.Collection.Name, later.Sequence = "c", 2 },
 		"nothing":           func(*Manifest) {},
+		"the time of a drop": func(later *Manifest) {
+			later.Related = append(later.Related, Related{Relative: droppedAt(m.subject(), m.Time), Position: hlc.Max})
+		},
 		"a drop": func(later *Manifest) {
 			later.Related = append(later.Related, Related{Relative: m.subject(), Position: hlc.Max})
 		},

@@ -114,3 +114,21 @@ def test_later_backup_copies_the_takedowns_of_a_copy_whose_drop_was_rolled_back(
     done = k.cli("restore", "c", place, "--backup", backup, "--as", "new", check=False)
     assert done.returncode == 0, f"the restore was refused: {done.stdout}"
     assert live(k, "new") == [key for key in range(20) if key != 7], f"a takedown was undone, or a row is missing: {done.stdout}"
+
+
+@bug(201)
+def test_lost_copy_spares_a_row_written_after_the_rollback(up):
+    """Service moves to a copy, and c is dropped. Key 7 is deleted in the copy, which is backed up. A rollback brings c back and loses the copy.
+    Key 7 is listed anew in c, which is backed up. That row was live in the backup and has never been deleted, so a restore has it."""
+    k = up()
+    _, place = listed_and_backed_up(k), k.dir / "backups"
+    folders = save(k, "machines")
+    k.cli("restore", "c", place, "--as", "copy")
+    call(k, "collections/drop", collectionName="c")
+    call(k, "entities/delete", collectionName="copy", filter="id in [7]")
+    k.cli("backup", "copy", place)
+    roll_back(k, folders)
+    call(k, "entities/upsert", collectionName="c", data=[row(7, edition=2)])
+    k.cli("backup", "c", place)
+    restore(k, "c", place, "--as", "new")
+    assert live(k, "new") == list(range(20)), "the restore left out a row that was written after the rollback, and never deleted"
