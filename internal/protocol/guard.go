@@ -21,6 +21,10 @@ const MaxRetryLife = 5 * time.Minute
 // deletes that overtook it. Refusing those would fail ordinary concurrent calls.
 const RaceWindow = 200 * time.Millisecond
 
+// LateMargin is by how much an insert's send time must precede a delete's for it
+// to count as late. It allows for the skew between two clients that run NTP.
+const LateMargin = 250 * time.Millisecond
+
 // Guard says how old a write may be, so that a delayed or resent one does not undo a later one.
 // A shard answers Superseded, and applies nothing, if any of these holds:
 //

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/hlc"
 	"github.com/parcelbright/tidewater/internal/lastwrite"
@@ -10,12 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
-const (
-	raceWindow = protocol.RaceWindow
-	// lateMargin is by how much an insert's sending must precede a delete's for it
-	// to count as late. It allows for the skew between two clients that run NTP.
-	lateMargin = 250 * time.Millisecond
-)
+const raceWindow, lateMargin = protocol.RaceWindow, protocol.LateMargin
 
 // lateCheck applies protocol.Guard to the attempts of one entry.
 type lateCheck struct {

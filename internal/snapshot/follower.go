@@ -242,7 +242,13 @@ func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.
 			w.ResentAge = max(now-w.Retry.ResentSince.Sub(f.origin), 1)
 		}
 		if w.Retry.Sent != 0 {
-			w.SentAge = max(time.Since(w.Retry.Sent.Time()), 1)
+			sent := w.Retry.Sent.Time()
+			w.SentAge = time.Since(sent)
+			if w.SentAge < -protocol.LateMargin {
+				// This wall clock may have been set back, so go by what it would read if it had not been.
+				w.SentAge = f.origin.Round(0).Add(now).Sub(sent)
+			}
+			w.SentAge = max(w.SentAge, 1)
 		}
 		call = m.Write(now, w, result.keep)
 	})

@@ -229,7 +229,9 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 		}
 		if p.call.sentAge != 0 && p.call.sentAge <= protocol.SendTimeLife && p.attempts == 0 && !p.Takedown {
 			// The log's clock may be slow, and this gateway's may be. The earlier time lets no takedown be undone.
-			p.Sent = min(p.Sent, l.logTimeAt(p.call.started-p.call.sentAge))
+			// The shard adds the margin in the log's time, which runs at half speed after its clocks have been set back.
+			marginEnds := l.logTimeAt(p.call.started - p.call.sentAge + protocol.LateMargin)
+			p.Sent = min(p.Sent, l.logTimeAt(p.call.started-p.call.sentAge), marginEnds.Add(-protocol.LateMargin))
 		}
 		if p.attempts == 0 {
 			p.Guard.Watched = l.watched

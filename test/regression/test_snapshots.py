@@ -1,5 +1,5 @@
 """What a read sees: snapshots, iterators, drops and deletes by filter."""
-import ctypes, platform, re, struct, time
+import ctypes, http.client, json, platform, re, struct, time
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGSTOP
 
@@ -256,3 +256,43 @@ def test_customized_read_without_a_timestamp(up):
     finally:
         for node in k.streams:
             k.signal(node, SIGCONT)
+
+
+def held_inserts_after_a_step_back(up, with_gateway, step=5, longer=0):
+    """A proxy holds a REST insert that has a right send time. Its key is taken down 0.3 to 1 s after it was sent, and then it is delivered."""
+    k = up()
+    create(client := k.client(1))
+    client.insert("c", [row(key) for key in range(12)])
+    time.sleep(1)
+    for node in k.streams + ["gateway-1"] * with_gateway:
+        stop(k, node)
+        shift_clock(k, node, REALTIME, -step)
+        k.signal(node, SIGCONT)
+    time.sleep(1.5)
+    held = dict(enumerate([0.35, 0.45, 1] * 2))
+    for key, delay in held.items():
+        proxy = http.client.HTTPConnection(k.gateways[0], timeout=10)
+        post = lambda route, body, headers={}: (proxy.request("POST", "/v2/vectordb/entities/" + route, json.dumps({"collectionName": "c", **body}), headers), proxy.getresponse().read())
+        post("get", {"id": [key]})
+        sent = {"client-request-unixmsec": str(int(time.time() * 1000))}
+        time.sleep(delay)
+        client.delete("c", ids=[key])
+        time.sleep(longer)
+        post("insert", {"data": [{"id": key, "vector": [1, 2, 3, 4]}]}, sent)
+    back = {key: held[key] for key in ids(client) if key in held}
+    assert not back, f"these keys are back, after inserts that were held so long: {back}"
+
+
+@bug(220)
+def test_dated_rest_insert_after_the_logs_clocks_are_set_back(up):
+    held_inserts_after_a_step_back(up, with_gateway=False)
+
+
+@bug(220)
+def test_dated_rest_insert_after_every_clock_is_set_back(up):
+    held_inserts_after_a_step_back(up, with_gateway=True)
+
+
+@bug(221)
+def test_dated_rest_insert_that_is_held_for_longer_than_the_clocks_are_slow(up):
+    held_inserts_after_a_step_back(up, with_gateway=True, step=2, longer=2)
