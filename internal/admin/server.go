@@ -83,6 +83,7 @@ func (s *Server) Handler() http.Handler {
 	route("holdings", true, decoded(s.holdings))
 	route("describe", s.Gateway != nil, decoded(s.describe))
 	route("create", s.Gateway != nil, decoded(s.create))
+	route("clock", s.Gateway != nil, decoded(s.readClock))
 	route("write", s.Gateway != nil, decoded(s.write))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))

@@ -79,6 +79,8 @@ type writeRequest struct {
 	Deletes    []byte // if there are any
 	Restore    bool
 	Retry      snapshot.Retry
+	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
+	Began *clockReading
 }
 
 const (
@@ -86,12 +88,15 @@ const (
 	writePatience = time.Minute
 	// pause separates two attempts, or two polls.
 	pause = 100 * time.Millisecond
+	// closeWait is how soon the end of a connection follows its request, if the command has given up.
+	closeWait = 25 * time.Millisecond
 	// keysPerDelete keeps a request far below maxRequest, even with long keys.
 	keysPerDelete = 512
 )
 
 // Write upserts rows, which must be valid. If def is that of a collection being
-// restored, the write counts as the restore's own.
+// restored, the write counts as the restore's own. Any other fails if it is held
+// up and one of its keys is deleted meanwhile, and some of its rows may then have applied.
 func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) error {
 	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)})
 }
@@ -113,10 +118,17 @@ func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []sche
 func (c Client) write(ctx context.Context, request writeRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
-	request.Retry = snapshot.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}
+	began := time.Now()
+	request.Retry = snapshot.Retry{Expiry: hlc.At(began.Add(writePatience))}
 	rand.Read(request.Retry.ID[:])
 	for {
-		err := c.call(ctx, "write", request, nil, nil)
+		var err error
+		if request.Rows != nil && !request.Restore {
+			request.Began, err = c.readingAt(ctx, began)
+		}
+		if err == nil {
+			err = c.call(ctx, "write", request, nil, nil)
+		}
 		passing := []failure.Code{failure.Overloaded, failure.Unavailable, failure.Unknown}
 		if !slices.Contains(passing, failure.CodeOf(err)) || wait.Sleep(ctx, pause) != nil {
 			return err
@@ -125,7 +137,7 @@ func (c Client) write(ctx context.Context, request writeRequest) error {
 }
 
 func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
-	m, def := gateway.Mutation{Retry: r.Retry, Restore: r.Restore}, s.State.Catalog().Get(r.Collection)
+	m, def := gateway.Mutation{Restore: r.Restore}, s.State.Catalog().Get(r.Collection)
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
 	}
@@ -140,6 +152,39 @@ func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
 	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
 		return failure.Invalid.Errorf("these are not rows of collection %q", def.Name)
 	}
-	_, err := s.Gateway.Write(ctx, def.ID, m)
+	write := func(retry snapshot.Retry) error {
+		m.Retry = retry
+		_, err := s.Gateway.Write(ctx, def.ID, m)
+		return err
+	}
+	if r.Restore {
+		// No client can write until every batch has applied, and from then on its ID stops a late copy.
+		return write(r.Retry)
+	}
+	return r.writeImported(ctx, write)
+}
+
+// writeImported gives a batch of an import the guard of any other upsert that may have been held up. It never
+// follows a delete that overtook it, and it replaces a newer row only if its command is still waiting.
+func (r writeRequest) writeImported(ctx context.Context, write func(snapshot.Retry) error) (err error) {
+	retry := r.Retry
+	if r.Began == nil {
+		retry.Sent = retry.Expiry.Add(-writePatience) // by the command's own clock
+		err = write(retry)
+	} else if retry.Earliest, err = r.Began.moment(); err == nil {
+		late := retry
+		late.Late = true
+		err = write(late)
+		if errors.Is(err, snapshot.ErrSuperseded) && wait.Sleep(ctx, closeWait) == nil {
+			err = write(retry)
+		}
+	}
+	if errors.Is(err, snapshot.ErrSuperseded) {
+		return errBatchOvertaken
+	}
 	return err
 }
+
+// errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
+var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
+	"it may have been written; importing it again brings back such a row, unless you first remove it from the file")
