@@ -80,6 +80,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	var free hlc.Timestamp
 	if keyed {
+		call.setFormerID(c, rows.Keys, &rows)
 		call.identify(keyedWrite, hashRows(c, &rows))
 	} else {
 		call.identify(unkeyedWrite, hashRows(c, &rows))
@@ -155,6 +156,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	keys, _, sufficient := which.Keys()
 	switch {
 	case sufficient:
+		call.setFormerID(c, keys, nil)
 		call.identify(keyedWrite, hashKeys(c, keys))
 	case call.Expiry != 0:
 		return nil, unsupported("a retry ID on a delete that does not simply list its keys")
