@@ -15,10 +15,10 @@ The gateway answered the retry with a schema mismatch before any guard had seen 
 
 ## Fix
 
-If an attempt with an old schema may be a retry, its keys are first put to the shards as a dry run, under its own guard. It is told of the mismatch only if that passes, and otherwise gets an unknown outcome.
+If an attempt with an old schema may be a retry, or was held up for over 200 ms, its keys are first put to the shards as a dry run, under its own guard. It is told of the mismatch only if that passes, and otherwise gets an unknown outcome.
 A shard dates inherited deletes before its log's first entry, which may be 200 ms too early, so the guard allows 250 ms for that. The first form of the fix did not, and failed half of its runs.
 
-Tidewater's own client and REST send no schema, and go by their send time. So for them a takedown within about 250 ms of the insert's sending still counts as concurrent with it, if the collection is then replaced before the retry.
+Tidewater's own client and REST send no schema. They are covered by their send time, and by the fix of [bug 235](bug-235-retry-id-across-a-recovery.md).
 
 ## Tests
 

@@ -251,3 +251,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [221](bug-221-send-time-against-slow-clocks.md) | A REST insert's delay is underestimated while the gateway's and the log's clocks are both slow | partly fixed |
 | [209](bug-209-late-batch-of-an-import.md) | A late batch of an import undid a takedown | fixed |
 | [210](bug-210-retry-id-across-an-upgrade.md) | A write with a retry ID applied twice across the upgrade from 624ed7e | fixed |
+| [235](bug-235-retry-id-across-a-recovery.md) | A write with a retry ID applied twice across a restore, a new collection or a forced recovery | fixed |

@@ -216,7 +216,8 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 	case c.Expiry != 0:
 		// An ID that is used again for another write must not make that one pass for applied.
 		binary.LittleEndian.PutUint64(c.ID[8:], binary.LittleEndian.Uint64(c.ID[8:])^content)
-		c.request ^= xxhash.Sum64(c.ID[:])
+		c.request ^= codec.Mix(xxhash.Sum64(c.ID[:]) + uint64(c.Expiry))
+		c.Unique = c.undatedBy != otherSDK || c.idAge >= protocol.FirstBackoff || c.sentAgo() >= nodeBackoff
 		switch since := c.arrived.Add(-protocol.MaxRetryLife); {
 		case c.takedown:
 			c.Sent = 0 // Dated by its first attempt, it would not stop the inserts that were sent while it was being resent.
@@ -225,10 +226,10 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 		case c.undatedBy == goSDK:
 			c.ResentSince = since
 		}
-		return
 	case c.sdk == nodeSDK && kind == keyedWrite:
 		binary.LittleEndian.PutUint64(c.ID[:], c.nodeCall)
 		binary.LittleEndian.PutUint64(c.ID[8:], content)
+		c.Unique = c.sentAgo() >= nodeBackoff
 	}
 	c.Fingerprint = max(c.request%protocol.FingerprintLimit, 1)
 	if c.sdk == nodeSDK && kind == unkeyedWrite && c.ResentSince.IsZero() {
@@ -237,7 +238,12 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 	}
 }
 
-// mayRestart reports whether this may be a retry that its SDK would replace with a new call, if it were told that the
+// sentAgo returns the best estimate of how long ago the call's send time was, or zero if it has none.
+func (c *writeCall) sentAgo() time.Duration {
+	return max(c.client.sentAgo, c.client.possibleDelay)
+}
+
+// mayRestart reports whether this may be a late or resent attempt that its SDK would replace with a new call, if it were told that the
 // schema has changed. That call would show neither its age nor its earlier attempts. If so, it sets the guard to allow for them.
 func (c *writeCall) mayRestart() bool {
 	switch {
@@ -246,10 +252,10 @@ func (c *writeCall) mayRestart() bool {
 			c.ResentSince = c.arrived.Add(-max(c.client.sentAgo, 0) - max(c.idAge, 0) - inheritedError)
 		}
 		return true
-	case c.sdk == goSDK:
-		return c.retries > 0
+	case c.sdk == goSDK && c.retries > 0, c.undatedBy == goSDK:
+		return true
 	}
-	return c.undatedBy == goSDK
+	return c.client.possibleDelay > protocol.RaceWindow
 }
 
 // worstCase returns the guard of the first step.
@@ -303,7 +309,7 @@ func (c *writeCall) submit(ctx context.Context, write func(snapshot.Retry) error
 		return judged{err}
 	}
 	err := write(c.verified())
-	c.stopped = errors.Is(err, snapshot.ErrSuperseded) && !c.ResentSince.IsZero()
+	c.stopped = errors.Is(err, snapshot.ErrSuperseded) && (!c.ResentSince.IsZero() || c.Unique)
 	c.challenge.Reason = ""
 	return c.report(ctx, err)
 }

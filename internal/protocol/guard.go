@@ -71,6 +71,9 @@ type GuardFlags struct {
 	// Unkeyed says that any repetition does harm, since it would write other keys: the
 	// call is an insert with auto IDs, or a delete by filter. With ResentSince, a repetition counts at any age.
 	Unkeyed bool
+	// Unique says that no other call has its Fingerprint, and that it may have been sent before. It is stopped if that is on record,
+	// which outlasts the log's memory of IDs: a forced recovery skips some, and a new collection inherits none.
+	Unique bool
 	// Restored says that the collection has a past in another cluster, of which this one has no record.
 	Restored bool
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
@@ -78,8 +81,8 @@ type GuardFlags struct {
 	DryRun bool
 }
 
-func (f *GuardFlags) all() [7]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun}
+func (f *GuardFlags) all() [8]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique}
 }
 
 // Encode implements codec.Encoder.

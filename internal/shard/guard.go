@@ -48,6 +48,11 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := guardedKeys(a)
 	c.flags, c.takedown, c.autoIDs = g.GuardFlags, a.Takedown, g.Unkeyed && !a.Takedown
+	if g.Unique {
+		if _, found := c.find(appliedCalls, g.Fingerprint, 0); found || c.recorded(appliedCalls) != 0 {
+			return true
+		}
+	}
 	if g.ResentSince != 0 {
 		since := g.ResentSince
 		if g.AnyAge || g.Unkeyed {

@@ -7,7 +7,7 @@ import pytest
 from pymilvus import Collection
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import background, node_sdk
+from scenarios import background, node_sdk, rows_within
 from test_retries import NODE_SELLER, CallProxy, HoldingRelay, Relay, orm, take_down_once_listed
 
 NODE_UPSERTER = """
@@ -229,3 +229,64 @@ def test_stuck_attempt_of_a_call_that_gave_up(up, sdk):
     time.sleep(1)
     price = other.query("c", "id == 1", ["price"], consistency_level="Strong")[0]["price"]
     assert price == 30, "an acknowledged upsert was overwritten by an attempt at a call that had failed before it began"
+
+
+@bug(235)
+@pytest.mark.parametrize("caller", ["pymilvus", "first_send_time"])
+@pytest.mark.parametrize("between", ["force_sealed", "force_unsealed", "restore"])
+def test_retry_id_across_a_recovery(up, between, caller):
+    k = up()
+    client = k.client()
+    create(client)
+    client.insert("c", [row(0)])
+    k.cli("backup", "c", k.dir / "backups")
+    *lost, survivor = k.replicas()
+    if between.startswith("force"):
+        k.kill(survivor)  # so that it is behind
+    name, now = uuid.uuid4().hex, int(time.time() * 1000)
+    if caller == "pymilvus":  # with no time of the call
+        upsert = lambda: client.upsert("c", [row(1)], timeout=20, client_request_id=f"tidewater-retry:{name}:{now + 90_000}")
+    else:
+        headers = {"tidewater-retry-id": name, "tidewater-retry-expiry": str(now + 90_000), "client-request-unixmsec": str(now)}
+        upsert = lambda: k.rest("entities/upsert", {"collectionName": "c", "data": [row(1)]}, headers=headers)
+    upsert()  # Its reply is taken to be lost.
+    time.sleep(1)
+    client.delete("c", ids=[1])
+    if between == "force_sealed":
+        client.flush("c", timeout=30)
+    if "force" in between:
+        for node in lost:
+            k.kill(node)
+        if not k.alive(survivor):
+            k.start(survivor)
+            time.sleep(1)
+        print(k.cli("force-recover", "--accept-data-loss").stdout)
+    elif between == "restore":
+        client.drop_collection("c")
+        k.cli("restore", "c", k.dir / "backups")
+    assert rows_within(client, 30) == [0], "set-up: the recovery did not keep the takedown"
+    print("the retry returned", attempt(upsert))
+    assert ids(client) == [0], "the retry applied a second time, and undid the takedown"
+
+
+@bug(235)
+def test_resent_node_delete_after_a_drop(up):
+    """A delete applies, and its reply is lost. The collection is made anew, and the key is listed in it."""
+    folder, k = node_sdk(), up()
+    seller, relay = k.client(1), Relay(k.gateways[0])
+    create(seller)
+    seller.insert("c", [row(1), row(2)])
+    program = NODE_SELLER.replace("insert", "delete").replace("data: [{id: +key, vector: [1, 1, 0, 0]}]", "ids: [+key]")
+    moderator = k.spawn(["node", "-e", program, relay.address], cwd=folder, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    delete = lambda key: (moderator.stdin.write(b"%d\n" % key), moderator.stdout.readline())
+    delete(1)
+    assert ids(seller) == [2], "set-up: no delete"
+
+    def meanwhile():
+        assert eventually(lambda: not ids(seller)), "set-up: the delete did not apply"
+        seller.drop_collection("c")
+        create(seller)
+        seller.insert("c", [row(2, edition=2)])
+
+    relay.lose_reply(lambda: delete(2), meanwhile)
+    assert ids(seller) == [2], "the resent delete erased a row of the new collection"

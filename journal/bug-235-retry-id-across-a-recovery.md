@@ -1,0 +1,30 @@
+# Bug 235: a write with a retry ID applied twice across a restore, a new collection or a forced recovery
+
+State: fixed
+
+Found by: independent testers of the operators' tools and of the clients.
+
+## How it showed
+
+An upsert with a retry ID applied, and its row was taken down. The collection was dropped and restored, or `force-recover` went on from a replica that was behind and kept the takedown. The same call then succeeded again, and the row came back.
+Likewise a resent Node delete erased a row of a collection that had been created anew.
+
+## Cause
+
+Retry IDs live only in a log's state. A new collection has none of them, and a forced log lacks those of the interval that it skipped. These calls left nothing in the record of last writes, which does survive.
+
+## Fix
+
+Such a call now leaves a fingerprint of its ID, its expiry and its request. An attempt that may be a retry is stopped, with an unknown outcome, if its ID is not known and that fingerprint is on record.
+An attempt may be a retry if its send time is over 17 ms old (200 ms over REST), or if it comes from pymilvus and its ID is over 10 ms old or undated, or if the Go SDK says so.
+
+A REST or plain gRPC caller that repeats an ID with no send time, or with a new one, shows none of those signs and is not checked. [The guide](../docs/compatibility.md#retry-ids) says to repeat the first send time.
+Nor is a call stopped if the record cannot be read, or if the forced recovery gave up the call itself. Its send time still keeps it from undoing a takedown.
+
+## Tests
+
+`test_retry_id_across_a_recovery` and `test_resent_node_delete_after_a_drop`.
+
+## Cost
+
+The record grows by one entry for each write with a retry ID, and an attempt that may be a retry is looked up in it. A guard has one more flag.
