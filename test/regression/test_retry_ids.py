@@ -244,8 +244,9 @@ def test_retry_id_across_a_recovery(up, between, caller):
     if between.startswith("force"):
         k.kill(survivor)  # so that it is behind
     name, now = uuid.uuid4().hex, int(time.time() * 1000)
-    if caller == "pymilvus":  # with no time of the call
-        upsert = lambda: client.upsert("c", [row(1)], timeout=20, client_request_id=f"tidewater-retry:{name}:{now + 90_000}")
+    if caller == "pymilvus":
+        made = f":{now}" if between == "force_unsealed" else ""  # If the call itself is given up, only its time shows that it is old.
+        upsert = lambda: client.upsert("c", [row(1)], timeout=20, client_request_id=f"tidewater-retry:{name}:{now + 90_000}{made}")
     else:
         headers = {"tidewater-retry-id": name, "tidewater-retry-expiry": str(now + 90_000), "client-request-unixmsec": str(now)}
         upsert = lambda: k.rest("entities/upsert", {"collectionName": "c", "data": [row(1)]}, headers=headers)
@@ -276,7 +277,7 @@ def test_resent_node_delete_after_a_drop(up):
     seller, relay = k.client(1), Relay(k.gateways[0])
     create(seller)
     seller.insert("c", [row(1), row(2)])
-    program = NODE_SELLER.replace("insert", "delete").replace("data: [{id: +key, vector: [1, 1, 0, 0]}]", "ids: [+key]")
+    program = NODE_SELLER.replace("insert", "deleteEntities").replace("data: [{id: +key, vector: [1, 1, 0, 0]}]", "expr: `id in [${key}]`")
     moderator = k.spawn(["node", "-e", program, relay.address], cwd=folder, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     delete = lambda key: (moderator.stdin.write(b"%d\n" % key), moderator.stdout.readline())
     delete(1)
