@@ -252,3 +252,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [209](bug-209-late-batch-of-an-import.md) | A late batch of an import undid a takedown | fixed |
 | [210](bug-210-retry-id-across-an-upgrade.md) | A write with a retry ID applied twice across the upgrade from 624ed7e | fixed |
 | [235](bug-235-retry-id-across-a-recovery.md) | A write with a retry ID applied twice across a restore, a new collection or a forced recovery | fixed |
+| [211](bug-211-import-of-wide-deltas.md) | Import stored wrong numbers from a 32-bit column that DuckDB had delta-encoded | fixed |

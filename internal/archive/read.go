@@ -47,6 +47,10 @@ func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error
 	if err != nil {
 		return err
 	}
+	err = checkDeltas(f.file)
+	if err != nil {
+		return err
+	}
 	reader := parquet.NewGenericReader[any](f.file)
 	defer reader.Close()
 	batch, size, buffer := &schema.Rows{}, 0, make([]parquet.Row, 64)

@@ -1,5 +1,6 @@
 """Values and filters mean what their writer meant."""
 import uuid
+from pathlib import Path
 
 import grpc
 import pyarrow as pa
@@ -134,6 +135,19 @@ def test_import_does_not_mangle_binary_columns(up):
     if k.cli("import", "c", file, check=False).returncode == 0:
         first, second = (r["seller"] for r in client.query("c", "id >= 0", ["seller"], consistency_level="Strong"))
         assert first != second, f"the import succeeded, and two different sellers both became {first!a}"
+
+
+@bug(211)
+def test_import_of_32_bit_deltas_from_duckdb(up):
+    """DuckDB has delta-encoded a column of 32-bit hashes in 33 bits. The import stores the file's numbers, or refuses
+    the file and writes nothing. It accepts a file of 30-bit hashes."""
+    k, files = up(), Path(__file__).resolve().parents[2] / "internal/archive/testdata"
+    create(client := k.client())
+    for bits in (32, 30):
+        done = k.cli("import", "c", files / f"duckdb-{bits}-bit-hashes.parquet", check=False)
+        stored = {r["id"]: r["phash"] for r in client.query("c", "id >= 0", ["phash"], consistency_level="Strong")}
+        written = {} if done.returncode and bits == 32 else {key: key**3 * 2654435761 % 2**bits for key in range(100)}
+        assert stored == written, f"the import of {bits}-bit hashes exited with {done.returncode}, and the rows are not the file's"
 
 
 @bug(16)
