@@ -28,4 +28,4 @@ All that node's replicas are moved to spare nodes, and it is given no others unt
 
 ## Review
 
-See [the review of bugs 185 to 189](review-of-bugs-185-to-189.md).
+See [the review of bugs 185 to 189](review-of-bugs-185-to-189.md). This fix caused [bug 212](bug-212-bad-folder-stops-other-repairs.md).

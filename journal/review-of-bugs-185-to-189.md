@@ -15,4 +15,4 @@ The rest was only read.
   If it is slow at both, the permit stays in the store unused, and the command says wrongly that etcd was rebuilt.
 - Bug 187. A row without a tag takes the same path as one that is written to an empty collection, and a gateway files and searches its unsealed rows by the same cells.
 - Bug 189. A shortage of descriptors does not count as a failed disk, and any other error stops counting at the next successful try, 250 ms later. No replica is replaced
-  unless a majority of its shard is on other nodes. So a shard that has one dead replica and one on such a node is not repaired until either recovers, although it still works.
+  unless a majority of its shard is on other nodes. So a shard that has one dead replica and one on such a node is not repaired until either recovers, although it still works. That became [bug 212](bug-212-bad-folder-stops-other-repairs.md).

@@ -39,6 +39,7 @@ type Replicas struct {
 	missing map[transport.Addr]time.Time         // since when
 	voters  map[catalog.ShardID][]transport.Addr // as each shard's leader last reported them
 	leaders map[catalog.ShardID]transport.Addr
+	working map[catalog.ShardID][]transport.Addr // whose replicas last said that they serve, vote and can write
 
 	unreached map[transport.Addr]int       // surveys in a row in which no leader of its shards reached it
 	isolated  map[transport.Addr]time.Time // when each last counted as dead for that
@@ -50,9 +51,11 @@ type Replicas struct {
 // Observe takes what the stream nodes have just said.
 func (r *Replicas) Observe(said map[transport.Addr]protocol.Standings) {
 	r.voters, r.leaders = map[catalog.ShardID][]transport.Addr{}, map[catalog.ShardID]transport.Addr{}
+	r.working = map[catalog.ShardID][]transport.Addr{}
 	terms := map[catalog.ShardID]uint64{}
 	for addr, node := range said {
 		for _, s := range node.Replicas {
+			r.working[s.Shard] = append(r.working[s.Shard], addr)
 			if s.Leading && s.Term > terms[s.Shard] {
 				r.voters[s.Shard], r.leaders[s.Shard], terms[s.Shard] = s.Voters, addr, s.Term
 			}
@@ -103,6 +106,18 @@ func (r *Replicas) liveNodes(now time.Time, c *catalog.Catalog, members []meta.M
 	return live
 }
 
+// votingOnFailedDisks returns the nodes that are listed as having a failed disk, but whose replicas
+// of a shard still work. One bad folder or log is enough for a node to be listed.
+func (r *Replicas) votingOnFailedDisks(id catalog.ShardID, c *catalog.Catalog, members []meta.Member) (voting []transport.Addr) {
+	for _, node := range c.FailedDisks {
+		alive := slices.ContainsFunc(members, func(m meta.Member) bool { return m.Addr == node && m.Serves(meta.StreamRole) })
+		if alive && r.unreached[node] < isolatedAfter && slices.Contains(r.working[id], node) {
+			voting = append(voting, node)
+		}
+	}
+	return voting
+}
+
 // trusted returns the nodes that have not lately been isolated.
 func (r *Replicas) trusted(nodes []transport.Addr) []transport.Addr {
 	return slices.DeleteFunc(slices.Clone(nodes), func(m transport.Addr) bool { return !r.isolated[m].IsZero() })
@@ -148,25 +163,34 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 	load, zones := r.survey(now, c, live), meta.Zones(members)
 	for _, collection := range c.Collections {
 		for i, shard := range collection.Shards {
-			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(live, m) })
+			id := catalog.ShardID{Collection: collection.ID, Index: i}
+			failing := r.votingOnFailedDisks(id, c, members)
+			voting := slices.Concat(live, failing)
+			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(voting, m) })
 			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) || c.Drains(m) })
 			leaving := slices.Concat(dead, slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return !c.Drains(m) }))
+			failing = slices.DeleteFunc(failing, func(m transport.Addr) bool { return !slices.Contains(shard.Members, m) })
 			// Without a majority the log cannot change its members, and needs the dead back.
 			// After a forced recovery its voters are fewer than the catalog's members.
-			id := catalog.ShardID{Collection: collection.ID, Index: i}
-			hasMajority := majorityIn(live, shard.Members) || majorityIn(live, r.voters[id])
+			hasMajority := majorityIn(voting, shard.Members) || majorityIn(voting, r.voters[id])
 			if !hasMajority || len(spares) == 0 {
 				continue
 			}
 			var next Replacement
 			var ready bool
-			if len(leaving) > 0 {
+			switch {
+			case len(leaving) > 0:
 				next = Replacement{id, leaving[0], r.successor(leaving[0], shard.Members, spares, zones, load)}
 				ready = len(dead) == 0 || now.Sub(r.missing[dead[0]]) >= next.delay(shard.Members, zones)
-			} else {
+			case len(failing) > 0:
+				// A replica that works stays until all the others do. One that is silent may be about to be listed as dead, and need the spare more.
+				next = Replacement{id, failing[0], r.successor(failing[0], shard.Members, spares, zones, load)}
+				silent := slices.ContainsFunc(shard.Members, func(m transport.Addr) bool { return !slices.Contains(r.working[id], m) })
+				ready = !silent && now.Sub(r.missing[failing[0]]) >= next.delay(shard.Members, zones)
+			default:
 				next, ready = r.separate(id, shard.Members, spares, zones, load)
 			}
-			again = again || ready || len(leaving) > 0
+			again = again || ready || len(leaving) > 0 || len(failing) > 0
 			if ready {
 				load[next.New]++
 				due = append(due, next)

@@ -68,6 +68,34 @@ func TestAReplicaOnAFailedDiskMovesToAWorkingOne(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatWorksOnAFailedDiskVotesAndMovesLast(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		alive, working []transport.Addr
+		want           transport.Addr // to be replaced; a's disk is listed as failed
+	}{
+		{"the others work", []transport.Addr{"a", "b", "c"}, []transport.Addr{"a", "b", "c"}, "a"},
+		{"another is dead", []transport.Addr{"a", "b"}, []transport.Addr{"a", "b"}, "c"},
+		{"another is silent, but not yet listed as dead", []transport.Addr{"a", "b", "c"}, []transport.Addr{"a", "b"}, ""},
+		{"it does not work, and another is dead", []transport.Addr{"a", "b"}, []transport.Addr{"b"}, ""},
+		{"it has died since the survey, and another is dead", []transport.Addr{"b"}, []transport.Addr{"a", "b"}, ""},
+	} {
+		said := map[transport.Addr]protocol.Standings{}
+		for _, node := range test.working {
+			said[node] = protocol.Standings{Replicas: []protocol.Standing{{Shard: catalog.ShardID{Collection: 1}}}}
+		}
+		var replicas Replicas
+		replicas.Observe(said)
+		var got transport.Addr
+		for _, r := range dueAfterWait(&replicas, []transport.Addr{"a"}, append(test.alive, "d")...) {
+			got = r.Old
+		}
+		if got != test.want {
+			t.Errorf("%s: replaced %q, want %q", test.name, got, test.want)
+		}
+	}
+}
+
 func TestAForcedShardGetsNewReplicas(t *testing.T) {
 	var replicas Replicas
 	replicas.Observe(map[transport.Addr]protocol.Standings{

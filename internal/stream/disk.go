@@ -81,14 +81,13 @@ func (s *Server) diskProblems() (problems []protocol.Problem) {
 		if err := s.disk.lastError.Load(); err != nil {
 			cause = (*err).Error()
 		}
+		detail := fmt.Sprintf("logs cannot be written in %s (%s), so this node acknowledges no writes", s.Dir, cause)
 		for _, r := range s.all() {
 			if err := r.report().openError; errors.Is(err, shardlog.ErrBadFolder) {
-				cause = err.Error()
+				detail = fmt.Sprintf("a log's folder in %s cannot be listed (%v), so this node's replicas are moved to any spare nodes", s.Dir, err)
 			}
 		}
-		problems = append(problems, protocol.Problem{
-			Kind: "log_disk_failed", Detail: fmt.Sprintf("logs cannot be written in %s (%s), so this node acknowledges no writes", s.Dir, cause),
-		})
+		problems = append(problems, protocol.Problem{Kind: "log_disk_failed", Detail: detail})
 	}
 	var unopened []string
 	for _, r := range s.all() {

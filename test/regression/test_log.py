@@ -621,6 +621,43 @@ def test_replica_whose_folder_cannot_be_listed(up):
     assert eventually(lambda: k.status(damaged)["ready"], 60), f"the node has not recovered: {k.status(damaged).get('problems')}"
 
 
+@bug(212)
+def test_dead_replica_is_replaced_beside_a_node_with_one_bad_folder(up):
+    """A follower of c comes back with a file in place of another collection's folder, and its log of c intact. The other follower
+    dies, and two spare nodes start. c still has a majority, so both followers are replaced (P63)."""
+    k, spares = up(stream=5), ["stream-4", "stream-5"]
+    for node in spares:
+        k.kill(node)
+    time.sleep(7)  # so that they are listed as dead, and are given no replica
+    client, (leader, damaged, dead) = one_sealed_row(k)
+    create(client, "other", shards=1)
+    client.insert("other", [row(1)])
+    folder = f"shard-{client.describe_collection('other')['collection_id']}-0"
+    assert eventually(lambda: any(Path(k.nodes[damaged]["dir"]).rglob(folder))), "set-up: the node has no replica of the other collection"
+    k.kill(damaged)
+    folder, = Path(k.nodes[damaged]["dir"]).rglob(folder)
+    shutil.rmtree(folder)
+    folder.touch()
+    k.start(damaged)
+    started = time.monotonic()
+    assert eventually(lambda: "not a directory" in str(k.status(damaged)["problems"])), "set-up: the node does not report the folder"
+
+    def follows_again():
+        """After a start, a replica takes no entries and gives no votes until it has heard from every other voter."""
+        running = time.monotonic() - started
+        age = metric(k, damaged, "tidewater_stream_tick_age_seconds", 'shard="c/0"')
+        return age != 0 and age + 1 < running
+    assert eventually(follows_again, 30), "set-up: the restarted replica of c has applied no new entry"
+    k.kill(dead)
+    time.sleep(7)
+    for node in spares:
+        k.start(node)
+    assert comes_back(k, [1]), "set-up: c does not work"
+    assert eventually(lambda: dead not in k.replicas(), 40, every=1), "c works and has two spare nodes, but its dead replica has not been replaced"
+    assert eventually(lambda: set(k.replicas()) == {leader, *spares}, 40, every=1), "the replica beside the bad folder has not been moved"
+    assert comes_back(k, [1])
+
+
 @bug(194)
 def test_drop_of_a_collection_whose_replicas_always_panic(up):
     """Every replica of a shard panics whenever it starts. The operator follows docs/operations.md for a drop
