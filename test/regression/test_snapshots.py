@@ -207,6 +207,34 @@ def test_iterator_when_the_coordinators_clock_is_ahead(no_vector_cache, up):
     assert read == 2000
 
 
+@bug(213)
+def test_iterator_after_a_pause_of_its_gateway(up):
+    """Between two pages a gateway is paused for 6 s, while the collection is written through the other.
+    No node restarts, and the iterator is within all the listed limits, so it returns every row (P34)."""
+    k = up()
+    reader, writer = k.client(0), k.client(1)
+    create(writer)
+    writer.insert("c", [row(key) for key in range(1000)])
+    pages = reader.query_iterator("c", batch_size=100, filter="id >= 0")
+    seen = list(pages.next())
+    k.signal("gateway-1", SIGSTOP)
+    end, key = time.monotonic() + 6, 1000
+    while time.monotonic() < end:
+        attempt(writer.insert, "c", [row(key + i) for i in range(2000)])
+        key += 2000
+        time.sleep(0.1)
+    k.signal("gateway-1", SIGCONT)
+    time.sleep(2)
+    error = None
+    try:
+        while page := pages.next():
+            seen += page
+    except Exception as failure:
+        error = failure
+    assert error is None, f"the iterator failed after {len(seen)} of 1000 rows: {error}"
+    assert [r["id"] for r in seen] == list(range(1000))  # No message, because wrong rows are not the expected failure.
+
+
 @bug(46)
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_bounded_snapshot_after_an_outage(up, fault):
