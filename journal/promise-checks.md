@@ -520,3 +520,123 @@ There were 39 runs, with 959,691 calls and 641 faults, and 33 of them kept every
   The other 194, in `s3` 745839, were still waiting when every node was killed, 2.1 s after a pause of 35 s had ended. That run had two such pauses 2 s apart, which explains its larger count.
   Some reads that were sent in those two gaps failed too, since the next fault came before their answers. No read failed that did not overlap a fault.
 - Bugs 157 and 176 are open at this commit, although `bulk` and `loads` held.
+
+## b67bba4
+
+An independent tester ran every profile, and then mixes of their own. Each run had a random seed and two or three cores, with the nodes' folders in memory. The machine's other cores were busy.
+There were 76 runs, with 1,839,556 calls and 1,414 faults, and the checker passed 66 of them. **Three bugs are new, and one of them undoes a takedown.** The only other wrong answers were those of bugs 40 and 162.
+`back-to-back`, `storms` and `machines` ran twice, on different seeds. The two runs that the tester's own mistakes spoilt were made again once those were mended. Every run is listed.
+
+These lasted 90 s, or 20 s after the drills of `loads` and `programs`. `back-to-back` 274267 had two cores, and 450564 three.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| b67bba4 | `busy` | 883961 | 42,774 | 24 | held |
+| b67bba4 | `takedowns` | 455780 | 27,486 | 26 | held |
+| b67bba4 | `operations` | 883489 | 26,432 | 11 | held |
+| b67bba4 | `erasure` | 355884 | 42,393 | 31 | held |
+| b67bba4 | `s3` | 611249 | 20,126 | 13 | **P58.** 1,879 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| b67bba4 | `damage` | 331673 | 23,273 | 22 | held |
+| b67bba4 | `durability` | 244806 | 31,216 | 15 | **P58.** One pymilvus client could not connect, which looks like gRPC's backoff; see below |
+| b67bba4 | `storms` | 511328 | 21,145 | 50 | held |
+| b67bba4 | `callers` | 678105 | 22,546 | 22 | held |
+| b67bba4 | `machines` | 599311 | 30,874 | 22 | held |
+| b67bba4 | `catalog` | 428702 | 23,899 | 21 | held |
+| b67bba4 | `late-dated` | 14044 | 18,939 | 20 | held |
+| b67bba4 | `network` | 296255 | 20,384 | 17 | held |
+| b67bba4 | `long-no-meta` | 540673 | 50,847 | 2 | held |
+| b67bba4 | `zones` | 742663 | 22,450 | 19 | held |
+| b67bba4 | `s3`, with the default vector cache | 699310 | 26,605 | 13 | held |
+| b67bba4 | `timing` | 589250 | 14,585 | 13 | held |
+| b67bba4 | `back-to-back` | 274267 | 17,526 | 22 | **P54.** Bounded reads waited up to 1.5 s when a query node was lost just after another's cut had healed. New; see below |
+| b67bba4 | `slow-bulk` | 652219 | 16,502 | 9 | held |
+| b67bba4 | `retries` | 714028 | 21,690 | 20 | held |
+| b67bba4 | `balancer-auto` | 261665 | 23,412 | 20 | held |
+| b67bba4 | `clocks` | 556552 | 19,156 | 9 | held |
+| b67bba4 | `loads` | 697391 | 23,213 | 8 | held |
+| b67bba4 | `metrics` | 338008 | 23,287 | 19 | held |
+| b67bba4 | `slow` | 75796 | 14,896 | 7 | held |
+| b67bba4 | `bulk` | 582075 | 18,854 | 20 | held |
+| b67bba4 | `security` | 876482 | 19,081 | 20 | held |
+| b67bba4 | `back-to-back` | 450564 | 16,998 | 21 | held |
+| b67bba4 | `auto-strings` | 595105 | 24,615 | 18 | held |
+| b67bba4 | `twins` | 654554 | 22,259 | 25 | held |
+| b67bba4 | `late` | 61356 | 20,246 | 1 | **P42**, 998 times. Bug 40. **P21, P29 and P31** follow: with its 33 lingering inserts counted as concurrent with their takedowns, nothing was broken |
+| b67bba4 | `store` | 201311 | 21,680 | 16 | **P58.** 729 reads that need vectors failed or waited, as they must with the cache at zero. No other call did |
+| b67bba4 | `store`, with the default vector cache | 148562 | 28,064 | 14 | held |
+| b67bba4 | `strings` | 591423 | 24,719 | 22 | held |
+| b67bba4 | `wide` | 643936 | 19,233 | 21 | held |
+| b67bba4 | `balancer` | 47094 | 21,589 | 20 | held |
+| b67bba4 | `auto` | 739539 | 24,344 | 18 | held |
+| b67bba4 | `long-outage` | 131357 | 50,235 | 2 | held |
+| b67bba4 | `calm` | 757918 | 27,750 | 1 | held |
+| b67bba4 | `programs` | 673994 | 40,889 | 6 | **P35.** Under inserts, the Node SDK's iterator skipped 141 rows. [Bug 162](bug-162-node-iterator-under-inserts.md) |
+| b67bba4 | `storms` | 95072 | 20,370 | 50 | held |
+| b67bba4 | `machines` | 506097 | 30,772 | 14 | held |
+
+### The tester's own mixes
+
+These lasted 90 to 150 s. They add these to [the check](../test/promises/README.md):
+
+- **Keepers** are pymilvus clients that each own a collection, and so know exactly what every read must return. They have fields with defaults, Float, Int8 and Int16. They write up to 9,000 rows at once with retry IDs,
+  delete by keys and by filter, write between an iterator's pages, change the metric, drop and create again, and go on in restored copies.
+- **Harsher faults.** Every node is paused or stopped at once, or killed again and again as it starts. Leaders are struck in turn, logs are emptied in turn, and a power cut spares only a majority of the logs.
+  A second node fails during a replacement. Any of 14 steps is killed, or stalls across another fault. Processes can open no file, or their writes stop short.
+- **Reads are judged against each other**: one snapshot has one version of a key, and a key never returns to a version that it has left. This also passed on the first 39 records of the unchanged check, and it caught a falsified read.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| b67bba4 | `keepers` | 346210 | 14,290 | 15 | held, but for an iterator that failed within its limits, which the checker excuses (**P34**). New; see below |
+| b67bba4 | `keepers-harsh` | 468371 | 14,576 | 18 | held |
+| b67bba4 | `harsh` | 110749 | 23,211 | 15 | held |
+| b67bba4 | `spares` | 373693 | 23,480 | 13 | held |
+| b67bba4 | `keepers-harsh`, on S3, with its outages | 342528 | 16,184 | 12 | held |
+| b67bba4 | `harsh`, with six sellers and eight plays | 295537 | 18,358 | 13 | held |
+| b67bba4 | `keepers-harsh`, with every role in each process | 305086 | 24,804 | 13 | held |
+| b67bba4 | `harsh`, with auto IDs, behind a balancer | 966694 | 22,947 | 14 | held |
+| b67bba4 | `steps` | 683615 | 26,020 | 20 | held |
+| b67bba4 | `steps`, with every role in each process | 367169 | 40,004 | 14 | held |
+| b67bba4 | `keepers`, with tiny seals, storms and clock jumps | 664197 | 16,175 | 39 | held |
+| b67bba4 | `limits` | 811906 | 22,347 | 29 | held |
+| b67bba4 | `steps`, with 90,000 keys and a vector cache of 1 MiB | 258494 | 27,807 | 20 | held |
+| b67bba4 | `harsh`, with backups and restores | 606136 | 21,802 | 14 | held |
+| b67bba4 | `limits`, with every role in each process | 455539 | 20,698 | 1 | **P57**, by the tester's mistake: `lose-caches` emptied every log, since these machines have every role. No read was wrong |
+| b67bba4 | `keepers-harsh`, with default seals | 441373 | 14,789 | 15 | held |
+| b67bba4 | `bulk`, with the faults of `harsh` | 875693 | 18,962 | 13 | held |
+| b67bba4 | `limits`, with every role in each process, and `crash-and-wipe` for `lose-caches` | 471255 | 33,616 | 24 | held |
+| b67bba4 | `late-dated`, with real partitions, `harsh` faults and clock jumps | 557717 | 19,601 | 15 | **P42.** A held REST insert that had a send time undid a takedown, while clocks were set back. New; see below |
+| b67bba4 | `steps`, on S3, with lost packets and no files | 970730 | 23,773 | 19 | held |
+| b67bba4 | `spares`, with 12 stream and query nodes in zones, and `force-recover` | 615248 | 25,876 | 16 | held |
+| b67bba4 | `late-dated`, with only clock jumps, and no REST plays | 486608 | 29,406 | 32 | held |
+| b67bba4 | `keepers`, four on 2,000 keys, in storms | 145659 | 21,625 | 48 | **A fault of the check.** The keepers crashed on a batch larger than their range of keys. No promise was broken |
+| b67bba4 | `limits`, with default seals and lost or damaged disks | 265771 | 23,892 | 27 | held |
+| b67bba4 | `harsh`, with six sellers, clock jumps and outages of the store | 48096 | 27,437 | 16 | held |
+| b67bba4 | `keepers-harsh`, after the logs' clocks were an hour behind | 549666 | 18,472 | 10 | held |
+| b67bba4 | `harsh`, with near-duplicates of 768 dimensions and changes of metric | 759176 | 27,220 | 23 | held |
+| b67bba4 | `spares`, with four sellers and no keeper | 123107 | 23,909 | 14 | held |
+| b67bba4 | `keepers`, four on 2,000 keys, in storms | 310506 | 22,272 | 39 | held |
+| b67bba4 | `operations`, with a keeper | 730790 | 21,499 | 12 | held |
+| b67bba4 | `keepers`, with only outages of the store, index and meta nodes | 891910 | 18,518 | 12 | **P58.** Twice a pymilvus client could not connect, which looks like gRPC's backoff; see below |
+| b67bba4 | `limits`, with six sellers and backups | 917061 | 26,069 | 34 | held |
+| b67bba4 | `limits`, with auto IDs and four sellers | 362755 | 21,538 | 30 | held |
+| b67bba4 | `steps`, with auto IDs and six sellers | 817714 | 31,025 | 21 | held |
+
+### What broke
+
+- **A dated REST insert undoes a takedown while the logs' clocks are set back** (P42, P62; `late-dated` 557717). The insert was held for 0.3 s, and its row was still there in the closing audit. A test with no other fault set the stream nodes' clocks back by 5 s, and ran twice with the same result.
+  With the gateway's clock right, three of four inserts that were held for 0.3 or 0.45 s came back, and neither of two that were held for 1 s. The margin of 250 ms seems to be counted in the log's time, which then runs at half speed.
+  With the gateway's clock set back too, all six came back. None did with no step, with a step forward, or with only the gateway set back.
+- **Counts wait for a connection that is backing off** (P54; `back-to-back` 274267). A test dropped one query node's packets for about 2 s, and killed another 0.2 s after the first was ready. Bounded counts and queries then waited 1.2 to 1.3 s in five of seven tries, while searches were quick.
+  They did not wait after a gap of 3 s, or with no cut. The times fit TCP's backoff on the connection for slow reads, which is not proved. It resembles [bug 183](bug-183-read-is-hedged-only-once.md).
+- **An iterator fails after its gateway is paused or cut off for a few seconds** (P34; `keepers` 346210), although no node restarted and it is within every listed limit. A test with a pause of 6 s failed twice in two tries, and passed with no pause and with the other gateway paused.
+  No answer is wrong. The checker does not judge an iterator's failures, so other runs that held may have met this too.
+- **`durability` 244806 and `keepers` 891910.** About 4 s after every node had been down for 12 s, a pymilvus client behind a relay failed to connect, within 14 ms. In that moment the same gateway served over 40 other calls.
+  That looks like gRPC's backoff. The check excuses that only if the connection was refused, and a relay accepts it and hangs up. The check has not been changed.
+
+### What these runs could not check
+
+- No rule judged P45, P90 or P101. `tidewater reshard` does not exist, and P101 needs far more than these cores.
+- A killed process loses no unsynced data, so P1 and P2 were not checked against a power cut.
+- These were checked only in part: P10 (one shard only), P34 (its rows, and not its failures), P36, P37, P100 and P102 (small collections, for a short time), P51 (a limit of 5 minutes), P56 (the 90th percentile), P63 (no evening out),
+  P68 (no full disk), P91 (only SeaweedFS), P93 (never with `--accept-data-loss`) and P97 (no alerts).
+- The Node and Go SDKs only iterated, so P41, P42 and P44 were checked for pymilvus, REST and plain gRPC alone. No request was held for more than a few seconds, except by a fault.
