@@ -255,3 +255,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [211](bug-211-import-of-wide-deltas.md) | Import stored wrong numbers from a 32-bit column that DuckDB had delta-encoded | fixed |
 | [212](bug-212-bad-folder-stops-other-repairs.md) | One bad folder stopped the repair of its node's other shards | fixed |
 | [213](bug-213-iterator-after-a-paused-gateway.md) | An iterator fails after its gateway has been paused or cut off for a few seconds | open |
+| [215](bug-215-import-overwrote-auto-ids.md) | An import overwrote rows that were inserted with auto IDs while it ran | fixed |

@@ -40,6 +40,43 @@ func Open(r io.ReaderAt, size int64) (*File, error) {
 	return f, json.Unmarshal([]byte(text), &f.Collection)
 }
 
+// Keys passes to visit the key of each row of an exported file. It reads no other column.
+func (f *File) Keys(visit func(schema.Key)) error {
+	name := f.Collection.Schema.Key.Name
+	leaf, ok := f.file.Schema().Lookup(name)
+	if !ok {
+		return fmt.Errorf("the file has no column %q", name)
+	}
+	for _, group := range f.file.RowGroups() {
+		if err := readKeys(group.ColumnChunks()[leaf.ColumnIndex], visit); err != nil {
+			return fmt.Errorf("column %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) error {
+	reader := parquet.NewColumnChunkValueReader(chunk)
+	defer reader.Close()
+	buffer := make([]parquet.Value, 1024)
+	for {
+		n, err := reader.ReadValues(buffer)
+		for _, v := range buffer[:n] {
+			if v.Kind() == parquet.ByteArray {
+				visit(schema.Key{Str: string(v.ByteArray())})
+			} else {
+				visit(schema.Key{Int: v.Int64()})
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // Read passes the rows after the first skip to visit, which owns them, in order
 // and a batch at a time. Columns are matched to the fields of s by name.
 func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error) error {

@@ -64,7 +64,11 @@ func (j Job) Import(ctx context.Context, file *archive.File, skip int64) (done i
 	def, err := j.Gateway.Describe(ctx, j.Collection)
 	switch missing := errors.Is(err, failure.NotFound); {
 	case missing && file.Collection != nil:
-		def, err = j.Gateway.Create(ctx, j.Collection, file.Collection.ImportedAt(hlc.At(time.Now())), nil)
+		like := file.Collection.ImportedAt(hlc.At(time.Now()))
+		err = like.SkipImportedKeys(file.Keys)
+		if err == nil {
+			def, err = j.Gateway.Create(ctx, j.Collection, like, nil)
+		}
 	case missing:
 		err = fmt.Errorf("%w; create it first, since only a file from 'tidewater export' says how", err)
 	case err == nil && def.Restoring():

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+
+	"github.com/parcelbright/tidewater/internal/schema"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// noteAutoIDs is the note that carries a collection's highest auto ID into its backups and exports.
 	// It begins with that ID's high bits, which older programs used as the number of a block.
 	noteAutoIDs, noteShift = "auto_ids", 32
+	// noteImportedIDs is the ID after the highest key that an import was to write. See SkipImportedKeys.
+	noteImportedIDs = "imported_ids"
 	// foreignMargin, in a note's units, is room for a quarter of a million reservations.
 	foreignMargin = 1 << 14
 )
@@ -23,7 +27,7 @@ const (
 // collection of the cluster is given them, so an auto ID names the same row in every copy of a collection.
 func (c *Catalog) ReserveAutoIDs(def *Collection) (first, end int64) {
 	first, end = c.ReserveSpareAutoIDs(def)
-	def.noteAutoIDs(fmt.Sprint((end-1)>>noteShift, " ", end))
+	def.setNote(noteAutoIDs, fmt.Sprint((end-1)>>noteShift, " ", end))
 	return first, end
 }
 
@@ -35,9 +39,7 @@ func (c *Catalog) ReserveSpareAutoIDs(def *Collection) (first, end int64) {
 		// Older programs counted from 1 in each collection, and used up a version of the catalog for each step.
 		first = int64(c.Version) << noteShift
 	}
-	if noted := def.notedAutoIDs(); noted > (first-1)>>noteShift { // The collection came from another cluster.
-		first = (noted + 1) << noteShift
-	}
+	first = max(first, def.endOfAutoIDs()) // The collection may have come from another cluster.
 	c.NextAutoID = first + autoIDBlock
 	return first, c.NextAutoID
 }
@@ -46,19 +48,58 @@ func (c *Catalog) ReserveSpareAutoIDs(def *Collection) (first, end int64) {
 // that cluster gave out after the backup, so the collection goes on from a random point far beyond them.
 func (c *Collection) SkipForeignAutoIDs() {
 	if c.Schema.AutoID {
-		c.noteAutoIDs(fmt.Sprint(c.notedAutoIDs() + foreignMargin + rand.Int64N(foreignMargin)))
+		c.setNote(noteAutoIDs, fmt.Sprint(c.endOfAutoIDs()>>noteShift+foreignMargin+rand.Int64N(foreignMargin)))
 	}
 }
 
-func (c *Collection) notedAutoIDs() int64 {
-	text, _, _ := strings.Cut(c.Notes[noteAutoIDs], " ")
-	noted, _ := strconv.ParseInt(text, 10, 64) // 0 if there is none yet
-	return noted
+// SkipImportedKeys prepares a definition from an export, whose keys scan visits. The collection takes inserts while the import
+// runs, so its auto IDs must avoid the keys that are still to come. The file's notes do not tell of those from spare blocks or upserts.
+func (c *Collection) SkipImportedKeys(scan func(visit func(schema.Key)) error) error {
+	if !c.Schema.AutoID {
+		return nil
+	}
+	// Keys that are further ahead than a restore skips were chosen by clients. Following them could use up all the IDs.
+	end := c.endOfAutoIDs()
+	limit := end + 2*foreignMargin<<noteShift
+	err := scan(func(key schema.Key) {
+		if id := AutoIDOf(key); id < limit {
+			end = max(end, id+1)
+		}
+	})
+	c.setNote(noteImportedIDs, fmt.Sprint(end))
+	return err
 }
 
-func (c *Collection) noteAutoIDs(text string) {
+// endOfAutoIDs returns the ID after all those that the collection's notes show to be taken, or 0.
+func (c *Collection) endOfAutoIDs() int64 {
+	imported, _ := strconv.ParseInt(c.Notes[noteImportedIDs], 10, 64) // 0 if there is none
+	first, second, _ := strings.Cut(c.Notes[noteAutoIDs], " ")
+	high, err := strconv.ParseInt(first, 10, 64)
+	if err != nil {
+		return imported
+	}
+	end, err := strconv.ParseInt(second, 10, 64)
+	if err != nil { // An older program or SkipForeignAutoIDs noted only the high bits.
+		end = (high + 1) << noteShift
+	}
+	return max(end, imported)
+}
+
+func (c *Collection) setNote(key, text string) {
 	notes := map[string]string{}
 	maps.Copy(notes, c.Notes)
-	notes[noteAutoIDs] = text
+	notes[key] = text
 	c.Notes = notes
+}
+
+// AutoIDOf returns the auto ID that a key could be, or 0.
+func AutoIDOf(key schema.Key) int64 {
+	if key.Str == "" {
+		return key.Int
+	}
+	var id int64
+	if len(key.Str) <= 18 && key.Str[0] >= '1' && key.Str[0] <= '9' {
+		id, _ = strconv.ParseInt(key.Str, 10, 64)
+	}
+	return id
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/blob"
@@ -37,4 +39,35 @@ func TestAutoIDsAreReservedAcrossTheCluster(t *testing.T) {
 	ledger, highest = NewLedger(blob.NewMemory()), highest+1000*autoIDBlock
 	imported.SkipForeignAutoIDs()
 	reserve(imported)
+}
+
+// Bug 215. Two young clusters count from about the same ID.
+func TestAnImportedCollectionGivesOutNoKeyOfItsFile(t *testing.T) {
+	const start = 3 << noteShift
+	exported := Collection{Schema: schema.Schema{AutoID: true}}
+	origin := Catalog{NextAutoID: start}
+	_, noted := origin.ReserveAutoIDs(&exported)
+	spare, _ := origin.ReserveSpareAutoIDs(&exported)
+	for name, c := range map[string]struct {
+		key  schema.Key
+		want int64
+	}{
+		"a noted block":          {schema.Key{Int: start}, noted},
+		"a spare block":          {schema.Key{Int: spare + 5}, spare + 6},
+		"a string":               {schema.Key{Str: fmt.Sprint(spare + 5)}, spare + 6},
+		"a client's distant key": {schema.Key{Int: math.MaxInt64}, noted},
+	} {
+		imported := exported.ImportedAt(1)
+		err := imported.SkipImportedKeys(func(visit func(schema.Key)) error {
+			visit(c.key)
+			return nil
+		})
+		other := Catalog{NextAutoID: start}
+		if first, _ := other.ReserveSpareAutoIDs(&imported); err != nil || first != c.want {
+			t.Errorf("with %s in the file, the IDs begin at %d, and should at %d: %v", name, first, c.want, err)
+		}
+		if !imported.SameNotes(&exported) {
+			t.Errorf("with %s in the file, the import could not be resumed", name)
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -70,7 +69,7 @@ func newIDBlock(first, end int64) idBlock {
 
 // skip moves next past a key, if that lies in the block.
 func (b *idBlock) skip(key schema.Key) {
-	if id := idOf(key); id >= b.next && id < b.end {
+	if id := catalog.AutoIDOf(key); id >= b.next && id < b.end {
 		b.next = id + 1
 	}
 }
@@ -391,7 +390,7 @@ func (c *collection) skipRows(ctx context.Context, next, end int64) (_ int64, at
 		}
 		hits, found := answer.Results[0].Hits, 0
 		for _, hit := range hits {
-			if id := idOf(hit.Key); id >= next && id < end {
+			if id := catalog.AutoIDOf(hit.Key); id >= next && id < end {
 				next, found = id+1, found+1
 			}
 		}
@@ -404,16 +403,4 @@ func (c *collection) skipRows(ctx context.Context, next, end int64) (_ int64, at
 		rest = inBlock.After(&def.Schema, hits[len(hits)-1].Key) // Other strings sort among the IDs.
 	}
 	return next, 0, fmt.Errorf("cannot read which of them are in use: %w", err)
-}
-
-// idOf returns the auto ID that a key could be, or 0.
-func idOf(key schema.Key) int64 {
-	if key.Str == "" {
-		return key.Int
-	}
-	var id int64
-	if len(key.Str) <= 18 && key.Str[0] >= '1' && key.Str[0] <= '9' {
-		id, _ = strconv.ParseInt(key.Str, 10, 64)
-	}
-	return id
 }
