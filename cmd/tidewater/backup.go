@@ -163,17 +163,22 @@ func chooseBackup(backups []*backup.Manifest, unreadable map[string]error, name 
 }
 
 func describe(cmd *cobra.Command, p *backup.Plan) {
-	say(cmd, "Backup %s has %d rows, of which %d were deleted since and are left out.", p.Name(), p.Rows, p.Rows-p.Kept())
+	say(cmd, "Backup %s has %d rows, of which %d were deleted since and are left out.", p.Name(), p.Rows, p.Rows-p.Kept()-int64(len(p.Undecided)+len(p.Undated)))
 	for _, name := range slices.Sorted(maps.Keys(p.TakenDown)) {
 		say(cmd, "  %d were deleted in %s.", p.TakenDown[name], name)
 	}
 	if p.Rewritten > 0 {
 		say(cmd, "%d rows are kept although a related collection deleted their keys, since they were written afterwards.", p.Rewritten)
 	}
+	if len(p.Undated) > 0 {
+		say(cmd, "%d rows are left out because a related collection deleted their keys in a cluster other than the backup's, "+
+			"either before or after the backup. They were not written again afterwards. Their keys are:", len(p.Undated))
+		listKeys(cmd, p.Undated)
+	}
 	if len(p.Undecided) > 0 {
 		say(cmd, "WARNING: %d rows are left out because a related collection deleted their keys, but they may have been written "+
-			"afterwards: neither collection could be reached when the other was changed, or the record of writes has a gap or has expired. "+
-			"The backup still has them. Their keys are:", len(p.Undecided))
+			"afterwards: the two collections are in different clusters, or neither could be reached when the other was changed, "+
+			"or the record of writes has a gap or has expired. The backup still has them. Their keys are:", len(p.Undecided))
 		listKeys(cmd, p.Undecided)
 	}
 	if p.Until != hlc.Max {

@@ -33,13 +33,16 @@ type Options struct {
 type Plan struct {
 	*Manifest
 	Options
-	// TakenDown counts the rows that are left out, by the name of a collection that deleted them.
+	// TakenDown counts the rows that are left out, other than Undecided and Undated, by the name of a collection that deleted them.
 	TakenDown map[string]int64
 	// Rewritten counts the rows that are kept although a related collection deleted their keys,
 	// because they were written afterwards.
 	Rewritten int64
 	// Undecided has the keys of those that are left out for want of a record that would tell, in order.
 	Undecided []schema.Key
+	// Undated has the keys, in order, of the rows that another cluster deleted after they were written, but perhaps
+	// before the backup. They are left out, though a delete from before the backup would not count.
+	Undated []schema.Key
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []admin.Gap
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
@@ -66,6 +69,8 @@ type source struct {
 	start hlc.Timestamp
 	// Deletes up to atBackup came before the backup, so a row in the backup may be newer.
 	atBackup hlc.Timestamp
+	// elsewhere means that it is not in the backup's cluster, so that its later deletes may have come before the backup too.
+	elsewhere bool
 	// position is how far its deletes have been read.
 	position hlc.Timestamp
 	// droppedAt identifies the drop for which a position of hlc.Max stands. The drop may have come during the restore.
@@ -115,6 +120,9 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 		return nil, err
 	}
 	p.cluster = cluster
+	if err := p.listBackups(ctx); err != nil {
+		return nil, err
+	}
 	for _, r := range relatives {
 		p.source(r) // The cluster's description is preferred to a backup's.
 	}
@@ -128,6 +136,14 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	}
 	p.Gaps = append(p.gapsElsewhere(), gaps...)
 	return p, j.settleContested(ctx, p)
+}
+
+// listBackups sets p.backups, unless it is set.
+func (p *Plan) listBackups(ctx context.Context) (err error) {
+	if p.backups == nil {
+		p.backups, err = listRelated(ctx, p.store, p.Snapshot)
+	}
+	return err
 }
 
 func (p *Plan) readKeys(ctx context.Context) error {
@@ -217,6 +233,11 @@ func (p *Plan) sourceAt(key catalog.GlobalID, r admin.Relative) *source {
 	unordered := r.Cluster != p.Cluster || r.ID < p.Collection.ID // A lower ID is related by name only after a rollback of the store.
 	if !known && unordered && r.Root != p.Collection.Root(p.Cluster) && p.reflected(r) == r.Since {
 		s.start = max(r.Since, p.Time) // It merely has the same name, and only clocks can order the two.
+	} else if r.Cluster != p.Cluster {
+		s.elsewhere, s.atBackup = true, p.positionBefore(p.subject().GlobalID(), p.Time, r)
+		if r.Name != p.target {
+			s.start = max(s.start, s.atBackup)
+		}
 	}
 	if known && r.Name == p.target {
 		s.start = p.reflected(r)
@@ -270,7 +291,7 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 		if e.Time <= s.atBackup && logs.positionIn(logs.writesIn, e).Time == hlc.Max {
 			e.Positions = nil
 		}
-		if !p.loaded && (e.Time <= s.atBackup || logs.mayPrecede(e, p.Time)) {
+		if !p.loaded && (e.Time <= s.atBackup || s.elsewhere || logs.mayPrecede(e, p.Time)) {
 			s.contested[e.Key] = append(s.contested[e.Key], e)
 			continue
 		}
@@ -284,26 +305,39 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 
 // settleContested leaves out each contested row, unless it is known to have been written after all its deletes.
 func (j Job) settleContested(ctx context.Context, p *Plan) error {
-	rewritten, undecided := map[takedown.Digest]bool{}, map[takedown.Digest]schema.Key{}
+	rewritten, undecided, undated := map[takedown.Digest]bool{}, map[takedown.Digest]schema.Key{}, map[takedown.Digest]schema.Key{}
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
 		s := p.sources[id]
-		newer, doubtful, err := j.findRewrites(ctx, p, s)
+		if len(s.contested) == 0 {
+			continue
+		}
+		ancestors, err := j.ancestors(ctx, p, s)
 		if err != nil {
 			return err
 		}
+		newer, doubtful, err := j.findRewrites(ctx, p, s, ancestors)
+		if err != nil {
+			return err
+		}
+		mayPrecedeBackup := s.elsewhere && s.Name != p.target && ancestors[p.subject().GlobalID()] < p.Time
 		for key := range s.contested {
-			rowKey, kept := p.kept[key]
-			switch {
-			case newer[key]:
+			if newer[key] {
 				rewritten[key] = true
-			case kept:
-				delete(p.kept, key)
-				p.TakenDown[s.Name]++
-				if doubtful[key] {
-					undecided[key] = rowKey
+				continue
+			}
+			// Of several collections that deleted a key, the one that leaves the least doubt decides how it is reported.
+			rowKey, found := takeKey(key, p.kept, undecided)
+			switch {
+			case doubtful[key] && found:
+				undecided[key] = rowKey
+			case doubtful[key]:
+			case mayPrecedeBackup && found:
+				undated[key] = rowKey
+			case mayPrecedeBackup:
+			default:
+				if _, wasUndated := takeKey(key, undated); found || wasUndated {
+					p.TakenDown[s.Name]++
 				}
-			case !doubtful[key]:
-				delete(undecided, key)
 			}
 		}
 		s.contested = nil
@@ -314,22 +348,32 @@ func (j Job) settleContested(ctx context.Context, p *Plan) error {
 		}
 	}
 	p.Undecided = slices.SortedFunc(maps.Values(undecided), schema.Key.Compare)
+	p.Undated = slices.SortedFunc(maps.Values(undated), schema.Key.Compare)
 	return nil
+}
+
+// takeKey removes a key from the first of some sets that has it.
+func takeKey(digest takedown.Digest, sets ...map[takedown.Digest]schema.Key) (schema.Key, bool) {
+	for _, set := range sets {
+		if key, ok := set[digest]; ok {
+			delete(set, digest)
+			return key, true
+		}
+	}
+	return schema.Key{}, false
 }
 
 // replayBackups replays the deletes that related backups have copied.
 func (p *Plan) replayBackups(ctx context.Context) error {
-	backups, err := listRelated(ctx, p.store, p.Snapshot)
-	if err != nil {
+	if err := p.listBackups(ctx); err != nil {
 		return err
 	}
-	p.backups = backups
 	type note struct {
 		in *Manifest
 		Related
 		of *source
 	}
-	backups = slices.DeleteFunc(slices.Clone(backups), func(m *Manifest) bool {
+	backups := slices.DeleteFunc(slices.Clone(p.backups), func(m *Manifest) bool {
 		return m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster // The rows had left that cluster before this backup was made.
 	})
 	states := lastNoted(backups)

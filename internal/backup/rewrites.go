@@ -14,16 +14,22 @@ import (
 
 // findRewrites returns those of a source's contested keys that were certainly written after their deletes, in the collection
 // that was backed up or in one that it descends from. It also returns those that may have been. It uses up s.contested's lists.
-func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubtful map[takedown.Digest]bool, err error) {
-	if len(s.contested) == 0 {
-		return nil, nil, nil
-	}
+func (j Job) findRewrites(ctx context.Context, p *Plan, s *source, ancestors map[catalog.GlobalID]hlc.Timestamp) (newer, doubtful map[takedown.Digest]bool, err error) {
 	newer, doubtful = map[takedown.Digest]bool{}, map[takedown.Digest]bool{}
-	q := admin.WritesQuery{In: p.subject().GlobalID(), Through: p.Time, DeletedIn: s.ID}
+	q := admin.WritesQuery{In: p.subject().GlobalID(), Through: p.Time}
 	for visited := map[catalog.GlobalID]bool{}; q.In != "" && !visited[q.In]; {
 		visited[q.In] = true // After a rollback of the store, a copy may have the ID of its own ancestor.
 		logs := newLogPair(s.Relative, q.In, p.subject().Root)
-		q.Deleted = logs.searchFrom(s.contested)
+		q.DeletedIn, q.Deleted = s.ID, logs.searchFrom(s.contested)
+		if !strings.HasPrefix(string(q.In), s.Cluster+"/") {
+			q.DeletedIn = 0 // In that cluster, the ID is another collection's.
+			if s.Root == p.subject().Root {
+				logs.acrossClusters, logs.earlyDeletes, logs.earlyWrites = true, p.positionBefore(q.In, q.Through, s.Relative), ancestors[q.In]
+				if logs.earlyWrites >= q.Through {
+					break // The source descends from these writes, and so from all the earlier ones.
+				}
+			}
+		}
 		written := map[takedown.Digest]keyWrites{}
 		logs.WritesAnswer, err = j.readWrites(ctx, p, s.Relative, q, func(writes []takedown.Entry) error {
 			for _, w := range writes {
@@ -37,9 +43,14 @@ func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubt
 			return nil, nil, err
 		}
 		for key, deletes := range s.contested {
-			deletes = slices.DeleteFunc(deletes, func(d takedown.Entry) bool { return logs.follows(written[key], d) })
+			deletes = slices.DeleteFunc(deletes, func(d takedown.Entry) bool {
+				return (!s.elsewhere || d.Time <= s.atBackup) && logs.follows(written[key], d)
+			})
 			certain := slices.ContainsFunc(deletes, func(d takedown.Entry) bool { return !logs.mayFollow(written[key], d) })
 			s.contested[key], newer[key], doubtful[key] = deletes, len(deletes) == 0, doubtful[key] || !certain
+		}
+		if logs.Parent == "" { // The cluster does not know the collection, or it has no parent.
+			logs.Parent, logs.BackupTime = p.originOf(q.In, q.Through)
 		}
 		q.In, q.Through = logs.Parent, logs.BackupTime
 	}
@@ -51,6 +62,10 @@ func (j Job) findRewrites(ctx context.Context, p *Plan, s *source) (newer, doubt
 type logPair struct {
 	// deletesIn and writesIn are zero unless the two have one root and are in one cluster. Positions say nothing of any others.
 	deletesIn, writesIn uint64
+	// acrossClusters says that the two have one root, and are in different clusters. Then the deletes up to earlyDeletes
+	// precede all the writes, the writes up to earlyWrites precede all the deletes, and the order of the rest is unknown.
+	acrossClusters            bool
+	earlyDeletes, earlyWrites hlc.Timestamp
 	admin.WritesAnswer
 }
 
@@ -115,6 +130,9 @@ func (l *logPair) addWrite(k keyWrites, w takedown.Entry) keyWrites {
 
 // follows reports whether a key's last write certainly follows a delete.
 func (l *logPair) follows(k keyWrites, d takedown.Entry) bool {
+	if l.acrossClusters {
+		return k.last != 0 && d.Time <= l.earlyDeletes
+	}
 	position := l.positionIn(l.writesIn, d)
 	if position.Current { // This overrules a write's position, which may be in a log or a catalog that has since been lost.
 		return k.last > position.Time
@@ -125,6 +143,9 @@ func (l *logPair) follows(k keyWrites, d takedown.Entry) bool {
 // mayFollow reports whether the operator must be told of a delete that no write is known to follow.
 // Clocks matter only here, and only if the delete has no current position.
 func (l *logPair) mayFollow(k keyWrites, d takedown.Entry) bool {
+	if l.acrossClusters {
+		return max(k.last, l.CompleteAfter) > l.earlyWrites
+	}
 	if d.Positions.IsReplay() && k.last != 0 {
 		return true // Its position is that of the last of several deletes, and the write may follow this key's.
 	}

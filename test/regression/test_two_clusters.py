@@ -1,10 +1,10 @@
 """Imports and restores between two clusters."""
-import signal
+import re, signal
 
 import numpy as np
 import pytest
 
-from conftest import BINARY, Cluster, bug, eventually
+from conftest import BINARY, Cluster, bug, create, eventually, ids, row
 from scenarios import all_ready, restart
 
 
@@ -43,3 +43,81 @@ def test_import_from_another_cluster_spares_rows_inserted_meanwhile(up, second, 
     kept = [r for r in client.get("auto", keys, ["source"], consistency_level="Strong") if r["source"] == "new listing"]
     assert len(kept) == 20, f"the import overwrote {20 - len(kept)} of 20 acknowledged inserts"
     assert min(map(int, keys)) > max(map(int, exported)), "the new IDs are not beyond the file's"
+
+
+@pytest.fixture
+def two(up, second, tmp_path):
+    """Two clusters and their place for backups. The first has collection c, with keys 0 to 9, and has backed it up."""
+    a, place = up(), tmp_path / "backups"
+    second.up()
+    create(a.client())
+    a.client().insert("c", [row(key) for key in range(10)])
+    a.cli("backup", "c", place)
+    return a, second, place
+
+
+def restore(k, name, place, target):
+    """Returns the keys that are left out, those that the restore warns may be newer than their takedowns, and how many it says were deleted since.
+    It must name every other key that it leaves out."""
+    out = k.cli("restore", name, place, "--as", target, "--accept-missing-takedowns").stdout
+    keys_in = lambda text: {int(key) for key in re.findall(r"^  (\d+)$", text, re.M)}
+    left_out, deleted_since = set(range(10)) - set(ids(k.client(), target)), int(re.search(r"(\d+) were deleted since", out)[1])
+    assert len(left_out - keys_in(out)) == deleted_since, f"set-up: rows {left_out} are left out, and the restore does not account for them: {out!r}"
+    return left_out, keys_in(out.partition("WARNING")[2]), deleted_since
+
+
+def fail_over_and_back(two, target, copies=("copy",)):
+    """Key 7 is taken down in both clusters, and listed again in the second. Key 8 is only taken down in the first."""
+    a, b, place = two
+    restore(b, "c", place, copies[0])
+    a.client().delete("c", ids=[7, 8])
+    b.client().delete(copies[0], ids=[7])
+    b.client().upsert(copies[0], [row(7, title="listed again")])
+    b.cli("backup", copies[0], place)
+    for parent, child in zip(copies, copies[1:]):
+        restore(b, parent, place, child)
+        b.cli("backup", child, place)
+    a.client().drop_collection("c")
+    return restore(a, copies[-1], place, target)
+
+
+@bug(216)
+@pytest.mark.parametrize("target, copies", [("c", ["copy"]), ("other", ["copy", "copy_of_copy"])], ids=["own_name", "copy_of_a_copy"])
+def test_failback_names_a_row_listed_again_in_the_other_cluster_and_undoes_no_takedown(two, target, copies):
+    left_out, named, deleted_since = fail_over_and_back(two, target, copies)
+    assert 8 in left_out and 8 not in named, "key 8 was not written again, so its takedown is beyond doubt"
+    assert left_out - {8} == named, f"rows {left_out} are left out, and the restore names {named}"
+    # Key 8 was deleted before the backup. That counts, with no need to name the key, only under the name that deleted it.
+    assert deleted_since == (target == "c"), f"the restore says that {deleted_since} rows were deleted since"
+
+
+@bug(218)
+def test_failback_keeps_a_row_listed_again_in_the_other_cluster(two):
+    left_out, _, _ = fail_over_and_back(two, "c")
+    assert left_out == {8}, f"row 7 was listed again after its takedown, but rows {left_out} are left out"
+
+
+@bug(216)
+def test_failback_keeps_rows_whose_takedowns_came_before_the_failover(two):
+    """A test copy deletes 1 and 2 before the backup that the second cluster starts from, and 3 after it. Key 2 is written again there."""
+    a, b, place = two
+    restore(a, "c", place, "trial")
+    a.client().delete("trial", ids=[1, 2])
+    a.cli("backup", "c", place)
+    assert restore(b, "c", place, "copy")[0] == set(), "set-up"
+    a.client().delete("trial", ids=[3])
+    b.client().upsert("copy", [row(2, title="listed again")])
+    b.cli("backup", "copy", place)
+    assert restore(a, "copy", place, "back") == ({3}, set(), 0), "only the delete that may be later than the backup should count"
+    a.client().drop_collection("trial")
+    assert restore(a, "copy", place, "trial") == ({1, 3}, set(), 2), "under the name that deleted them, only the row that was written again should return"
+
+
+@bug(216)
+def test_takedowns_in_another_clusters_copy_of_the_backup_are_beyond_doubt(two):
+    a, b, place = two
+    restore(b, "c", place, "copy")
+    b.client().delete("copy", ids=[7])
+    b.cli("backup", "copy", place)
+    for k in a, b:
+        assert restore(k, "c", place, "again") == ({7}, set(), 1), "the copy was made from this backup, so its delete came later"
