@@ -374,7 +374,8 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 		of *source
 	}
 	backups := slices.DeleteFunc(slices.Clone(p.backups), func(m *Manifest) bool {
-		return m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster // The rows had left that cluster before this backup was made.
+		// A collection in a third cluster that merely has the same name is related only if it came later.
+		return m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster && m.subject().Root != p.subject().Root
 	})
 	states := lastNoted(backups)
 	var notes []note

@@ -121,3 +121,19 @@ def test_takedowns_in_another_clusters_copy_of_the_backup_are_beyond_doubt(two):
     b.cli("backup", "copy", place)
     for k in a, b:
         assert restore(k, "c", place, "again") == ({7}, set(), 1), "the copy was made from this backup, so its delete came later"
+
+
+@bug(217)
+def test_restore_of_a_copy_knows_of_its_original_in_the_other_cluster(two):
+    """The original's backups are all older than the copy's. The second of them has the takedown of key 6, and none has that of key 7."""
+    a, b, place = two
+    restore(b, "c", place, "copy")
+    a.client().delete("c", ids=[6])
+    a.cli("backup", "c", place)
+    b.cli("backup", "copy", place)
+    a.client().delete("c", ids=[7])
+    done = b.cli("restore", "copy", place, "--as", "again", check=False)
+    assert done.returncode and "WARNING: rows deleted in c " in done.stdout, f"the restore cannot know of the original's latest takedowns, yet needs no consent: {done.stdout!r}"
+    assert restore(b, "copy", place, "again")[0] == {6}, "a takedown that the original's backup had copied was undone"
+    a.cli("backup", "c", place)
+    assert restore(b, "copy", place, "later")[0] == {6, 7}, "a takedown that the original's backup had copied was undone"
