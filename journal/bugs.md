@@ -259,3 +259,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [216](bug-216-failback-lost-a-row-silently.md) | A restore from another cluster left out live rows, and said that they were deleted since | fixed |
 | [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignored the takedowns of its original in another cluster | fixed |
 | [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | open |
+| [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | open |
