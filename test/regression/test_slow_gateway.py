@@ -27,3 +27,15 @@ def test_relisting_beside_a_slow_gateway(up):
     slow_down_second_gateway(k)
     late = sum(is_late(lambda: client.insert("c", [row(key)], timeout=8)) for key, client in enumerate(clients))
     assert late <= 1, f"{late} of 16 inserts failed or took over 200 ms"
+
+
+@bug(239)
+def test_iterator_beside_a_slow_gateway(up):
+    """A client of the first gateway opens ten iterators, and reads the first page of each."""
+    k = up()
+    client = k.client()
+    create(client)
+    client.insert("c", [row(key) for key in range(50)], timeout=30)
+    slow_down_second_gateway(k)
+    late = sum(is_late(lambda: client.query_iterator("c", batch_size=100, filter="id >= 0", timeout=8).next()) for _ in range(10))
+    assert late <= 1, f"{late} of 10 first pages failed or took over 200 ms"
