@@ -261,3 +261,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | open |
 | [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | open |
 | [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | open |
+| [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
