@@ -179,9 +179,15 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 			var next Replacement
 			var ready bool
 			switch {
+			case len(dead) > 0:
+				next = Replacement{id, dead[0], r.successor(dead[0], shard.Members, spares, zones, load)}
+				ready = now.Sub(r.missing[dead[0]]) >= next.delay(shard.Members, zones)
 			case len(leaving) > 0:
-				next = Replacement{id, leaving[0], r.successor(leaving[0], shard.Members, spares, zones, load)}
-				ready = len(dead) == 0 || now.Sub(r.missing[dead[0]]) >= next.delay(shard.Members, zones)
+				at := slices.IndexFunc(leaving, func(m transport.Addr) bool { return r.mayLeave(id, m, shard.Members) })
+				ready = at >= 0
+				if ready {
+					next = Replacement{id, leaving[at], r.successor(leaving[at], shard.Members, spares, zones, load)}
+				}
 			case len(failing) > 0:
 				// A replica that works stays until all the others do. One that is silent may be about to be listed as dead, and need the spare more.
 				next = Replacement{id, failing[0], r.successor(failing[0], shard.Members, spares, zones, load)}
@@ -204,6 +210,14 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 		due, r.settledAt = r.evenOut(c, live, zones, load), now
 	}
 	return due, again
+}
+
+// mayLeave reports whether a live member can be replaced now. Gateways and seals find a log through
+// the catalog's members, so a voter stays until all the others vote too. One that has not joined can go at once.
+func (r *Replicas) mayLeave(id catalog.ShardID, member transport.Addr, members []transport.Addr) bool {
+	voters := r.voters[id]
+	joining := func(m transport.Addr) bool { return !slices.Contains(voters, m) }
+	return len(voters) > 0 && (joining(member) || !slices.ContainsFunc(members, joining))
 }
 
 // crowding returns how many more of a shard's other replicas would share a zone with the new one than do with the old.

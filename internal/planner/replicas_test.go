@@ -106,6 +106,44 @@ func TestAForcedShardGetsNewReplicas(t *testing.T) {
 	}
 }
 
+func TestADrainWaitsForTheLastReplacementToReachTheLog(t *testing.T) {
+	for _, test := range []struct {
+		name                                 string
+		members, voters, drained, dead, want string // a letter for each node; want is to be replaced
+	}{
+		{"the first move", "abc", "abc", "abc", "", "a"},
+		{"its successor does not vote yet", "dbc", "abc", "abc", "", ""},
+		{"its successor votes", "dbc", "abcd", "abc", "", "b"},
+		{"no leader has answered", "dbc", "", "abc", "", ""},
+		{"the successor is drained before it votes", "bcd", "abc", "abcd", "", "d"},
+		{"the successor dies before it votes", "bcd", "abc", "abc", "d", "d"},
+		{"a voter dies meanwhile", "dbc", "abc", "abc", "c", "c"},
+	} {
+		nodes := func(letters string) (addrs []transport.Addr) {
+			for _, letter := range letters {
+				addrs = append(addrs, transport.Addr(letter))
+			}
+			return addrs
+		}
+		c := &catalog.Catalog{Drained: nodes(test.drained), Collections: []*catalog.Collection{{ID: 1, Shards: []catalog.Shard{{Members: nodes(test.members)}}}}}
+		alive := streamNodes(slices.DeleteFunc(nodes("abcdef"), func(m transport.Addr) bool { return string(m) == test.dead })...)
+		var replicas Replicas
+		replicas.Observe(map[transport.Addr]protocol.Standings{
+			"b": {Replicas: []protocol.Standing{{Shard: catalog.ShardID{Collection: 1}, Term: 1, Leading: test.voters != "", Voters: nodes(test.voters)}}},
+		})
+		began := time.Unix(1e9, 0)
+		replicas.Review(began, c, alive)
+		due, again := replicas.Review(began.Add(replaceAfter), c, alive)
+		got := ""
+		for _, r := range due {
+			got += string(r.Old)
+		}
+		if got != test.want || !again {
+			t.Errorf("%s: replaced %q, want %q; will look again: %v", test.name, got, test.want, again)
+		}
+	}
+}
+
 func TestADiskIsListedAsFailedUntilItsNodeSaysOtherwise(t *testing.T) {
 	got := FailedDisks([]transport.Addr{"healed", "silent"}, map[transport.Addr]protocol.Standings{"healed": {}, "broken": {DiskFailed: true}})
 	if !slices.Equal(got, []transport.Addr{"broken", "silent"}) {
