@@ -1,0 +1,67 @@
+"""One node alone has lost the object store, or its links to some others."""
+import time
+from pathlib import Path
+
+import pytest
+
+from conftest import BINARY, attempt, bug, create, eventually, row
+from scenarios import set_flag
+
+
+def own_mount(k, node):
+    """Restarts a node with its own path to the store, and returns a function that takes that away, as an unmount would."""
+    link = k.dir / f"mount-{node}"
+    link.symlink_to(k.dir / "store")
+    k.kill(node)
+    set_flag(k, node, "--store", link)
+    k.start(node)
+    assert eventually(lambda: k.status(node)["ready"], 60), "set-up: the node did not return"
+    return link.unlink
+
+
+def cut(k, node, others, action="fail"):
+    for other in others:
+        argv = k.nodes[other]["argv"]
+        for direction in "to", "from":
+            k.failpoint([node], f"link/{direction}/{argv[argv.index('--addr') + 1]}", action)
+
+
+def filled(k):
+    client = k.client()
+    create(client)
+    assert eventually(lambda: client.upsert("c", [row(key) for key in range(100)]), 60), "set-up: no rows were written"
+    assert eventually(lambda: attempt(client.flush, "c", timeout=30), 60), "set-up: the rows were not sealed"
+    return client
+
+
+def search(client):
+    return client.search("c", [[1.0, 1.0, 0.0, 0.0]], limit=3, consistency_level="Bounded", timeout=7)
+
+
+def has_joined(k, node):
+    return any(Path(k.nodes[node]["dir"]).rglob("*.wal")) and k.status(node)["ready"]
+
+
+def assert_answers_or_is_unready(k, good, bad):
+    """From 3 s after a fault, gateway-2 is not ready both before and after a search that it fails."""
+    time.sleep(3)
+    assert eventually(lambda: search(good), 60), "set-up: gateway-1 does not answer"
+    end, failed = time.monotonic() + 10, 0
+    while time.monotonic() < end:
+        before = k.status("gateway-2").get("ready")
+        if not attempt(search, bad) and before and k.status("gateway-2").get("ready"):
+            failed += 1
+        time.sleep(0.2)
+    assert not failed, f"gateway-2 was ready while it alone failed {failed} searches"
+
+
+@bug(230)
+def test_drop_while_the_leader_lacks_the_store(up):
+    k = up()
+    unmount = {node: own_mount(k, node) for node in k.streams}
+    client = filled(k)
+    unmount[k.replicas()[0]]()
+    attempt(client.delete, "c", ids=[5])
+    attempt(client.drop_collection, "c", timeout=30)
+    assert eventually(lambda: "c" not in client.list_collections(), 20, every=1), "the collection is still half dropped"
+    create(client)
