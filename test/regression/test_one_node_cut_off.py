@@ -65,3 +65,28 @@ def test_drop_while_the_leader_lacks_the_store(up):
     attempt(client.drop_collection, "c", timeout=30)
     assert eventually(lambda: "c" not in client.list_collections(), 20, every=1), "the collection is still half dropped"
     create(client)
+
+
+@bug(231)
+def test_dead_replica_is_replaced_while_the_leader_lacks_the_store(up):
+    k = up(stream=4)
+    unmount = {node: own_mount(k, node) for node in k.streams}
+    filled(k)
+    replicas = k.replicas()
+    spare, = set(k.streams) - set(replicas)
+    unmount[replicas[0]]()
+    k.kill(replicas[2])
+    assert eventually(lambda: has_joined(k, spare), 40), "40 s after a replica died, the spare has not taken its place"
+
+
+@bug(231)
+def test_drain_of_a_leader_that_lacks_the_store(up):
+    k = up(stream=4)
+    unmount = {node: own_mount(k, node) for node in k.streams}
+    filled(k)
+    replicas = k.replicas()
+    spare, = set(k.streams) - set(replicas)
+    unmount[replicas[0]]()
+    k.spawn([BINARY, "drain", replicas[0], "--node", k.nodes["meta-1"]["status_url"]])
+    drained = eventually(lambda: has_joined(k, spare) and not k.status(replicas[0])["leader_of"], 30)
+    assert drained, "30 s into the drain, the spare has not joined, or the node still leads"
