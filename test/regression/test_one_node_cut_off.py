@@ -90,3 +90,13 @@ def test_drain_of_a_leader_that_lacks_the_store(up):
     k.spawn([BINARY, "drain", replicas[0], "--node", k.nodes["meta-1"]["status_url"]])
     drained = eventually(lambda: has_joined(k, spare) and not k.status(replicas[0])["leader_of"], 30)
     assert drained, "30 s into the drain, the spare has not joined, or the node still leads"
+
+
+@bug(232)
+def test_stream_node_that_is_cut_off_from_its_peers_is_not_ready(up):
+    k = up()
+    client = filled(k)
+    node = k.replicas()[1]
+    cut(k, node, set(k.streams) - {node})
+    attempt(client.insert, "c", [row(100)])
+    assert eventually(lambda: not k.status(node)["ready"], 15), "15 s behind and with no leader, the node says that it is ready"
