@@ -100,3 +100,20 @@ def test_stream_node_that_is_cut_off_from_its_peers_is_not_ready(up):
     cut(k, node, set(k.streams) - {node})
     attempt(client.insert, "c", [row(100)])
     assert eventually(lambda: not k.status(node)["ready"], 15), "15 s behind and with no leader, the node says that it is ready"
+
+
+@bug(233)
+@pytest.mark.parametrize("change", ["reload", "recreate"])
+def test_gateway_with_an_outdated_catalog_is_not_ready(up, change):
+    k = up()
+    unmount = own_mount(k, "gateway-2")
+    good, bad = filled(k), k.client(1)
+    assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
+    unmount()
+    if change == "reload":
+        good.release_collection("c", timeout=30)
+        good.load_collection("c", timeout=30)
+    else:
+        good.drop_collection("c", timeout=30)
+        create(good)
+    assert_answers_or_is_unready(k, good, bad)
