@@ -117,3 +117,13 @@ def test_gateway_with_an_outdated_catalog_is_not_ready(up, change):
         good.drop_collection("c", timeout=30)
         create(good)
     assert_answers_or_is_unready(k, good, bad)
+
+
+@bug(234)
+def test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready(up):
+    k = up()
+    good, bad = filled(k), k.client(1)
+    time.sleep(4)  # for the gateways to adopt the view that has the sealed rows
+    assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
+    cut(k, "gateway-2", ["query-1", "query-2"])
+    assert_answers_or_is_unready(k, good, bad)
