@@ -1,6 +1,6 @@
-# Bug 230: a drop never ends while a shard's leader alone lacks the object store
+# Bug 230: a drop never ended while a shard's leader alone lacked the object store
 
-State: open
+State: fixed
 
 Found by: an independent tester of the cluster's core.
 
@@ -15,12 +15,13 @@ Before a drop ends, each shard's unsealed deletes must be in the store. Only the
 
 ## Fix
 
-None yet.
+If the leader's write fails, or has not ended after 2 s, it asks the other replicas to make the same write, and the first success counts. It does so only once the drop is committed and binds every gateway.
+A replica first waits until it has applied the log as far as the leader had, so it has every delete. The files could already be written more than once, by repeated calls and by successive leaders. No lead changes hands.
 
 ## Tests
 
-`test_drop_while_the_leader_lacks_the_store`, which is expected to fail.
+`test_drop_while_the_leader_lacks_the_store`, and `TestAFollowerRecordsTheLastDeletesOfADrop`.
 
 ## Cost
 
-None.
+A new call between stream nodes (protocol version 31). While the store is slow for every node, each replica writes a dropped shard's last deletes, and not just the leader.

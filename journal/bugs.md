@@ -264,6 +264,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
 | [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ends while a shard's leader alone lacks the object store | open |
+| [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
 | [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | open |
 | [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that is cut off from its peers says that it is ready | open |
 | [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refuses every call and says that it is ready | open |

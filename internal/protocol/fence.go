@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/catalog"
+	"github.com/parcelbright/tidewater/internal/hlc"
 )
 
 // FenceTimeout leaves room for an election, a whole lease and a write to the object store.
@@ -15,4 +16,10 @@ const FenceTimeout = 6 * time.Second
 type Fence struct {
 	Shard catalog.ShardID
 	Epoch catalog.Epoch
+}
+
+// RecordDrop asks a replica to store a dropped shard's unsealed deletes in its leader's stead. It is safe to repeat.
+type RecordDrop struct {
+	Shard   catalog.ShardID
+	Through hlc.Timestamp // at or after the entry that committed the drop; the replica must have applied this much
 }

@@ -31,6 +31,8 @@ const (
 	KindVouch transport.Kind = 15
 	// KindFence is a call from a gateway or the coordinator to a stream node: Fence, struct{}.
 	KindFence transport.Kind = 19
+	// KindRecordDrop is a call from a shard's leader to its other replicas: RecordDrop, struct{}.
+	KindRecordDrop transport.Kind = 117
 
 	// KindReadSealed is a call from a gateway to a query node: ReadSealed, read.Result.
 	KindReadSealed transport.Kind = 21

@@ -1,8 +1,10 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/blob"
 	"github.com/parcelbright/tidewater/internal/catalog"
@@ -13,6 +15,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/takedown"
 	"github.com/parcelbright/tidewater/internal/transport"
 )
+
+// recordDropHedge is how long a leader writes a dropped shard's last deletes alone. It leaves the others most of protocol.FenceTimeout.
+const recordDropHedge = 2 * time.Second
 
 func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}, err error) {
 	r, err := s.runner(fence.Shard)
@@ -46,6 +51,72 @@ func (s *Server) fence(ctx context.Context, fence protocol.Fence) (none struct{}
 	}
 	if fence.Epoch != catalog.DropEpoch {
 		return none, nil
+	}
+	return none, r.recordDrop(ctx, unsealed)
+}
+
+// recordDrop has some replica store the last deletes of a shard whose drop this leader has committed. The leader
+// may be the only one that lacks the object store, so it asks the others too if its own write fails or is slow.
+func (r *runner) recordDrop(ctx context.Context, unsealed *growing.Segment) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	own := make(chan error, 1)
+	go func() { // Nothing waits for this, since a folder that hangs ignores the context.
+		var err error
+		defer func() { own <- err }()
+		defer r.server.Panics.Recover(r.collection, "a drop", &err)
+		err = r.recordLastDeletes(ctx, unsealed)
+	}()
+	var err error
+	pending := 0
+	select {
+	case err = <-own:
+		if err == nil {
+			return nil
+		}
+	case <-time.After(recordDropHedge):
+		pending++
+	}
+
+	_, newest := unsealed.Bounds()
+	request, members := protocol.RecordDrop{Shard: r.id, Through: newest}, r.report().members
+	others := make(chan error, len(members))
+	for _, m := range members {
+		if m.Addr != r.server.Net.Self() {
+			pending++
+			go func() {
+				_, err := protocol.Ask[struct{}](ctx, r.server.Net, m.Addr, protocol.KindRecordDrop, request)
+				others <- err
+			}()
+		}
+	}
+	for ; pending > 0; pending-- {
+		var next error
+		select {
+		case next = <-own:
+		case next = <-others:
+		case <-ctx.Done():
+			return cmp.Or(err, ctx.Err())
+		}
+		if next == nil {
+			return nil
+		}
+		err = cmp.Or(err, next)
+	}
+	return err
+}
+
+// recordDropForLeader handles protocol.KindRecordDrop.
+func (s *Server) recordDropForLeader(ctx context.Context, request protocol.RecordDrop) (none struct{}, err error) {
+	r, err := s.runner(request.Shard)
+	if err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, protocol.FenceTimeout)
+	defer cancel()
+	unsealed, err := r.await(ctx, request.Through)
+	if err != nil {
+		return none, err
 	}
 	return none, r.recordLastDeletes(ctx, unsealed)
 }

@@ -62,6 +62,7 @@ func New(node cluster.Node) *Server {
 	protocol.Answer(node.Net, protocol.KindBacklog, maxCalls, s.backlog)
 	protocol.Answer(node.Net, protocol.KindSeal, maxCalls, s.seal)
 	protocol.Answer(node.Net, protocol.KindFence, maxCalls, s.fence)
+	protocol.Answer(node.Net, protocol.KindRecordDrop, maxCalls, s.recordDropForLeader)
 	protocol.Answer(node.Net, protocol.KindInspect, maxCalls, s.inspect)
 	protocol.Answer(node.Net, protocol.KindResume, maxCalls, s.resume)
 	protocol.Answer(node.Net, protocol.KindForce, maxCalls, s.force)
