@@ -1,6 +1,6 @@
-# Bug 233: a gateway with an outdated catalog refuses every call and says that it is ready
+# Bug 233: a gateway with an outdated catalog refused every call and said that it was ready
 
-State: open
+State: fixed
 
 Found by: an independent tester of the cluster's core.
 
@@ -15,12 +15,14 @@ The first refused every search, since it could not read the new catalog, and sai
 
 ## Fix
 
-None yet.
+A gateway that knows a collection to have changed, and has tried for a second to read the catalog, [asks the others](../internal/gateway/isolation.go) about that name. It is unready after two checks in a row at which one of them
+reads the catalog from the store, and then the collection from the query nodes, within 250 ms. So a store that is down or slow for every gateway makes none unready, and nor does a drop whose name is not used again.
+A gateway that has such troubles itself, or is unready, vouches for nothing.
 
 ## Tests
 
-`test_gateway_with_an_outdated_catalog_is_not_ready`, which is expected to fail.
+`test_gateway_with_an_outdated_catalog_is_not_ready` and `test_gateway_with_an_outdated_catalog_is_ready_while_no_other_has_the_store`.
 
 ## Cost
 
-None.
+A new call between gateways (protocol version 31). While a gateway is in this state, each of the others reads the catalog and looks up one key up to four times a second. If they need over 250 ms for that, it stays ready.

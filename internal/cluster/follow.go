@@ -249,6 +249,15 @@ func (s *State) unreadable(id catalog.ID) bool {
 	return err != nil && s.lastRead.Load().After(failedAt)
 }
 
+// CatalogWait returns for how long this node has been trying to read the catalog without success, or 0.
+func (s *State) CatalogWait(now time.Time) time.Duration {
+	asked, _, _ := s.catalogFollower.state()
+	if asked.IsZero() {
+		return 0
+	}
+	return now.Sub(asked)
+}
+
 var errNoAnswer = errors.New("the object store is too slow")
 
 // overdue describes a read that has been wanted for too long, or returns "".

@@ -37,6 +37,8 @@ type readiness struct {
 	// started is set once the gateway has been able to read every collection, or has tried for settling.
 	started atomic.Bool
 	outages sync.Map // from catalog.ID to outage; only watchOutages writes it
+	// isolatedChecks counts the latest checks, in a row, at which watchIsolation found another gateway to be the better choice.
+	isolatedChecks atomic.Int64
 }
 
 // outage counts the latest checks, in a row, at which a collection was unavailable here, and at
@@ -91,6 +93,9 @@ func (g *Gateway) unavailable() (down []*catalog.Collection, someAvailable bool)
 // Ready reports whether a load balancer should send clients to this gateway. It should if the gateway
 // can read every collection, or if it can read some and no other gateway is known to read the rest.
 func (g *Gateway) Ready() bool {
+	if g.readiness.isolatedChecks.Load() >= outageChecks {
+		return false
+	}
 	down, someAvailable := g.unavailable()
 	if len(down) == 0 {
 		return true
@@ -131,7 +136,7 @@ func (g *Gateway) watchOutages(ctx context.Context) {
 		for i, def := range down {
 			ids[i] = def.ID
 		}
-		g.readiness.record(ids, g.askOtherGateways(ctx, protocol.KindAvailable, ids))
+		g.readiness.record(ids, askOtherGateways(ctx, g, protocol.KindAvailable, ids))
 	}
 }
 
@@ -153,18 +158,18 @@ func (r *readiness) record(down, elsewhere []catalog.ID) {
 }
 
 // askOtherGateways returns those of some collections that another gateway names in its answer to a kind of call.
-func (g *Gateway) askOtherGateways(ctx context.Context, kind transport.Kind, ids []catalog.ID) []catalog.ID {
+func askOtherGateways[ID catalog.ID | string](ctx context.Context, g *Gateway, kind transport.Kind, ids []ID) []ID {
 	if len(ids) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
 	others := g.otherGateways()
-	replies := make([][]catalog.ID, len(others))
+	replies := make([][]ID, len(others))
 	var calls sync.WaitGroup
 	for i, addr := range others {
 		// A gateway that does not answer is no better a choice than this one.
-		calls.Go(func() { replies[i], _ = protocol.Ask[[]catalog.ID](ctx, g.Net, addr, kind, ids) })
+		calls.Go(func() { replies[i], _ = protocol.Ask[[]ID](ctx, g.Net, addr, kind, ids) })
 	}
 	calls.Wait()
 	return slices.Concat(replies...)

@@ -110,6 +110,9 @@ const (
 	KindAvailable transport.Kind = 68
 	// KindUpToDate is like KindAvailable, but leaves out the collections in which the receiver is stuck on an old view.
 	KindUpToDate transport.Kind = 95
+	// KindProveRead is a call between gateways: names of collections, and one of them that the receiver has
+	// just read from the query nodes under the newest catalog, or none.
+	KindProveRead transport.Kind = 118
 	// KindReadStore is a call from a gateway to a meta or an index node: ReadStore, StoreData.
 	KindReadStore transport.Kind = 112
 	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.

@@ -119,6 +119,21 @@ def test_gateway_with_an_outdated_catalog_is_not_ready(up, change):
     assert_answers_or_is_unready(k, good, bad)
 
 
+@bug(233)
+def test_gateway_with_an_outdated_catalog_is_ready_while_no_other_has_the_store(up):
+    k = up()
+    unmount = [own_mount(k, node) for node in ("gateway-1", "gateway-2")]
+    good, bad = filled(k), k.client(1)
+    assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
+    unmount[1]()
+    good.release_collection("c", timeout=30)
+    good.load_collection("c", timeout=30)
+    assert eventually(lambda: not k.status("gateway-2")["ready"], 15), "gateway-2 stays ready"
+    unmount[0]()
+    assert eventually(lambda: k.status("gateway-2")["ready"], 15), "gateway-2 stays unready, although no gateway has the store"
+    assert not eventually(lambda: not all(k.status(node)["ready"] for node in ("gateway-1", "gateway-2")), 4), "a gateway became unready"
+
+
 @bug(234)
 def test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready(up):
     k = up()
