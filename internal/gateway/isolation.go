@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/protocol"
@@ -16,7 +17,7 @@ import (
 // watchIsolation keeps g.readiness.isolatedChecks up to date until ctx ends. It sends nothing while all is well.
 func (g *Gateway) watchIsolation(ctx context.Context) {
 	for wait.Sleep(ctx, outageCheckEvery) == nil {
-		var names []string
+		names := failingReads(ctx, g.unreachableCollections())
 		for _, c := range g.outdatedCollections() {
 			g.State.Poll() // so that it is ready again as soon as the store is back
 			names = append(names, c.name)
@@ -42,10 +43,45 @@ func (g *Gateway) outdatedCollections() (outdated []*collection) {
 	return outdated
 }
 
+// unreachableCollections returns those that have a region to none of whose owners this gateway has been able to connect for several seconds.
+func (g *Gateway) unreachableCollections() (cutOff []*collection) {
+	unreachable := g.Net.Unreachable()
+	if len(unreachable) == 0 {
+		return nil
+	}
+	reachable := func(p *peer) bool { return !slices.Contains(unreachable, p.addr) }
+	lost := func(region part) bool { return len(region.owners) > 0 && !slices.ContainsFunc(region.owners, reachable) }
+	for _, c := range *g.open.Load() {
+		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].regions, lost) {
+			cutOff = append(cutOff, c)
+		}
+	}
+	return cutOff
+}
+
+// failingReads names those of some collections that fail a test read. The reads also keep the gateway
+// dialling the query nodes once clients have turned away from it.
+func failingReads(ctx context.Context, collections []*collection) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
+	defer cancel()
+	errs := make([]error, len(collections))
+	var reads sync.WaitGroup
+	for i, c := range collections {
+		reads.Go(func() { errs[i] = c.testRead(ctx) })
+	}
+	reads.Wait()
+	for i, c := range collections {
+		if errs[i] != nil {
+			names = append(names, c.name)
+		}
+	}
+	return names
+}
+
 // serveProveRead handles protocol.KindProveRead. A gateway that has troubles of its own names
 // nothing, so that two cannot both become unready in favour of each other.
 func (g *Gateway) serveProveRead(ctx context.Context, names []string) ([]string, error) {
-	if !g.Ready() || len(g.outdatedCollections()) > 0 {
+	if !g.Ready() || len(g.outdatedCollections()) > 0 || len(g.unreachableCollections()) > 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)

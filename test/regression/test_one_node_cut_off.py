@@ -142,3 +142,19 @@ def test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready(up):
     assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
     cut(k, "gateway-2", ["query-1", "query-2"])
     assert_answers_or_is_unready(k, good, bad)
+
+
+def test_gateway_without_query_nodes_is_unready_only_while_another_has_them(up):
+    """The part of bug 234 that is fixed."""
+    k = up()
+    good, bad = filled(k), k.client(1)
+    time.sleep(4)  # for the gateways to adopt the view that has the sealed rows
+    assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
+    ready = lambda node: k.status(node)["ready"]
+    cut(k, "gateway-2", ["query-1", "query-2"])
+    assert eventually(lambda: not attempt(search, bad) and not ready("gateway-2"), 25), "gateway-2 stays ready"
+    time.sleep(4)
+    assert eventually(lambda: not ready("gateway-2"), 2), "gateway-2 is ready again, merely because no client calls it"
+    cut(k, "gateway-1", ["query-1", "query-2"])
+    assert eventually(lambda: ready("gateway-2"), 15), "gateway-2 stays unready, although no gateway has a query node"
+    assert not eventually(lambda: not attempt(search, good) and not (ready("gateway-1") and ready("gateway-2")), 12), "a gateway became unready"
