@@ -1,6 +1,6 @@
-# Bug 232: a stream node that is cut off from its peers says that it is ready
+# Bug 232: a stream node that was cut off from its peers said that it was ready
 
-State: open
+State: fixed
 
 Found by: an independent tester of the cluster's core.
 
@@ -15,13 +15,13 @@ A replica that has caught up once stays in the serving phase, and [readiness](..
 
 ## Fix
 
-None was attempted. Having no leader is not enough to go by, because every replica would then be unready during a slow election, and the survivors would be while a majority is down.
-The node needs evidence that the shard has gone on without it, and there was no time to build and test that. Until then, check that `tidewater status` shows no problem before stopping a stream node.
+A node is not ready while one of its replicas has no leader, and it has been unable for 6 s to connect to any of that log's other voters, all of which etcd lists as alive.
+Having no leader is not enough to go by, because every replica would then be unready during a slow election, and the survivors would be while a majority is down.
 
 ## Tests
 
-`test_stream_node_that_is_cut_off_from_its_peers_is_not_ready`, which is expected to fail.
+`test_stream_node_that_is_cut_off_from_its_peers_is_not_ready`. `test_stream_node_whose_peers_are_dead_stays_ready` guards against going too far.
 
 ## Cost
 
-None.
+A process that is also a gateway is unready as a whole in this state. The node still says that it is ready for the first 6 s or so, as the problem `peers_unreachable` takes as long to appear.

@@ -266,6 +266,6 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ends while a shard's leader alone lacks the object store | open |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
 | [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | open |
-| [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that is cut off from its peers says that it is ready | open |
+| [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | fixed |
 | [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | fixed |
 | [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |

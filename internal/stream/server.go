@@ -21,6 +21,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/failpoint"
 	"github.com/parcelbright/tidewater/internal/lastwrite"
+	"github.com/parcelbright/tidewater/internal/meta"
 	"github.com/parcelbright/tidewater/internal/panics"
 	"github.com/parcelbright/tidewater/internal/protocol"
 	"github.com/parcelbright/tidewater/internal/shard"
@@ -244,7 +245,7 @@ func foldersIn(dir string) (ids []catalog.ShardID) {
 }
 
 // Ready reports whether every shard that the catalog gives this node has caught
-// up and votes, and the disk works.
+// up, votes and is not cut off from its peers, and the disk works.
 func (s *Server) Ready() bool {
 	if s.diskFailed() {
 		return false
@@ -258,9 +259,29 @@ func (s *Server) Ready() bool {
 			if r == nil || !r.report().serving || !r.report().voter || awaitsRemoval(r.report().members, s.Net.Self(), len(placed.Members)) {
 				return false
 			}
+			if r.report().leader == "" && s.cutOffFrom(r.report().members) {
+				return false
+			}
 		}
 	}
 	return true
+}
+
+// cutOffFrom reports whether a log has other voters, and this node has for several seconds been unable to connect to any of them,
+// although etcd lists them all as alive. So neither a slow election nor the death of its peers makes a node unready.
+func (s *Server) cutOffFrom(members []shardlog.Member) bool {
+	unreachable, others := s.Net.Unreachable(), 0
+	for _, m := range members {
+		if !m.Voter || m.Addr == s.Net.Self() {
+			continue
+		}
+		alive := func(node meta.Member) bool { return node.Addr == m.Addr && node.Alive }
+		if !slices.Contains(unreachable, m.Addr) || !slices.ContainsFunc(s.Meta.Members(), alive) {
+			return false
+		}
+		others++
+	}
+	return others > 0
 }
 
 // awaitsRemoval reports whether self is a log's newest member, and the voter that it replaces is still there.

@@ -102,6 +102,18 @@ def test_stream_node_that_is_cut_off_from_its_peers_is_not_ready(up):
     assert eventually(lambda: not k.status(node)["ready"], 15), "15 s behind and with no leader, the node says that it is ready"
 
 
+@bug(232)
+def test_stream_node_whose_peers_are_dead_stays_ready(up):
+    k = up()
+    filled(k)
+    leader, survivor, other = k.replicas()
+    assert eventually(lambda: k.status(survivor)["ready"], 60), "set-up: the follower is not ready"
+    k.kill(leader)
+    k.kill(other)
+    time.sleep(12)
+    assert k.status(survivor)["ready"], "the only replica that is left says that it is not ready"
+
+
 @bug(233)
 @pytest.mark.parametrize("change", ["reload", "recreate"])
 def test_gateway_with_an_outdated_catalog_is_not_ready(up, change):
