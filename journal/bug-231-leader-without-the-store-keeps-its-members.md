@@ -17,7 +17,7 @@ The followers know the new catalog, but tell the leader only the floor, as in [b
 ## Fix
 
 None was attempted. The leader should hand over to a follower that has the store, and the coordinator must then not hand the lead back. That must not move leads while the store is down or slow for every node,
-and there was no time to build and test it. Until then, mend the node's store or stop the node. Another replica then leads and makes the change.
+and it touches the balancing of leads, so it was judged too risky for a late fix of an outage. Until then, mend the node's store or stop the node. Another replica then leads and makes the change.
 
 ## Tests
 
