@@ -263,7 +263,6 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | open |
 | [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
 | [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
-| [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ends while a shard's leader alone lacks the object store | open |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
 | [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | open |
 | [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | fixed |
