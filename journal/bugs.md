@@ -268,3 +268,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | fixed |
 | [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | fixed |
 | [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |
+| [245](bug-245-second-import-overwrote-auto-ids.md) | A second import overwrote rows that had been inserted with auto IDs since the first | fixed |

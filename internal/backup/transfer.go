@@ -73,8 +73,14 @@ func (j Job) Import(ctx context.Context, file *archive.File, skip int64) (done i
 		err = fmt.Errorf("%w; create it first, since only a file from 'tidewater export' says how", err)
 	case err == nil && def.Restoring():
 		err = fmt.Errorf("collection %q is being restored", def.Name)
-	case err == nil && def.Schema.AutoID && (file.Collection == nil || !def.SameNotes(file.Collection)):
-		err = fmt.Errorf("collection %q chooses its own IDs, which could collide with the file's; import into a new one", def.Name)
+	case err == nil && def.Schema.AutoID:
+		safe := false
+		if file.Collection != nil {
+			safe, err = def.MayImport(file.Collection, file.Keys)
+		}
+		if err == nil && !safe {
+			err = fmt.Errorf("collection %q chooses its own IDs, which could collide with the file's; import into a new one", def.Name)
+		}
 	}
 	if done = skip; err != nil {
 		return done, err

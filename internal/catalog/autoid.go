@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/parcelbright/tidewater/internal/codec"
 	"github.com/parcelbright/tidewater/internal/schema"
 )
 
@@ -19,6 +20,8 @@ const (
 	noteAutoIDs, noteShift = "auto_ids", 32
 	// noteImportedIDs is the ID after the highest key that an import was to write. See SkipImportedKeys.
 	noteImportedIDs = "imported_ids"
+	// noteImportedKeys is a digest of those keys, by which the import's file is known again. See MayImport.
+	noteImportedKeys = "imported_keys"
 	// foreignMargin, in a note's units, is room for a quarter of a million reservations.
 	foreignMargin = 1 << 14
 )
@@ -61,13 +64,38 @@ func (c *Collection) SkipImportedKeys(scan func(visit func(schema.Key)) error) e
 	// Keys that are further ahead than a restore skips were chosen by clients. Following them could use up all the IDs.
 	end := c.endOfAutoIDs()
 	limit := end + 2*foreignMargin<<noteShift
-	err := scan(func(key schema.Key) {
+	digest, err := digestKeys(scan, func(key schema.Key) {
 		if id := AutoIDOf(key); id < limit {
 			end = max(end, id+1)
 		}
 	})
 	c.setNote(noteImportedIDs, fmt.Sprint(end))
+	c.setNote(noteImportedKeys, digest)
 	return err
+}
+
+// MayImport reports whether c, which has auto IDs, can take an export with some definition and keys, and lose none of its own rows.
+// It can if it was created for those keys, or if the export is its own and it has reserved no IDs since. Like notes
+// show no more than that: a collection and its import give out the same IDs from then on, each in its own cluster.
+func (c *Collection) MayImport(exported *Collection, scan func(visit func(schema.Key)) error) (bool, error) {
+	ours := c.Notes[noteImportedKeys]
+	if ours == "" && exported.Notes[noteImportedKeys] == "" {
+		return c.SameNotes(exported), nil
+	}
+	if maps.Equal(c.Notes, exported.Notes) {
+		return true, nil
+	}
+	theirs, err := digestKeys(scan, func(schema.Key) {})
+	return ours == theirs, err
+}
+
+func digestKeys(scan func(visit func(schema.Key)) error, visit func(schema.Key)) (string, error) {
+	var digest uint64
+	err := scan(func(key schema.Key) {
+		digest = codec.Mix(digest + key.Hash())
+		visit(key)
+	})
+	return strconv.FormatUint(digest, 16), err
 }
 
 // endOfAutoIDs returns the ID after all those that the collection's notes show to be taken, or 0.

@@ -58,15 +58,16 @@ func TestAnImportedCollectionGivesOutNoKeyOfItsFile(t *testing.T) {
 		"a client's distant key": {schema.Key{Int: math.MaxInt64}, noted},
 	} {
 		imported := exported.ImportedAt(1)
-		err := imported.SkipImportedKeys(func(visit func(schema.Key)) error {
+		scan := func(visit func(schema.Key)) error {
 			visit(c.key)
 			return nil
-		})
+		}
+		err := imported.SkipImportedKeys(scan)
 		other := Catalog{NextAutoID: start}
 		if first, _ := other.ReserveSpareAutoIDs(&imported); err != nil || first != c.want {
 			t.Errorf("with %s in the file, the IDs begin at %d, and should at %d: %v", name, first, c.want, err)
 		}
-		if !imported.SameNotes(&exported) {
+		if may, _ := imported.MayImport(&exported, scan); !may {
 			t.Errorf("with %s in the file, the import could not be resumed", name)
 		}
 	}

@@ -48,12 +48,9 @@ func (c *Collection) DroppedAt() hlc.Timestamp {
 	return hlc.Timestamp(at)
 }
 
-// SameNotes reports whether two definitions have the same notes, apart from those that an import adds.
+// SameNotes reports whether two definitions have the same notes, apart from the time of an import.
 func (c *Collection) SameNotes(other *Collection) bool {
-	ours, theirs := c.ImportedAt(0).Notes, other.ImportedAt(0).Notes
-	delete(ours, noteImportedIDs)
-	delete(theirs, noteImportedIDs)
-	return maps.Equal(ours, theirs)
+	return maps.Equal(c.ImportedAt(0).Notes, other.ImportedAt(0).Notes)
 }
 
 // historyNotes returns the fewest notes from which Created and DroppedAt give the same times.

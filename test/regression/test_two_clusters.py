@@ -137,3 +137,29 @@ def test_restore_of_a_copy_knows_of_its_original_in_the_other_cluster(two):
     assert restore(b, "copy", place, "again")[0] == {6}, "a takedown that the original's backup had copied was undone"
     a.cli("backup", "c", place)
     assert restore(b, "copy", place, "later")[0] == {6, 7}, "a takedown that the original's backup had copied was undone"
+
+
+@bug(245)
+def test_second_import_spares_rows_inserted_since_the_first(up, second, tmp_path):
+    """After the first import, each cluster reserves the same IDs for its own rows. Neither may then take the other's export, but the first import can be repeated."""
+    rows = lambda n, source: [{"vector": [float(i), 1, 0, 0], "source": source} for i in range(n)]
+    a = up()
+    old = a.client()
+    for i in range(8):  # The old cluster has a longer history than the new one.
+        old.create_collection(f"other{i}", dimension=4)
+    old.create_collection("auto", dimension=4, auto_id=True)
+    old.insert("auto", rows(100, "exported"))
+    a.cli("export", "auto", first := tmp_path / "1.parquet")
+    b = second.up()
+    b.cli("import", "auto", first)
+    (new := b.client()).insert("auto", rows(20, "new"))
+    restart(a, "gateway-1", "gateway-2")
+    assert all_ready(a) and eventually(lambda: old.insert("auto", rows(20, "old"))), "set-up: the old cluster did not return"
+    a.cli("export", "auto", tmp_path / "a.parquet")
+    b.cli("export", "auto", tmp_path / "b.parquet")
+    b.cli("import", "auto", tmp_path / "a.parquet", check=False)  # It may refuse.
+    a.cli("import", "auto", tmp_path / "b.parquet", check=False)
+    for client, source in (new, "new"), (old, "old"):
+        kept = client.query("auto", f"source == '{source}'", consistency_level="Strong")
+        assert len(kept) >= 20, f"an import overwrote {20 - len(kept)} of the {source} cluster's 20 inserts"
+    assert b.cli("import", "auto", first, check=False).returncode == 0, "the first import cannot be resumed after an insert"
