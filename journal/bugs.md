@@ -268,3 +268,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | fixed |
 | [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | fixed |
 | [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |
+| [241](bug-241-prompt-retry-across-an-upgrade.md) | A pymilvus delete that was resent across the upgrade from 624ed7e erased a later listing | fixed |

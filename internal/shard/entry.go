@@ -22,8 +22,12 @@ const (
 	revokingFormat = 2
 	// positionsFormat is revokingFormat followed by the positions of each write. It begins an entry in which some write has any.
 	positionsFormat = 3
+	// upgradeFormat has the layout of positionsFormat. It begins the entries that a leader proposes until one such has committed.
+	upgradeFormat = 4
 	// callsFormat begins a snapshot that lists the fingerprints of calls apart from the tombstones.
 	callsFormat = 2
+	// formerWritesFormat is callsFormat followed by the snapshot's formerWrites.
+	formerWritesFormat = 3
 )
 
 // earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
@@ -67,6 +71,7 @@ type entry struct {
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
 	chunk        chunk             // of a write that a later entry may apply
 	epoch        catalog.Epoch     // raises the log's, if it is higher
+	upgrades     bool              // no earlier build wrote this entry or any later one; see formerWrites
 }
 
 // write is a change, with what later attempts are checked against.
@@ -96,8 +101,11 @@ func (e *entry) follows(t hlc.Timestamp) bool {
 
 // Encode implements codec.Encoder.
 func (e *entry) Encode(w *codec.Writer) {
-	hasPositions := slices.ContainsFunc(e.writes, func(x write) bool { return x.Positions != nil })
+	hasPositions := e.upgrades || slices.ContainsFunc(e.writes, func(x write) bool { return x.Positions != nil })
 	switch {
+	case e.upgrades:
+		w.Byte(upgradeFormat)
+		encodeHolders(w, e.revoked)
 	case hasPositions:
 		w.Byte(positionsFormat)
 		encodeHolders(w, e.revoked)
@@ -161,14 +169,15 @@ func (e *entry) Decode(r *codec.Reader) {
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
 	e.chunk.Decode(r)
 	e.epoch = catalog.Epoch(r.Uint())
-	for i := 0; version == positionsFormat && i < len(e.writes); i++ {
+	for i := 0; version >= positionsFormat && i < len(e.writes); i++ {
 		e.writes[i].Positions = records.DecodePositions(r)
 	}
 }
 
 // decodeHead reads the entry's revocations and its time, and returns its format.
 func (e *entry) decodeHead(r *codec.Reader) byte {
-	version := decodeFormat(r, positionsFormat)
+	version := decodeFormat(r, upgradeFormat)
+	e.upgrades = version == upgradeFormat
 	if version >= revokingFormat {
 		e.revoked = decodeHolders(r)
 	}

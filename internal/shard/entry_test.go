@@ -15,7 +15,7 @@ import (
 )
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {
-	for next, v := range map[byte]codec.Decoder{positionsFormat + 1: &entry{}, callsFormat + 1: &memory{}} {
+	for next, v := range map[byte]codec.Decoder{upgradeFormat + 1: &entry{}, formerWritesFormat + 1: &memory{}} {
 		if err := codec.Unmarshal([]byte{next}, v); err == nil || !strings.Contains(err.Error(), fmt.Sprint("has version ", next)) {
 			t.Errorf("%T: %v", v, err)
 		}

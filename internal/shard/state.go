@@ -56,8 +56,24 @@ type memory struct {
 	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
 	forgottenExpiry hlc.Timestamp
 	recentWrites
-	gaps  gaps
-	epoch catalog.Epoch
+	gaps   gaps
+	epoch  catalog.Epoch
+	former formerWrites
+}
+
+// formerWrites describes the writes that an earlier build may have logged. Commit 624ed7e gave them other
+// fingerprints or none, so neither the table of calls nor the durable record recognises their retries.
+type formerWrites struct {
+	last  hlc.Timestamp // the time of the last one, or zero
+	ended bool          // the log has an entry in upgradeFormat, so no more can follow
+}
+
+// note takes the next entry in the log.
+func (f *formerWrites) note(e *entry) {
+	f.ended = f.ended || e.upgrades
+	if !f.ended && len(e.writes) > 0 {
+		f.last = max(f.last, e.writes[len(e.writes)-1].Time)
+	}
 }
 
 // retry says that the write with some ID has been applied.
@@ -107,6 +123,7 @@ func (s *state) applyEntry(e *entry) {
 		first = e.writes[0].Time
 	}
 	s.noteGap(first)
+	s.former.note(e)
 	if s.newest == 0 {
 		s.began = e.time
 	}
@@ -136,7 +153,7 @@ func (s *state) applyEntry(e *entry) {
 }
 
 // asOf returns the memory of the entry at t, an earlier time with no write in
-// (floor, t]. Its holders are today's: replaying the entries after t brings them
+// (floor, t]. Its holders and former writes are today's: replaying the entries after t brings them
 // back to today's, and a replica leads only once it has.
 func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
@@ -170,7 +187,7 @@ func (s *state) restore(snapshot []byte) (err error) {
 
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
-	w.Byte(callsFormat)
+	w.Byte(formerWritesFormat)
 	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))
 	w.Uint64(uint64(m.floor))
@@ -188,11 +205,13 @@ func (m *memory) Encode(w *codec.Writer) {
 	m.calls.Encode(w)
 	w.Uint64(uint64(m.began))
 	m.gaps.Encode(w)
+	w.Uint(uint64(m.former.last))
+	w.Bool(m.former.ended)
 }
 
 // Decode implements codec.Decoder.
 func (m *memory) Decode(r *codec.Reader) {
-	version := decodeFormat(r, callsFormat)
+	version := decodeFormat(r, formerWritesFormat)
 	m.epoch = catalog.Epoch(r.Uint())
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
 	m.retries = make([]retry, r.Count(32))
@@ -212,4 +231,9 @@ func (m *memory) Decode(r *codec.Reader) {
 	m.calls.Decode(r)
 	m.began = hlc.Timestamp(r.Uint64())
 	m.gaps.Decode(r)
+	if version < formerWritesFormat {
+		m.former.ended = true // The builds that wrote this version had the present fingerprints.
+		return
+	}
+	m.former = formerWrites{hlc.Timestamp(r.Uint()), r.Bool()}
 }
