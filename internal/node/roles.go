@@ -32,10 +32,16 @@ type problemReporter interface {
 
 func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 	for _, name := range AllRoles {
+		env.Dir, env.Log = n.roleDir(name), n.log.With("role", name)
 		if !n.has(name) {
+			switch {
+			case name == meta.StreamRole && n.hasLogs():
+				p.roles = append(p.roles, stream.NewLeftovers(env, env.Net.Self()))
+			case name == meta.QueryRole:
+				p.roles = append(p.roles, query.NewLeftovers(env))
+			}
 			continue
 		}
-		env.Dir, env.Log = n.roleDir(name), n.log.With("role", name)
 		switch name {
 		case meta.MetaRole:
 			p.roles = append(p.roles, coordinator.New(env, n.embedsEtcd()))

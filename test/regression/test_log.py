@@ -8,7 +8,7 @@ import pytest
 from pymilvus import DataType
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import SECRET, background, comes_back, live, metric, one_sealed_row, put_disk, reconnect, rest, rows_within
+from scenarios import SECRET, background, comes_back, live, metric, one_sealed_row, put_disk, reconnect, rest, rows_within, set_flag
 
 
 def test_force_recover_on_lagging_replica(up):
@@ -670,3 +670,56 @@ def test_drop_of_a_collection_whose_replicas_always_panic(up):
     attempt(k.spawn([BINARY, "force-recover", "--accept-data-loss", "--node", k.dir]).wait, 20)
     reply = attempt(rest, k, 0, "collections/drop", collectionName="c")
     assert eventually(lambda: not client.has_collection("c"), 5), f"the collection is still there after force-recover and a drop: {reply}"
+
+
+def take_role_away(k, node):
+    k.kill(node)
+    set_flag(k, node, "--roles", "index")
+    k.start(node)
+
+
+@bug(242)
+def test_node_that_gives_up_the_stream_role(up):
+    """A replica is restarted without the stream role, and without a drain. Its log goes once another node has taken its place."""
+    k = up(stream=4)
+    create(client := k.client())
+    client.insert("c", [row(1, note=SECRET), row(2)])
+    node = k.replicas()[1]
+    assert eventually(lambda: logs_hold(k, [node], SECRET), 2), "set-up: the row is not in the log"
+    take_role_away(k, node)
+    client.delete("c", ids=[1])
+    await_replacement(k, node)
+    assert eventually(lambda: not logs_hold(k, [node], SECRET), 30), "the deleted row is still in the log of a running node"
+    assert eventually(lambda: k.status(node).get("problems") == []) and ids(client) == [2]
+
+
+@bug(242)
+def test_log_that_is_still_needed_outlasts_the_stream_role(up):
+    """Every replica is restarted without the stream role by mistake. Each reports its log and keeps it, so no row is lost."""
+    k = up()
+    create(client := k.client())
+    k.signal("index-1", SIGSTOP)  # nothing is sealed
+    client.insert("c", [row(1)])
+    for node in k.streams:
+        take_role_away(k, node)
+    reports = lambda node: "logs_left_behind" in str(k.status(node))
+    assert eventually(lambda: all(map(reports, k.streams))), "a node does not report the log that it no longer trims"
+    for node in k.streams:
+        k.kill(node)
+        set_flag(k, node, "--roles", "stream")
+        k.start(node)
+    assert rows_within(client, 30) == [1], "the row is lost"
+
+
+@bug(242)
+def test_node_that_gives_up_the_query_role(up):
+    """A query node is restarted with another role. Its copies of the vectors go, since nothing would erase a deleted row from them."""
+    k = up(query=3)
+    node = "query-1"
+    folder = Path(k.nodes[node]["dir"]) / "query"
+    k.kill(node)
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "vectors").write_text(SECRET)
+    set_flag(k, node, "--roles", "index")
+    k.start(node)
+    assert eventually(lambda: not folder.exists(), 20), "the query role's files are still there"
