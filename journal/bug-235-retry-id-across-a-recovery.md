@@ -8,6 +8,7 @@ Found by: independent testers of the operators' tools and of the clients.
 
 An upsert with a retry ID applied, and its row was taken down. The collection was dropped and restored, or `force-recover` went on from a replica that was behind and kept the takedown. The same call then succeeded again, and the row came back.
 Likewise a resent Node delete erased a row of a collection that had been created anew.
+Another tester saw the Node SDK's own resend of a delete erase a later listing after a restore, after two kinds of forced recovery, and after the upgrade from 624ed7e ([bug 210](bug-210-retry-id-across-an-upgrade.md)).
 
 ## Cause
 
@@ -25,6 +26,7 @@ So one of the tester's cases still fails: an application repeats a pymilvus call
 ## Tests
 
 `test_retry_id_across_a_recovery` and `test_resent_node_delete_after_a_drop`.
+The other tester's scenarios were run by hand, since some need the old binary. All five of those Node deletes fail at b67bba4, and pass with this fix and that of bug 210.
 
 ## Cost
 
