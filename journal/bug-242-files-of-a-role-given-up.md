@@ -23,7 +23,7 @@ A node that has logs but not the stream role [checks them](../internal/stream/le
 - The store's record of the shard's members is of the log's own epoch, is later than the members that the log knows, and lacks this node. A running replica drops its log on the same evidence.
 
 Any other log may hold the only copy of an acknowledged write, so it is kept, and the node reports `logs_left_behind`. That lasts if no other stream node can take its place, if the shard has since been forced
-into a new epoch, or if the log is damaged or never became a member's. The rows then stay until the operator gives the node its role back, as they do on a node that is down.
+into a new epoch, or if the log is damaged or never became a member's. The rows then stay until the operator gives the node its role back, which is the open [bug 243](bug-243-needed-log-without-the-stream-role.md).
 
 ## Tests
 

@@ -723,3 +723,19 @@ def test_node_that_gives_up_the_query_role(up):
     set_flag(k, node, "--roles", "index")
     k.start(node)
     assert eventually(lambda: not folder.exists(), 20), "the query role's files are still there"
+
+
+@bug(243)
+@pytest.mark.minutes(2)
+def test_log_that_no_node_can_replace_loses_a_deleted_row(up):
+    """One of only three stream nodes is restarted without that role. Its log should lose a deleted row as the other two do."""
+    k = up()
+    create(client := k.client())
+    client.insert("c", [row(1, note=SECRET), row(2)])
+    *others, node = k.replicas()
+    assert eventually(lambda: logs_hold(k, [node], SECRET), 2), "set-up: the row is not in the log"
+    take_role_away(k, node)
+    client.delete("c", ids=[1])
+    client.flush("c", timeout=30)
+    assert eventually(lambda: not logs_hold(k, others, SECRET), 150, every=1), "set-up: the running replicas did not trim their logs"
+    assert eventually(lambda: not logs_hold(k, [node], SECRET), 10), "the deleted row is still in the log of a running node"
