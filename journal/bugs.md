@@ -268,3 +268,12 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | fixed |
 | [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | fixed |
 | [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |
+| [222](bug-222-takedown-of-a-key-with-a-backslash.md) | A takedown of a live key with a backslash was confirmed and removed nothing | fixed |
+| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | shown impossible |
+| [224](bug-224-iterator-after-a-key-with-a-backslash.md) | An iterator repeated or skipped rows after a key with a backslash | fixed |
+| [225](bug-225-node-template-truncates-fractions.md) | The Node SDK truncates the fractions in a template's list that begins with an integer | shown impossible |
+| [226](bug-226-takedown-by-a-former-name-of-the-key.md) | A takedown by a cached name of the key was confirmed and removed nothing | partly fixed |
+| [227](bug-227-async-delete-gave-no-outcome.md) | A failed delete of AsyncMilvusClient gave no outcome | fixed |
+| [228](bug-228-resent-create-or-load.md) | A resent create or load undid a later drop or release | fixed |
+| [229](bug-229-resent-create-index.md) | A create_index that pymilvus resends undoes a later drop_index | open |
+| [236](bug-236-former-key-that-is-now-a-field.md) | A takedown by a cached name of the key can act on a field of that name | tried and failed |

@@ -53,6 +53,8 @@ type Collection struct {
 	Epoch  Epoch `json:",omitempty"`
 	// ChangedIn is the version of the catalog that last raised Epoch, other than for a drop, or else zero.
 	ChangedIn uint64 `json:",omitempty"`
+	// FormerKeys has the other names that the key had in the collections of this name whose drops were listed when it was created.
+	FormerKeys []string `json:",omitempty"`
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric
 	// Indexed names the fields whose scalar indexes are made before a filter needs them.

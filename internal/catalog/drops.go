@@ -10,15 +10,30 @@ type Drop struct {
 	Name    string `json:",omitempty"`
 	Version uint64 `json:",omitempty"` // of the catalog that recorded it
 	Call    uint64 `json:",omitempty"` // an idempotency key, if the client gave one
+	Key     string `json:",omitempty"` // the name of the collection's key, if there was a collection
 }
 
 // RecordDrop adds a call to the Drops of a catalog that is being edited. If there are too many, it forgets the oldest.
 func (c *Catalog) RecordDrop(name string, call uint64) {
-	c.Drops = slices.DeleteFunc(c.Drops, func(d Drop) bool { return d.Name == name && d.Call == call })
+	var key string
+	if def := c.Named(name); def != nil {
+		key = def.Schema.Key.Name
+	}
+	c.Drops = slices.DeleteFunc(c.Drops, func(d Drop) bool { return d.Name == name && d.Call == call && (d.Key == key || d.Key == "") })
 	for len(c.Drops) >= maxDrops {
 		c.ForgottenDrops, c.Drops = max(c.ForgottenDrops, c.Drops[0].Version, 1), c.Drops[1:]
 	}
-	c.Drops = append(c.Drops, Drop{Name: name, Version: c.Version, Call: call})
+	c.Drops = append(c.Drops, Drop{Name: name, Version: c.Version, Call: call, Key: key})
+}
+
+// FormerKeys returns what belongs in the FormerKeys of a collection that is being created.
+func (c *Catalog) FormerKeys(def *Collection) (keys []string) {
+	for _, d := range c.DropsOf(def.Name) {
+		if d.Key != "" && d.Key != def.Schema.Key.Name && !slices.Contains(keys, d.Key) {
+			keys = append(keys, d.Key)
+		}
+	}
+	return keys
 }
 
 // DropsOf returns the drops that a name may have had. Any of the forgotten ones may have

@@ -23,3 +23,21 @@ func TestAForgottenDropLeavesALowWaterMark(t *testing.T) {
 		t.Errorf("the catalog lists %d drops, and says of the first name: %v", len(c.Drops), got)
 	}
 }
+
+func TestFormerKeys(t *testing.T) {
+	keyed := func(key string) *Collection {
+		def := &Collection{Name: "c"}
+		def.Schema.Key.Name = key
+		return def
+	}
+	var c Catalog
+	for _, key := range []string{"id", "sku", "id", "listing"} {
+		c.Collections = []*Collection{keyed(key)}
+		c.RecordDrop("c", 0)
+		c.Collections = nil
+		c.RecordDrop("c", 0) // A drop that finds nothing must not replace the record of the key.
+	}
+	if got := fmt.Sprint(c.FormerKeys(keyed("listing"))); got != "[sku id]" {
+		t.Errorf("the former keys are %s", got)
+	}
+}

@@ -127,11 +127,16 @@ func find(c *catalog.Catalog, name string) (*catalog.Collection, error) {
 // Create adds a collection with def's name, schema and notes. Zero shards means
 // the default: as many as give each stream node one replica.
 func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int) error {
+	return g.CreateIf(ctx, def, shards, func([]catalog.Drop) error { return nil })
+}
+
+// CreateIf is Create, except that if the name is free it first calls check with its recent drops, and stops at an error.
+func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error {
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
 	for {
-		old, err := g.create(ctx, def, shards)
+		old, err := g.create(ctx, def, shards, check)
 		if old == nil || !old.Dropping() {
 			return err
 		}
@@ -143,11 +148,14 @@ func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int
 }
 
 // create also returns the collection that has the name already, if there is one.
-func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int) (old *catalog.Collection, err error) {
+func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
 	err = g.change(ctx, func(c *catalog.Catalog) error {
 		old = c.Named(def.Name)
 		if old != nil {
 			return failure.Exists.Errorf("collection %q", def.Name)
+		}
+		if err := check(c.DropsOf(def.Name)); err != nil {
+			return err
 		}
 		var alive, dead []transport.Addr
 		members := g.Meta.Members()
@@ -166,6 +174,7 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
+		def.FormerKeys = c.FormerKeys(&def)
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
 		return checkCapacity(c, &def, members)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -131,6 +132,11 @@ func encoded(m proto.Message) proto.Message {
 
 func (e *endpoint) replyOf(err error) proto.Message {
 	status := statusOf(err, e.changes)
+	if e.name == "Delete" {
+		// AsyncMilvusClient 3.0.2 ignores the code, and would confirm the takedown. But it reads this as
+		// an integer, so text makes it raise an error, which quotes the first 200 characters.
+		status.ExtraInfo["report_value"] = fmt.Sprintf("%.200s", status.Reason)
+	}
 	field := e.reply.Descriptor().Fields().ByName("status")
 	if field == nil {
 		return status

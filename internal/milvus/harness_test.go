@@ -94,9 +94,12 @@ func (g *stub) List(context.Context) ([]*catalog.Collection, error) {
 	return g.catalog.Collections, nil
 }
 
-func (g *stub) Create(_ context.Context, def catalog.Collection, _ int) error {
+func (g *stub) CreateIf(_ context.Context, def catalog.Collection, _ int, check func([]catalog.Drop) error) error {
 	if g.catalog.Named(def.Name) != nil {
 		return failure.Exists
+	}
+	if err := check(g.catalog.DropsOf(def.Name)); err != nil {
+		return err
 	}
 	def.ID = catalog.ID(len(g.catalog.Collections) + 1)
 	g.catalog.Collections = append(g.catalog.Collections, &def)

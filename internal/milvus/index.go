@@ -40,7 +40,21 @@ func parseMetric(name string) (vector.Metric, error) {
 }
 
 func (s *server) createIndex(ctx context.Context, r *milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error { return s.addIndexes(c, r) })
+	return success, s.createIndexes(ctx, r.CollectionName, r)
+}
+
+// createIndexes does not challenge a pymilvus call that may merely be a retry, because one with _async=True could not answer.
+func (s *server) createIndexes(ctx context.Context, name string, requests ...*milvuspb.CreateIndexRequest) error {
+	request := fmt.Sprintf("create index %q %q %q", name, requests[0].FieldName, requests[0].IndexName)
+	return s.guardAddition(ctx, request, false, func(attempt addition) error {
+		return s.alter(ctx, name, func(c *collection) error {
+			before := len(c.indexes)
+			if err := s.addIndexes(c, requests...); err != nil || len(c.indexes) == before {
+				return err
+			}
+			return attempt.checkNote(c, noteLastIndexDrop)
+		})
+	})
 }
 
 // addIndexes edits a definition that is being created or altered.

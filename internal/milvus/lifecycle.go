@@ -54,7 +54,10 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	if err != nil {
 		return nil, err
 	}
-	if err := s.gateway.Create(ctx, def, int(r.ShardsNum)); !errors.Is(err, failure.Exists) {
+	err = s.guardAddition(ctx, "create "+r.CollectionName, true, func(attempt addition) error {
+		return s.gateway.CreateIf(ctx, def, int(r.ShardsNum), attempt.check)
+	})
+	if !errors.Is(err, failure.Exists) {
 		return success, err
 	}
 	// Creating the same collection twice succeeds, so that it is safe to retry.
@@ -67,7 +70,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 		return nil, failure.Exists.Errorf("collection %q was created with different parameters", c.Name)
 	}
 	if len(indexes) > 0 {
-		err = s.alter(ctx, c.Name, func(c *collection) error { return s.addIndexes(c, indexes...) })
+		err = s.createIndexes(ctx, c.Name, indexes...)
 	}
 	return success, err
 }
@@ -187,9 +190,14 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.released {
 		return success, err
 	}
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
-		delete(c.Notes, noteReleased)
-		return nil
+	return success, s.guardAddition(ctx, "load "+r.CollectionName, true, func(attempt addition) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error {
+			if !c.released {
+				return nil
+			}
+			delete(c.Notes, noteReleased)
+			return attempt.checkNote(c, noteLastRelease)
+		})
 	})
 }
 

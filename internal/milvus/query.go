@@ -48,7 +48,13 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	q := gateway.Query{Freshness: freshness, Page: page}
+	if err := c.checkCursor(ctx, r.Expr, page != nil); err != nil {
+		return nil, err
+	}
 	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
+	if err == nil && page == nil {
+		err = s.checkIDs(ctx, c, r.Expr, which, freshness)
+	}
 	if err != nil {
 		return nil, err
 	}

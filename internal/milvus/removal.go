@@ -1,10 +1,12 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -97,4 +99,47 @@ func (r removal) record(c *collection, note string) error {
 	}
 	c.Notes[note] = string(next)
 	return r.check(changed, earlier)
+}
+
+// addition is one attempt at creating or loading something by name.
+type addition removal
+
+// guardAddition is guardRemoval for a call that would undo a drop or a release if it was resent or delayed.
+// Unless testPython is set, a pymilvus call with no retry ID is taken for its first attempt.
+func (s *server) guardAddition(ctx context.Context, request string, testPython bool, add func(addition) error) error {
+	call, err := s.beginWrite(ctx)
+	if err != nil {
+		return err
+	}
+	if !testPython && call.sdk == pythonSDK && call.Expiry == 0 {
+		call.sdk, call.resentSince = otherSDK, time.Time{}
+	}
+	call.identify(keyedWrite, xxhash.Sum64String(request))
+	return call.submit(ctx, func(retry snapshot.Retry) error { return add(addition{&call, retry}) })
+}
+
+// check returns an error if the call may be older than the last of the removals that it would undo.
+func (a addition) check(removals []catalog.Drop) error {
+	if len(removals) == 0 || !removal(a).mayPrecede(removals[len(removals)-1].Version, removals) {
+		return nil
+	}
+	return failure.Invalid.Errorf("%w: it would undo a drop or a release that came after this call may first have been sent; "+
+		"if it is still wanted, make a new call", snapshot.ErrSuperseded)
+}
+
+// checkNote is check for the removal in a note of a definition that is being altered. The note is written before its
+// version is known, so the first addition fills that in. Calls that are sent together then do not stop each other.
+func (a addition) checkNote(c *collection, note string) error {
+	var last catalog.Drop
+	if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
+		return nil
+	}
+	changed := max(uint64(c.ID), c.ChangedIn)
+	last.Version = min(cmp.Or(last.Version, changed), changed) // A restored note has another catalog's version.
+	dated, err := json.Marshal(last)
+	if err != nil {
+		return err
+	}
+	c.Notes[note] = string(dated)
+	return a.check([]catalog.Drop{last})
 }

@@ -156,7 +156,5 @@ func (s *server) restCreateIndexes(ctx context.Context, r struct {
 	if len(r.IndexParams) == 0 {
 		return restReply{}, invalid("indexParams lists no index")
 	}
-	return done(nil, s.alter(ctx, r.CollectionName, func(c *collection) error {
-		return s.addIndexes(c, convert(r.IndexParams, restIndex.translate)...)
-	}))
+	return done(nil, s.createIndexes(ctx, r.CollectionName, convert(r.IndexParams, restIndex.translate)...))
 }

@@ -76,6 +76,15 @@ func sdkOf(ctx context.Context) sdk {
 	return kind
 }
 
+// isPython reports whether a call comes from either of pymilvus's clients.
+func isPython(ctx context.Context) bool {
+	_, kind, _ := parseIdentifier(header(ctx, "identifier"))
+	if kind == otherSDK {
+		kind = sdkByAgent(ctx)
+	}
+	return kind == pythonSDK || kind == asyncPythonSDK
+}
+
 // mayBeNodeSDK reports whether a call may come from the Node SDK. That SDK carries on if Connect fails, and
 // behind a proxy that replaces the user agent it then shows only by a send time with no identifier.
 func mayBeNodeSDK(ctx context.Context) bool {

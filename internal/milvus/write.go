@@ -152,6 +152,9 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	if which == nil {
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
 	}
+	if err := s.checkIDs(ctx, c, r.Expr, which, snapshot.Freshness{Level: snapshot.Strong}); err != nil {
+		return nil, err
+	}
 	call.takedown = true
 	keys, _, sufficient := which.Keys()
 	switch {
