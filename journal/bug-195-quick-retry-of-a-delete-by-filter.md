@@ -64,4 +64,4 @@ Each build had three runs of 5 s for each client, on two cores. **No call failed
 | Sixteen Go clients | 2,672: 63, 65, 59 | 2,201: 87, 85, 90 |
 
 An attempt whose first snapshot takes over 200 ms is stopped by more calls than before, and is then challenged or fails if rows still match. If the snapshot never comes, the refusal is 200 ms later.
-A write's guard has one more field, under version 31 of the messages. The log keeps the snapshot in a field that such a write did not use, so no layout changed.
+A write's guard has one more field, under version 32 of the messages. The log keeps the snapshot in a field that such a write did not use, so no layout changed.

@@ -20,8 +20,12 @@ A caller that gives both an empty list and a `limit` sends exactly the usual req
 
 ## Tests
 
-`test_node_get_of_no_keys`.
+`test_node_get_of_no_keys` and `test_pymilvus_query_of_no_keys`.
 
 ## Cost
 
-A Node program that read a whole collection with no filter must now give a filter or a limit.
+A Node or pymilvus program that read a whole collection with no filter must now give a filter or a limit.
+
+## Review
+
+An independent tester of the fix found that pymilvus's `query(ids=[])` did the same. It is now refused too.

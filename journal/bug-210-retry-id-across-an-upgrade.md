@@ -30,4 +30,4 @@ The tester's scenario needs the old binary, so it was run by hand, from both bui
 
 - A retry that crosses this upgrade gets "outcome unknown" if its keys may have changed, although its first attempt applied.
 - A write with an ID is 16 bytes longer between the gateway and the shard, and a Node write is hashed twice. This was not measured.
-- The messages between nodes changed, within version 31. Nothing that is stored changed.
+- The messages between nodes changed, in version 32. Nothing that is stored changed.

@@ -24,4 +24,4 @@ A replica first waits until it has applied the log as far as the leader had, so 
 
 ## Cost
 
-A new call between stream nodes (protocol version 31). While the store is slow for every node, each replica writes a dropped shard's last deletes, and not just the leader.
+A new call between stream nodes (protocol version 32). While the store is slow for every node, each replica writes a dropped shard's last deletes, and not just the leader.

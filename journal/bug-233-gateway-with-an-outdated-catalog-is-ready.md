@@ -25,4 +25,4 @@ A gateway that has such troubles itself, or is unready, vouches for nothing.
 
 ## Cost
 
-A new call between gateways (protocol version 31). While a gateway is in this state, each of the others reads the catalog and looks up one key up to four times a second. If they need over 250 ms for that, it stays ready.
+A new call between gateways (protocol version 32). While a gateway is in this state, each of the others reads the catalog and looks up one key up to four times a second. If they need over 250 ms for that, it stays ready.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/failure"
 	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/wait"
 )
 
 // A write that would overwrite something newer if it were old is challenged: it is answered with
@@ -28,6 +29,9 @@ import (
 
 // goBackoff is the Go SDK's shortest sleep.
 const goBackoff = 180 * time.Millisecond
+
+// nodeHold is longer than the Node SDK takes to make all its attempts, if each fails at once.
+const nodeHold = 250 * time.Millisecond
 
 // errResend is sent as the gRPC status Unavailable, after which the Go and Node SDKs resend a call.
 var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
@@ -126,6 +130,13 @@ func (c *writeCall) nextRecord() protocol.Challenge {
 func (c *writeCall) challengeAgain(ctx context.Context) error {
 	if ctx.Err() != nil || c.retries > 0 {
 		return c.stop()
+	}
+	if c.sdk == nodeSDK && c.client.sentAgo >= nodePatience {
+		// Nothing tells an answer from an earlier attempt that was held up too. Those that followed
+		// this one at the SDK's own pace arrive during this wait, and find no challenge to answer.
+		if wait.Sleep(ctx, nodeHold) != nil {
+			return c.stop()
+		}
 	}
 	ask := c.asking(protocol.PutChallenge)
 	ask.Challenge = c.nextRecord()

@@ -137,6 +137,17 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 				}
 			}
 		}},
+		"a retry, before the delete of a rewritten row that it does not cover": {146, func(g *twinShard) {
+			g.owed = map[int64]bool{1: true}
+			g.onDeleting = func(n int) {
+				switch n {
+				case 1:
+					g.upsert(1)
+				case 2:
+					g.endTwin(time.Second)
+				}
+			}
+		}},
 		"a quick retry, before a slow first snapshot": {195, func(g *twinShard) {
 			g.nowTakes, g.owed = time.Second, map[int64]bool{1: true}
 			g.onScan = func(n int) {

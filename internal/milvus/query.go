@@ -59,8 +59,8 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	if !slices.ContainsFunc(r.OutputFields, isCount) {
-		if r.Expr == "" && o.limit == unset && mayBeNodeCall(ctx) {
-			return nil, invalid("give some ids, a filter or a limit: the Node SDK sends an empty list of ids as a query for every row")
+		if r.Expr == "" && o.limit == unset && (mayBeNodeCall(ctx) || sdkOf(ctx) == pythonSDK) {
+			return nil, invalid("give some ids, a filter or a limit: this SDK sends an empty list of ids as a query for every row")
 		}
 		return s.scan(ctx, c, q, read.Request{Filter: which}, r.OutputFields, o)
 	}

@@ -118,7 +118,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	if call.Expiry != 0 { // The client's own ID settles whether it has applied, and its send time may be the first attempt's.
 		call.timedOut = false
 		call.allowForLostAttempts(ctx)
-		if client.possibleDelay > protocol.RaceWindow { // Its caller may have given up, which only a challenge shows.
+		if client.sentAgo > protocol.RaceWindow { // Its caller may have given up, which only a challenge shows.
 			call.sdk, call.retries = sdkOf(ctx), goRetries(ctx)
 		}
 		return call, nil
@@ -134,7 +134,9 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	case nodeSDK:
 		call.nodeCall = xxhash.Sum64String(identifier + " " + sendTime)
 		// Until its timeout or its last attempt it resends the call or waits for it, and either way the call applies once.
-		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < min(deadline.Sub(call.arrived), nodePatience)
+		// A clock that has been slow all along does not count towards the attempts, or no such call could pass unchallenged.
+		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < deadline.Sub(call.arrived) &&
+			client.sentAgo+client.slack < nodePatience
 		age := client.sentAgo
 		if !client.clockMeasured { // The correction of a send time hides any multiple of zoneUnit.
 			age = max(age, behindWallClock(call.sendTime, call.arrived))
@@ -342,12 +344,12 @@ func (c *writeCall) verified() snapshot.Retry {
 	retry := c.Retry
 	// A part that has applied must not apply again over a later change.
 	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
-	if slack := c.client.slack; c.sdk == nodeSDK && slack > transitJitter && slack <= protocol.SendTimeLife {
-		// Node's attempts measure no round trip, so requests that have become late may have been held
-		// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
-		retry.Earliest = retry.Earliest.Add(-slack)
-	}
 	if c.sdk != pythonSDK && c.sdk != goSDK {
+		if slack := c.client.slack; slack > transitJitter && slack <= protocol.MaxSendAge {
+			// These attempts measure no round trip, so requests that have become late may have been held
+			// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
+			retry.Earliest = retry.Earliest.Add(-slack)
+		}
 		return retry
 	}
 	sent, late := c.firstSent()

@@ -409,7 +409,7 @@ func TestAPromptCallFinishesItsPartialWriteUnderTheSameName(t *testing.T) {
 
 // A proxy holds up two requests for equally long, which looks like a clock that was set back.
 func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
-	for delay, counts := range map[time.Duration]bool{350 * time.Millisecond: true, time.Hour: false} {
+	for delay, counts := range map[time.Duration]bool{350 * time.Millisecond: true, time.Hour: true, 25 * time.Hour: false} {
 		synctest.Test(t, func(t *testing.T) {
 			g, s := newStub(t)
 			attempt := sdkCall(t, s, nodeSDK)

@@ -29,7 +29,7 @@ var messages = []any{
 }
 
 // shapes has a digest of the messages' fields at each version of the protocol.
-var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27, 5: 0x5a909690, 6: 0xd782da4a, 7: 0xd782da4a, 8: 0x606fedfc, 9: 0xcb3b81f3, 10: 0x564872a4, 11: 0x34d83fb4, 12: 0x274d4dfd, 13: 0xa6336a95, 14: 0xfb16cc1e, 15: 0xda137066, 16: 0xf090c7e0, 17: 0xec3e3d55, 18: 0xe1537a79, 19: 0xa97412a5, 20: 0x33428183, 21: 0xd4fae600, 22: 0xafc6c9be, 23: 0xdff444e0, 24: 0x33f0870a, 25: 0x6ec168b1, 26: 0xe1706268, 27: 0x462205c8, 28: 0xe8f7b18c, 29: 0x38ef5921, 30: 0xfb780347, 31: 0x5c9506dc}
+var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27, 5: 0x5a909690, 6: 0xd782da4a, 7: 0xd782da4a, 8: 0x606fedfc, 9: 0xcb3b81f3, 10: 0x564872a4, 11: 0x34d83fb4, 12: 0x274d4dfd, 13: 0xa6336a95, 14: 0xfb16cc1e, 15: 0xda137066, 16: 0xf090c7e0, 17: 0xec3e3d55, 18: 0xe1537a79, 19: 0xa97412a5, 20: 0x33428183, 21: 0xd4fae600, 22: 0xafc6c9be, 23: 0xdff444e0, 24: 0x33f0870a, 25: 0x6ec168b1, 26: 0xe1706268, 27: 0x462205c8, 28: 0xe8f7b18c, 29: 0x38ef5921, 30: 0xfb780347, 31: 0xc4a3e654, 32: 0x5c9506dc}
 
 // A node ignores a JSON field that it does not know, and misreads a binary one. Either
 // can lose rows, so nodes whose messages differ must refuse each other.

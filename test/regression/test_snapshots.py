@@ -324,3 +324,12 @@ def test_dated_rest_insert_after_every_clock_is_set_back(up):
 @bug(221)
 def test_dated_rest_insert_that_is_held_for_longer_than_the_clocks_are_slow(up):
     held_inserts_after_a_step_back(up, with_gateway=True, step=2, longer=2)
+
+
+@bug(200)
+def test_pymilvus_query_of_no_keys(up):
+    create(client := up().client())
+    client.insert("c", [row(key) for key in range(500)])
+    assert len(client.query("c", ids=[7], consistency_level="Strong")) == 1, "set-up"
+    found = attempt(client.query, "c", ids=[], consistency_level="Strong")
+    assert not found, f"a query of no keys returned {len(found)} rows"

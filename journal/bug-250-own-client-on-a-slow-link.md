@@ -1,0 +1,25 @@
+# Bug 250: an insert by the Go client undid a takedown once its link had been slow for 2 s
+
+State: fixed
+
+Found by: an independent tester of the fixes of bugs 202 to 208.
+
+## How it showed
+
+Requests from Tidewater's own client began to take 450 ms. After six inserts, one was overtaken by a takedown that was sent 330 ms after it, and brought the row back.
+
+## Cause
+
+Steady lateness is taken for a slow clock, and kept as possible delay. Only Node's inserts were held to it, by the fix of bug 132.
+
+## Fix
+
+It counts for every client that no challenge can time.
+
+## Tests
+
+`test_own_client_on_a_link_that_has_become_slow`.
+
+## Cost
+
+As in bug 249, for the Go client and any other gRPC client that gives a send time.

@@ -1,0 +1,135 @@
+"""Writes that are late again and again: behind a proxy with a fixed timeout, on a slow link, or by a slow clock."""
+import json, subprocess, threading, time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from conftest import attempt, bug, create, ids, row
+from scenarios import background, node_sdk
+from test_retries import Balancer, CallProxy
+from test_retry_ids import NODE_UPSERTER, own_client
+
+NODE_WORK = """
+const real = Date.now, Real = Date, slow = +process.argv[2];
+Date = class extends Real { constructor(...a) { a.length ? super(...a) : super(real() - slow) } static now() { return real() - slow } };
+const {MilvusClient} = require('@zilliz/milvus2-sdk-node');
+const client = new MilvusClient({address: process.argv[1], logLevel: 'error', ...JSON.parse(process.argv[3])});
+const failed = {}; let n = 0;
+const t = async (name, p) => { n++; const r = await p.then(r => r.status.reason, e => e.message); if (r) failed[name + ': ' + r.slice(0, 110)] = (failed[name + ': ' + r.slice(0, 110)] || 0) + 1 };
+(async () => { const began = real();
+  await Promise.all([...Array(8).keys()].map(async w => { const keys = [0, 1, 2].map(i => w * 10 + i);
+    for (let i = 0; i < 15; i++) {
+      await t('upsert', client.upsert({collection_name: 'c', data: keys.map(id => ({id, vector: [1, 1, 0, 0], i}))}));
+      await t('delete', client.deleteEntities({collection_name: 'c', expr: i % 3 == 1 ? `id >= ${w * 10} and id < ${w * 10 + 5}` : `id in [${keys}]`}));
+    }}));
+  console.log(JSON.stringify({n, ms: real() - began, failed})); process.exit(0) })();
+"""
+
+
+class Swallower(CallProxy):
+    """While `hold` is set, each write is given to it instead of a gateway, and then fails as UNAVAILABLE."""
+    hold = None
+    def service(self, details):
+        def handle(request, context):
+            headers = [h for h in details.invocation_metadata if h[0] != "user-agent"]
+            forward = lambda: self.channels[self.turn].unary_unary(details.method)(request, metadata=headers)
+            if (hold := self.hold) and details.method.endswith(("Insert", "Upsert", "Delete")):
+                hold(forward)
+                context.abort(grpc.StatusCode.UNAVAILABLE, "upstream timed out")
+            try:
+                return forward()
+            except grpc.RpcError as e:
+                context.abort(e.code(), e.details())
+        return grpc.unary_unary_rpc_method_handler(handle)
+
+
+def node(k, address, program=NODE_UPSERTER):
+    p = k.spawn(["node", "-e", program, address], cwd=node_sdk(), bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    return lambda key: p.stdin.write(b"%d\n" % key), p.stdout.readline
+
+
+@bug(249)
+@pytest.mark.minutes(2)
+def test_two_node_upserts_lost_for_the_same_time(up):
+    """A proxy loses two upserts that are sent 3 s apart, and fails each at its fixed timeout. Both rows are taken down meanwhile."""
+    k = up()
+    create(other := k.client(1))
+    def case(key, wait):
+        p = Swallower(k.gateways)
+        send, reply = node(k, p.address)
+        for x in key, key + 1:
+            send(x)
+            assert reply() == b"ok\n", "set-up"
+        p.hold = lambda forward: time.sleep(wait)
+        send(key); time.sleep(3); send(key + 1); time.sleep(2)
+        p.hold = None
+        other.delete("c", ids=[key, key + 1])
+        print(wait, reply(), reply())
+        p.server.stop(0)
+        return ids(other, among=[key, key + 1])
+    with ThreadPoolExecutor(4) as pool:
+        back = {(key, wait): pool.submit(case, key, wait) for key, wait in [(10, 20), (30, 70)]}
+    back = {c: f.result() for c, f in back.items() if f.result()}
+    assert not back, f"retries brought back rows that were taken down: {back}"
+
+
+@bug(250)
+def test_own_client_on_a_link_that_has_become_slow(up):
+    """Requests begin to take 450 ms. After six inserts, one is overtaken by a takedown that is sent 280 ms after it."""
+    k = up()
+    create(moderator := k.client(1))
+    b = Balancer(k.gateways[0])
+    send = own_client(k, b.address)
+    assert send("insert 1") == "<nil>"
+    b.delay = 0.45
+    for key in range(6):
+        print(send(f"insert {100 + key}"))
+    pending = background(send, "insert 1")
+    time.sleep(0.28)
+    moderator.delete("c", ids=[1])
+    assert not pending.done(), "set-up"
+    print(pending.result())
+    assert not ids(moderator, among=[1]), "a held insert undid a takedown"
+
+
+def stuck_attempts_of_a_node_call(up, verb, fails_after=0):
+    """A proxy fails all four attempts, and delivers each 3 s after it came. The call has long failed, and the row been written again."""
+    k = up()
+    create(other := k.client(1))
+    p = Swallower(k.gateways)
+    program = NODE_UPSERTER if verb == "upsert" else NODE_UPSERTER.replace("upsert", "deleteEntities").replace("data: [{id: +key, vector: [1, 1, 0, 0], price: 10}]", "expr: `id in [${key}]`")
+    send, reply = node(k, p.address, program)
+    for key in 100, 101:
+        send(key)
+        assert reply() == b"ok\n", "set-up"
+    p.hold = lambda forward: (threading.Timer(3, attempt, [forward]).start(), time.sleep(fails_after))
+    send(1)
+    assert reply() != b"ok\n", "set-up: the call did not fail"
+    other.upsert("c", [row(1, price=30)])
+    time.sleep(4)
+    p.server.stop(0)
+    rows = [r["price"] for r in other.query("c", "id == 1", ["price"], consistency_level="Strong")]
+    assert rows == [30], f"an attempt of a call that had failed undid a later, acknowledged upsert: {rows}"
+
+
+@bug(208)
+@pytest.mark.parametrize("verb", ["upsert", "delete"])
+def test_stuck_attempts_of_a_node_call_that_failed_at_once(up, verb):
+    stuck_attempts_of_a_node_call(up, verb)
+
+
+@bug(251)
+def test_stuck_attempts_of_a_node_call_that_each_timed_out(up):
+    stuck_attempts_of_a_node_call(up, "upsert", fails_after=0.4)
+
+
+@bug(252)
+def test_node_client_with_a_slow_clock_and_no_retries(up):
+    """Its clock is 2 s slow, and it resends nothing. Each of eight workers lists and takes down its own keys in turn."""
+    k = up()
+    create(k.client(1), shards=2)
+    argv = ["node", "-e", NODE_WORK, k.gateways[0], "2000", '{"maxRetries": 0}']
+    out = subprocess.run(argv, cwd=node_sdk(), capture_output=True, text=True, timeout=100)
+    assert out.returncode == 0, "set-up: " + out.stderr
+    assert not (failed := json.loads(out.stdout.splitlines()[-1])["failed"]), f"new calls failed: {failed}"
