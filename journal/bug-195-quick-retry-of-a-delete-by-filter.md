@@ -65,3 +65,6 @@ Each build had three runs of 5 s for each client, on two cores. **No call failed
 
 An attempt whose first snapshot takes over 200 ms is stopped by more calls than before, and is then challenged or fails if rows still match. If the snapshot never comes, the refusal is 200 ms later.
 A write's guard has one more field, under version 32 of the messages. The log keeps the snapshot in a field that such a write did not use, so no layout changed.
+
+An independent tester of the fix found no confirmed delete that left a row, and found [bug 260](bug-260-delete-by-filter-stopped-by-another.md). The changed model had let one case of bug 146 pass without its guard, so a case was added that needs it.
+Six planted faults in how the gateway passes its first snapshot are not caught by that package's tests.

@@ -24,3 +24,8 @@ An ID without that time still applies at most once, and its insert is challenged
 ## Cost
 
 An ID of the old form no longer spares such a relisting the challenge, so it takes about 130 ms, and fails with `_async=True`. A caller must add the time, as [the guide](../docs/compatibility.md#retry-ids) now does. `test/sdk` does too.
+
+## Review
+
+An independent tester found that a late call, which the fix of bug 208 has challenged, lost the date of its ID and could undo a takedown. It now keeps that date: `test_application_repeats_a_dated_id_that_is_then_delayed`.
+The Go SDK's retry with an ID across a drop held. The date's margin of 100 ms may widen the 200 ms in which an insert races a delete to 300, which was not tried.

@@ -15,13 +15,15 @@ No REST client's clock is measured, so its send time is compared with the cluste
 
 ## Fix
 
-Bug 220's fix covers a send time that is still in the future, if the gateway saw its clock step. For the rest, these two histories give a gateway the same request and the same readings.
+Bug 220's fix covers a send time that is still over 250 ms in the future, if the gateway saw its clock step. For the rest, these two histories give a gateway the same request and the same readings.
 
 1. The cluster's clocks were 2 s fast, and have been corrected. A row is taken down, and a second later its seller lists it again. That must apply.
 2. The cluster's clocks were right, and have been set back by 2 s. An insert is sent, its row is taken down a second later, and the insert arrives a second after that. That must not apply.
 
 The gateway could refuse both. But nothing would ever tell it when to stop, so one correction of the clocks would refuse prompt relistings until it restarted, and a restart would lose the protection. That was not built.
-This argument has had no independent check.
+
+An independent tester showed that this does not prove a fix impossible. It holds only if the takedown has no send time and every node's clock stepped alike. A stock SDK's takedown has one, which tells the two histories apart,
+but a tombstone keeps only the log's time. Keeping the takedown's own time too, and comparing the insert's with that, is a fix that has not been tried.
 
 ## Tests
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the fixes of bugs 202 to 208.
 ## How it showed
 
 There was no fault or delay. A Node client whose clock was 2 s slow, and whose retries were turned off, had all 120 of its takedowns of recently written keys fail. A Go SDK client with a retry ID and a clock 1 s slow could not list a key again.
-The fix of [bug 208](bug-208-stuck-attempt-of-a-failed-call.md) caused both, and no release had them.
+New pymilvus takedowns with a retry ID and `_async=True` failed too. The fix of [bug 208](bug-208-stuck-attempt-of-a-failed-call.md) caused these, and no release had them.
 
 ## Cause
 
@@ -19,7 +19,7 @@ Only lateness by the client's measured clock calls for that challenge. A link th
 
 ## Tests
 
-`test_node_client_with_a_slow_clock_and_no_retries`. The Go case has no test in the project.
+`test_node_client_with_a_slow_clock_and_no_retries` and `test_async_takedown_with_a_retry_id_and_a_slow_clock`. The Go case has no test in the project.
 
 ## Cost
 

@@ -50,7 +50,9 @@ func (g *Gateway) unreachableCollections() (cutOff []*collection) {
 		return nil
 	}
 	reachable := func(p *peer) bool { return !slices.Contains(unreachable, p.addr) }
-	lost := func(region part) bool { return len(region.owners) > 0 && !slices.ContainsFunc(region.owners, reachable) }
+	lost := func(region part) bool {
+		return len(region.owners) > 0 && !slices.ContainsFunc(region.owners, reachable)
+	}
 	for _, c := range *g.open.Load() {
 		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].regions, lost) {
 			cutOff = append(cutOff, c)

@@ -210,3 +210,19 @@ func TestANewDeleteByFilterSucceedsBesideIdenticalOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestANewDeleteByFilterOutlastsAnIdenticalOneThatEndsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newTwinShard(t)
+		g.owed = map[int64]bool{1: true} // It was written after the other call had scanned, so only this one can remove it.
+		g.onScan = func(n int) {
+			if n == 1 {
+				g.endTwin(time.Second)
+			}
+		}
+		err := g.delete(sdkCall(t, s, goSDK)(0), s)
+		if len(g.written) > 0 {
+			regression.Fatalf(t, 260, "%d rows are left, and the error is %v", len(g.written), err)
+		}
+	})
+}

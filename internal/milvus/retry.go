@@ -352,6 +352,9 @@ func (c *writeCall) verified() snapshot.Retry {
 		}
 		return retry
 	}
+	if c.idAge > protocol.RaceWindow { // Its retry ID dates the call, which the application may itself have repeated.
+		return retry
+	}
 	sent, late := c.firstSent()
 	retry.Earliest, retry.Sent, retry.Strict = sent, 0, false
 	if c.challenge.Partial && !c.challenge.Shared && c.arrived.Sub(sent) <= protocol.RaceWindow {

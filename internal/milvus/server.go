@@ -76,6 +76,7 @@ type server struct {
 	// These tell how long ago a write may have been sent. See retry.go.
 	clients    clientTable
 	challenged challengedRequests
+	restarts   restartedCalls
 	pauses     pauseDetector
 
 	latency  *prometheus.HistogramVec

@@ -3,6 +3,7 @@ package milvus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	var mismatch error
 	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
 		mismatch = coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
-		if !call.mayRestart() {
+		if !call.mayRestart() && call.sdk != nodeSDK {
 			return nil, mismatch
 		}
 	}
@@ -93,7 +94,19 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		err := call.submit(ctx, func(retry snapshot.Retry) error {
 			return s.explainDrop(ctx, c, s.gateway.CheckInsert(ctx, c.ID, rows.Keys, retry))
 		})
+		if err == nil && keyed && call.sdk == nodeSDK {
+			s.restarts.expect(&call, hashKeys(c, rows.Keys))
+		}
 		return nil, cmp.Or(err, mismatch)
+	}
+	if keyed && call.sdk == nodeSDK {
+		keys := hashKeys(c, rows.Keys)
+		s.restarts.date(&call, keys)
+		defer func() {
+			if !errors.Is(err, errResend) {
+				s.restarts.forget(&call, keys)
+			}
+		}()
 	}
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),

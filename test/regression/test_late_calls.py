@@ -1,5 +1,5 @@
 """Writes that are late again and again: behind a proxy with a fixed timeout, on a slow link, or by a slow clock."""
-import json, subprocess, threading, time
+import json, subprocess, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -8,7 +8,7 @@ import pytest
 from conftest import attempt, bug, create, ids, row
 from scenarios import background, node_sdk
 from test_retries import Balancer, CallProxy
-from test_retry_ids import NODE_UPSERTER, own_client
+from test_retry_ids import NODE_UPSERTER, once, own_client
 
 NODE_WORK = """
 const real = Date.now, Real = Date, slow = +process.argv[2];
@@ -25,6 +25,34 @@ const t = async (name, p) => { n++; const r = await p.then(r => r.status.reason,
     }}));
   console.log(JSON.stringify({n, ms: real() - began, failed})); process.exit(0) })();
 """
+
+
+# A pymilvus process whose wall clock is slow by argv[2] seconds. It evaluates each line of its input.
+SLOW_PY = """
+import sys, time, datetime, uuid, logging, warnings
+warnings.simplefilter("ignore")
+slow, real, Real = float(sys.argv[2]), time.time, datetime.datetime
+time.time, time.time_ns = lambda: real() - slow, lambda: int((real() - slow) * 1e9)
+class Slow(Real):
+    @classmethod
+    def now(cls, tz=None): return Real.fromtimestamp(time.time(), tz)
+from pymilvus import connections, Collection, MilvusClient
+datetime.datetime = Slow
+logging.disable(50)
+connections.connect(uri=sys.argv[1]); c = Collection("c"); m = MilvusClient(sys.argv[1])
+def once():
+    now = int(time.time() * 1000)
+    return {"client_request_id": f"tidewater-retry:{uuid.uuid4().hex}:{now + 90_000}" + f":{now}"}
+row = lambda key, **f: {"id": key, "vector": [1., 1., 0., 0.], **f}
+for line in sys.stdin:
+    try: exec(line); print("ok", flush=True)
+    except BaseException as e: print(repr(str(e))[:600], flush=True)
+"""
+
+
+def slow_pymilvus(k, url, slow):
+    p = k.spawn([sys.executable, "-c", SLOW_PY, url, str(slow)], text=True, bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    return lambda line: (print(line, file=p.stdin, flush=True), p.stdout.readline().strip())[1]
 
 
 class Swallower(CallProxy):
@@ -133,3 +161,82 @@ def test_node_client_with_a_slow_clock_and_no_retries(up):
     out = subprocess.run(argv, cwd=node_sdk(), capture_output=True, text=True, timeout=100)
     assert out.returncode == 0, "set-up: " + out.stderr
     assert not (failed := json.loads(out.stdout.splitlines()[-1])["failed"]), f"new calls failed: {failed}"
+
+
+@bug(252)
+def test_async_takedown_with_a_retry_id_and_a_slow_clock(up, slow=2):
+    k = up()
+    create(seller := k.client(1))
+    run = slow_pymilvus(k, k.urls[0], slow)
+    assert run("m.insert('c', [row(100)])") == "ok"
+    for key in range(5):
+        seller.insert("c", [row(key)])
+        time.sleep(0.5)
+        print(run(f"c.delete('id in [{key}]', _async=True, **once()).result()"))
+    assert ids(seller) == [100], "new takedowns with a retry ID failed"
+
+
+@bug(206)
+def test_application_repeats_a_dated_id_that_is_then_delayed(up, delay=0.3):
+    """Every clock is right. The first call is lost, and the row is taken down. The repeat, with the same ID and time, crosses a link that takes 0.3 s."""
+    k = up()
+    create(moderator := k.client(1))
+    b = Balancer(k.gateways[0])
+    seller = k.client(url=b.url)
+    seller.insert("c", [row(1)])
+    same = once()  # The first call, which bears this, never arrives.
+    time.sleep(1)
+    moderator.delete("c", ids=[1])
+    time.sleep(1)
+    b.delay = delay
+    print(attempt(seller.upsert, "c", [row(1, price=2)], timeout=10, **same))
+    assert not ids(moderator), "a repeat with the first attempt's ID and time undid a takedown"
+
+
+def node_upsert_whose_mismatch_is_held(up, restarts_at):
+    """The collection was made anew, so the seller's upsert is told of a new schema. That reply stalls for 2 s, and the row is taken down meanwhile."""
+    class Stalling(CallProxy):
+        armed = False
+
+        def service(self, details):
+            forward = super().service(details).unary_unary
+
+            def handle(request, context):
+                reply = forward(request, context)
+                if self.armed and details.method.endswith("Upsert"):
+                    self.armed, self.turn = False, restarts_at
+                    time.sleep(2)
+                return reply
+            return grpc.unary_unary_rpc_method_handler(handle)
+
+    k = up()
+    create(moderator := k.client(1))
+    send, reply = node(k, (p := Stalling(k.gateways)).address)
+    for key in 1, 2:
+        send(key)
+        assert reply() == b"ok\n", "set-up: no upsert"
+    moderator.drop_collection("c")
+    create(moderator)
+    moderator.insert("c", [row(1)])
+    time.sleep(1)
+    p.armed = True
+    send(1)
+    time.sleep(1)
+    moderator.delete("c", ids=[1])
+    reply()
+    try:
+        assert not ids(moderator), "an upsert that was sent a second before a takedown undid it"
+        send(1)
+        assert reply() == b"ok\n", "the key cannot be listed again"
+    finally:
+        p.server.stop(0)
+
+
+@bug(203)
+def test_node_upsert_that_restarts_after_a_held_reply(up):
+    node_upsert_whose_mismatch_is_held(up, restarts_at=0)
+
+
+@bug(259)
+def test_node_upsert_that_restarts_at_another_gateway(up):
+    node_upsert_whose_mismatch_is_held(up, restarts_at=1)
