@@ -1,6 +1,6 @@
-# Bug 217: a restore of a copy ignored the takedowns of its original in another cluster
+# Bug 217: a restore of a copy ignores the takedowns of its original in another cluster
 
-State: fixed
+State: open
 
 Found by: an independent tester of operations.
 
@@ -10,20 +10,26 @@ A collection in cluster A was restored in cluster B, and that copy was backed up
 
 ## Cause
 
-A restore passed over another cluster's backups that were older than the one being restored. It assumed that the rows had left that cluster for good, which nothing shows.
-So the original was not among the related collections. The deletes that its backups had copied were not replayed, and its later ones were not reported as a gap.
+A restore passes over another cluster's backups that are older than the one being restored, by the two clusters' clocks. It assumes that the rows have left that cluster for good, which nothing shows.
+So the original is not among the related collections, and its later deletes are not reported as a gap.
 
 ## Fix
 
-A [restore](../internal/backup/plan.go) now reads every backup of a collection with the same root, whatever its cluster and time. It replays their deletes, and refuses without consent for the time since the newest.
-Older backups of a collection that merely has the same name are still passed over.
+There is none yet. One was tried and undone: the restore read every backup with the same root, whatever its cluster and time. That lost live rows in ordinary restores, which is [bug 244](bug-244-older-foreign-backup-removed-live-rows.md).
+
+Reporting only the gap would lose no row. But B sees the same backups whether A is gone or still takes deletes, so after a move to another cluster every restore would be refused without consent.
+An operator who must always give that consent is no longer stopped by real gaps. A fix needs a way to record that a cluster has been retired.
+
+Meanwhile a restore names the backed-up collection's parent or root in another cluster, if it passes over all of that one's backups, and says that its deletes are not replayed. It does not name other copies.
+If that collection is backed up to the same place again, a restore replays the deletes that the new backup has copied, and needs consent for the time since.
 
 ## Tests
 
-`test_restore_of_a_copy_knows_of_its_original_in_the_other_cluster`, which fails at b67bba4.
+`test_restore_of_a_copy_knows_of_its_original_in_the_other_cluster` is expected to fail.
 
-`TestAnotherClusterLearnsOfDeletesFromTheBackupsOfACopy` required the old behaviour, against the documented promise. It now requires the refusal, and then makes its old check with the first cluster's backups removed.
+Its first form also required a row to be left out whose key the original had deleted before the copy's backup. That was against the promise that such a row is kept.
+`test_only_the_originals_takedowns_since_the_backup_of_a_copy_count` now plays those steps, and requires the promise.
 
 ## Cost
 
-A restore cannot tell a cluster that is gone from one that still takes deletes. After a move to another cluster, every restore needs `--accept-missing-takedowns`, until the old cluster's backups are moved out of the place.
+While both clusters are in use, takedowns must be sent to both, or the original must be backed up just before a restore of the copy.

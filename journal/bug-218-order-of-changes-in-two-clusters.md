@@ -8,6 +8,9 @@ Found by: an independent tester of operations. It is what remains of [bug 216](b
 
 A collection in cluster A is restored in cluster B. Key 7 is taken down in A, and then written in B. B's backup, restored in A under any name, lacks the row. The restore lists the key, and the backup still has the row.
 
+A row that was not written again is left out too, if A deleted its key before B's backup, although such a delete should not count. The restore lists those keys separately.
+A restore in B does the same if A has a later backup in the place, for the deletes that the later backup has copied.
+
 ## Cause
 
 The two clusters exchange no messages. If the write in B comes first and the takedown in A second, each cluster sees the same calls as in the opposite order, and with suitable clocks at the same local times.

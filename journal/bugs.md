@@ -257,7 +257,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [213](bug-213-iterator-after-a-paused-gateway.md) | An iterator fails after its gateway has been paused or cut off for a few seconds | open |
 | [215](bug-215-import-overwrote-auto-ids.md) | An import overwrote rows that were inserted with auto IDs while it ran | fixed |
 | [216](bug-216-failback-lost-a-row-silently.md) | A restore from another cluster left out live rows, and said that they were deleted since | fixed |
-| [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignored the takedowns of its original in another cluster | fixed |
+| [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignores the takedowns of its original in another cluster | open |
 | [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | open |
 | [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | open |
 | [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | open |
@@ -287,3 +287,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [252](bug-252-slow-clock-was-challenged.md) | A client with a slow clock had its new calls challenged, and some failed | fixed |
 | [259](bug-259-node-restart-at-another-gateway.md) | A Node insert that restarts for a new schema, at another gateway, can undo a takedown | partly fixed |
 | [260](bug-260-delete-by-filter-stopped-by-another.md) | A new delete by filter gives up half done when another caller's identical delete ends | open |
+| [244](bug-244-older-foreign-backup-removed-live-rows.md) | An older backup from another cluster removed live rows from every later restore | fixed |

@@ -187,6 +187,10 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	for _, name := range p.Ignore {
 		say(cmd, "WARNING: as you asked, rows deleted only in a restored copy named %s come back.", name)
 	}
+	for _, r := range p.UnreadOrigins {
+		say(cmd, "This backup descends from %s in cluster %s, whose deletes are not replayed. "+
+			"If that collection is still in use, repeat those made since this backup.", r.Name, r.Cluster)
+	}
 	describeGaps(cmd, p.Gaps)
 }
 

@@ -45,6 +45,9 @@ type Plan struct {
 	Undated []schema.Key
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []admin.Gap
+	// UnreadOrigins has the backed-up collection's parent and root, if they are in another cluster and
+	// only older backups tell of them. Their deletes are not replayed, which is bug 217.
+	UnreadOrigins []admin.Relative
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
 	// related collection that is still live, up to when its deletes were certainly applied.
 	ReplayedThrough map[string]hlc.Timestamp
@@ -134,7 +137,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	if err != nil {
 		return nil, err
 	}
-	p.Gaps = append(p.gapsElsewhere(), gaps...)
+	p.Gaps, p.UnreadOrigins = append(p.gapsElsewhere(), gaps...), p.unreadOrigins()
 	return p, j.settleContested(ctx, p)
 }
 
@@ -374,8 +377,8 @@ func (p *Plan) replayBackups(ctx context.Context) error {
 		of *source
 	}
 	backups := slices.DeleteFunc(slices.Clone(p.backups), func(m *Manifest) bool {
-		// A collection in a third cluster that merely has the same name is related only if it came later.
-		return m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster && m.subject().Root != p.subject().Root
+		// The deletes that such a backup has copied came before this one, so they must not remove its rows.
+		return m.Time < p.Time && m.Cluster != p.Cluster && m.Cluster != p.cluster
 	})
 	states := lastNoted(backups)
 	var notes []note
@@ -575,6 +578,22 @@ func (p *Plan) gapsElsewhere() (gaps []admin.Gap) {
 		}
 	}
 	return gaps
+}
+
+// unreadOrigins returns the value of UnreadOrigins, once the backups have been replayed.
+func (p *Plan) unreadOrigins() (unread []admin.Relative) {
+	origin := p.Collection.Origin
+	if origin == nil {
+		return nil
+	}
+	for _, m := range p.backups {
+		r := m.subject()
+		id := r.GlobalID()
+		if (id == origin.Parent || id == origin.Root) && r.Cluster != p.cluster && p.sources[id] == nil && !slices.ContainsFunc(unread, r.Is) {
+			unread = append(unread, r)
+		}
+	}
+	return unread
 }
 
 // followedByTarget returns the positions of the related collections that replayedByTarget leaves out.

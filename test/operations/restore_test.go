@@ -113,21 +113,15 @@ func TestAnotherClusterLearnsOfDeletesFromTheBackupsOfACopy(t *testing.T) {
 	s.delete("b", 1)
 	s.run("backup", "b", place)
 	s.Stop()
-	old, err := filepath.Glob(filepath.Join(place, "*", "*"))
-	s.check(err)
 
 	s = start(t, small)
 	s.refuses("rows deleted in b", "restore", "a", place)
 	s.run("restore", "a", place, "--accept-missing-takedowns")
 	s.expect("a", all.less(1))
 
-	// Nothing shows that the old cluster has stopped taking deletes, until its backups are removed from the place.
+	// Backups made in the new cluster owe nothing to the old one.
 	s.run("backup", "a", place)
 	s.delete("a", 2)
-	s.refuses("rows deleted in b", "restore", "a", place, "--as", "c")
-	for _, folder := range old {
-		s.check(os.RemoveAll(folder))
-	}
 	s.restoreAs("a", place, "c", all.less(1, 2))
 }
 

@@ -125,18 +125,74 @@ def test_takedowns_in_another_clusters_copy_of_the_backup_are_beyond_doubt(two):
 
 @bug(217)
 def test_restore_of_a_copy_knows_of_its_original_in_the_other_cluster(two):
-    """The original's backups are all older than the copy's. The second of them has the takedown of key 6, and none has that of key 7."""
+    """The original's only backup is older than the copy's, so no backup has the takedown of key 7."""
+    a, b, place = two
+    restore(b, "c", place, "copy")
+    b.cli("backup", "copy", place)
+    a.client().delete("c", ids=[7])
+    done = b.cli("restore", "copy", place, "--as", "again", check=False)
+    if done.returncode:
+        assert "WARNING: rows deleted in c " in done.stdout, f"set-up: the restore failed for another reason: {done}"
+    else:
+        assert 7 not in ids(b.client(), "again"), f"the restore undid the original's takedown, and needed no consent: {done.stdout!r}"
+
+
+def restore_without_consent(k, name, place, target):
+    """Returns the keys that are left out, and what the restore printed."""
+    done = k.cli("restore", name, place, "--as", target, check=False)
+    assert done.returncode == 0, f"a cluster cannot restore its own newest backup without consent: {done.stdout!r}"
+    return set(range(10)) - set(ids(k.client(), target)), done.stdout
+
+
+@bug(244)
+@pytest.mark.parametrize("drill", ["trial", "c"])
+def test_old_drill_in_another_cluster_spares_later_backups(two, drill):
+    """The drill deletes most rows of its copy, and backs that up. They are all live in the original's next backup."""
+    a, b, place = two
+    restore(b, "c", place, drill)
+    b.client().delete(drill, ids=list(range(8)))
+    b.cli("backup", drill, place)
+    b.client().drop_collection(drill)
+    a.client().upsert("c", [row(0, title="edited after the drill")])
+    a.cli("backup", "c", place)
+    a.client().drop_collection("c")
+    left_out, out = restore_without_consent(a, "c", place, "c")
+    assert not left_out, f"rows {left_out} were live in the backup, and not deleted since, but are left out"
+    assert "cluster" not in out, f"the drill has no bearing on this restore: {out!r}"
+
+
+@bug(244)
+def test_row_listed_again_in_both_clusters_survives_a_local_restore(two):
+    """During a migration every call goes to both clusters."""
+    a, b, place = two
+    restore(b, "c", place, "c")
+    for k in a, b:
+        k.client().delete("c", ids=[7])
+    for k in a, b:
+        k.client().upsert("c", [row(7, title="listed again")])
+    a.cli("backup", "c", place)
+    b.client().upsert("c", [row(0, title="edited after the original's backup")])
+    b.cli("backup", "c", place)
+    b.client().drop_collection("c")
+    left_out, _ = restore_without_consent(b, "c", place, "c")
+    assert not left_out, f"rows {left_out} were live in both clusters, and in the backup, but are left out"
+
+
+@bug(244)
+def test_only_the_originals_takedowns_since_the_backup_of_a_copy_count(two):
+    """The original deletes key 6 before the copy's backup, and key 7 after it. It is backed up after each."""
     a, b, place = two
     restore(b, "c", place, "copy")
     a.client().delete("c", ids=[6])
     a.cli("backup", "c", place)
+    b.client().upsert("copy", [row(0, title="edited after the original's backup")])
     b.cli("backup", "copy", place)
     a.client().delete("c", ids=[7])
-    done = b.cli("restore", "copy", place, "--as", "again", check=False)
-    assert done.returncode and "WARNING: rows deleted in c " in done.stdout, f"the restore cannot know of the original's latest takedowns, yet needs no consent: {done.stdout!r}"
-    assert restore(b, "copy", place, "again")[0] == {6}, "a takedown that the original's backup had copied was undone"
+    left_out, out = restore_without_consent(b, "copy", place, "again")
+    assert 6 not in left_out, "row 6 was live in the backup, and not deleted since, but is left out"
+    assert out.count("descends from c in cluster") == 1, f"the restore does not say whose deletes it cannot know: {out!r}"
     a.cli("backup", "c", place)
-    assert restore(b, "copy", place, "later")[0] == {6, 7}, "a takedown that the original's backup had copied was undone"
+    assert restore(b, "copy", place, "later")[0] == {7}, "only the takedown since the copy's backup should count"
 
 
 @bug(245)
