@@ -1,0 +1,78 @@
+"""Restores when the place has a backup from a history that a rollback has since undone."""
+import os
+
+import pytest
+
+from conftest import bug, row
+from scenarios import live
+from test_undone_drops import call, listed_and_backed_up, restore, roll_back, save
+
+
+@bug(246)
+def test_write_that_a_rollback_lost_overrules_no_takedown(up):
+    """Row 7 is taken down in c, and stays in a copy. It is written anew in the copy, which is backed up, but a rollback loses that write.
+    The copy's next backup has the old row, which is older than the takedown, so a restore under c's name leaves it out."""
+    k = up()
+    client, place = listed_and_backed_up(k), k.dir / "backups"
+    k.cli("restore", "c", place, "--as", "copy")
+    client.delete("c", ids=[7])
+    client.flush("c")
+    client.flush("copy")
+    folders = save(k, "machines")
+    call(k, "entities/upsert", collectionName="copy", data=[row(7, edition=2)])
+    k.cli("backup", "copy", place)
+    roll_back(k, folders)
+    assert "edition" not in k.client().get("copy", [7], consistency_level="Strong")[0] and 7 not in live(k), "set-up"
+    k.cli("backup", "copy", place)
+    call(k, "collections/drop", collectionName="c")
+    restore(k, "copy", place, "--as", "c")
+    assert 7 not in live(k), "the restore brought back under c's name the very row that was taken down in c"
+
+
+@bug(247)
+def test_takedown_survives_a_rollback_that_was_itself_undone(up):
+    """Row 7 is taken down. The machines are put back to an older state by mistake, and the nightly backup runs. The current state is
+    then put back, so row 7 is down again. A restore of the newest backup under the same name leaves it out."""
+    k = up()
+    _, place = listed_and_backed_up(k), k.dir / "backups"
+    folders = save(k, "machines")
+
+    def rename(old, new):
+        for i in range(len(folders)):
+            os.rename(k.dir / f"{old}{i}", k.dir / f"{new}{i}")
+
+    rename("older", "first")
+    call(k, "entities/delete", collectionName="c", filter="id in [7]")
+    save(k, "machines")
+    rename("older", "current")
+    rename("first", "older")
+    roll_back(k, folders)
+    k.cli("backup", "c", place)
+    rename("older", "first")
+    rename("current", "older")
+    roll_back(k, folders)
+    assert 7 not in live(k), "set-up"
+    call(k, "collections/drop", collectionName="c")
+    restore(k, "c", place)
+    assert 7 not in live(k), "the restore undid a takedown that the cluster has a record of"
+
+
+@bug(248)
+@pytest.mark.parametrize("what", ["store", "machines"])
+def test_lost_copys_old_deletes_spare_a_later_lost_copys_backup(up, what):
+    """A test copy deletes rows and is backed up. A rollback loses it. Later, c is backed up and restored as a new copy, which is backed up
+    with all its rows. A second rollback loses that copy too. Nothing was deleted after its backup."""
+    k = up()
+    _, place = listed_and_backed_up(k), k.dir / "backups"
+    folders = save(k, what)
+    k.cli("restore", "c", place, "--as", "trial")
+    call(k, "entities/delete", collectionName="trial", filter="id < 10")
+    k.cli("backup", "trial", place)
+    roll_back(k, folders)
+    k.cli("backup", "c", place)
+    restore(k, "c", place, "--as", "moved")
+    assert live(k, "moved") == list(range(20)), "set-up"
+    k.cli("backup", "moved", place)
+    roll_back(k, folders)
+    restore(k, "moved", place, "--as", "new")
+    assert live(k, "new") == list(range(20)), "rows that were live in the backup, and never deleted since, are left out"
