@@ -27,7 +27,7 @@ and `TestABackupThatDoesNotListARestoredCollectionPrecedesItsBackups`.
 ## Cost
 
 No format changed. Where nothing but clocks orders two backups (see the review below), the lost copy's deletes still count, and the restore warns of that copy and needs consent.
-The rule applies only to restored copies, and only in the cluster that made the backup. Otherwise such deletes still count, and the restore prints how many rows they removed.
+The rule applies only to restored copies, and only to those in the cluster that made the backup. Since [bug 253](bug-253-lost-copy-in-another-cluster.md), the restore may be in any cluster. Otherwise such deletes still count, and the restore prints how many rows they removed.
 Under the lost copy's own name, a row that was written soon after the rollback may not be known to be newer. It is then left out, and its key is listed.
 
 ## Review

@@ -10,6 +10,7 @@ A drill restored a collection of cluster A in cluster B, deleted 8 of its 10 row
 A's restore of that backup was refused, and with consent **had 2 rows**. No fault was needed.
 
 In the same way, a row that was taken down and listed again in both clusters during a migration was missing from the new cluster's restore of its own backup.
+So were the rows that a test copy in the old cluster had deleted, although the failover had been told to ignore that copy.
 
 ## Cause
 
@@ -23,7 +24,7 @@ The exceptions for two clusters that had been added to the promises in [operatio
 
 ## Tests
 
-The three tests that are marked with this bug in [test_two_clusters.py](../test/regression/test_two_clusters.py). All fail with the change that was undone.
+The four tests that are marked with this bug in [test_two_clusters.py](../test/regression/test_two_clusters.py). All fail with the change that was undone.
 
 ## Cost
 

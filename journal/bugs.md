@@ -291,3 +291,5 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [246](bug-246-lost-write-overrules-a-takedown.md) | A write that a rollback lost overrules a takedown in a restore | open |
 | [247](bug-247-backup-made-during-an-undone-rollback.md) | A restore undoes a takedown after machines are rolled back and then forward | open |
 | [248](bug-248-lost-copy-after-a-second-rollback.md) | A lost test copy's old deletes remove live rows after a second rollback | open |
+| [253](bug-253-lost-copy-in-another-cluster.md) | A copy that a rollback had lost removed live rows from a restore in another cluster | fixed |
+| [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | open |

@@ -467,8 +467,9 @@ func (p *Plan) restoredAfter(m *Manifest) bool {
 }
 
 // forgottenBeforeBackup reports whether the cluster had already lost a restored copy when it made the backup.
+// A restore in another cluster has only the backups to go by, and still reports that copy's deletes as a gap.
 func (p *Plan) forgottenBeforeBackup(s *source) bool {
-	return s.forgotten && !s.outlivedBackup && s.Cluster == p.Cluster && s.Restored && s.Since < p.Time
+	return (s.forgotten || s.Cluster != p.cluster) && !s.outlivedBackup && s.Cluster == p.Cluster && s.Restored && s.Since < p.Time
 }
 
 // replayCopy replays one backup's copy of one collection's deletes, and reports whether it was intact.

@@ -5,6 +5,7 @@ import pytest
 
 from conftest import bug, row
 from scenarios import live
+from test_two_clusters import second, two
 from test_undone_drops import call, listed_and_backed_up, restore, roll_back, save
 
 
@@ -76,3 +77,34 @@ def test_lost_copys_old_deletes_spare_a_later_lost_copys_backup(up, what):
     roll_back(k, folders)
     restore(k, "moved", place, "--as", "new")
     assert live(k, "new") == list(range(20)), "rows that were live in the backup, and never deleted since, are left out"
+
+
+@bug(253)
+def test_lost_copys_old_deletes_spare_a_restore_in_another_cluster(two):
+    """A test copy deletes rows and is backed up. A rollback loses it. A later backup of c has all the rows, wherever it is restored."""
+    a, b, place = two
+    folders = save(a, "machines")
+    a.cli("restore", "c", place, "--as", "trial")
+    call(a, "entities/delete", collectionName="trial", filter="id < 8")
+    a.cli("backup", "trial", place)
+    roll_back(a, folders)
+    a.cli("backup", "c", place)
+    out = b.cli("restore", "c", place, "--as", "new", "--accept-missing-takedowns").stdout
+    assert live(b, "new") == list(range(10)), "rows that were live in the backup, and never deleted since, are left out"
+    assert "WARNING: rows deleted in trial " in out, "this cluster cannot know that the copy is still lost, but does not warn of it"
+    b.cli("restore", "c", place, "--as", "trial", "--accept-missing-takedowns")
+    assert live(b, "trial") == [8, 9], "under the copy's own name, its takedowns must still count"
+
+
+@bug(254)
+def test_warning_names_a_copy_in_another_cluster_whose_drop_was_undone(two):
+    """A copy is dropped, and c is backed up. A rollback brings the copy back, and row 7 is then taken down there."""
+    a, b, place = two
+    a.cli("restore", "c", place, "--as", "copy")
+    folders = save(a, "machines")
+    call(a, "collections/drop", collectionName="copy")
+    a.cli("backup", "c", place)
+    roll_back(a, folders)
+    call(a, "entities/delete", collectionName="copy", filter="id in [7]")
+    out = b.cli("restore", "c", place, "--accept-missing-takedowns").stdout
+    assert 7 not in live(b) or "rows deleted in copy " in out, "a takedown was undone, and no warning names its collection"

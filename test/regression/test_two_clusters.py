@@ -219,3 +219,15 @@ def test_second_import_spares_rows_inserted_since_the_first(up, second, tmp_path
         kept = client.query("auto", f"source == '{source}'", consistency_level="Strong")
         assert len(kept) >= 20, f"an import overwrote {20 - len(kept)} of the {source} cluster's 20 inserts"
     assert b.cli("import", "auto", first, check=False).returncode == 0, "the first import cannot be resumed after an insert"
+
+
+@bug(244)
+def test_copy_that_was_ignored_at_a_failover_stays_ignored(two):
+    a, b, place = two
+    restore(a, "c", place, "trial")
+    a.client().delete("trial", ids=list(range(8)))
+    a.cli("backup", "trial", place)
+    b.cli("restore", "c", place, "--as", "moved", "--ignore-deletes-in", "trial", "--accept-missing-takedowns")
+    b.cli("backup", "moved", place)
+    left_out, _ = restore_without_consent(b, "moved", place, "again")
+    assert not left_out, f"rows {left_out} were live in the backup, and not deleted since, but are left out"
