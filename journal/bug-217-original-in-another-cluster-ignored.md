@@ -8,6 +8,8 @@ Found by: an independent tester of operations.
 
 A collection in cluster A was restored in cluster B, and that copy was backed up to the same place. A row was then taken down in A. A restore of the copy's backup in B **had the row**, with no warning and no need of consent.
 
+Random histories show a second form. Under the name of such a collection, its deletes from before the backup should count too, and they are not replayed even if its older backups have copied them.
+
 ## Cause
 
 A restore passes over another cluster's backups that are older than the one being restored, by the two clusters' clocks. It assumes that the rows have left that cluster for good, which nothing shows.
@@ -32,4 +34,4 @@ Its first form also required a row to be left out whose key the original had del
 
 ## Cost
 
-While both clusters are in use, takedowns must be sent to both, or the original must be backed up just before a restore of the copy.
+While both clusters are in use, takedowns must be sent to both.

@@ -189,7 +189,7 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	}
 	for _, r := range p.UnreadOrigins {
 		say(cmd, "This backup descends from %s in cluster %s, whose deletes are not replayed. "+
-			"If that collection is still in use, repeat those made since this backup.", r.Name, r.Cluster)
+			"If that collection has taken any that this backup lacks, repeat them.", r.Name, r.Cluster)
 	}
 	describeGaps(cmd, p.Gaps)
 }
