@@ -17,8 +17,8 @@ The same went for a resent upsert, insert with auto IDs or delete by filter.
 
 ## Fix
 
-The gap now lasts until the earlier build's last write. Its entries look like this build's, so a leader gives its own a new version until one of those has committed.
-Each replica [notes](../internal/shard/state.go) the time of the last write before that entry, and keeps it in its snapshots. The guard treats it like any other gap in the calls:
+The gap now lasts until the earlier build's last entry. Its entries look like this build's, so a leader gives its own a new version until one of those has committed.
+Each replica [notes](../internal/shard/state.go) the time of the entry before that one, and keeps it in its snapshots. The guard treats it like any other gap in the calls:
 a call that may be that old and could undo something is challenged, and a retry is stopped. A first takedown still passes.
 
 We did not send each call's former fingerprint, as [bug 210](bug-210-retry-id-across-an-upgrade.md) does with IDs, because 624ed7e logged none for an insert or upsert.
@@ -33,5 +33,10 @@ The tester's scenario needs the old binary, so it was run by hand, with and with
 ## Cost
 
 - Log entries have a version 4, and log snapshots a version 3. No earlier build can read a log that this one has led.
-- The hour of challenges after an upgrade now begins at the earlier build's last write, and so also applies to a collection whose log had never been trimmed.
+- The hour of challenges after an upgrade now begins at the earlier build's last entry, and so also applies to a collection whose log had never been trimmed.
   After an upgrade from aa893e9 it applies only to such a collection, since that build's snapshots show that it had the present fingerprints.
+
+## Review
+
+An independent tester found that the first form of the fix, whose gap ended at a shard's last write, missed an insert with auto IDs. Its retry goes to another shard, which may have been idle, and it brought back a listing that had been taken down.
+Ticks now count too: `TestARetryWithAutoIDsOnAShardThatTheEarlierBuildLeftIdle`.

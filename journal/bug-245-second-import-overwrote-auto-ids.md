@@ -24,3 +24,8 @@ An import notes a digest of its file's keys. The collection then takes only a fi
 ## Cost
 
 One more note, and a resumed import reads the file's keys twice.
+
+## Review
+
+An independent tester found that the digest alone let in another collection's export with the same keys, as two collections made by 624ed7e can have. It replaced every row.
+The file must now also be of a collection with the same time of creation, which `TestAnImportedCollectionGivesOutNoKeyOfItsFile` checks.

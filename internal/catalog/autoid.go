@@ -86,7 +86,7 @@ func (c *Collection) MayImport(exported *Collection, scan func(visit func(schema
 		return true, nil
 	}
 	theirs, err := digestKeys(scan, func(schema.Key) {})
-	return ours == theirs, err
+	return ours == theirs && c.Notes[NoteCreated] == exported.Notes[NoteCreated], err // Two collections may have the same keys.
 }
 
 func digestKeys(scan func(visit func(schema.Key)) error, visit func(schema.Key)) (string, error) {

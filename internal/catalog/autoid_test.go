@@ -67,6 +67,11 @@ func TestAnImportedCollectionGivesOutNoKeyOfItsFile(t *testing.T) {
 		if first, _ := other.ReserveSpareAutoIDs(&imported); err != nil || first != c.want {
 			t.Errorf("with %s in the file, the IDs begin at %d, and should at %d: %v", name, first, c.want, err)
 		}
+		unrelated := exported
+		unrelated.setNote(NoteCreated, "7")
+		if may, _ := imported.MayImport(&unrelated, scan); may {
+			t.Errorf("with %s in the file, another collection's export could replace its rows", name)
+		}
 		if may, _ := imported.MayImport(&exported, scan); !may {
 			t.Errorf("with %s in the file, the import could not be resumed", name)
 		}

@@ -17,6 +17,7 @@ func shardWithFormerWrites(t *testing.T, writes ...schema.Write) *recordedShard 
 	s.fs, s.store = shardlog.NewMemFS(), blob.NewMemory()
 	s.restart()
 	s.former.ended = true // This leader therefore proposes no entry in upgradeFormat.
+	s.wait(time.Second)
 	for _, w := range writes {
 		s.try(w, protocol.Guard{Fingerprint: uint64(1000 * len(w.Deletes))})
 	}
@@ -65,5 +66,14 @@ func TestALogThatThisBuildBeganHasNoFormerWrites(t *testing.T) {
 	s.attach()
 	if got := s.try(oneDelete(1), s.pymilvus(1)); got != protocol.Applied || s.former != (formerWrites{ended: true}) {
 		t.Errorf("a new delete has the verdict %v, and the former writes are %+v", got, s.former)
+	}
+}
+
+func TestARetryWithAutoIDsOnAShardThatTheEarlierBuildLeftIdle(t *testing.T) {
+	s := shardWithFormerWrites(t)
+	g := s.pymilvus(1)
+	g.Unkeyed = true
+	if got := s.try(wideRow(9, 1), g); got != protocol.Superseded {
+		t.Errorf("an insert whose first attempt may have applied on another shard has the verdict %v", got)
 	}
 }

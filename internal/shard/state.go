@@ -64,15 +64,15 @@ type memory struct {
 // formerWrites describes the writes that an earlier build may have logged. Commit 624ed7e gave them other
 // fingerprints or none, so neither the table of calls nor the durable record recognises their retries.
 type formerWrites struct {
-	last  hlc.Timestamp // the time of the last one, or zero
+	last  hlc.Timestamp // the time of that build's last entry, or zero
 	ended bool          // the log has an entry in upgradeFormat, so no more can follow
 }
 
 // note takes the next entry in the log.
 func (f *formerWrites) note(e *entry) {
 	f.ended = f.ended || e.upgrades
-	if !f.ended && len(e.writes) > 0 {
-		f.last = max(f.last, e.writes[len(e.writes)-1].Time)
+	if !f.ended { // A tick counts too, since the retry of an insert with auto IDs may come to a shard that its first attempt did not.
+		f.last = max(f.last, e.time)
 	}
 }
 
