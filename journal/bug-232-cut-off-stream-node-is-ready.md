@@ -1,6 +1,6 @@
 # Bug 232: a stream node that was cut off from its peers said that it was ready
 
-State: fixed
+State: partly fixed. The rest is [bug 257](bug-257-stream-node-cut-off-from-its-leader-is-ready.md).
 
 Found by: an independent tester of the cluster's core.
 
@@ -17,6 +17,8 @@ A replica that has caught up once stays in the serving phase, and [readiness](..
 
 A node is not ready while one of its replicas has no leader, and it has been unable for 6 s to connect to any of that log's other voters, all of which etcd lists as alive.
 Having no leader is not enough to go by, because every replica would then be unready during a slow election, and the survivors would be while a majority is down.
+
+A node that is cut off from its leader alone, or in one direction, still says that it is ready (bug 257).
 
 ## Tests
 

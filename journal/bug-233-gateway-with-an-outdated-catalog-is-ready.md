@@ -1,6 +1,6 @@
 # Bug 233: a gateway with an outdated catalog refused every call and said that it was ready
 
-State: fixed
+State: partly fixed. The rest is [bug 258](bug-258-gateway-that-lacks-a-new-collection-is-ready.md).
 
 Found by: an independent tester of the cluster's core.
 
@@ -18,6 +18,8 @@ The first refused every search, since it could not read the new catalog, and sai
 A gateway that knows a collection to have changed, and has tried for a second to read the catalog, [asks the others](../internal/gateway/isolation.go) about that name. It is unready after two checks in a row at which one of them
 reads the catalog from the store, and then the collection from the query nodes, within 250 ms. So a store that is down or slow for every gateway makes none unready, and nor does a drop whose name is not used again.
 A gateway that has such troubles itself, or is unready, vouches for nothing.
+
+A gateway that has never seen the collection's name still says that it is ready (bug 258).
 
 ## Tests
 

@@ -21,9 +21,13 @@ Query nodes that are down for every gateway make none unready.
 It is still ready for about the first 8 s, where P66 allows 2 s. It also stays ready if it can connect but gets no answers, or if the other gateways lack the object store.
 A quicker sign, such as a failed read, also appears on a gateway that is merely busy, and turning its clients away would overload the next one.
 
+An independent tester then found that a quiet gateway stays ready for as long as the cut lasts. With one search every 5 s, all failed and it was ready for the whole 31 s.
+[Dialling](../internal/transport/network.go) stops 2 s after the last send, and the next send starts the 6 s afresh.
+
 ## Tests
 
-`test_gateway_without_query_nodes_is_unready_only_while_another_has_them` shows the fix. `test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready` shows the first seconds, and is expected to fail.
+`test_gateway_without_query_nodes_is_unready_only_while_another_has_them` shows the fix. `test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready` shows the first seconds,
+and `test_quiet_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready` shows the quiet gateway. Those two are expected to fail.
 
 ## Cost
 

@@ -29,5 +29,5 @@ to be replaced and then return, the catalog can still name none of them.
 
 ## Cost
 
-A drain of several of one shard's nodes moves its replicas one after another, with up to a second between them. A drain moves none of a shard's replicas while the coordinator hears from no leader of it,
-and no further voter while a live successor fails to join. No format or message changed.
+A drain of several of one shard's nodes moves its replicas one after another, with up to a second between them. A drain moves no further voter while a live successor fails to join ([bug 256](bug-256-successor-without-the-store.md)).
+At first it also moved nothing while the coordinator heard from no leader, which was [bug 255](bug-255-drain-without-word-from-the-leader.md). No format or message changed.

@@ -265,9 +265,13 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
 | [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | open |
-| [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | fixed |
-| [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | fixed |
+| [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | partly fixed |
+| [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | partly fixed |
 | [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |
+| [255](bug-255-drain-without-word-from-the-leader.md) | A drain stalled while the coordinator could not reach the shard's leader | fixed |
+| [256](bug-256-successor-without-the-store.md) | A spare that lacks the object store is chosen as a successor, and never joins | open |
+| [257](bug-257-stream-node-cut-off-from-its-leader-is-ready.md) | A stream node that is cut off from its leader alone, or in one direction, says that it is ready | open |
+| [258](bug-258-gateway-that-lacks-a-new-collection-is-ready.md) | A gateway without the object store refuses a new collection's calls, and says that it is ready | open |
 | [245](bug-245-second-import-overwrote-auto-ids.md) | A second import overwrote rows that had been inserted with auto IDs since the first | fixed |
 | [241](bug-241-prompt-retry-across-an-upgrade.md) | A pymilvus delete that was resent across the upgrade from 624ed7e erased a later listing | fixed |
 | [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |

@@ -40,6 +40,7 @@ type Replicas struct {
 	voters  map[catalog.ShardID][]transport.Addr // as each shard's leader last reported them
 	leaders map[catalog.ShardID]transport.Addr
 	working map[catalog.ShardID][]transport.Addr // whose replicas last said that they serve, vote and can write
+	heard   map[transport.Addr]bool              // which answered the last survey
 
 	unreached map[transport.Addr]int       // surveys in a row in which no leader of its shards reached it
 	isolated  map[transport.Addr]time.Time // when each last counted as dead for that
@@ -51,9 +52,10 @@ type Replicas struct {
 // Observe takes what the stream nodes have just said.
 func (r *Replicas) Observe(said map[transport.Addr]protocol.Standings) {
 	r.voters, r.leaders = map[catalog.ShardID][]transport.Addr{}, map[catalog.ShardID]transport.Addr{}
-	r.working = map[catalog.ShardID][]transport.Addr{}
+	r.working, r.heard = map[catalog.ShardID][]transport.Addr{}, map[transport.Addr]bool{}
 	terms := map[catalog.ShardID]uint64{}
 	for addr, node := range said {
+		r.heard[addr] = true
 		for _, s := range node.Replicas {
 			r.working[s.Shard] = append(r.working[s.Shard], addr)
 			if s.Leading && s.Term > terms[s.Shard] {
@@ -216,8 +218,14 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 // the catalog's members, so a voter stays until all the others vote too. One that has not joined can go at once.
 func (r *Replicas) mayLeave(id catalog.ShardID, member transport.Addr, members []transport.Addr) bool {
 	voters := r.voters[id]
+	if len(voters) == 0 {
+		// The leader may be cut off from the coordinator alone, so go by the members' own reports.
+		// One may lack a report: the member that is to leave, or a silent one, which is taken for the leader.
+		unknown := slices.DeleteFunc(slices.Clone(members), func(m transport.Addr) bool { return slices.Contains(r.working[id], m) })
+		return len(unknown) == 0 || len(unknown) == 1 && (unknown[0] == member || !r.heard[unknown[0]])
+	}
 	joining := func(m transport.Addr) bool { return !slices.Contains(voters, m) }
-	return len(voters) > 0 && (joining(member) || !slices.ContainsFunc(members, joining))
+	return joining(member) || !slices.ContainsFunc(members, joining)
 }
 
 // crowding returns how many more of a shard's other replicas would share a zone with the new one than do with the old.

@@ -144,6 +144,47 @@ func TestADrainWaitsForTheLastReplacementToReachTheLog(t *testing.T) {
 	}
 }
 
+func TestADrainGoesByTheFollowersWhileTheLeaderIsSilent(t *testing.T) {
+	for _, test := range []struct {
+		name                                   string
+		members, voting, silent, drained, want string // a letter for each node; want is to be replaced
+	}{
+		{"the leader is drained", "abc", "bc", "a", "a", "a"},
+		{"a follower is drained", "abc", "bc", "a", "b", "b"},
+		{"the leader's successor does not vote yet", "dbc", "bc", "a", "abc", ""},
+		{"a follower's successor does not vote yet", "adc", "bc", "a", "abc", ""},
+		{"the successor votes", "dbc", "bcd", "a", "abc", "b"},
+		{"the successor is drained before it votes", "bcd", "bc", "a", "abcd", "d"},
+		{"a follower is silent too", "abc", "c", "ab", "abc", ""},
+	} {
+		nodes := func(letters string) (addrs []transport.Addr) {
+			for _, letter := range letters {
+				addrs = append(addrs, transport.Addr(letter))
+			}
+			return addrs
+		}
+		said := map[transport.Addr]protocol.Standings{}
+		for _, node := range nodes("abcdef") {
+			if slices.Contains(nodes(test.voting), node) {
+				said[node] = protocol.Standings{Replicas: []protocol.Standing{{Shard: catalog.ShardID{Collection: 1}, Term: 1}}}
+			} else if !slices.Contains(nodes(test.silent), node) {
+				said[node] = protocol.Standings{}
+			}
+		}
+		var replicas Replicas
+		replicas.Observe(said)
+		c := &catalog.Catalog{Drained: nodes(test.drained), Collections: []*catalog.Collection{{ID: 1, Shards: []catalog.Shard{{Members: nodes(test.members)}}}}}
+		due, _ := replicas.Review(time.Unix(1e9, 0), c, streamNodes(nodes("abcdef")...))
+		got := ""
+		for _, r := range due {
+			got += string(r.Old)
+		}
+		if got != test.want {
+			t.Errorf("%s: replaced %q, want %q", test.name, got, test.want)
+		}
+	}
+}
+
 func TestADiskIsListedAsFailedUntilItsNodeSaysOtherwise(t *testing.T) {
 	got := FailedDisks([]transport.Addr{"healed", "silent"}, map[transport.Addr]protocol.Standings{"healed": {}, "broken": {DiskFailed: true}})
 	if !slices.Equal(got, []transport.Addr{"broken", "silent"}) {

@@ -34,8 +34,8 @@ def filled(k):
     return client
 
 
-def search(client):
-    return client.search("c", [[1.0, 1.0, 0.0, 0.0]], limit=3, consistency_level="Bounded", timeout=7)
+def search(client, name="c", timeout=7):
+    return client.search(name, [[1.0, 1.0, 0.0, 0.0]], limit=3, consistency_level="Bounded", timeout=timeout)
 
 
 def has_joined(k, node):
@@ -170,3 +170,63 @@ def test_gateway_without_query_nodes_is_unready_only_while_another_has_them(up):
     cut(k, "gateway-1", ["query-1", "query-2"])
     assert eventually(lambda: ready("gateway-2"), 15), "gateway-2 stays unready, although no gateway has a query node"
     assert not eventually(lambda: not attempt(search, good) and not (ready("gateway-1") and ready("gateway-2")), 12), "a gateway became unready"
+
+
+@bug(234)
+def test_quiet_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready(up):
+    k = up()
+    filled(k)
+    bad = k.client(1)
+    time.sleep(4)  # for the gateways to adopt the view that has the sealed rows
+    assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
+    cut(k, "gateway-2", ["query-1", "query-2"])
+    noticed = eventually(lambda: not attempt(search, bad, timeout=1) and not k.status("gateway-2")["ready"], 15, every=4)
+    assert noticed, "with a search every 5 s, gateway-2 is still ready after 15 s"
+
+
+@bug(255)
+@pytest.mark.parametrize("drained", ["leader", "follower"])
+def test_drain_while_the_coordinator_cannot_reach_the_leader(up, drained):
+    k = up(stream=4)
+    filled(k)
+    leader, follower, _ = replicas = k.replicas()
+    spare, = set(k.streams) - set(replicas)
+    cut(k, leader, [node for node in k.nodes if node.startswith("meta-")])
+    time.sleep(8)  # for the coordinator's last report from the leader to be replaced
+    k.spawn([BINARY, "drain", leader if drained == "leader" else follower, "--node", k.nodes["gateway-1"]["status_url"]])
+    assert eventually(lambda: has_joined(k, spare), 40), "40 s into the drain, the spare has not joined"
+
+
+@bug(256)
+def test_dead_replica_is_replaced_while_one_spare_lacks_the_store(up):
+    k = up(stream=5)
+    unmount = {node: own_mount(k, node) for node in k.streams}
+    filled(k)
+    replicas = k.replicas()
+    spares = sorted(set(k.streams) - set(replicas))
+    unmount[spares[0]]()
+    k.kill(replicas[-1])
+    assert eventually(lambda: any(has_joined(k, node) for node in spares), 25), "25 s after a replica died, the healthy spare is still idle"
+
+
+@bug(257)
+def test_stream_node_that_is_cut_off_from_its_leader_alone_is_not_ready(up):
+    k = up()
+    client = filled(k)
+    leader, node, _ = k.replicas()
+    cut(k, node, [leader])
+    attempt(client.insert, "c", [row(100)], timeout=5)
+    assert eventually(lambda: not k.status(node)["ready"], 12), "12 s behind its leader, the node says that it is ready"
+
+
+@bug(258)
+def test_gateway_that_cannot_learn_of_a_new_collection_is_not_ready(up):
+    k = up()
+    unmount = own_mount(k, "gateway-2")
+    good, bad = filled(k), k.client(1)
+    assert eventually(lambda: search(bad), 60), "set-up: gateway-2 does not answer"
+    unmount()
+    create(good, "d")
+    assert eventually(lambda: good.upsert("d", [row(1)]) and search(good, "d"), 60), "set-up: gateway-1 does not answer"
+    noticed = eventually(lambda: attempt(search, bad, "d") or not k.status("gateway-2")["ready"], 8)
+    assert noticed, "gateway-2 is ready while it alone fails the new collection's searches"
