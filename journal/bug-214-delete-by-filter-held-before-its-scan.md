@@ -19,7 +19,8 @@ The fix of [bug 195](bug-195-quick-retry-of-a-delete-by-filter.md) covers it. An
 
 ## Tests
 
-`test_go_delete_by_filter_that_waited_for_the_catalog`.
+`test_go_delete_by_filter_that_waited_for_the_catalog`. Its set-up failed once, because the Go SDK's retry counted as late and got an unknown outcome, as any such retry of a delete by filter does if it is over 20 ms on its way.
+The test's caller now repeats the delete in that case. Its assertion is unchanged.
 
 ## Cost
 

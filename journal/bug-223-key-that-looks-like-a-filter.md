@@ -1,6 +1,6 @@
 # Bug 223: an id that an SDK does not escape can name other rows
 
-State: shown impossible
+State: open
 
 Found by: an independent tester of the clients.
 
@@ -35,3 +35,8 @@ The caller can avoid it by giving the ids in a template: `filter="id in {ids}", 
 ## Cost
 
 None.
+
+## Review
+
+An independent tester found that the argument holds only if the key that the caller meant is not live. A live one could be detected, at least in collections that have stored a key with a quote. That has not been tried.
+The tester also found that Node's `delete({ids: []})` sends `id in [""]`, and so removes a row whose key is the empty string.

@@ -26,3 +26,7 @@ A [retry ID](../docs/compatibility.md#retry-ids) prevents it.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester found the argument weak. A changed index has other bytes, so only a request that equals the dropped index's creation needs a challenge. That has not been tried.

@@ -25,3 +25,8 @@ Give it the role again, and drain it before taking the role away.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester of bug 242's fix found two more logs that are kept, although they are not needed: that of a replica which had joined since its last checkpoint, and that of a survivor of a forced recovery.
+The node reports both. By reading, it goes by the checkpoint's members, and should go by the log's committed ones. That was not changed, since it decides which files are deleted and there was no time to have it attacked. Neither case has a test.

@@ -23,3 +23,7 @@ It counts for every client that no challenge can time.
 ## Cost
 
 As in bug 249, for the Go client and any other gRPC client that gives a send time.
+
+## Review
+
+An independent tester found that this fix and bug 249's also refused new drops, releases, creates and loads after a client's clock was set back. Those are now dated as before: `test_own_client_drops_after_its_clock_is_set_back`.

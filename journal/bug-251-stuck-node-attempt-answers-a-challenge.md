@@ -27,3 +27,8 @@ Stopping every late Node attempt that conflicts would close it, but would also f
 ## Cost
 
 A Node write that is over 135 ms late, and one of whose keys has changed meanwhile, takes 250 ms longer.
+
+## Review
+
+An independent tester found that the hold was skipped after one equally late request. It no longer is, and that case has no test of its own. The hold stops helping once each attempt takes about 45 ms to fail.
+The tester also noted that Node makes a new call after a schema mismatch, which might give upserts a challenge that can be verified. That was not tried.

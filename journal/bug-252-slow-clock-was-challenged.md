@@ -24,3 +24,8 @@ Only lateness by the client's measured clock calls for that challenge. A link th
 ## Cost
 
 None.
+
+## Review
+
+An independent tester found that this reopened bug 208 for the second of two equally late calls, which the gateway takes for a clock step. Such lateness counts again: `test_second_stuck_call_with_a_retry_id`.
+So after a client's clock is set back, a conflicting call with a retry ID is challenged, and fails with `_async=True`.

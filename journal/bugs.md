@@ -277,7 +277,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |
 | [243](bug-243-needed-log-without-the-stream-role.md) | A log that may still be needed keeps deleted rows on a node without the stream role | open |
 | [222](bug-222-takedown-of-a-key-with-a-backslash.md) | A takedown of a live key with a backslash was confirmed and removed nothing | fixed |
-| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | shown impossible |
+| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | open |
 | [224](bug-224-iterator-after-a-key-with-a-backslash.md) | An iterator repeated or skipped rows after a key with a backslash | fixed |
 | [225](bug-225-node-template-truncates-fractions.md) | The Node SDK truncates the fractions in a template's list that begins with an integer | shown impossible |
 | [226](bug-226-takedown-by-a-former-name-of-the-key.md) | A takedown by a cached name of the key was confirmed and removed nothing | partly fixed |
@@ -297,3 +297,5 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [248](bug-248-lost-copy-after-a-second-rollback.md) | A lost test copy's old deletes remove live rows after a second rollback | open |
 | [253](bug-253-lost-copy-in-another-cluster.md) | A copy that a rollback had lost removed live rows from a restore in another cluster | fixed |
 | [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | open |
+| [261](bug-261-load-refused-beside-a-create-index.md) | A new load was refused if a create_index ran beside it | fixed |
+| [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | open |

@@ -80,7 +80,9 @@ func (c *Collection) SkipImportedKeys(scan func(visit func(schema.Key)) error) e
 func (c *Collection) MayImport(exported *Collection, scan func(visit func(schema.Key)) error) (bool, error) {
 	ours := c.Notes[noteImportedKeys]
 	if ours == "" && exported.Notes[noteImportedKeys] == "" {
-		return c.SameNotes(exported), nil
+		// An older program may have made both by imports. They are then different collections, whatever their other notes.
+		ourImport, theirImport := c.Notes[noteImported], exported.Notes[noteImported]
+		return c.SameNotes(exported) && (theirImport == "" || theirImport == ourImport), nil
 	}
 	if maps.Equal(c.Notes, exported.Notes) {
 		return true, nil

@@ -77,3 +77,13 @@ func TestAnImportedCollectionGivesOutNoKeyOfItsFile(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoImportsByAnOlderProgramDoNotTakeEachOthersRows(t *testing.T) {
+	exported := Collection{Notes: map[string]string{NoteCreated: "5"}}
+	one, other := exported.ImportedAt(1), exported.ImportedAt(2)
+	resumes, _ := one.MayImport(&exported, nil)
+	mixes, _ := one.MayImport(&other, nil)
+	if !resumes || mixes {
+		t.Errorf("it may take its own file again: %v, and the other's export: %v", resumes, mixes)
+	}
+}

@@ -131,7 +131,7 @@ func (c *writeCall) challengeAgain(ctx context.Context) error {
 	if ctx.Err() != nil || c.retries > 0 {
 		return c.stop()
 	}
-	if c.sdk == nodeSDK && c.client.sentAgo >= nodePatience {
+	if c.sdk == nodeSDK && c.client.sentAgo+c.client.slack >= nodePatience {
 		// Nothing tells an answer from an earlier attempt that was held up too. Those that followed
 		// this one at the SDK's own pace arrive during this wait, and find no challenge to answer.
 		if wait.Sleep(ctx, nodeHold) != nil {

@@ -246,6 +246,9 @@ func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().Uni
 func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
 	return s.editDefinition(ctx, name, func(c *collection) error {
 		c.Epoch++
+		if err := c.dateRemovals(); err != nil {
+			return err
+		}
 		return edit(c)
 	})
 }

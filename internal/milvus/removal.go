@@ -34,6 +34,7 @@ func (s *server) guardRemoval(ctx context.Context, request string, remove func(r
 		return err
 	}
 	call.undatedBy = otherSDK // An attempt that never arrived has removed nothing, and the catalog knows the ID of any other.
+	call.ofCatalog = true
 	call.identify(keyedWrite, xxhash.Sum64String(request))
 	return call.submit(ctx, func(retry snapshot.Retry) error {
 		err := remove(removal{&call, retry})
@@ -114,6 +115,7 @@ func (s *server) guardAddition(ctx context.Context, request string, testPython b
 	if !testPython && call.sdk == pythonSDK && call.Expiry == 0 {
 		call.sdk, call.resentSince = otherSDK, time.Time{}
 	}
+	call.ofCatalog = true
 	call.identify(keyedWrite, xxhash.Sum64String(request))
 	return call.submit(ctx, func(retry snapshot.Retry) error { return add(addition{&call, retry}) })
 }
@@ -127,19 +129,30 @@ func (a addition) check(removals []catalog.Drop) error {
 		"if it is still wanted, make a new call", snapshot.ErrSuperseded)
 }
 
-// checkNote is check for the removal in a note of a definition that is being altered. The note is written before its
-// version is known, so the first addition fills that in. Calls that are sent together then do not stop each other.
+// checkNote is check for the removal in a note of a definition that is being altered.
 func (a addition) checkNote(c *collection, note string) error {
 	var last catalog.Drop
 	if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
 		return nil
 	}
-	changed := max(uint64(c.ID), c.ChangedIn)
-	last.Version = min(cmp.Or(last.Version, changed), changed) // A restored note has another catalog's version.
-	dated, err := json.Marshal(last)
-	if err != nil {
-		return err
-	}
-	c.Notes[note] = string(dated)
 	return a.check([]catalog.Drop{last})
+}
+
+// dateRemovals begins each alteration. A removal's note is written before its version is known, so the next
+// alteration of any kind fills that in. Calls that are sent together then do not stop each other.
+func (c *collection) dateRemovals() error {
+	changed := max(uint64(c.ID), c.ChangedIn)
+	for _, note := range []string{noteLastRelease, noteLastIndexDrop} {
+		var last catalog.Drop
+		if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
+			continue
+		}
+		last.Version = min(cmp.Or(last.Version, changed), changed) // A restored note has another catalog's version.
+		dated, err := json.Marshal(last)
+		if err != nil {
+			return err
+		}
+		c.Notes[note] = string(dated)
+	}
+	return nil
 }

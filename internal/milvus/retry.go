@@ -76,6 +76,7 @@ type writeCall struct {
 
 	request   uint64                       // a hash that is the same for every attempt at the call
 	attempt   uint64                       // see protocol.AskChallenge
+	ofCatalog bool                         // the call changes the catalog, and no row
 	takedown  bool                         // the call is a delete
 	record    chan protocol.ChallengeFound // see takeRecord
 	ended     chan struct{}                // see leave
@@ -118,7 +119,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	if call.Expiry != 0 { // The client's own ID settles whether it has applied, and its send time may be the first attempt's.
 		call.timedOut = false
 		call.allowForLostAttempts(ctx)
-		if client.sentAgo > protocol.RaceWindow { // Its caller may have given up, which only a challenge shows.
+		if client.sentAgo+client.slack > protocol.RaceWindow { // Its caller may have given up, which only a challenge shows.
 			call.sdk, call.retries = sdkOf(ctx), goRetries(ctx)
 		}
 		return call, nil
@@ -345,7 +346,7 @@ func (c *writeCall) verified() snapshot.Retry {
 	// A part that has applied must not apply again over a later change.
 	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
 	if c.sdk != pythonSDK && c.sdk != goSDK {
-		if slack := c.client.slack; slack > transitJitter && slack <= protocol.MaxSendAge {
+		if slack := c.client.slack; slack > transitJitter && slack <= c.maxSlack() {
 			// These attempts measure no round trip, so requests that have become late may have been held
 			// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
 			retry.Earliest = retry.Earliest.Add(-slack)
@@ -367,6 +368,17 @@ func (c *writeCall) verified() snapshot.Retry {
 		retry.Earliest, retry.Strict = earlier(raceEnded, time.Now()), true
 	}
 	return retry
+}
+
+// maxSlack returns the most that a client's requests are believed to have slowed down by. Any more is a clock that was set back.
+func (c *writeCall) maxSlack() time.Duration {
+	switch {
+	case !c.ofCatalog:
+		return protocol.MaxSendAge
+	case c.sdk == nodeSDK: // Only its inserts and upserts have the long timeout.
+		return protocol.SendTimeLife
+	}
+	return 0
 }
 
 // judged is an error that already allows for the other attempts that its call may have had.

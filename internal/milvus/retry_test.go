@@ -231,13 +231,14 @@ func TestALateAttemptAppliesOnlyIfItsSDKSendsItAgain(t *testing.T) {
 				time.Sleep(stepAfter)
 			}
 			g.onWrite = conflicting
-			if _, err := s.insert(attempt(delay), validInsert(nil)); !errors.Is(err, errResend) {
+			first := attempt(delay)
+			if _, err := s.insert(first, validInsert(nil)); !errors.Is(err, errResend) {
 				t.Errorf("SDK %d: the late attempt ended with %v", kind, err)
 			}
 			time.Sleep(goBackoff)
 			again := attempt(delay, next...)
 			if kind == nodeSDK { // It keeps its send time.
-				again = attempt(delay + goBackoff)
+				again = first
 			}
 			if _, err := s.insert(again, validInsert(nil)); err != nil {
 				t.Errorf("SDK %d: the attempt that came back ended with %v", kind, err)
@@ -420,8 +421,9 @@ func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
 				age = time.Since(m.Retry.Earliest)
 				return conflicting(m)
 			}
-			for i := range 2 { // The first attempt is challenged. The second follows the SDK's sleep, with the same send time.
-				s.insert(attempt(delay+time.Duration(i)*20*time.Millisecond), validInsert(nil))
+			call := attempt(delay)
+			for range 2 { // The first attempt is challenged. The second follows the SDK's sleep, with the same send time.
+				s.insert(call, validInsert(nil))
 				time.Sleep(20 * time.Millisecond)
 			}
 			if (age >= delay) != counts {

@@ -76,7 +76,10 @@ def test_go_delete_by_filter_that_waited_for_the_catalog(s3, up):
     moderator.send("delete c shop == 7")
     time.sleep(0.25)
     balancer.fail_over()
-    assert moderator.result() == "ok" and ids(seller) == [], "set-up: the retry did not apply"
+    if moderator.result() != "ok":  # A Go retry that takes over 20 ms to arrive is stopped, and its caller then repeats the call.
+        moderator.send("delete c shop == 7")
+        assert moderator.result() == "ok", "set-up: the delete did not apply"
+    assert ids(seller) == [], "set-up: the row is still there"
     seller.insert("c", [row(1, shop=7, edition=2)])
     assert ids(seller) == [1], "set-up: the row is not listed"
     flowing.set()

@@ -1,5 +1,5 @@
 """Writes that are late again and again: behind a proxy with a fixed timeout, on a slow link, or by a slow clock."""
-import json, subprocess, sys, threading, time
+import json, signal, subprocess, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -9,6 +9,7 @@ from conftest import attempt, bug, create, ids, row
 from scenarios import background, node_sdk
 from test_retries import Balancer, CallProxy
 from test_retry_ids import NODE_UPSERTER, once, own_client
+from test_snapshots import REALTIME, shift_clock, stop
 
 NODE_WORK = """
 const real = Date.now, Real = Date, slow = +process.argv[2];
@@ -240,3 +241,73 @@ def test_node_upsert_that_restarts_after_a_held_reply(up):
 @bug(259)
 def test_node_upsert_that_restarts_at_another_gateway(up):
     node_upsert_whose_mismatch_is_held(up, restarts_at=1)
+
+
+@bug(208)
+@pytest.mark.parametrize("verb", ["upsert", "delete"])
+def test_second_stuck_call_with_a_retry_id(up, verb):
+    """A proxy delivers writes 3 s late, after their caller has timed out. The row has been written again meanwhile."""
+    k = up()
+    create(other := k.client(1))
+    p = Swallower(k.gateways)
+    seller = k.client(url="http://" + p.address)
+    write = lambda key: seller.upsert("c", [row(key, price=10)], timeout=1, **once()) if verb == "upsert" else seller.delete("c", ids=[key], timeout=1, **once())
+    write(100)
+    write(101)
+    p.hold = lambda forward: (threading.Timer(3, attempt, [forward]).start(), time.sleep(1.5))
+    assert attempt(write, 102) is None, "set-up"
+    time.sleep(1.5)
+    assert attempt(write, 1) is None, "set-up: the call did not fail"
+    other.upsert("c", [row(1, price=30)])
+    time.sleep(3.5)
+    p.server.stop(0)
+    rows = [r["price"] for r in other.query("c", "id == 1", ["price"], consistency_level="Strong")]
+    assert rows == [30], f"an attempt of a call that had failed undid a later, acknowledged upsert: {rows}"
+
+
+@bug(261)
+def test_load_beside_a_create_index(up):
+    """The release and the drop of the index ended a second before one client loads and another creates the index."""
+    k = up()
+    create(loader := k.client(0))
+    indexer, index = k.client(1), loader.prepare_index_params()
+    index.add_index("vector", metric_type="L2", index_type="AUTOINDEX")
+    for i in range(10):
+        loader.release_collection("c")
+        loader.drop_index("c", "vector")
+        time.sleep(1)
+        made = background(indexer.create_index, "c", index)
+        time.sleep(i % 3 * 0.002)
+        loaded = attempt(lambda: loader.load_collection("c") or True)
+        made.result()
+        assert loaded, "a new load was refused"
+
+
+def own_client_with_its_clock_set_back(k, seconds):
+    send = own_client(k, k.gateways[0])
+    k.nodes["go"] = {"pid": k.processes[-1].pid}
+    try:
+        assert send("insert 100") == "<nil>", "set-up: no insert"
+        stop(k, "go")
+        shift_clock(k, "go", REALTIME, -seconds)
+        k.signal("go", signal.SIGCONT)
+    finally:
+        del k.nodes["go"]
+    for key in range(200, 207):
+        send(f"insert {key}")
+        time.sleep(0.5)
+    return send
+
+
+@bug(250)
+def test_own_client_drops_after_its_clock_is_set_back(up):
+    create((k := up()).client(1))
+    assert own_client_with_its_clock_set_back(k, 10)("drop") == "<nil>", "a new drop was refused"
+
+
+@bug(262)
+@pytest.mark.minutes(2)
+def test_own_client_deletes_after_its_clock_is_set_back(up):
+    create((k := up()).client(1))
+    said = own_client_with_its_clock_set_back(k, 30)("delete 1")
+    assert said == "<nil>", f"a new takedown failed: {said}"
