@@ -1,6 +1,6 @@
 # Bug 246: a write that a rollback lost overrules a takedown in a restore
 
-State: open
+State: partly fixed
 
 Found by: an independent tester of restores. It is in b67bba4 too.
 
@@ -15,13 +15,24 @@ A restore [believes every backup's copy of the record of writes](../internal/bac
 
 ## Fix
 
-None has been tried, for lack of time. Preferring the cluster's own record is not enough: a backup from before the rollback does have the new row, and its restore would then lose it.
-A backup would have to notice that the previous backup's writes are not in the cluster's record, and say so in its manifest. That changes the format.
+A backup [looks for the previous backup's last write](../internal/backup/rollback.go) in the cluster's record. If the record is complete there and lacks it, the manifest lists that backup as undone,
+and the one before it is checked in turn. The new backup copies the writes again from the last one that is not undone, and later backups inherit the list.
+A restore disregards the writes of the backups that its own backup lists, and those of an earlier collection that had the same ID. A backup from before the rollback lists nothing, and so keeps its new row.
+
+These cases remain:
+
+- The record no longer covers the lost write when the next backup is made, as after seven days without one. Such a write cannot be told from an ordinary one, and distrusting both would drop relisted rows.
+- An older program made the first backups after the rollback.
+- The machines' snapshots were taken at different times, so that one shard kept the last write and another lost an earlier one.
+- The rollback went back to before the collection had any copy, so that it kept no record of writes.
+
+Only the first has been reproduced. The others follow from the code.
 
 ## Tests
 
-`test_write_that_a_rollback_lost_overrules_no_takedown` is expected to fail.
+`test_write_that_a_rollback_lost_overrules_no_takedown` fails without the fix. Its case `expired` is still expected to fail.
 
 ## Cost
 
-After a rollback of whole machines, the backups that were made in the lost interval must be moved out of the place before a later one is restored, and the takedowns of that interval repeated.
+The manifest has a new optional field. A backup of a linked collection reads the previous backup's copy of the writes, and reads the record since the last of them once more.
+In the remaining cases, the lost interval's backups must be moved out of the place before a later one is restored, and that interval's takedowns repeated.

@@ -1,6 +1,6 @@
 # Bug 247: a restore undoes a takedown after machines are rolled back and then forward
 
-State: open
+State: partly fixed
 
 Found by: an independent tester of restores. It is in b67bba4 too.
 
@@ -14,13 +14,26 @@ A restore [assumes that a backup reflects all its own collection's deletes up to
 
 ## Fix
 
-None has been tried, for lack of time. Replaying the earlier deletes too would lose every row that was listed again, because a collection with no copies keeps no record of writes.
-A manifest could hold a fingerprint of the record of deletes, so that a restore which finds another record in the cluster needs consent. That changes the format.
+Replaying the earlier deletes too would lose every row that was listed again, because a collection with no copies keeps no record of writes.
+A fingerprint of the record would also differ after an ordinary rollback, which leaves the cluster with fewer deletes than the backup reflects.
+
+Instead, a manifest [notes the 256 longest intervals in which its collection had no delete](../internal/backup/rollback.go). The time that a rollback skips is such an interval.
+If the cluster has a delete inside one, the backup's history certainly lacks it. The restore then leaves the row out, under any name, and prints its key in a warning, since it may have been listed again.
+
+These cases remain:
+
+- The backup is of a copy that was restored during the rollback. The intervals describe only the backed-up collection, and the copy claims to reflect its original's deletes up to that restore.
+- The cluster's record of the delete has expired, or the restore is in another cluster. The copies in other backups are not used, because they cannot show which history is the current one.
+- An older program made the backup, or the rollback skipped less time than 256 other pauses between that week's deletes.
+- A write that the cluster has, and the backup's history lacks, can still overrule a related collection's takedown.
+
+Only the first has been reproduced. The others follow from the code.
 
 ## Tests
 
-`test_takedown_survives_a_rollback_that_was_itself_undone` is expected to fail.
+`test_takedown_survives_a_rollback_that_was_itself_undone` fails without the fix. Its case `copy` is still expected to fail.
 
 ## Cost
 
-A backup that was made while the cluster was rolled back must be deleted once the current state is back.
+The manifest has a new optional field, of up to about 22 kB. Each backup and each restore reads the collection's whole record of deletes, which is up to seven days of it. That has not been timed on a large record.
+A backup that was made while the cluster was rolled back should still be deleted once the current state is back.

@@ -178,7 +178,8 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	if len(p.Undecided) > 0 {
 		say(cmd, "WARNING: %d rows are left out because a related collection deleted their keys, but they may have been written "+
 			"afterwards: the two collections are in different clusters, or neither could be reached when the other was changed, "+
-			"or the record of writes has a gap or has expired. The backup still has them. Their keys are:", len(p.Undecided))
+			"or the record of writes has a gap or has expired, or the backup was made during a rollback that has since been undone. "+
+			"The backup still has them. Their keys are:", len(p.Undecided))
 		listKeys(cmd, p.Undecided)
 	}
 	if p.Until != hlc.Max {

@@ -48,6 +48,8 @@ type Manifest struct {
 	Related []Related
 	// Writes is set only if a restore links the collection to another.
 	Writes *Writes `json:",omitempty"`
+	// Quiet has the longest intervals before the backup in which its collection certainly had no delete, oldest first.
+	Quiet []takedown.Interval `json:",omitempty"`
 }
 
 // Related is what a backup knows of one related collection in its cluster.
@@ -322,6 +324,9 @@ func (j Job) backupOnce(ctx context.Context, store blob.Store) (*Manifest, error
 		r := &m.Related[i]
 		if r.ID == def.ID {
 			r.Position = m.Time
+			if err := j.noteQuiet(ctx, m, r.Since); err != nil {
+				return nil, err
+			}
 		}
 		if err := j.copyTakedowns(ctx, store, m, previous, r); err != nil {
 			return nil, err

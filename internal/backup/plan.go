@@ -308,7 +308,11 @@ func (p *Plan) replay(s *source, entries []takedown.Entry) {
 
 // settleContested leaves out each contested row, unless it is known to have been written after all its deletes.
 func (j Job) settleContested(ctx context.Context, p *Plan) error {
-	rewritten, undecided, undated := map[takedown.Digest]bool{}, map[takedown.Digest]schema.Key{}, map[takedown.Digest]schema.Key{}
+	undecided, err := j.takeMissed(ctx, p)
+	if err != nil {
+		return err
+	}
+	rewritten, undated := map[takedown.Digest]bool{}, map[takedown.Digest]schema.Key{}
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
 		s := p.sources[id]
 		if len(s.contested) == 0 {

@@ -20,6 +20,8 @@ type Writes struct {
 	Checkpoints []Part
 	// No write between CompleteAfter and the backup's time is missing.
 	CompleteAfter hlc.Timestamp
+	// Undone has the times of the collection's earlier backups that copied a write which a rollback has since lost.
+	Undone []hlc.Timestamp `json:",omitempty"`
 }
 
 // copyWrites sets m.Writes, given the earlier backups of the same name.
@@ -27,13 +29,12 @@ func (j Job) copyWrites(ctx context.Context, store blob.Store, m *Manifest, earl
 	if !m.Collection.HasRelatives() {
 		return nil
 	}
-	id, after := m.subject().GlobalID(), hlc.Timestamp(0)
-	for _, previous := range earlier {
-		if previous.subject().GlobalID() == id && previous.Time < m.Time {
-			after = max(after, previous.Time)
-		}
-	}
+	id := m.subject().GlobalID()
 	m.Writes = &Writes{}
+	after, err := j.findUndone(ctx, store, m, earlier)
+	if err != nil {
+		return err
+	}
 	var entries []takedown.Entry
 	flush := func(atLeast int) error {
 		if len(entries) < atLeast {
@@ -85,8 +86,9 @@ func (j Job) readWrites(ctx context.Context, p *Plan, deletesIn admin.Relative, 
 
 // addCopiedWrites is the part of readWrites that reads the backups.
 func (p *Plan) addCopiedWrites(ctx context.Context, deletesIn admin.Relative, q admin.WritesQuery, answer admin.WritesAnswer, visit func([]takedown.Entry) error) (admin.WritesAnswer, error) {
+	own := slices.IndexFunc(p.backups, func(m *Manifest) bool { return m.Time == q.Through && m.subject().GlobalID() == q.In })
 	for _, m := range slices.Backward(p.backups) {
-		if m.Writes == nil || m.subject().GlobalID() != q.In {
+		if m.Writes == nil || m.subject().GlobalID() != q.In || own >= 0 && p.backups[own].disowns(m) {
 			continue
 		}
 		// If the backup does not list the collection, whatever it says of that ID is about another, or takes it for a dropped one.

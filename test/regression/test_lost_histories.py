@@ -1,5 +1,6 @@
 """Restores when the place has a backup from a history that a rollback has since undone."""
 import os
+import shutil
 
 import pytest
 
@@ -9,8 +10,9 @@ from test_two_clusters import second, two
 from test_undone_drops import call, listed_and_backed_up, restore, roll_back, save
 
 
-@bug(246)
-def test_write_that_a_rollback_lost_overrules_no_takedown(up):
+@bug(246, case="expired")
+@pytest.mark.parametrize("record", ["kept", "expired"])
+def test_write_that_a_rollback_lost_overrules_no_takedown(up, record):
     """Row 7 is taken down in c, and stays in a copy. It is written anew in the copy, which is backed up, but a rollback loses that write.
     The copy's next backup has the old row, which is older than the takedown, so a restore under c's name leaves it out."""
     k = up()
@@ -24,14 +26,22 @@ def test_write_that_a_rollback_lost_overrules_no_takedown(up):
     k.cli("backup", "copy", place)
     roll_back(k, folders)
     assert "edition" not in k.client().get("copy", [7], consistency_level="Strong")[0] and 7 not in live(k), "set-up"
+    call(k, "entities/upsert", collectionName="copy", data=[row(8, edition=2)])
+    if record == "expired":
+        k.client().flush("copy")
+        for folder in (k.dir / "store").rglob("takedowns/*-writes"):
+            shutil.rmtree(folder)
     k.cli("backup", "copy", place)
+    k.cli("backup", "copy", place)  # This one must know of the rollback too.
     call(k, "collections/drop", collectionName="c")
     restore(k, "copy", place, "--as", "c")
     assert 7 not in live(k), "the restore brought back under c's name the very row that was taken down in c"
+    assert len(live(k)) == 19, "live rows are left out"
 
 
-@bug(247)
-def test_takedown_survives_a_rollback_that_was_itself_undone(up):
+@bug(247, case="copy")
+@pytest.mark.parametrize("backed_up", ["c", "copy"])
+def test_takedown_survives_a_rollback_that_was_itself_undone(up, backed_up):
     """Row 7 is taken down. The machines are put back to an older state by mistake, and the nightly backup runs. The current state is
     then put back, so row 7 is down again. A restore of the newest backup under the same name leaves it out."""
     k = up()
@@ -48,14 +58,17 @@ def test_takedown_survives_a_rollback_that_was_itself_undone(up):
     rename("older", "current")
     rename("first", "older")
     roll_back(k, folders)
-    k.cli("backup", "c", place)
+    if backed_up == "copy":
+        restore(k, "c", place, "--as", "copy")
+    k.cli("backup", backed_up, place)
     rename("older", "first")
     rename("current", "older")
     roll_back(k, folders)
     assert 7 not in live(k), "set-up"
     call(k, "collections/drop", collectionName="c")
-    restore(k, "c", place)
+    restore(k, backed_up, place, "--as", "c")
     assert 7 not in live(k), "the restore undid a takedown that the cluster has a record of"
+    assert len(live(k)) == 19, "live rows are left out"
 
 
 @bug(248)
