@@ -29,3 +29,4 @@ An ID of the old form no longer spares such a relisting the challenge, so it tak
 
 An independent tester found that a late call, which the fix of bug 208 has challenged, lost the date of its ID and could undo a takedown. It now keeps that date: `test_application_repeats_a_dated_id_that_is_then_delayed`.
 The Go SDK's retry with an ID across a drop held. The date's margin of 100 ms may widen the 200 ms in which an insert races a delete to 300, which was not tried.
+A further tester found that keeping only the ID's date left out the time in transit, so that a takedown could be undone on a slow link. The earlier of the two dates now counts: `test_pymilvus_dated_id_on_a_slow_link`.

@@ -30,3 +30,4 @@ One more note, and a resumed import reads the file's keys twice.
 An independent tester found that the digest alone let in another collection's export with the same keys, as two collections made by 624ed7e can have. It replaced every row.
 The file must now also be of a collection with the same time of creation, which `TestAnImportedCollectionGivesOutNoKeyOfItsFile` checks.
 Two collections that aa893e9 had imported from one file could also take each other's exports. Their times of import now tell them apart: `TestTwoImportsByAnOlderProgramDoNotTakeEachOthersRows`.
+An import that an older program began, from the export of a collection that was itself imported, therefore cannot be resumed after the upgrade.

@@ -35,5 +35,6 @@ Only the first has been reproduced. The others follow from the code.
 
 ## Cost
 
-The manifest has a new optional field, of up to about 22 kB. Each backup and each restore reads the collection's whole record of deletes, which is up to seven days of it. That has not been timed on a large record.
+The manifest has a new optional field, of up to about 22 kB. Each backup and each restore reads the collection's whole record of deletes, which is up to seven days of it. With 3 million deletes on record, a backup of 10,000 rows took 1.2 to 1.8 s against 0.2, and a restore 0.9 s against 0.1.
+With a week of files, 295,000 of them, each took about 6 s from a store in memory. On S3 that would be minutes for each shard, which was not measured. A row that is live in both histories may be left out, and is then named.
 A backup that was made while the cluster was rolled back should still be deleted once the current state is back.

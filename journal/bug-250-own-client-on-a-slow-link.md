@@ -26,4 +26,5 @@ As in bug 249, for the Go client and any other gRPC client that gives a send tim
 
 ## Review
 
-An independent tester found that this fix and bug 249's also refused new drops, releases, creates and loads after a client's clock was set back. Those are now dated as before: `test_own_client_drops_after_its_clock_is_set_back`.
+An independent tester found that this fix and bug 249's also refused new drops, releases, creates and loads after a client's clock was set back. Leaving those calls out was tried, and another tester showed that a late drop then removed a later collection.
+They now count lateness of up to 65 s, as Node's already did: `test_own_clients_late_drop_after_other_late_calls`. The refusal after a smaller step is part of [bug 262](bug-262-own-client-with-a-slow-clock.md).

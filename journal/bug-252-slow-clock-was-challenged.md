@@ -23,7 +23,7 @@ Only lateness by the client's measured clock calls for that challenge. A link th
 
 ## Cost
 
-None.
+See [bug 265](bug-265-async-takedown-after-a-clock-step.md).
 
 ## Review
 

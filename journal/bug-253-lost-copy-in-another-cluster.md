@@ -1,6 +1,6 @@
 # Bug 253: a copy that a rollback had lost removed live rows from a restore in another cluster
 
-State: fixed
+State: partly fixed; the rest is bug 266
 
 Found by: an independent tester of restores. It is in b67bba4 too.
 

@@ -26,4 +26,5 @@ pymilvus and the Go SDK restart in the same way, and were not tested or changed.
 
 ## Cost
 
+If the new call went to another gateway, the record stays, and for 65 s it stops one relisting of the same keys after their takedown. A tester found that it had stayed for ever.
 Each Node insert hashes its keys once more. One with an old schema is always put to the shards as a dry run before it is told so.

@@ -26,7 +26,8 @@ func (r *restartedCalls) date(c *writeCall, keys uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sent, found := r.sent.get([2]uint64{c.client.key, keys})
-	if found && c.arrived.Sub(sent) > protocol.RaceWindow && c.ResentSince.IsZero() {
+	// An old record is most likely that of a call which was restarted at another gateway.
+	if age := c.arrived.Sub(sent); found && age > protocol.RaceWindow && age < protocol.SendTimeLife && c.ResentSince.IsZero() {
 		c.ResentSince = sent
 	}
 }

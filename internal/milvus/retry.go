@@ -353,10 +353,11 @@ func (c *writeCall) verified() snapshot.Retry {
 		}
 		return retry
 	}
-	if c.idAge > protocol.RaceWindow { // Its retry ID dates the call, which the application may itself have repeated.
+	sent, late := c.firstSent()
+	if c.idAge > protocol.RaceWindow { // Its retry ID dates the call too, and the application may itself have repeated that.
+		retry.Earliest = earlier(retry.Earliest, sent)
 		return retry
 	}
-	sent, late := c.firstSent()
 	retry.Earliest, retry.Sent, retry.Strict = sent, 0, false
 	if c.challenge.Partial && !c.challenge.Shared && c.arrived.Sub(sent) <= protocol.RaceWindow {
 		// The shards that have applied their parts then say so, whatever has changed since. A later
@@ -372,13 +373,10 @@ func (c *writeCall) verified() snapshot.Retry {
 
 // maxSlack returns the most that a client's requests are believed to have slowed down by. Any more is a clock that was set back.
 func (c *writeCall) maxSlack() time.Duration {
-	switch {
-	case !c.ofCatalog:
-		return protocol.MaxSendAge
-	case c.sdk == nodeSDK: // Only its inserts and upserts have the long timeout.
+	if c.ofCatalog { // Only Node's inserts and upserts have the long timeout.
 		return protocol.SendTimeLife
 	}
-	return 0
+	return protocol.MaxSendAge
 }
 
 // judged is an error that already allows for the other attempts that its call may have had.

@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +29,9 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		return nil
 	}
 	python := isPython(ctx)
+	if !python && !mayBeNodeSDK(ctx) && sdkOf(ctx) != goSDK {
+		return nil
+	}
 	renamed := python && slices.Contains(c.FormerKeys, name)
 	if !renamed && (name != c.key.Name || !strings.Contains(list, `\`)) {
 		return nil
@@ -57,7 +61,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: freshness, Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: meant}}})
 	advice := "give the ids in a template, as in \"" + c.key.Name + " in {ids}\", or put a filter that was written by hand in parentheses"
 	switch {
-	case failure.CodeOf(err) == failure.Overloaded:
+	case failure.CodeOf(err) == failure.Overloaded, errors.Is(err, snapshot.ErrDropped), errors.Is(err, gateway.ErrDropped):
 		return err
 	case err != nil:
 		return failure.Unavailable.Errorf("the filter can be read in two ways, and the rows that would tell which is meant cannot be read (%v); %s", err, advice)
@@ -99,7 +103,7 @@ func (c *collection) checkCursor(ctx context.Context, source string, isPage bool
 	}
 	var quote string
 	switch {
-	case isPage:
+	case isPage && (isPython(ctx) || sdkOf(ctx) == goSDK):
 		quote = `"`
 	case mayBeNodeSDK(ctx):
 		quote = `'`

@@ -14,7 +14,12 @@ func (queryStream) Method() string { return "/Query" }
 func TestUnescapedCursor(t *testing.T) {
 	c := &collection{key: &field{}}
 	c.key.Name = "id"
-	ctx := grpc.NewContextWithServerTransportStream(t.Context(), queryStream{})
+	_, s := newStub(t)
+	plain := grpc.NewContextWithServerTransportStream(t.Context(), queryStream{})
+	if err := c.checkCursor(plain, `id > "a\\b"`, true); err != nil {
+		t.Errorf("a page from a client that is no stock SDK: %v", err)
+	}
+	ctx := grpc.NewContextWithServerTransportStream(sdkCall(t, s, goSDK)(0), queryStream{})
 	for source, refused := range map[string]bool{
 		`id > "a\b"`:                     true,
 		`id > "a\\%"`:                    true,

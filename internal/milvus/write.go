@@ -166,7 +166,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
 	}
 	if err := s.checkIDs(ctx, c, r.Expr, which, snapshot.Freshness{Level: snapshot.Strong}); err != nil {
-		return nil, err
+		return nil, s.explainDrop(ctx, c, err)
 	}
 	call.takedown = true
 	keys, _, sufficient := which.Keys()

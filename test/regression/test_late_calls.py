@@ -299,7 +299,7 @@ def own_client_with_its_clock_set_back(k, seconds):
     return send
 
 
-@bug(250)
+@bug(262)
 def test_own_client_drops_after_its_clock_is_set_back(up):
     create((k := up()).client(1))
     assert own_client_with_its_clock_set_back(k, 10)("drop") == "<nil>", "a new drop was refused"
@@ -311,3 +311,71 @@ def test_own_client_deletes_after_its_clock_is_set_back(up):
     create((k := up()).client(1))
     said = own_client_with_its_clock_set_back(k, 30)("delete 1")
     assert said == "<nil>", f"a new takedown failed: {said}"
+
+
+@bug(206)
+def test_pymilvus_dated_id_on_a_slow_link(up, delay=1.0):
+    """Requests take 1 s. A takedown is sent 0.6 s after the upsert, and confirmed before that arrives."""
+    k = up()
+    create(moderator := k.client(1))
+    b = Balancer(k.gateways[0])
+    seller = k.client(url=b.url)
+    seller.upsert("c", [row(1)], **once())
+    b.delay = delay
+    for key in range(4):
+        seller.upsert("c", [row(100 + key)], **once())
+    pending = background(lambda: attempt(seller.upsert, "c", [row(1, price=2)], timeout=20, **once()))
+    time.sleep(0.6)
+    moderator.delete("c", ids=[1])
+    assert not ids(moderator, among=[1]) and not pending.done(), "set-up"
+    print(pending.result())
+    assert not ids(moderator, among=[1]), "an upsert that was sent 0.6 s before a takedown undid it"
+
+
+@bug(265)
+def test_async_takedown_with_a_retry_id_after_a_clock_step(up, step=1):
+    k = up()
+    create(seller := k.client(1))
+    run = slow_pymilvus(k, k.urls[0], 0)
+    assert run("c.delete('id in [999]', **once())") == "ok", "set-up"
+    run(f"slow = {step}")
+    for key in range(12):
+        seller.insert("c", [row(key)])
+        time.sleep(0.5)
+        run(f"c.delete('id in [{key}]', _async=True, **once()).result()")
+    assert ids(seller) == [], f"new takedowns with a retry ID failed: {ids(seller)}"
+
+
+@bug(250)
+def test_own_clients_late_drop_after_other_late_calls(up):
+    """A proxy has begun to deliver writes 3 s late. It fails a drop at once, and still delivers it. The collection is made anew meanwhile."""
+    class Slow(CallProxy):
+        delay, drop = 0, None
+
+        def service(self, details):
+            def handle(request, context):
+                headers = [h for h in details.invocation_metadata if h[0] != "user-agent"]
+                forward = lambda: self.channels[0].unary_unary(details.method)(request, metadata=headers)
+                if details.method.endswith("DropCollection"):
+                    self.drop = forward
+                    context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "upstream timed out")
+                time.sleep(self.delay * details.method.endswith("Upsert"))
+                return forward()
+            return grpc.unary_unary_rpc_method_handler(handle)
+
+    k = up()
+    create(other := k.client(1))
+    send = own_client(k, (p := Slow(k.gateways)).address)
+    assert send("insert 1") == "<nil>", "set-up: no insert"
+    p.delay = 3
+    send("insert 100")
+    send("insert 101")
+    due = time.monotonic() + p.delay
+    assert send("drop") != "<nil>", "set-up: the drop did not fail"
+    other.drop_collection("c")
+    create(other)
+    other.insert("c", [row(7)])
+    time.sleep(max(due - time.monotonic(), 0))
+    attempt(p.drop)
+    p.server.stop(0)
+    assert other.has_collection("c") and ids(other) == [7], "a drop that had failed removed a collection that was created afterwards"

@@ -1,6 +1,7 @@
 """Restores when the place has a backup from a history that a rollback has since undone."""
 import os
 import shutil
+import time
 
 import pytest
 
@@ -121,3 +122,95 @@ def test_warning_names_a_copy_in_another_cluster_whose_drop_was_undone(two):
     call(a, "entities/delete", collectionName="copy", filter="id in [7]")
     out = b.cli("restore", "c", place, "--accept-missing-takedowns").stdout
     assert 7 not in live(b) or "rows deleted in copy " in out, "a takedown was undone, and no warning names its collection"
+
+
+def rename_saved(k, folders, old, new):
+    for i in range(len(folders)):
+        os.rename(k.dir / f"{old}{i}", k.dir / f"{new}{i}")
+
+
+@bug(264)
+def test_relisted_row_survives_a_rollback_that_was_undone(up, second):
+    """Row 7 is taken down in c, listed again in the copy, and backed up. The machines are put back by mistake, the nightly backup
+    runs, and the current state is put back. A NEW backup is made, with row 7 live, and restored in another cluster."""
+    k = up()
+    second.up()
+    client, place = listed_and_backed_up(k), k.dir / "backups"
+    k.cli("restore", "c", place, "--as", "copy")
+    client.delete("c", ids=[7])
+    client.upsert("copy", [row(0, edition=2)])
+    client.flush("copy")
+    folders = save(k, "machines")
+    rename_saved(k, folders, "older", "first")
+    call(k, "entities/upsert", collectionName="copy", data=[row(7, edition=2)])
+    k.cli("backup", "copy", place)
+    save(k, "machines")
+    rename_saved(k, folders, "older", "current")
+    rename_saved(k, folders, "first", "older")
+    roll_back(k, folders)
+    k.cli("backup", "copy", place)
+    rename_saved(k, folders, "older", "first")
+    rename_saved(k, folders, "current", "older")
+    roll_back(k, folders)
+    assert k.client().get("copy", [7], consistency_level="Strong")[0]["edition"] == 2, "set-up"
+    k.cli("backup", "copy", place)
+    restore(second, "copy", place, "--as", "c")
+    assert live(second) == list(range(20)), "a row that was listed again after its takedown, and is live, is left out"
+
+
+@bug(264)
+def test_relisted_row_survives_a_rollback_after_its_record_expired(up):
+    """Day 1: row 7 is listed again in the copy. Day 6: a backup, and a rollback that loses only a later write of row 8.
+    Day 9: day 1's files have expired, and the next backup is made."""
+    k = up()
+    client, place = listed_and_backed_up(k), k.dir / "backups"
+    k.cli("restore", "c", place, "--as", "copy")
+    client.delete("c", ids=[7])
+    client.upsert("copy", [row(7, edition=2)])
+    client.flush("copy")
+    day1 = [f for f in (k.dir / "store").rglob("takedowns/*-writes/*/*")]
+    assert day1, "set-up"
+    time.sleep(1)
+    client.upsert("copy", [row(1, edition=2)])
+    client.flush("copy")
+    folders = save(k, "machines")
+    call(k, "entities/upsert", collectionName="copy", data=[row(8, edition=2)])
+    k.cli("backup", "copy", place)
+    roll_back(k, folders)
+    for f in day1:
+        f.unlink()  # as takedown.Prune does
+    k.cli("backup", "copy", place)
+    call(k, "collections/drop", collectionName="c")
+    restore(k, "copy", place, "--as", "c")
+    assert live(k) == list(range(20)), "a row that was listed again after its takedown, and is live, is left out"
+
+
+@bug(266)
+def test_lost_copy_spares_a_restored_collections_backup_in_another_cluster(up, second):
+    k = up()
+    second.up()
+    client, place = listed_and_backed_up(k), k.dir / "backups"
+    folders = save(k, "machines")
+    k.cli("restore", "c", place, "--as", "trial")
+    call(k, "entities/delete", collectionName="trial", filter="id < 8")
+    k.cli("backup", "trial", place)
+    roll_back(k, folders)
+    call(k, "collections/drop", collectionName="c")
+    restore(k, "c", place, "--ignore-deletes-in", "trial")
+    assert len(live(k)) == 20, "set-up"
+    k.cli("backup", "c", place)
+    restore(k, "c", place, "--as", "new")
+    restore(second, "c", place, "--as", "new")
+    assert (len(live(k, "new")), len(live(second, "new"))) == (20, 20), "live rows are left out"
+
+
+@bug(217)
+def test_restore_under_the_name_of_an_original_in_another_cluster(two):
+    a, b, place = two
+    b.cli("restore", "c", place, "--as", "copy", "--accept-missing-takedowns")
+    a.client().delete("c", ids=[6])
+    a.cli("backup", "c", place)
+    b.client().upsert("copy", [row(0, title="x")])
+    b.cli("backup", "copy", place)
+    restore(b, "copy", place, "--as", "c")
+    assert 6 not in live(b), "a namesake's takedown was undone"
