@@ -115,6 +115,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of the reads that need the object store](review-of-reads-from-the-store.md)
 - [A review of damage and full disks](review-of-damage-and-full-disks.md)
 - [A review of what a busy node does differently](review-of-busy-nodes.md)
+- [What independent testers found](testers.md)
 - [Runs of the promise check](promise-checks.md)
 - [The project's own checks, after the fixes of the known bugs](checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](review-of-clocks-and-drops.md)

@@ -1,6 +1,6 @@
 # Known bugs
 
-An independent review of 624ed7e reproduced bugs 1 to 121. Later numbers were found while those were being fixed. Each has a file that says
+An independent review of 624ed7e reproduced bugs 1 to 121. Later numbers were found while those were being fixed, and by [independent testers](testers.md). Each has a file that says
 who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix cost. `make regression ONLY=N` runs its tests on a real cluster.
 
 ## Saved data is lost, or a takedown undone

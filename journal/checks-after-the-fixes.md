@@ -30,3 +30,11 @@ The machine has 32 cores, and other work was running on the cores that a run did
 | c40d27d | The review's original tests, on three to six cores each | | All 204 cases and the five package tests passed. Bug 115's, which asks for six cores, was first given four by mistake, and **failed there** with 3 of 480 inserts refused as overloaded |
 | c40d27d | The demo, from a fresh clone, and an upgrade from 624ed7e after every node was killed | | Passed. All 51,842 rows had their values, and the old backup was restored in that cluster and, with consent, in a new one |
 | c40d27d | The standard workload against 624ed7e | | [The cost](../docs/performance.md#what-the-correctness-fixes-cost) |
+| b67bba4 | CI, from a clean clone on 32 cores | | All before `make regression` passed. The machine was shut down during that |
+| a477143 | CI, from a clean clone on 12 cores | 6 and 172454212 for the fuzzer | Lint, the tests, the race detector, the quick fault suite and the fuzzer passed. We stopped it there, to run the regression tests on newer code |
+| 4c02c62 | `make regression`, on 15 cores | | 394 cases passed, and 33 are open bugs'. **One failed in its set-up**: see [bug 214](bug-214-delete-by-filter-held-before-its-scan.md) |
+| An independent tester's build of the fixes up to bug 252 | Upgrades of a loaded cluster from 624ed7e and aa893e9, after every node was killed, and restores of their backups | | Every row was right |
+| bb60693 | The API fuzzer | 6 | **Failed**, and failed in another way after the first correction: [bug 263](bug-263-escaped-cursor-was-refused.md). With both, it passed a minute each on seeds 6, 684622321, 356005932 and 359893440 |
+| bb60693 | The standard workload against 624ed7e | | [The cost](../docs/performance.md#what-the-correctness-fixes-cost) |
+| 8646de7 | `backups`, `catalog-changes`, `drains`, `gateway-readiness`, `proxy-retries`, `rolling-restart`, `sdk-retries` and `spare-replica`, on four cores each | Fresh for each | All eight passed. The rest of the fault suite has not run since c40d27d, apart from CI's part |
+| 8646de7 | The review's original tests of bugs 71 to 84 | | Passed. Its others have not run since c40d27d, though the regression tests have ports of them |

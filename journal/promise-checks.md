@@ -640,3 +640,35 @@ These lasted 90 to 150 s. They add these to [the check](../test/promises/README.
 - These were checked only in part: P10 (one shard only), P34 (its rows, and not its failures), P36, P37, P100 and P102 (small collections, for a short time), P51 (a limit of 5 minutes), P56 (the 90th percentile), P63 (no evening out),
   P68 (no full disk), P91 (only SeaweedFS), P93 (never with `--accept-data-loss`) and P97 (no alerts).
 - The Node and Go SDKs only iterated, so P41, P42 and P44 were checked for pymilvus, REST and plain gRPC alone. No request was held for more than a few seconds, except by a fault.
+
+The three new bugs are [220](bug-220-send-time-after-clocks-are-set-back.md), 240 and 213, in that order.
+
+## After the testers' finds were fixed
+
+These are the profiles nearest to [those fixes](testers.md), for 90 s each, on fresh seeds and beside other work. The developers ran them. The other profiles were not run again, so the results in the list of promises are still those of c40d27d.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 4c02c62 | `auto` | 281294 | 23,746 | 19 | held |
+| 4c02c62 | `balancer` | 735125 | 23,493 | 19 | held |
+| 4c02c62 | `balancer-auto` | 850580 | 23,815 | 22 | held |
+| 4c02c62 | `callers` | 433896 | 22,313 | 26 | held |
+| 4c02c62 | `catalog` | 90419 | 25,065 | 17 | held |
+| 4c02c62 | `clocks` | 667398 | 19,889 | 5 | held |
+| 4c02c62 | `damage` | 811572 | 23,641 | 23 | held |
+| 4c02c62 | `keepers` | 560092 | 13,124 | 19 | held |
+| 4c02c62 | `late` | 502169 | 20,312 | 1 | **P42**, 1,102 times, each with a held REST insert that had no send time. Bug 40. **P21, P29 and P31** broke too, as they have with it before; this record was not judged again without those inserts |
+| 4c02c62 | `late-dated` | 562884 | 18,386 | 22 | held |
+| 4c02c62 | `operations` | 459646 | 21,587 | 13 | held |
+| 4c02c62 | `programs` | 231893 | 24,117 | 22 | **P35**, as with bug 162. **The drill that builds the program could not run**, because this binary did not name its commit |
+| 4c02c62 | `retries` | 422071 | 20,695 | 19 | held |
+| 4c02c62 | `storms` | 644059 | 22,884 | 45 | held |
+| 4c02c62 | `takedowns` | 45663 | 29,111 | 26 | held |
+| 8646de7 | `late-dated` | 569278 | 19,029 | 21 | held |
+| 8646de7 | `balancer` | 282715 | 23,264 | 21 | held |
+| 8646de7 | `retries` | 86125 | 21,467 | 21 | held |
+| 8646de7 | `takedowns` | 374652 | 28,933 | 23 | held |
+| 8646de7 | `operations` | 62388 | 21,214 | 14 | held |
+| 8646de7 | `strings` | 604967 | 24,072 | 23 | held |
+| 8646de7 | `catalog` | 984285 | 26,732 | 15 | held |
+| 8646de7 | `keepers` | 50214 | 13,708 | 19 | held |
