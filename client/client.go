@@ -25,8 +25,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 var (
@@ -89,7 +89,7 @@ func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, err
 	reconnect := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
 	c := &Client{}
 	for _, addr := range gateways {
-		conn, err := grpc.NewClient(addr, append(access.Caller{TLS: config, Token: token}.DialOptions(),
+		conn, err := grpc.NewClient(addr, append(auth.Caller{TLS: config, Token: token}.DialOptions(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 5 * time.Second}),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 		if err != nil {

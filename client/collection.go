@@ -12,7 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 // Key is the type of a collection's keys.

@@ -7,7 +7,7 @@ no page said how they fitted together. No test could find that, because each lim
 
 ## What we did
 
-[Package admission](../internal/admission/admission.go) now holds every limit that can refuse a read. Its comment ranks the work, and names one mechanism for each resource that can run out.
+[Package admission](../internal/cluster/admission/admission.go) now holds every limit that can refuse a read. Its comment ranks the work, and names one mechanism for each resource that can run out.
 
 | Before | Now |
 |---|---|

@@ -6,7 +6,7 @@ it asked only whether answers were right and whether service resumed, and never 
 ## Replicas piled up
 
 After a power cut of 20 s, three stream nodes carried all twelve log replicas for good. The planner that replaces dead replicas now also
-[moves one](../internal/planner/replicas.go) from a node that has at least two more than another. It waits until the live nodes have not changed, and every log's voters have
+[moves one](../internal/role/coordinator/planner/replicas.go) from a node that has at least two more than another. It waits until the live nodes have not changed, and every log's voters have
 matched the catalog, for 30 s. A node that keeps restarting therefore gets nothing, and only one move is under way at a time. We considered giving a node back
 exactly the replicas that it had, but that needs a record which a new coordinator would lack, and does nothing for a machine that is added.
 
@@ -19,7 +19,7 @@ took 50 s, and was the slowest stretch of that run apart from elections.
 
 Waiting longer for every node would have left a dead one's regions with one copy for longer, for nothing: a query node that restarts has lost
 its regions in any case. But a dead process refuses connections, while a node that is cut off or paused is silent. The transport now says which it met, and
-the planner [waits 9 s](../internal/planner/hosts.go) from the first failed call to a silent node. That call takes 4 or 5 s to fail. The planner does not wait if some region has no other working owner.
+the planner [waits 9 s](../internal/role/coordinator/planner/hosts.go) from the first failed call to a silent node. That call takes 4 or 5 s to fail. The planner does not wait if some region has no other working owner.
 
 The first version asked whether another owner had each region loaded, and `brief-and-long-cuts` failed: a pause of 10 s cost a node its regions. An owner that has prepared
 a view in which a region is compacted no longer lists it, so any compaction could end the wait. The planner's own test had none under way. It now asks only whether the other owner works.

@@ -43,13 +43,13 @@ The second is four nodes with every role on the same six cores, with 1M rows and
 
 ## What we changed
 
-**One flush clock for a busy node** (c09c8f3). Calls and replies on the Fast lane [wait](../internal/transport/coalesce.go) for the next multiple of 4 ms, and all connections are
+**One flush clock for a busy node** (c09c8f3). Calls and replies on the Fast lane [wait](../internal/net/transport/coalesce.go) for the next multiple of 4 ms, and all connections are
 written together. Barriers, feeds and Raft's messages never wait for it, and on a busy node they now linger for 1 ms instead of up to 3. A node is busy when 200 calls a second queue
 behind another, which a lone caller never causes. We first deleted the longer linger altogether. That raised the cost of 150 idle collections from about 1.8 cores to 2.0, so it remains for nodes that are not busy.
 
 **Shared connections** (6baa21a). Two busy nodes that call each other use one connection, so one packet carries both calls and replies. A barrier may now wait behind a large reply on it.
 
-**Direct system calls** (c3a80f2). Small reads and writes on non-blocking sockets [bypass](../internal/socket/socket.go) the scheduler's bookkeeping, and so do not wake the monitor thread.
+**Direct system calls** (c3a80f2). Small reads and writes on non-blocking sockets [bypass](../internal/net/socket/socket.go) the scheduler's bookkeeping, and so do not wake the monitor thread.
 The Bulk and Late lanes, which start long computations, keep the ordinary calls, because the monitor is also what preempts those. Connections with TLS gain nothing yet.
 A client's connection now keeps a 32 KB read buffer, which gRPC pools only for a bare socket.
 

@@ -14,7 +14,7 @@ The coordinator published views into the empty folder, since its ledger remember
 
 ## Fix
 
-Every node uses its store through [`blob.Bound`](../internal/blob/bound.go). That reads `cluster-id` before each put and delete, and again before it reports
+Every node uses its store through [`blob.Bound`](../internal/storage/blob/bound.go). That reads `cluster-id` before each put and delete, and again before it reports
 a put as saved, an object as missing or a listing as complete. A store that fails the check is treated as being down, and the node's status shows `wrong_store`.
 A ledger also looks for a record's predecessor in the store at every publication, which catches a store that has the right ID and is old.
 

@@ -15,7 +15,7 @@ at an older view or at the empty one. Nothing compared that view with what had b
 
 ## Fix
 
-The [snapshot](../internal/admin/snapshot.go) fails unless the view's frontier has reached the time that it sealed, which comes from the logs and not from the store.
+The [snapshot](../internal/api/admin/snapshot.go) fails unless the view's frontier has reached the time that it sealed, which comes from the logs and not from the store.
 A backup also reads back each of its files, and checks it, before it writes its manifest.
 
 ## Tests

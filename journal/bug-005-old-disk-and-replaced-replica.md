@@ -26,7 +26,7 @@ several nodes none of them need know anything yet.
 ## Tests
 
 `TestOldDiskAndReplacedReplicaElectNobody`, `TestNoMemberLeavesUntilTheMembersAreRecorded` and the random
-`TestFormerMembersNeverForkTheLog` in `internal/shardlog`; `test_old_disk_meets_a_replaced_replica` on real processes.
+`TestFormerMembersNeverForkTheLog` in `internal/storage/raftlog`; `test_old_disk_meets_a_replaced_replica` on real processes.
 
 ## Cost
 

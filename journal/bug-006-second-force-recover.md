@@ -24,7 +24,7 @@ that can reach only such logs needs `--accept-data-loss`, says that an earlier o
 ## Tests
 
 `TestLogsFromBeforeAForceAreKeptButNeverResumed`, `TestRecordFencesAMajorityThatIsCutOff` and the random
-`TestRepeatedRecoveriesKeepOneHistory` in `internal/shardlog`; `test_force_recover_after_an_earlier_one` and
+`TestRepeatedRecoveriesKeepOneHistory` in `internal/storage/raftlog`; `test_force_recover_after_an_earlier_one` and
 `test_force_recover_on_logs_that_an_earlier_one_left_behind` on real processes.
 
 ## Cost

@@ -14,7 +14,7 @@ A restore goes on replaying deletes for a moment after the opening, and repeats 
 
 ## Fix
 
-Every delete that a restore makes, from the gateway or from the command, goes through [deleteRestored](../internal/admin/restore.go). It leaves out the keys
+Every delete that a restore makes, from the gateway or from the command, goes through [deleteRestored](../internal/api/admin/restore.go). It leaves out the keys
 that the copy's log has changed since the opening, and sends the rest as a conditional write, so even a delayed delete cannot remove a client's row. Keys that
 the shard skips are examined again. The gateway keeps the copy's changes meanwhile. If it has lost them all the same, the restore deletes nothing more, and
 fails with the times after which deletes must be repeated.

@@ -14,7 +14,7 @@ A later collection of the same name counted as related only if it had been creat
 
 ## Fix
 
-[RelatedTo](../internal/admin/takedowns.go) counts both. A backup of such a namesake also carries the deletes of its own relatives, so each relative now
+[RelatedTo](../internal/api/admin/takedowns.go) counts both. A backup of such a namesake also carries the deletes of its own relatives, so each relative now
 records its root, and a restore passes over those that are not related to its own backup.
 
 ## Tests

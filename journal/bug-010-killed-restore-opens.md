@@ -14,11 +14,11 @@ The gateway opened the copy whether or not its caller was still there, and howev
 
 ## Fix
 
-Inside the edit of the catalog that [opens](../internal/admin/restore.go) the copy, the gateway checks that the command is still waiting, and that the
+Inside the edit of the catalog that [opens](../internal/api/admin/restore.go) the copy, the gateway checks that the command is still waiting, and that the
 replay began under 3 s ago. Otherwise it stops, or replays again.
 
 That alone only narrows the window, since a process can stall just after the check. So a call that has waited 5 s for the opening
-[returns](../internal/gateway/gateway.go) the restore to its loading phase before it is refused. The stalled gateway then loses the race for the catalog's next
+[returns](../internal/role/gateway/gateway.go) the restore to its loading phase before it is refused. The stalled gateway then loses the race for the catalog's next
 version, and must replay again. A client that was told that the copy is being restored therefore never sees a row that was deleted before.
 
 If a gateway stalls between the check and the write, and no client calls, the copy still opens late. It serves no read until the deletes that it missed have been replayed:

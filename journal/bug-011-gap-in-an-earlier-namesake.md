@@ -15,7 +15,7 @@ need consent for ever, because records expire.
 
 ## Fix
 
-A restore [requires](../internal/backup/plan.go) every namesake's record, unless an earlier restore to that name read it and found no delete. Each restored collection lists in the catalog the
+A restore [requires](../internal/api/backup/plan.go) every namesake's record, unless an earlier restore to that name read it and found no delete. Each restored collection lists in the catalog the
 namesakes that did have deletes. A gap that the operator has accepted is not reported again, though the record is still read.
 
 ## Tests

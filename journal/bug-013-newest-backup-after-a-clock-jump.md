@@ -14,10 +14,10 @@ Backups were ordered by their names, which are times in the collection's log.
 
 ## Fix
 
-Each [manifest](../internal/backup/backup.go) has a sequence number, above those of the backups that were in its folder when it began. Backups without one are older, and within
+Each [manifest](../internal/api/backup/backup.go) has a sequence number, above those of the backups that were in its folder when it began. Backups without one are older, and within
 a cluster they are ordered by collection ID and then by time.
 
-The same jump delayed erasure by an hour, since a delete's age was taken from its timestamp. While a log is ahead, the [planner](../internal/planner/erase.go) now notes
+The same jump delayed erasure by an hour, since a delete's age was taken from its timestamp. While a log is ahead, the [planner](../internal/role/coordinator/planner/erase.go) now notes
 when it saw each frontier, and goes by that. A new coordinator starts those notes again.
 
 ## Tests

@@ -14,7 +14,7 @@ Each collection counted its own blocks, and a copy went on from the count in the
 
 ## Fix
 
-One [counter](../internal/catalog/autoid.go) in the catalog serves the whole cluster. It starts above any block that 624ed7e can have reserved there. Blocks have 2^28 IDs
+One [counter](../internal/storage/catalog/autoid.go) in the catalog serves the whole cluster. It starts above any block that 624ed7e can have reserved there. Blocks have 2^28 IDs
 instead of 2^32, so that 33 million of them stay exact in JavaScript.
 
 Nothing can know what another cluster gave out after a backup. A collection that is restored from one skips ahead by at least a quarter of a million blocks, and

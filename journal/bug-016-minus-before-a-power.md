@@ -19,7 +19,7 @@ from the left and Python from the right, and an integer such as `0123`, which wa
 
 ## Tests
 
-`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/filter, and `TestAmbiguousFiltersAreRefused`.
+`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/data/filter, and `TestAmbiguousFiltersAreRefused`.
 On real processes, in test/regression: `test_minus_before_a_power_in_a_delete`.
 
 ## Cost

@@ -18,7 +18,7 @@ A power of whole numbers is exact, and no arithmetic rounds a large number. A di
 
 ## Tests
 
-`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/filter.
+`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/data/filter.
 On real processes, in test/regression: `test_power_beside_large_keys_in_a_delete`.
 
 ## Cost

@@ -21,7 +21,7 @@ The fuzzer's model had the same mistake, and now requires unknown.
 
 ## Tests
 
-`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/filter.
+`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/data/filter.
 On real processes, in test/regression: `test_negation_passes_null_json_field`.
 
 ## Cost

@@ -18,7 +18,7 @@ A number in `exprParams` is refused if a double would make it another integer. T
 
 ## Tests
 
-`TestRESTRefusesWhatItWouldChange` in internal/milvus.
+`TestRESTRefusesWhatItWouldChange` in internal/api/milvus.
 On real processes, in test/regression: `test_rest_list_keeps_every_digit_of_a_key`.
 
 ## Cost

@@ -23,7 +23,7 @@ A bad value, unlike a bad column, stops the import at its row, as before.
 
 ## Tests
 
-`TestColumnsKeepTheirMeaningOrAreRefused` in internal/archive, and `TestAwkwardValuesSurviveEveryWayInAndOut` in test/operations.
+`TestColumnsKeepTheirMeaningOrAreRefused` in internal/storage/parquetio, and `TestAwkwardValuesSurviveEveryWayInAndOut` in test/operations.
 On real processes, in test/regression: `test_import_does_not_mangle_binary_columns`.
 
 ## Cost

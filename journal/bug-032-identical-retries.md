@@ -21,7 +21,7 @@ Their first attempts probably had not both applied, and only then was there one.
 
 ## Fix
 
-A client's identical calls are now [tested together](../internal/gateway/challenge_backoff.go), and attempts are counted instead of matched.
+A client's identical calls are now [tested together](../internal/role/gateway/challenge_backoff.go), and attempts are counted instead of matched.
 
 - The attempts of a round are sent back at once. Each is owed a return, and whatever arrives is held until all have returned.
 - An absence shows at most how often its call has failed. A retry has failed once more than it was sent back. If the absences add up to less than that, one of the calls is new, and all may apply.

@@ -24,7 +24,7 @@ The recall sample was compared with a deeper search along the same route, which 
 
 **Invariant: a row is in its nearest cell among those of its own region and of every region up to that region's horizon. Every
 centroid records how far it has moved since each horizon.** The horizon is the highest region ID in the view from which the region
-was compacted. Both are in the region's base file ([lineage.go](../internal/router/lineage.go)).
+was compacted. Both are in the region's base file ([lineage.go](../internal/index/ivf/lineage.go)).
 
 Suppose that a centroid is at a distance d from a row, and has moved by m since the horizon of the row's region. Then some centroid was
 within d + m when the row was placed, so the row's cell is too. A route includes each region's nearest cell if it is within that bound,
@@ -62,7 +62,7 @@ and probes more cells until it is.
 
 These figures are from one run of each, on two cores of a busy machine, with the fixes for bugs 42 to 45 and 108 as well. The first two rows are
 the processor time of the gateway and the query nodes over 12,000 searches, after 8,000 more, on the data of `test_recall_in_a_new_market`.
-The rest are from `go test ./internal/planner -run '^$' -bench Churn -benchtime 1x -args -rows 600000 -effort 70 -churn 1`.
+The rest are from `go test ./internal/role/coordinator/planner -run '^$' -bench Churn -benchtime 1x -args -rows 600000 -effort 70 -churn 1`.
 
 | | 624ed7e | Now |
 |---|---|---|

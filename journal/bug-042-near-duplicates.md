@@ -17,7 +17,7 @@ the exact score of the growing row that equalled the query.
 ## Fix
 
 A node cannot know where the cut will fall in its own list, since the gateway merges several. So it settles ties anywhere in the list
-([markTies](../internal/cell/rerank.go)). For a limit of up to 5 it settles every row, since its rival may be on another node or still growing. For a larger one it settles those
+([markTies](../internal/index/rabitq/rerank.go)). For a limit of up to 5 it settles every row, since its rival may be on another node or still growing. For a larger one it settles those
 that look like near-duplicates: rows of one cell with equally long residuals. Under IP it also settles any row whose interval includes the
 query's product with itself.
 

@@ -15,11 +15,11 @@ followed the same route, so they missed many of these rows too, and did not rais
 
 ## Fix
 
-Under IP each region's index lists its 128 longest rows, including those that deltas add ([long.go](../internal/cell/long.go)). A search that
+Under IP each region's index lists its 128 longest rows, including those that deltas add ([long.go](../internal/index/rabitq/long.go)). A search that
 probes any cell of the region also scores those that are over 14% longer than is usual there. Long rows in other regions are found as
 the search widens. The samples that decide how far it widens no longer depend on the routing ([bug 41](bug-041-new-market.md)).
 
-Each shard's 128 longest growing rows are [considered](../internal/growing/long.go) by every search under IP.
+Each shard's 128 longest growing rows are [considered](../internal/storage/growing/long.go) by every search under IP.
 
 ## Tests
 

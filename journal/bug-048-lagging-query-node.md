@@ -16,7 +16,7 @@ compaction of a region that it lacked counted as progress. Once it had lost its 
 
 ## Fix
 
-See [lag.go](../internal/planner/lag.go).
+See [lag.go](../internal/role/coordinator/planner/lag.go).
 
 - A shard says in its answer to the planner's poll when it holds a quarter of its limit. From then on the floor passes an owner that
   has been behind for 1 s, or 5 s if it answers during a bulk load. Otherwise the floor passes it after 30 s.

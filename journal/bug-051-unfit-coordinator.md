@@ -14,7 +14,7 @@ The election tests only the link to etcd. The coordinator resigned only when mos
 
 ## Fix
 
-When a seal has waited 3 s, the coordinator [tests](../internal/coordinator/health.go) whether it can write, read and delete a small file in a
+When a seal has waited 3 s, the coordinator [tests](../internal/role/coordinator/health.go) whether it can write, read and delete a small file in a
 second each, and reach a node of each role. If it fails three times in a row while another meta node passes, it resigns. When all fail,
 as in an outage of the store, it stays, and reports `sealing_stalled`.
 

@@ -18,9 +18,9 @@ None of it was charged to a budget.
 ## Fix
 
 A read no longer carries a large mask. Up to 64 KiB of keys still go with the request. Beyond that the
-[gateway](../internal/gateway/exclude.go) names its mirror of each shard, with two timestamps. A query node that lacks those
-changes [fetches](../internal/query/changes.go) them in pages of 1 MiB, holding no slot in its queues meanwhile. It
-[remembers](../internal/sealed/masks.go) the rows that they hide, with their times, for as long as it serves the view. Later
+[gateway](../internal/role/gateway/exclude.go) names its mirror of each shard, with two timestamps. A query node that lacks those
+changes [fetches](../internal/role/query/changes.go) them in pages of 1 MiB, holding no slot in its queues meanwhile. It
+[remembers](../internal/role/query/sealed/masks.go) the rows that they hide, with their times, for as long as it serves the view. Later
 reads fetch only what is new, and reads at different snapshots share the one record.
 
 The growing side takes no list either. It already looks up each row's history, and now hides a row that was deleted by the

@@ -14,7 +14,7 @@ The limit on a shard's backlog applied only to inserts, so that it could never s
 
 ## Fix
 
-Unsealed deletes, committed or not, have [a limit of their own](../internal/shard/backlog.go): half of the shard's, counted as memory. A backlog of inserts
+Unsealed deletes, committed or not, have [a limit of their own](../internal/role/stream/shard/backlog.go): half of the shard's, counted as memory. A backlog of inserts
 therefore still stops no delete. Past the limit the leader takes only deletes of up to 128 KiB, and half as far again only those of up to 2 KiB, which it never refuses.
 A gateway repeats a refused delete for 5 s, and then fails it as overloaded. `tidewater status` shows `large_deletes_refused` meanwhile.
 

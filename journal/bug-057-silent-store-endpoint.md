@@ -14,7 +14,7 @@ An attempt had no timeout of its own, so it used up its caller's whole deadline,
 
 ## Fix
 
-[An attempt](../internal/blob/s3_endpoint.go) is given up when no byte has moved for 3 s in a read, or 12 s in a write, and each further attempt waits twice as long.
+[An attempt](../internal/storage/blob/s3_endpoint.go) is given up when no byte has moved for 3 s in a read, or 12 s in a write, and each further attempt waits twice as long.
 An endpoint that fails, or is silent for 0.5 s, is tried last. A probe in the background finds out when it has recovered, so that no caller has to.
 
 ## Tests

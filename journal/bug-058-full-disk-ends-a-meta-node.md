@@ -15,7 +15,7 @@ The embedded etcd exits or panics when a write to its log or its database fails,
 
 ## Fix
 
-See [scratch.go](../internal/meta/scratch.go). A member starts only when its folder has 22 MiB free, and until then the status shows `etcd_failed`.
+See [scratch.go](../internal/cluster/meta/scratch.go). A member starts only when its folder has 22 MiB free, and until then the status shows `etcd_failed`.
 It then allocates two log files and its database in advance, so it goes on working on a disk that fills later.
 
 A write can still fail: at a snapshot, every 10,000 entries, or on a file system that copies on write. etcd's fatal errors now go to a hook that blocks the failing

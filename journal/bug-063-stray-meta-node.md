@@ -14,7 +14,7 @@ The stray node founded a generation of etcd in the store. The restarted member t
 
 ## Fix
 
-Only a generation that [one of the members founded](../internal/meta/generations.go) supersedes another. Each record already named its founder. The stray node itself is refused
+Only a generation that [one of the members founded](../internal/cluster/meta/generations.go) supersedes another. Each record already named its founder. The stray node itself is refused
 while the last founder is running. Otherwise it looks the same as a cluster that is being rebuilt on new machines.
 
 ## Tests

@@ -15,11 +15,11 @@ Only query nodes reported damage, and without naming the file. Gateways and inde
 
 ## Fix
 
-An error about a damaged file now [names it](../internal/segment/file.go), and query nodes, index nodes and gateways all pass those names to the coordinator.
-The [planner](../internal/planner/damage.go) ignores any that its published view does not name. For the others it compacts the regions that need them, from their owners' rows.
+An error about a damaged file now [names it](../internal/storage/segment/file.go), and query nodes, index nodes and gateways all pass those names to the coordinator.
+The [planner](../internal/role/coordinator/planner/damage.go) ignores any that its published view does not name. For the others it compacts the regions that need them, from their owners' rows.
 The status shows `file_damaged` for a file that is still not mended after 10 s.
 
-Meanwhile the [atlas](../internal/atlas/cache.go) leaves out a region whose centroids cannot be read. Searches visit that region whole, and seals and compactions
+Meanwhile the [atlas](../internal/storage/cellmap/cache.go) leaves out a region whose centroids cannot be read. Searches visit that region whole, and seals and compactions
 route no row to it. A seal still fails if the damaged file is a compaction's output that has not been published, so that the sound input is kept.
 The view that a seal publishes meanwhile marks the region as damaged, so that nodes which still have its centroids leave it out too, until it has been rewritten.
 

@@ -16,7 +16,7 @@ Only a wrong checksum counted as damage. A read past the end of a file, or of a 
 ## Fix
 
 Every store reports a read past the end as `blob.ErrShort`. On S3 that is judged by the reply's status and length, so a broken connection is not taken for it.
-[Package segment](../internal/segment/file.go) counts that error and a missing file as damage, which is mended as in [bug 64](bug-064-damage-found-by-a-gateway.md).
+[Package segment](../internal/storage/segment/file.go) counts that error and a missing file as damage, which is mended as in [bug 64](bug-064-damage-found-by-a-gateway.md).
 
 The rule of bugs 1 to 3 holds. An empty or foreign store, and a proxy's 404, give other errors. A missing file is never read as an empty one: its region is rewritten
 from an owner's rows or not at all, and the old files go only once a later view is published, which a rolled-back store refuses.

@@ -15,7 +15,7 @@ still had the only copies.
 
 ## Fix
 
-A query node that has started is [not ready](../internal/query/rejoin.go) while another node has the only copy of some region. Once ready, it does not
+A query node that has started is [not ready](../internal/role/query/rejoin.go) while another node has the only copy of some region. Once ready, it does not
 become unready for that reason again. The wait ends if the node is drained, or has been given nothing to load for a minute.
 
 ## Tests

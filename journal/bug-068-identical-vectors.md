@@ -34,7 +34,7 @@ For 400,000 rows of 32 dimensions, in one run each on a busy machine:
 | 99% identical | 11.0 s | 0.6 s |
 | Three groups of near-duplicates | 6.5 s | 4.1 s |
 
-A routing table now [maps each repeated centroid to its cells](../internal/router/copies.go). `Table.Assign` places a copy in one of them by a hash of its key, and scores nothing.
+A routing table now [maps each repeated centroid to its cells](../internal/index/ivf/copies.go). `Table.Assign` places a copy in one of them by a hash of its key, and scores nothing.
 So the regions of copies grow and split evenly, as those of distinct rows do. Other rows, and `evict`, score a repeated centroid once in each region. A search begins with the tied cells of the regions that it opens, as before, and reaches the others if it needs more rows.
 
 ## Tests

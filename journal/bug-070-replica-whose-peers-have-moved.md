@@ -20,7 +20,7 @@ has no leader, so one that was only paused or cut off finds out too.
 
 ## Tests
 
-`TestReplicaWhosePeersHaveMovedDropsItsLog` and `TestFormerMembersNeverForkTheLog` in `internal/shardlog`;
+`TestReplicaWhosePeersHaveMovedDropsItsLog` and `TestFormerMembersNeverForkTheLog` in `internal/storage/raftlog`;
 `test_returning_replica_whose_peers_have_moved` on real processes.
 
 ## Cost

@@ -15,7 +15,7 @@ That port was etcd's own listener. It took any number of connections, and its ac
 
 ## Fix
 
-etcd no longer listens. The meta role [serves etcd's peer handler](../internal/meta/peerport.go) itself, behind the connection
+etcd no longer listens. The meta role [serves etcd's peer handler](../internal/cluster/meta/peerport.go) itself, behind the connection
 limits that the other ports have: 128 connections that have shown no certificate, of which the oldest makes way for a new one.
 Its accept loop outlasts a lack of file descriptors. The port also checks `Host` now, on a node that listens only on loopback.
 

@@ -19,7 +19,7 @@ is charged by its digits, and an index never does it. A shard's leader, which te
 
 ## Tests
 
-`TestCostlyArithmeticIsMeteredAndNotIndexed` in internal/filter.
+`TestCostlyArithmeticIsMeteredAndNotIndexed` in internal/data/filter.
 On real processes, in test/regression: `test_costly_remainders_stop_no_seal`, `test_odd_filter_holds_up_no_search`.
 
 ## Cost

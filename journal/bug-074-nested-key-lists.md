@@ -18,7 +18,7 @@ All levels append to one list, which is sorted once. An `and` of two lists keeps
 
 ## Tests
 
-`TestNestedKeyListsAreNotCopiedAtEachLevel` in internal/filter. `TestRandomFiltersAgreeWithExactArithmetic` checks the lists.
+`TestNestedKeyListsAreNotCopiedAtEachLevel` in internal/data/filter. `TestRandomFiltersAgreeWithExactArithmetic` checks the lists.
 On real processes, in test/regression: `test_nested_key_lists_end_with_their_client`, `test_odd_filter_holds_up_no_search`.
 
 ## Cost

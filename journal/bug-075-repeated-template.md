@@ -19,7 +19,7 @@ and fewer of its vectors are searched at once if the copies would take over 32 M
 
 ## Tests
 
-`TestAShortRequestCannotRepeatATemplateIntoALongFilter` in internal/filter, and `TestCopiesOfALargeFilterAreChargedAndLimited` in internal/gateway.
+`TestAShortRequestCannotRepeatATemplateIntoALongFilter` in internal/data/filter, and `TestCopiesOfALargeFilterAreChargedAndLimited` in internal/role/gateway.
 On real processes, in test/regression: `test_repeated_template_is_bounded`.
 
 ## Cost

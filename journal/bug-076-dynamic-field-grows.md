@@ -18,7 +18,7 @@ The chosen members are copied as they are, so they are never longer than what wa
 
 ## Tests
 
-`TestDynamicFieldsAreReturnedAsTheyAre` in internal/milvus.
+`TestDynamicFieldsAreReturnedAsTheyAre` in internal/api/milvus.
 On real processes, in test/regression: `test_dynamic_field_is_returned_at_its_size`.
 
 ## Cost

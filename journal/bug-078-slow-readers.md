@@ -17,7 +17,7 @@ overfilled the budget, reserve and all. They kept making progress, and so were n
 ## Fix
 
 A search or a query is charged for the names of its output fields before it reads a row. And however far large replies overfill a
-[budget](../internal/admission/budget.go), small calls have 32 MiB beyond them.
+[budget](../internal/cluster/admission/budget.go), small calls have 32 MiB beyond them.
 
 Slow readers can still keep out other large results. [security.md](../docs/security.md) says so.
 

@@ -18,7 +18,7 @@ The gateway checks the call every 64 rows of a column, and at each row of a REST
 
 ## Tests
 
-`TestNoReplyIsBuiltForACallerThatHasLeft` in internal/milvus.
+`TestNoReplyIsBuiltForACallerThatHasLeft` in internal/api/milvus.
 On real processes, in test/regression: `test_reply_is_not_built_for_a_client_that_left`.
 
 ## Cost

@@ -19,7 +19,7 @@ A method that is missing from the table takes an admin token.
 
 ## Tests
 
-`TestEveryMethodHasItsLevel` in internal/milvus.
+`TestEveryMethodHasItsLevel` in internal/api/milvus.
 On real processes, in test/regression: `test_read_token_cannot_compact`.
 
 ## Cost

@@ -19,7 +19,7 @@ Exports and backups with such rows still load.
 
 ## Tests
 
-`TestJSONThatClientsCannotReadIsRefused` and `TestDynamicFieldsAreReturnedAsTheyAre` in internal/milvus.
+`TestJSONThatClientsCannotReadIsRefused` and `TestDynamicFieldsAreReturnedAsTheyAre` in internal/api/milvus.
 On real processes, in test/regression: `test_deep_json_spoils_no_rest_read`.
 
 ## Cost

@@ -15,11 +15,11 @@ To [save disk](vectors-on-disk.md), a query node kept float32 vectors for only t
 
 ## Fix
 
-A node now [keeps every vector](../internal/sealed/vectorcache.go) for which its disk has room. They are in the same file as before, with a checksum for each row,
+A node now [keeps every vector](../internal/role/query/sealed/vectorcache.go) for which its disk has room. They are in the same file as before, with a checksum for each row,
 and take no memory. The file goes when its region is compacted, so deleted rows are erased as before.
 
 Beyond a collection's first 512 MiB, vectors take at most three quarters of the space that the disk can spare. If other files then fill the disk, the node gives vectors up, and it
-fetches them again when there is room. For both it [reloads](../internal/query/reload.go) one region at a time, while the old copy serves.
+fetches them again when there is room. For both it [reloads](../internal/role/query/reload.go) one region at a time, while the old copy serves.
 
 A node whose disk is too small for its vectors, or on which `TIDEWATER_VECTOR_CACHE_MB` sets a lower limit, still needs the store for the rest.
 A region that is loaded also lacks them until its reload has finished, if it was borrowed from such a node.

@@ -15,8 +15,8 @@ A compaction's output is loaded while its input still serves, and both counted a
 
 ## Fix
 
-If the regions that a node owns fit, a second copy of them [does not count](../internal/sealed/vectorcache.go). A region that lacks vectors for any reason
-is [reloaded](../internal/query/reload.go) once there is room, as in [bug 85](bug-085-large-collection-without-the-store.md).
+If the regions that a node owns fit, a second copy of them [does not count](../internal/role/query/sealed/vectorcache.go). A region that lacks vectors for any reason
+is [reloaded](../internal/role/query/reload.go) once there is room, as in [bug 85](bug-085-large-collection-without-the-store.md).
 
 ## Tests
 

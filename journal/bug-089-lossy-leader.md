@@ -25,7 +25,7 @@ There was also little margin. A leader's loss had to exceed three times a follow
 
 ## Fix
 
-The transport tells a lost packet from a busy sender: a ping that takes 200 ms although its sender never stalled counts towards `Link.Loss`. In [the comparison](../internal/shard/slow.go):
+The transport tells a lost packet from a busy sender: a ping that takes 200 ms although its sender never stalled counts towards `Link.Loss`. In [the comparison](../internal/role/stream/shard/slow.go):
 
 - Replicas report their loss beside their delay, and a leader's loss is compared with a follower's loss. It never hands over to a follower whose whole delay is greater.
 - A leader counts as lossy only if its links to at least two nodes have lost packets. Loss towards one follower alone is not held against it.

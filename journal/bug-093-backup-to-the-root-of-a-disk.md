@@ -14,7 +14,7 @@ They list the whole place to find the backups of related collections.
 
 ## Fix
 
-A [directory store](../internal/blob/dir.go) does not list `lost+found` at its root, which no collection can be named.
+A [directory store](../internal/storage/blob/dir.go) does not list `lost+found` at its root, which no collection can be named.
 
 ## Tests
 

@@ -15,7 +15,7 @@ A ledger found its end by probing for the first free number, and read a spare on
 
 ## Fix
 
-A ledger [looks for evidence](../internal/blob/missing.go) of later records. Its first search for the end starts from the highest number in a listing of the records and spares.
+A ledger [looks for evidence](../internal/storage/blob/missing.go) of later records. Its first search for the end starts from the highest number in a listing of the records and spares.
 Every publication, and every eighth later search, also looks for the next number's spare and for the record after it. A missing record is read from its spare.
 If the newest catalog record and its spare are both gone, the nodes that had seen it refuse to start: see [bug 1](bug-001-folder-and-store-of-different-clusters.md).
 

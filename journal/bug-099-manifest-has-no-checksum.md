@@ -14,7 +14,7 @@ The manifest held the checksums of the other files, and had none of its own.
 
 ## Fix
 
-A [manifest](../internal/backup/backup.go) holds the SHA-256 of its own text, and is read back once it is written. Manifests from 624ed7e have none and still restore. In those only the
+A [manifest](../internal/api/backup/backup.go) holds the SHA-256 of its own text, and is read back once it is written. Manifests from 624ed7e have none and still restore. In those only the
 collection's own position can be checked, against the backup's time and its folder's name.
 
 ## Tests

@@ -30,7 +30,7 @@ Strong queries are right even then.
 
 ## Tests
 
-`TestClockReportsEachStepOfTheWallClockOnce` and `TestSuspensionAgesLeasesAndSnapshots` in `internal/snapshot`. `TestSuspendedMachines` suspends every kind of
+`TestClockReportsEachStepOfTheWallClockOnce` and `TestSuspensionAgesLeasesAndSnapshots` in `internal/cluster/shardclient`. `TestSuspendedMachines` suspends every kind of
 node in the simulator. On real processes: `test_suspended_gateway_serves_no_deleted_row` and `test_late_insert_from_suspended_gateway`.
 
 ## Cost

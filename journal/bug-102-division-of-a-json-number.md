@@ -19,7 +19,7 @@ Such a quotient is refused if it meets a float or a JSON value, as in `views / 1
 
 ## Tests
 
-`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/filter, and `TestAmbiguousFiltersAreRefused`.
+`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/data/filter, and `TestAmbiguousFiltersAreRefused`.
 On real processes, in test/regression: `test_division_of_a_whole_json_number_in_a_delete`.
 
 ## Cost

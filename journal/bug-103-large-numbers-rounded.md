@@ -23,8 +23,8 @@ Scalar indexes never use math/big. They give such a row a rank that every test l
 
 ## Tests
 
-`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/filter. The second compares random filters with a model in big.Rat,
-through the evaluator, the scalar indexes, the key list and the key range. `TestRESTSpellsAFloatAsAFilterWouldFindIt` is in internal/milvus.
+`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/data/filter. The second compares random filters with a model in big.Rat,
+through the evaluator, the scalar indexes, the key list and the key range. `TestRESTSpellsAFloatAsAFilterWouldFindIt` is in internal/api/milvus.
 `TestMatch` no longer requires its one product of 66 bits to be free of allocations.
 On real processes, in test/regression: `test_integer_beside_a_float_field_in_a_delete`, `test_remainder_by_a_float_beside_large_keys_in_a_delete`.
 

@@ -18,7 +18,7 @@ The filter takes the last, at every level. Refusing such writes would not have h
 
 ## Tests
 
-`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/filter.
+`TestFiltersMeanWhatTheySay` and `TestRandomFiltersAgreeWithExactArithmetic` in internal/data/filter.
 On real processes, in test/regression: `test_json_member_that_is_given_twice`.
 
 ## Cost

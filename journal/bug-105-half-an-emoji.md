@@ -19,7 +19,7 @@ and such a row can still be exported and restored.
 
 ## Tests
 
-`TestRESTRefusesWhatItWouldChange` and `TestJSONThatClientsCannotReadIsRefused` in internal/milvus, and `TestRowsThatAnEarlierVersionAcceptedStillReadBack` in internal/archive.
+`TestRESTRefusesWhatItWouldChange` and `TestJSONThatClientsCannotReadIsRefused` in internal/api/milvus, and `TestRowsThatAnEarlierVersionAcceptedStillReadBack` in internal/storage/parquetio.
 On real processes, in test/regression: `test_rest_keys_with_half_an_emoji_stay_apart`.
 
 ## Cost

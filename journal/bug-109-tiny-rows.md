@@ -21,7 +21,7 @@ That was [bug 136](bug-136-tiny-rows-already-stored.md).
 
 ## Tests
 
-The cases for `CheckMagnitude` in internal/schema, and `test_recall_under_ip_with_tiny_rows`.
+The cases for `CheckMagnitude` in internal/data/schema, and `test_recall_under_ip_with_tiny_rows`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ that beat those times was never avoided, and one that did not was avoided for on
 
 ## Fix
 
-The bound stays, since it protects the index nodes' memory. Instead, work that holds up the seals is [hedged](../internal/planner/straggler.go) after 2 s:
+The bound stays, since it protects the index nodes' memory. Instead, work that holds up the seals is [hedged](../internal/role/coordinator/planner/straggler.go) after 2 s:
 a compaction once half the bound is used, and a seal or seal job once the logs are filling, except in a bulk load. It goes only to a node
 whose own jobs are all much younger, so nothing is done twice when every node is busy. A node that keeps being overtaken is avoided for
 twice as long each time, up to 40 s.

@@ -21,11 +21,11 @@ The test's bucket lets concurrent puts overshoot the quota, which makes that lik
 
 ## Fix
 
-- A stream node [refuses inserts](../internal/stream/space.go) that a folder store could not take beside what is already unsealed. Deletes then find room, whichever rows they remove.
-- That cannot cover a bucket with a quota. So while sealing fails, the planner [asks](../internal/shard/backlog.go) what the whole backlog comes to without its deleted rows, and seals it at once if that fits one seal.
+- A stream node [refuses inserts](../internal/role/stream/space.go) that a folder store could not take beside what is already unsealed. Deletes then find room, whichever rows they remove.
+- That cannot cover a bucket with a quota. So while sealing fails, the planner [asks](../internal/role/stream/shard/backlog.go) what the whole backlog comes to without its deleted rows, and seals it at once if that fits one seal.
 - The files of failed seals and compactions are deleted at once, since the store may have no room for the view that would condemn them.
-  After three failures in a row the planner also [gives up](../internal/planner/space.go) the compactions that wait for a seal, and starts no more until one succeeds.
-- While seals or views fail, the planner [deletes those files again](../internal/planner/collect.go) every 2 s, and the seal files of published views too. It remembers the names of its last 4,096 such attempts.
+  After three failures in a row the planner also [gives up](../internal/role/coordinator/planner/space.go) the compactions that wait for a seal, and starts no more until one succeeds.
+- While seals or views fail, the planner [deletes those files again](../internal/role/coordinator/planner/collect.go) every 2 s, and the seal files of published views too. It remembers the names of its last 4,096 such attempts.
   No view can name any of them, and none is deleted from a store that was rolled back. A new coordinator does not know the names, so what its predecessor left still waits for a view.
 - Files that record little but deletes, and the compaction of a region that is all but empty, may use the last of the reserve.
 

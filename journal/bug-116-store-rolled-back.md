@@ -14,7 +14,7 @@ Nothing compared the start of a log with the store's newest view.
 
 ## Fix
 
-A stream node [compares them](../internal/stream/rollback.go) twice a second, and confirms a gap with a fresh read of the view. It then refuses that shard's inserts, and reports
+A stream node [compares them](../internal/role/stream/rollback.go) twice a second, and confirms a gap with a fresh read of the view. It then refuses that shard's inserts, and reports
 `store_rolled_back` with what to do. Deletes are still taken, and hold when the current store is put back. If the catalog is old too, the nodes refuse to start:
 see [bug 1](bug-001-folder-and-store-of-different-clusters.md). The writes that only the lost store had cannot be recovered.
 

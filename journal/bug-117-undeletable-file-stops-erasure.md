@@ -14,7 +14,7 @@ The first failure cancelled the rest of a round of deletions, and that file came
 
 ## Fix
 
-A [round](../internal/planner/store.go) tries every file, and goes on to prune views and look for orphans. If rounds have left a file behind for a minute, the coordinator reports the problem `erasure_stuck`.
+A [round](../internal/role/coordinator/planner/store.go) tries every file, and goes on to prune views and look for orphans. If rounds have left a file behind for a minute, the coordinator reports the problem `erasure_stuck`.
 
 ## Tests
 

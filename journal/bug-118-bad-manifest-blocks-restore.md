@@ -14,7 +14,7 @@ Listing the backups stopped at the first manifest that it could not read.
 
 ## Fix
 
-[List](../internal/backup/backup.go) returns those separately. A restore by name ignores them, and reports as a gap whatever only they covered. A restore with no `--backup` refuses, since
+[List](../internal/api/backup/backup.go) returns those separately. A restore by name ignores them, and reports as a gap whatever only they covered. A restore with no `--backup` refuses, since
 the unreadable one may be the newest, and lists the others. New backups can be made beside them too.
 
 ## Tests

@@ -14,7 +14,7 @@ A hold's name had its expiry by the writer's wall clock, and the coordinator com
 
 ## Fix
 
-A [hold](../internal/view/hold.go) now states how long it lasts, and the coordinator counts that on its monotonic clock from when it first sees the hold. A backup's holds do the same.
+A [hold](../internal/storage/view/hold.go) now states how long it lasts, and the coordinator counts that on its monotonic clock from when it first sees the hold. A backup's holds do the same.
 
 ## Tests
 

@@ -19,7 +19,7 @@ that spells the word as its field does is refused. Where there are dynamic field
 
 ## Tests
 
-`TestAFieldCannotBeNamedLikeAKeyword` in internal/milvus, and `TestAmbiguousFiltersAreRefused` in internal/filter.
+`TestAFieldCannotBeNamedLikeAKeyword` in internal/api/milvus, and `TestAmbiguousFiltersAreRefused` in internal/data/filter.
 On real processes, in test/regression: `test_field_named_like_a_literal_in_a_delete`.
 
 ## Cost

@@ -24,7 +24,7 @@ Approximate searches slowed only because they shared the processors with it.
 
 ## Fix
 
-A mirror keeps a [bitmap](../internal/growing/live.go) of the rows that are the newest version of their key. A scan visits only those, with no lookup, and a count with no filter just counts bits.
+A mirror keeps a [bitmap](../internal/storage/growing/live.go) of the rows that are the newest version of their key. A scan visits only those, with no lookup, and a count with no filter just counts bits.
 A read at an older snapshot puts back the rows that have been replaced since. A query with a limit passes over a row by its key, before it tests the filter.
 
 Two smaller costs grew in the same way. The gateway walked every change to name a count's mask, and a query node listed a sealed row once for each time that it was overwritten. Neither does now.

@@ -6,7 +6,7 @@ Found by: the log's simulator.
 
 ## How it showed
 
-`TestStorm` in `internal/shardlog` stranded a shard in 2 of 3,000 seeds, once the work on [bug 5](bug-005-old-disk-and-replaced-replica.md) had changed
+`TestStorm` in `internal/storage/raftlog` stranded a shard in 2 of 3,000 seeds, once the work on [bug 5](bug-005-old-disk-and-replaced-replica.md) had changed
 their course. The leader replaced a healthy voter with a learner that no longer existed. Another replica then lost its disk, which left one log of three.
 
 ## Cause

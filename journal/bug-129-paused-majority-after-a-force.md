@@ -27,7 +27,7 @@ A majority that can reach neither the store nor the new log is [bug 131](bug-131
 
 ## Tests
 
-`TestPausedMajorityCommitsNothingAfterAForce` and `TestPausedReplicasLeadAgain` in `internal/shardlog`. On real processes:
+`TestPausedMajorityCommitsNothingAfterAForce` and `TestPausedReplicasLeadAgain` in `internal/storage/raftlog`. On real processes:
 `test_paused_majority_wakes_after_a_force`, and both cases of `test_force_recover_beside_a_majority_that_is_cut_off`.
 
 ## Cost

@@ -34,7 +34,7 @@ That page lists [what remains](record-of-last-writes.md#what-remains): a call th
 ## Tests
 
 `test_first_writes_of_a_caller_that_cannot_be_challenged`, `test_only_keys_that_were_taken_down_are_challenged`, `TestWhatTheTablesHaveForgottenIsStillKnownKeyByKey`,
-`TestAWriteThatRacesABulkDeleteOfOtherKeysApplies`, `TestALookupThatHangsLeavesTheLowWaterMarkToDecide`, and the tests of `internal/lastwrite`.
+`TestAWriteThatRacesABulkDeleteOfOtherKeysApplies`, `TestALookupThatHangsLeavesTheLowWaterMarkToDecide`, and the tests of `internal/storage/lastwrite`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ Until the next one there is nothing to seal, so the second backup got the same v
 
 ## Fix
 
-A [backup](../internal/backup/backup.go) that finds one of its files already there waits 250 ms and begins again with a new snapshot, up to ten times in all.
+A [backup](../internal/api/backup/backup.go) that finds one of its files already there waits 250 ms and begins again with a new snapshot, up to ten times in all.
 The store's put-if-absent decides, so this also covers a backup that is still running or was abandoned.
 
 ## Tests

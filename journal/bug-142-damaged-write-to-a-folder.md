@@ -15,7 +15,7 @@ An S3 store checks each upload against its digest. A folder had no such check, a
 
 ## Fix
 
-The [put](../internal/blob/dir.go) reads its draft back after the sync, and compares every byte before the object gets its name. A put that differs fails, and its caller still has the data.
+The [put](../internal/storage/blob/dir.go) reads its draft back after the sync, and compares every byte before the object gets its name. A put that differs fails, and its caller still has the data.
 On Linux the kernel is first asked to drop its copy of the file, so that the read comes from the disk. Elsewhere it may come from memory.
 
 ## Tests

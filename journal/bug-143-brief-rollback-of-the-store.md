@@ -15,7 +15,7 @@ This is what remains of [bug 116](bug-116-store-rolled-back.md). The snapshot ha
 
 ## Fix
 
-Just before it [publishes](../internal/planner/store.go) a view, the coordinator looks in the store for each file that the view is the first to name. If one is missing it
+Just before it [publishes](../internal/role/coordinator/planner/store.go) a view, the coordinator looks in the store for each file that the view is the first to name. If one is missing it
 gives up its work in progress, as after any rollback, and seals those rows again from the logs. Those are trimmed only for a published view.
 
 A store that is replaced between that check and the put of the view, a few requests later, is [bug 150](bug-150-store-put-back-just-before-a-view.md). Each round of garbage collection also looks in its

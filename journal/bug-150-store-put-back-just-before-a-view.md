@@ -16,9 +16,9 @@ No check before the put can justify that, since the swap can follow the last che
 
 ## Fix
 
-- A view with new files no longer [raises](../internal/planner/publish.go) the floor or the oldest view to itself. The logs and the garbage collector keep all that it replaces, until a later view lets go.
-- A [publication](../internal/planner/store.go) looks for the new files again after the put, and then for the view. No later view is proposed until it has seen both. A new coordinator makes the same check before it plans.
-- If a file is missing, the coordinator publishes a view that [reverts](../internal/view/view.go) to the one before. The frontier falls, and the rows are sealed again from the logs.
+- A view with new files no longer [raises](../internal/role/coordinator/planner/publish.go) the floor or the oldest view to itself. The logs and the garbage collector keep all that it replaces, until a later view lets go.
+- A [publication](../internal/role/coordinator/planner/store.go) looks for the new files again after the put, and then for the view. No later view is proposed until it has seen both. A new coordinator makes the same check before it plans.
+- If a file is missing, the coordinator publishes a view that [reverts](../internal/storage/view/view.go) to the one before. The frontier falls, and the rows are sealed again from the logs.
   It does so only if a listing lacks the file too, the store has every file of that earlier view, and the view did not replace a file known to be damaged. Otherwise the file is mended from the query nodes, as before.
 - Every later view carries the number of that revert. A query node, gateway or key directory that sees the number change discards what it has for the collection, even if it missed the revert itself.
   A hold on the undone view cannot condemn the files that were brought back.

@@ -17,7 +17,7 @@ It needs vectors that are only in the store, which by default means a query node
 
 ## Cause
 
-This was congestion collapse. Each query node kept up to 128 requests [open at the store](../internal/segment/fetch.go), and replaced each one whose caller has left with a new one.
+This was congestion collapse. Each query node kept up to 128 requests [open at the store](../internal/storage/segment/fetch.go), and replaced each one whose caller has left with a new one.
 The store still worked on the abandoned ones: SeaweedFS logged many replies to closed connections. Nothing shed reads when the store was too slow for their deadlines, so each waited until it
 was too late, and seals and views waited behind them. A node that waits for the store is also silent, so gateways hedged its reads whatever their budget, and doubled the load.
 
@@ -25,7 +25,7 @@ The fixes of bugs 85 to 87 did not introduce it: at be6a994, `s3` 409048 answere
 
 ## Fix
 
-- A query node has an [adaptive limit](../internal/segment/limit.go) of 8 to 128 open requests for clients' reads. It halves while the store's latency is over a target of 0.3 to 2 s, or the store is silent for as long,
+- A query node has an [adaptive limit](../internal/storage/segment/limit.go) of 8 to 128 open requests for clients' reads. It halves while the store's latency is over a target of 0.3 to 2 s, or the store is silent for as long,
   and rises again when the store is prompt. So the queue forms on the node, and seals, compactions and views, which do not go through that limit, find the store's queue short.
 - If the store is steadily slow even with few requests open, that latency becomes a baseline, and the limit rises again while the store stays within twice that.
   No baseline is taken for two minutes after fewer requests have made the store quicker, unless it becomes prompt meanwhile.

@@ -18,7 +18,7 @@ The flood's calls also had no request. One whose refusal was made before its res
 
 ## Fix
 
-Connections [take turns](../internal/connlimit/turns.go), over gRPC and HTTP alike. After some calls a connection's reader goes to the back of the scheduler's queue.
+Connections [take turns](../internal/net/connlimit/turns.go), over gRPC and HTTP alike. After some calls a connection's reader goes to the back of the scheduler's queue.
 A turn has 1,024 calls divided by the number of connections that have lately made any, and at least one call. A first version divided by the number that
 were waiting for a turn. That could stay near zero, and the REST flood then still delayed a takedown by 6 s in one run of two. This holds for calls that are served too.
 gRPC and HTTP connections are counted apart, and a gRPC connection's first 8 calls after it has waited for its client are not counted.

@@ -18,14 +18,14 @@ A shard did not know which keys were deleted in a gap. It challenged every call 
 ## Fix
 
 - **A replica stores a lost run again** from its own copy, at its next refresh. That brings back deletes and calls of any age.
-- **Failing that, the gap's deletes are [recovered](../internal/lastwrite/mend.go)** from the record that restores use, which 624ed7e wrote too. It reaches back a week, and what is
+- **Failing that, the gap's deletes are [recovered](../internal/storage/lastwrite/mend.go)** from the record that restores use, which 624ed7e wrote too. It reaches back a week, and what is
   recovered is kept for ever. A replica does this before it answers from the record. Unsealed writes were already read from the log.
 - **A Go client's identifier now has the day of its `Connect`.** That SDK never changes it, so none of its calls is older. A gap stops its retries of inserts, at any age, if it connected before the gap ended.
 - **It stops that client's resent delete** if all its keys have a delete on record since the `Connect`, and one may have been written again. Had the call applied in the gap, that would be so.
   A resent first takedown of any key still applies.
-- **A collection that was dropped before the upgrade gets a record.** Stream nodes find these [once](../internal/lastwrite/migrate.go), in the catalog's history, and copy their last week of deletes.
+- **A collection that was dropped before the upgrade gets a record.** Stream nodes find these [once](../internal/storage/lastwrite/migrate.go), in the catalog's history, and copy their last week of deletes.
   A later collection of the name inherits those as usual, however much later it is created.
-- **A dropped collection's gaps are filled in the background,** since it has no replicas left to do that. Each stream node [looks for them](../internal/lastwrite/mend.go) in the store 20 s after it starts,
+- **A dropped collection's gaps are filled in the background,** since it has no replicas left to do that. Each stream node [looks for them](../internal/storage/lastwrite/mend.go) in the store 20 s after it starts,
   and within 20 s of each drop, and tries again until it succeeds. The drop itself is unchanged, and waits for none of this.
 - **A catalog version that cannot be read does not stop the migration.** Other versions give the names. If none has a collection that had deletes, they are tried for a minute more, and the low-water mark decides meanwhile.
   Its deletes are then recorded with no name, and every later collection inherits them, whatever its name.

@@ -19,7 +19,7 @@ A region that has gained 1 GiB, or 8 million rows, is overgrown (`view.Region.Ov
 every search scans it whole, and it is the first to be compacted. New rows go to their nearest cell in the other regions, or make new regions if there are none.
 So no write is refused, and deletes are sealed as usual. `tidewater status` shows `region_overgrown`, with the last compaction's error, or the lack of room or of an index node.
 
-A compaction that was under way when some region became overgrown is [done again](../internal/planner/outdated.go). Its lineage assumes that rows were compared with that region's centroids.
+A compaction that was under way when some region became overgrown is [done again](../internal/role/coordinator/planner/outdated.go). Its lineage assumes that rows were compared with that region's centroids.
 The second attempt traces its centroids to no others, so it is never discarded for that reason.
 
 Holding back the seals was the other choice. A seal takes a log's inserts and deletes together, so that would have stopped deletes from being sealed, and one region's trouble would have refused all of a collection's inserts.

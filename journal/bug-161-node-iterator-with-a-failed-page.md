@@ -17,7 +17,7 @@ Its caller sees only the pages, so it cannot check the `Status` either.
 
 ## Fix
 
-A call that may be such a page now fails with a gRPC status, which the SDK throws (`internal/milvus/nodepage.go`). A page is known by its form: a `Query` from the Node SDK
+A call that may be such a page now fails with a gRPC status, which the SDK throws (`internal/api/milvus/nodepage.go`). A page is known by its form: a `Query` from the Node SDK
 whose filter is `KEY > VALUE` or `KEY > VALUE && (...)`, and that has a limit or is the first. A query that is refused before it has been read, for its token or for want of memory, may be a page too.
 Every other query still fails with a `Status`, also under overload. The code is never `UNIMPLEMENTED`, which the SDK takes for success. The SDK retries a page three times
 if a shard is unavailable, and not at all under overload.

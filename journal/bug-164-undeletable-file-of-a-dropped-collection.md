@@ -15,7 +15,7 @@ takedowns and the removal of inherited records had the same mistake.
 
 ## Fix
 
-They all [try every file](../internal/blob/delete.go). A [sweep](../internal/coordinator/chores.go) may take ten minutes instead of 30 s, so that many held files cannot use up its time.
+They all [try every file](../internal/storage/blob/delete.go). A [sweep](../internal/role/coordinator/chores.go) may take ten minutes instead of 30 s, so that many held files cannot use up its time.
 If sweeps have left a file behind for a minute, the coordinator reports `erasure_stuck`. The pause between them grows to a minute.
 
 ## Tests

@@ -15,7 +15,7 @@ A run was checked as it was fetched and as it was merged, but not by a lookup, w
 
 ## Fix
 
-Memory holds a checksum of each [block](../internal/lastwrite/run.go). A lookup that meets a wrong one, or an I/O error, fails, so the low-water mark decides. The replica then
+Memory holds a checksum of each [block](../internal/storage/lastwrite/run.go). A lookup that meets a wrong one, or an I/O error, fails, so the low-water mark decides. The replica then
 fetches the run again, as it does when a merge finds the damage.
 
 ## Tests

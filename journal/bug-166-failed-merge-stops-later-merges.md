@@ -15,7 +15,7 @@ Each round chose the same merge, with all the newer runs added, and gave up at i
 
 ## Fix
 
-After a failure the [round](../internal/lastwrite/tree.go) tries a merge of at most half the size. A failed delete is reported, and stops nothing. Names are parsed once for all runs.
+After a failure the [round](../internal/storage/lastwrite/tree.go) tries a merge of at most half the size. A failed delete is reported, and stops nothing. Names are parsed once for all runs.
 
 ## Tests
 

@@ -15,7 +15,7 @@ A file's name has its interval, and each attempt reaches further than the last. 
 
 ## Fix
 
-A replica that has tried an interval before lists the record, and [stores](../internal/takedown/record.go) only the part that no file covers. Nothing is deleted.
+A replica that has tried an interval before lists the record, and [stores](../internal/storage/takedown/record.go) only the part that no file covers. Nothing is deleted.
 The same goes for the record of writes in related collections. If the listing fails or takes over 2 s, the whole interval is stored, as before.
 
 ## Tests

@@ -15,7 +15,7 @@ The seal put that region's rows in its neighbours. The compaction's outputs said
 
 ## Fix
 
-If a region has been marked as damaged since its compaction began, the outputs [inherit](../internal/planner/outdated.go) the mark. Searches then leave out their cells and scan them whole,
+If a region has been marked as damaged since its compaction began, the outputs [inherit](../internal/role/coordinator/planner/outdated.go) the mark. Searches then leave out their cells and scan them whole,
 until a second compaction has drawn centroids that are not traced to the old ones. The outputs are not discarded, since they may be the only sound copy of their rows.
 The compactions of sound regions that were under way are done again, since they too may have traced centroids to the damaged region.
 

@@ -16,7 +16,7 @@ Between the last two steps it has not.
 
 ## Fix
 
-[`explainDrop`](../internal/milvus/collection.go) also takes the mark in the catalog for a drop, as the gateway's other paths do. If a new collection has the name, the write is still refused as unavailable.
+[`explainDrop`](../internal/api/milvus/collection.go) also takes the mark in the catalog for a drop, as the gateway's other paths do. If a new collection has the name, the write is still refused as unavailable.
 
 ## Tests
 

@@ -17,7 +17,7 @@ the next view, and later on every new row before the view was ready. Only the nu
 
 ## Fix
 
-That work is now [metered](../internal/sealed/ranking.go). Each row is allowed about a microsecond, which covers any plain field. Beyond that, one step may do about 0.1 s of work,
+That work is now [metered](../internal/role/query/sealed/ranking.go). Each row is allowed about a microsecond, which covers any plain field. Beyond that, one step may do about 0.1 s of work,
 and an index that needs more is made over several steps. If a delta's rows would take more, the costly index of their region is dropped, and made again in the same way.
 A search never waits for an index. Without one it tests the rows itself, and that is charged to its caller.
 

@@ -15,7 +15,7 @@ Up to 1,024 handshakes were computed at once on each port, in one queue with the
 
 ## Fix
 
-On every port, [only a few handshakes compute at once](../internal/connlimit/tls.go): one for every four cores. The port accepts no connection while any is waiting to, so the rest wait
+On every port, [only a few handshakes compute at once](../internal/net/connlimit/tls.go): one for every four cores. The port accepts no connection while any is waiting to, so the rest wait
 in the kernel. Beyond its first 24 KiB, a connection that has shown no credentials is read at a rate that all such connections of the port share.
 
 ## Tests

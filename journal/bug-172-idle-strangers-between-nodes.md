@@ -14,7 +14,7 @@ The port took 1,024 connections for 2 s each, and left the rest in the kernel's 
 
 ## Fix
 
-The port has the same [limits](../internal/connlimit/connlimit.go) as the others: the oldest anonymous connection makes way for a new one after 250 ms. A backlog of 4,096 is then passed in a second.
+The port has the same [limits](../internal/net/connlimit/connlimit.go) as the others: the oldest anonymous connection makes way for a new one after 250 ms. A backlog of 4,096 is then passed in a second.
 
 ## Tests
 

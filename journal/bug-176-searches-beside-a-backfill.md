@@ -28,7 +28,7 @@ A later look, at the regression test's load on two cores, sampled every thread's
 - **The test's own client stalled.** In three runs of three, searches stalled 12.87 s in while the nodes had time to spare. A timer in the third showed Python's garbage collector, which took 116 ms. That stall
   alone put 12 to 23 searches over the limit, of the 40 that a p99 allows.
 - **All query nodes do their upkeep at once.** The cluster used 1.2 to 1.3 cores on average, and up to all of both in most other slow spells. The three query nodes then took up to 1.2 cores, against under 0.3 on average.
-  Loading compacted regions and applying deltas were 40% of their profile. Each node paces that work (`internal/sealed/pace.go`), but for itself, so nodes that share cores add up.
+  Loading compacted regions and applying deltas were 40% of their profile. Each node paces that work (`internal/role/query/sealed/pace.go`), but for itself, so nodes that share cores add up.
 
 Slow spells came with busy cores, which does not suggest a lock, but no lock profile was taken. Running that upkeep at a lower priority [was tried before](priorities.md#the-designs), and gained nothing.
 It is not a regression, since 624ed7e does the same. These are all the runs, as the p99 of searches during the backfill, in ms. "Later" is aa893e9 with the fixes up to bug 161.

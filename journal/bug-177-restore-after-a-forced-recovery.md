@@ -18,8 +18,8 @@ The first seal after the recovery covers the lost interval like any other, so th
 
 ## Fix
 
-Before it forces a shard with a loss, the command [stores the interval](../internal/takedown/lost.go), from the last time that it prints until the present.
-A [restore](../internal/backup/plan.go) treats that as a gap, unless an earlier backup has copied those deletes. A later backup does not claim to cover it.
+Before it forces a shard with a loss, the command [stores the interval](../internal/storage/takedown/lost.go), from the last time that it prints until the present.
+A [restore](../internal/api/backup/plan.go) treats that as a gap, unless an earlier backup has copied those deletes. A later backup does not claim to cover it.
 
 ## Tests
 

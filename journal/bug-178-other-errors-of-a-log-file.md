@@ -14,7 +14,7 @@ The fix of [bug 59](bug-059-log-file-with-a-bad-sector.md) counted only `EIO` an
 
 ## Fix
 
-Any error from reading a log file, or from reopening the last one for writing, now [counts](../internal/shardlog/replay.go), unless a new file would fare no better.
+Any error from reading a log file, or from reopening the last one for writing, now [counts](../internal/storage/raftlog/replay.go), unless a new file would fare no better.
 The exceptions are a shortage of descriptors, memory or space, an interrupted call, and a read-only file system. Those are retried, and copy nothing.
 As before, the files stay until a leader has taken the replica back. Until then it reads them again every 5 s, and now it also reports the error as `log_not_open`.
 

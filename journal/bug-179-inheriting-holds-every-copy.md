@@ -16,7 +16,7 @@ A replica fetched the runs of all the earlier shards, and only then merged them.
 
 ## Fix
 
-It [merges](../internal/lastwrite/inherit.go) as soon as it has fetched as much as its result so far, and then frees what it fetched.
+It [merges](../internal/storage/lastwrite/inherit.go) as soon as it has fetched as much as its result so far, and then frees what it fetched.
 
 ## Tests
 

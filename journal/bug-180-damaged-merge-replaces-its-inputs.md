@@ -15,7 +15,7 @@ The fix of [bug 165](bug-165-damaged-copy-of-the-last-writes.md) checked the blo
 
 ## Fix
 
-Both [check every block](../internal/lastwrite/run.go). The merge then fails, removes its parts and is tried again. An inherited run is stored in the same way.
+Both [check every block](../internal/storage/lastwrite/run.go). The merge then fails, removes its parts and is tried again. An inherited run is stored in the same way.
 
 ## Tests
 

@@ -21,8 +21,8 @@ It also described itself to force-recover as empty.
 
 ## Fix
 
-Such a replica [writes nothing](../internal/shardlog/recovery.go) on hearing of an epoch, so its files stay until a leader has taken it back.
-Until then it [answers force-recover with the error](../internal/stream/force.go). The command then refuses to act and names the node and the file, as it does for any running node that it cannot consult.
+Such a replica [writes nothing](../internal/storage/raftlog/recovery.go) on hearing of an epoch, so its files stay until a leader has taken it back.
+Until then it [answers force-recover with the error](../internal/role/stream/force.go). The command then refuses to act and names the node and the file, as it does for any running node that it cannot consult.
 
 ## Tests
 

@@ -27,7 +27,7 @@ And a replica that was syncing its vote still granted pre-votes, so the other fo
 
 ## Fix
 
-An election is [no longer interrupted](../internal/shardlog/election.go) while it waits for disks. A replica ignores pre-votes while it syncs its vote. For twice as long again, up to 500 ms, it still ignores them and does not campaign.
+An election is [no longer interrupted](../internal/storage/raftlog/election.go) while it waits for disks. A replica ignores pre-votes while it syncs its vote. For twice as long again, up to 500 ms, it still ignores them and does not campaign.
 The candidate that has its vote is exempt, since that asks again only when it has given up.
 A restarted replica that finds a term in which no log has an entry waits a whole election timeout before it campaigns.
 This only delays campaigns and drops messages, either of which Raft allows at any time. What is synced, and what waits for a sync, is unchanged.

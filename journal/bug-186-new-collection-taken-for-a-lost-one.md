@@ -16,7 +16,7 @@ An ID is a version of the catalog, so a store that is rolled back gives it out a
 
 ## Fix
 
-A collection's [time of creation](../internal/catalog/created.go), which the catalog has always had, is now part of its identity. It is compared only for equality, so wrong clocks do not matter.
+A collection's [time of creation](../internal/storage/catalog/created.go), which the catalog has always had, is now part of its identity. It is compared only for equality, so wrong clocks do not matter.
 An import notes its own time, since it copies the rest of the definition from its file. If a backup lists another collection under an ID, nothing that it says of that ID is applied to the present one.
 The lost collection then counts as forgotten, so the restore names the interval and refuses without `--accept-missing-takedowns`.
 

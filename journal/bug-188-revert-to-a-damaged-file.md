@@ -15,7 +15,7 @@ The coordinator checked only that the earlier view's files were listed, and that
 
 ## Fix
 
-Before a revert, the coordinator now [reads the earlier view's files](../internal/planner/store.go) against their checksums, beginning with those that have been reported. If one is damaged it does not revert,
+Before a revert, the coordinator now [reads the earlier view's files](../internal/role/coordinator/planner/store.go) against their checksums, beginning with those that have been reported. If one is damaged it does not revert,
 and both files are mended from the query nodes.
 
 The check has no time limit, so it holds at any size. A file whose read gives an error is read again, and the files already checked are not. If a whole round

@@ -15,7 +15,7 @@ The node's probe of its disk succeeded and its other replicas worked, so the coo
 
 ## Fix
 
-A folder that cannot be listed now [counts as a failed disk](../internal/stream/disk.go), as a log that cannot be written does. A shortage of descriptors, memory or space does not count.
+A folder that cannot be listed now [counts as a failed disk](../internal/role/stream/disk.go), as a log that cannot be written does. A shortage of descriptors, memory or space does not count.
 The replica does not start afresh, since the folder may hold the best log. Its files are left alone, and force-recover still refuses to act without consulting it.
 
 ## Tests

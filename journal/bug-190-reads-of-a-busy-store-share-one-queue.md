@@ -11,7 +11,7 @@ None of another collection's 20 gets, with timeouts of 3 s, was then answered, a
 
 ## Cause
 
-A query node's [reads of the store](../internal/segment/limit.go) wait in one queue, in their order of arrival. Patient callers fill it, and a read is refused if the queue would make it late.
+A query node's [reads of the store](../internal/storage/segment/limit.go) wait in one queue, in their order of arrival. Patient callers fill it, and a read is refused if the queue would make it late.
 
 ## Fix
 

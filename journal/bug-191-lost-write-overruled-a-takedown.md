@@ -16,7 +16,7 @@ The [second review of bug 149](bug-149-order-of-write-and-takedown-unrecorded.md
 
 ## Fix
 
-Before it gives up any write, [force-recover](../internal/admin/recover.go) deletes those files of the shard's record of writes that reach beyond what is certainly kept.
+Before it gives up any write, [force-recover](../internal/api/admin/recover.go) deletes those files of the shard's record of writes that reach beyond what is certainly kept.
 The next seal records again whatever the log still has. The other shards' files are left alone, and so is the record of deletes.
 
 ## Tests

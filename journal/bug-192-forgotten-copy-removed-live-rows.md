@@ -16,7 +16,7 @@ Those deletes also took a new collection for a dropped one, if it had an ID that
 
 ## Fix
 
-If only earlier backups tell of a copy that the cluster has forgotten, [all its deletes came before the backup](../internal/backup/plan.go). As for any other copy, they then count only under that copy's name,
+If only earlier backups tell of a copy that the cluster has forgotten, [all its deletes came before the backup](../internal/api/backup/plan.go). As for any other copy, they then count only under that copy's name,
 and only against rows that are not known to be newer.
 
 ## Tests

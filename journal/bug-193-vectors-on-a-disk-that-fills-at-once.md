@@ -13,7 +13,7 @@ The node needs no restart to recover from the full disk itself: a flush succeede
 
 ## Cause
 
-To give vectors up, the node [writes a smaller copy of a region](../internal/query/reload.go) while the old copy serves. A disk that has filled between two of its looks has no room for that copy.
+To give vectors up, the node [writes a smaller copy of a region](../internal/role/query/reload.go) while the old copy serves. A disk that has filled between two of its looks has no room for that copy.
 
 ## Fix
 

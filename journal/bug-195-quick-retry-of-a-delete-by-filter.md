@@ -21,7 +21,7 @@ An attempt therefore took any call that ended in its first 200 ms for another ca
 The log now records where each delete by filter began, as one of its own timestamps. An attempt takes a Strong snapshot as soon as it arrives, and the write that ends the call carries that snapshot.
 
 A call that has ended shows that no key matched throughout the log from its snapshot to its end. So once an identical call has ended, an attempt still has to delete only the keys that were written after that call's
-snapshot and by its own, and have not been deleted since. The [shards skip](../internal/shard/covered.go) every other key, and the attempt succeeds without it. This is right whether the other call was a retry or another caller's, so nothing is refused, and no takedown depends on a clock.
+snapshot and by its own, and have not been deleted since. The [shards skip](../internal/role/stream/shard/covered.go) every other key, and the attempt succeeds without it. This is right whether the other call was a retry or another caller's, so nothing is refused, and no takedown depends on a clock.
 
 Comparing just the two snapshots would not have been enough. A retry can take its snapshot after the attempt reaches the gateway and before the attempt has one, and it then looks like an earlier call. Going by key protects the caller's later rows in that case too,
 unless their keys were also written between the two snapshots. That remainder is [bug 207](bug-207-retry-that-overtakes-a-delete-by-filter.md).

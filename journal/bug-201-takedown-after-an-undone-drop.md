@@ -18,7 +18,7 @@ So a restore passed over that collection's deletes, the next backup did not copy
 
 ## Fix
 
-A drop now [records its time](../internal/catalog/created.go) in the catalog, and each such note says which drop it means. [The note holds](../internal/backup/backup.go) only while the collection's drop is that one.
+A drop now [records its time](../internal/storage/catalog/created.go) in the catalog, and each such note says which drop it means. [The note holds](../internal/api/backup/backup.go) only while the collection's drop is that one.
 The times are compared for equality, so without a rollback no clock matters, and a restore does what it did before. If the collection is live, or has been dropped at another time, the note reaches only to the time of its drop.
 For a collection that the cluster does not know, the backup that saw it last stands in for the catalog.
 

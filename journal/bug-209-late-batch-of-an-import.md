@@ -16,7 +16,7 @@ The operators' API gave a batch a retry ID and nothing else. The ID stops a seco
 
 ## Fix
 
-Before each attempt the command [reads the gateway's monotonic clock](../internal/admin/clock.go), and subtracts the time since it first tried to send the batch.
+Before each attempt the command [reads the gateway's monotonic clock](../internal/api/admin/clock.go), and subtracts the time since it first tried to send the batch.
 The batch carries that reading, so no two clocks need agree. The gateway then guards it like any other upsert that may have been held up:
 
 - It does not apply over a delete that overtook it by more than 200 ms. The import stops, and says that importing the batch again brings the row back.

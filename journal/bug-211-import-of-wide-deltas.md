@@ -15,7 +15,7 @@ Our Parquet library does not check the width, and decodes wrong numbers without 
 
 ## Fix
 
-Before it passes on any row, the reader [checks the bit widths](../internal/archive/deltas.go) in every delta-encoded page of every 32-bit column. It refuses a file with a width over 32, names the column,
+Before it passes on any row, the reader [checks the bit widths](../internal/storage/parquetio/deltas.go) in every delta-encoded page of every 32-bit column. It refuses a file with a width over 32, names the column,
 and says how to write the file again. We do not decode such pages, because the library does not let a standard decoder be replaced.
 
 Rows that an earlier version imported from such a file are still wrong. Write the file again and import it.

@@ -16,7 +16,7 @@ that could change the second shard's members. It also took the members that had 
 
 ## Fix
 
-The [planner](../internal/planner/replicas.go) now uses what each node already reports about each replica. One that serves, votes and can write its log counts towards its shard's majority, even if
+The [planner](../internal/role/coordinator/planner/replicas.go) now uses what each node already reports about each replica. One that serves, votes and can write its log counts towards its shard's majority, even if
 its node is listed. It is still moved, but only once all of the shard's other replicas work, so a dead or silent one gets the spare first.
 
 The problem `log_disk_failed` no longer says that a node with a bad folder acknowledges no writes.

@@ -17,7 +17,7 @@ The note is also incomplete: it does not tell of a spare block that was used whi
 
 ## Fix
 
-A [reservation](../internal/catalog/autoid.go) now begins at or after the exact end of the noted block. Before an import creates a collection with auto IDs, it also reads the file's column of keys,
+A [reservation](../internal/storage/catalog/autoid.go) now begins at or after the exact end of the noted block. Before an import creates a collection with auto IDs, it also reads the file's column of keys,
 and notes the highest. Reservations begin after that too. An interrupted import can be resumed as before.
 
 Keys that are more than 2^47 beyond the noted block are disregarded. Clients chose those, and one such key could otherwise use up the cluster's IDs.

@@ -11,7 +11,7 @@ Its name stayed taken and its files were not erased, although a majority of the 
 
 ## Cause
 
-Before a drop ends, each shard's unsealed deletes must be in the store. Only the leader [wrote them](../internal/stream/fence.go), and nothing makes a leader without the store hand over.
+Before a drop ends, each shard's unsealed deletes must be in the store. Only the leader [wrote them](../internal/role/stream/fence.go), and nothing makes a leader without the store hand over.
 
 ## Fix
 

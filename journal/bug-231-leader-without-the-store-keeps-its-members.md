@@ -11,7 +11,7 @@ In both cases `tidewater status` listed the spare among the replicas, because it
 
 ## Cause
 
-Only the leader [changes the members](../internal/shardlog/members.go), and it takes the wanted ones from its own copy of the catalog, which is in the store. It must also record the present members in the store before it removes one.
+Only the leader [changes the members](../internal/storage/raftlog/members.go), and it takes the wanted ones from its own copy of the catalog, which is in the store. It must also record the present members in the store before it removes one.
 The followers know the new catalog, but tell the leader only the floor, as in [bug 49](bug-049-leader-without-store.md).
 
 ## Fix

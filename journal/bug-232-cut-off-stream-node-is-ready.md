@@ -11,7 +11,7 @@ That breaks P89 of [the promises](../docs/promises.md). An operator who goes by 
 
 ## Cause
 
-A replica that has caught up once stays in the serving phase, and [readiness](../internal/stream/server.go) asks only for that phase.
+A replica that has caught up once stays in the serving phase, and [readiness](../internal/role/stream/server.go) asks only for that phase.
 
 ## Fix
 

@@ -11,7 +11,7 @@ It reported `peers_unreachable`, and said that it was ready. That breaks P66 of 
 
 ## Cause
 
-[Readiness](../internal/gateway/ready.go) asked only about a collection's views and logs. The query nodes were tested only for a view that was out of date.
+[Readiness](../internal/role/gateway/ready.go) asked only about a collection's views and logs. The query nodes were tested only for a view that was out of date.
 
 ## Fix
 
@@ -22,7 +22,7 @@ It is still ready for about the first 8 s, where P66 allows 2 s. It also stays r
 A quicker sign, such as a failed read, also appears on a gateway that is merely busy, and turning its clients away would overload the next one.
 
 An independent tester then found that a quiet gateway stays ready for as long as the cut lasts. With one search every 5 s, all failed and it was ready for the whole 31 s.
-[Dialling](../internal/transport/network.go) stops 2 s after the last send, and the next send starts the 6 s afresh.
+[Dialling](../internal/net/transport/network.go) stops 2 s after the last send, and the next send starts the 6 s afresh.
 
 ## Tests
 

@@ -17,7 +17,7 @@ between zones or evens them out. So the catalog's members could become disjoint 
 
 ## Fix
 
-A drained voter [keeps its place](../internal/planner/replicas.go) in the catalog until the shard's leader reports that all the catalog's members vote. A drained member that does not vote yet is replaced
+A drained voter [keeps its place](../internal/role/coordinator/planner/replicas.go) in the catalog until the shard's leader reports that all the catalog's members vote. A drained member that does not vote yet is replaced
 without that wait, so that an operator can still drain a successor that cannot join.
 
 A dead member is replaced as before, even while another move is under way, since the shard is short of a copy. So if a log cannot change its members, and its remaining voters each die for long enough

@@ -11,7 +11,7 @@ With that gateway paused instead, they took 0.38 s until etcd dropped it, after 
 
 ## Cause
 
-Such an insert is [challenged](../internal/gateway/challenge.go), to tell it from a retry. One gateway, chosen by the client's hash from all that etcd lists, keeps the records of a client's challenges.
+Such an insert is [challenged](../internal/role/gateway/challenge.go), to tell it from a retry. One gateway, chosen by the client's hash from all that etcd lists, keeps the records of a client's challenges.
 Each operation on them waits 250 ms for that gateway before it falls back on the local table, and nothing remembers that the gateway is slow. With N gateways, one client in N is affected.
 
 ## Fix

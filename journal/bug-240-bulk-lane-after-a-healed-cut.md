@@ -12,7 +12,7 @@ That breaks P54 of [the promises](../docs/promises.md), and is what remains of [
 
 ## Cause
 
-This is likely, and not proved. Counts and scans use the Bulk lane, whose connection is [given up](../internal/transport/conn.go) after 4 s of silence, against 1.5 s for the others.
+This is likely, and not proved. Counts and scans use the Bulk lane, whose connection is [given up](../internal/net/transport/conn.go) after 4 s of silence, against 1.5 s for the others.
 So after a cut of 2 s the Fast lane has a new connection, while the Bulk lane keeps one on which TCP is still backing off. New reads queue on it, and no other owner is left to hedge to.
 The waits ended 3.3 to 3.4 s after the cut began, which fits TCP's fourth retransmission.
 

@@ -18,7 +18,7 @@ The same went for a resent upsert, insert with auto IDs or delete by filter.
 ## Fix
 
 The gap now lasts until the earlier build's last entry. Its entries look like this build's, so a leader gives its own a new version until one of those has committed.
-Each replica [notes](../internal/shard/state.go) the time of the entry before that one, and keeps it in its snapshots. The guard treats it like any other gap in the calls:
+Each replica [notes](../internal/role/stream/shard/state.go) the time of the entry before that one, and keeps it in its snapshots. The guard treats it like any other gap in the calls:
 a call that may be that old and could undo something is challenged, and a retry is stopped. A first takedown still passes.
 
 We did not send each call's former fingerprint, as [bug 210](bug-210-retry-id-across-an-upgrade.md) does with IDs, because 624ed7e logged none for an insert or upsert.

@@ -10,14 +10,14 @@ Row 7 was taken down. The store and the nodes' folders were put back to an older
 
 ## Cause
 
-A restore [assumes that a backup reflects all its own collection's deletes up to its time](../internal/backup/plan.go). This backup has a later time than the delete, but comes from a history that lacks it.
+A restore [assumes that a backup reflects all its own collection's deletes up to its time](../internal/api/backup/plan.go). This backup has a later time than the delete, but comes from a history that lacks it.
 
 ## Fix
 
 Replaying the earlier deletes too would lose every row that was listed again, because a collection with no copies keeps no record of writes.
 A fingerprint of the record would also differ after an ordinary rollback, which leaves the cluster with fewer deletes than the backup reflects.
 
-Instead, a manifest [notes the 256 longest intervals in which its collection had no delete](../internal/backup/rollback.go). The time that a rollback skips is such an interval.
+Instead, a manifest [notes the 256 longest intervals in which its collection had no delete](../internal/api/backup/rollback.go). The time that a rollback skips is such an interval.
 If the cluster has a delete inside one, the backup's history certainly lacks it. The restore then leaves the row out, under any name, and prints its key in a warning, since it may have been listed again.
 
 These cases remain:

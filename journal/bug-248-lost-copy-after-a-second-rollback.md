@@ -11,7 +11,7 @@ A restore of its backup **had 10 rows**. This is what remains of [bug 192](bug-1
 
 ## Cause
 
-Neither copy's backup lists the other copy, and the cluster knows neither. So [nothing that the restore looks at](../internal/backup/plan.go) shows that the test copy's backup is the older, and its deletes count as later ones.
+Neither copy's backup lists the other copy, and the cluster knows neither. So [nothing that the restore looks at](../internal/api/backup/plan.go) shows that the test copy's backup is the older, and its deletes count as later ones.
 
 ## Fix
 

@@ -14,7 +14,7 @@ The rule of [bug 192](bug-192-forgotten-copy-removed-live-rows.md) applied only 
 
 ## Fix
 
-[The rule](../internal/backup/plan.go) now applies to a restore in any cluster. Under the copy's own name its deletes still count.
+[The rule](../internal/api/backup/plan.go) now applies to a restore in any cluster. Under the copy's own name its deletes still count.
 
 ## Tests
 

@@ -11,7 +11,7 @@ An operator who repeats just those deletes **leaves row 7 live**.
 
 ## Cause
 
-B knows of A only through the backups, and the newest says that the copy was dropped. So the [restore](../internal/backup/plan.go) takes its deletes for complete.
+B knows of A only through the backups, and the newest says that the copy was dropped. So the [restore](../internal/api/backup/plan.go) takes its deletes for complete.
 
 ## Fix
 

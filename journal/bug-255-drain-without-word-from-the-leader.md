@@ -15,7 +15,7 @@ That fix let a drained member leave only by the list of voters, which the leader
 
 ## Fix
 
-While no leader answers, [the planner](../internal/planner/replicas.go) goes by the members' own reports that they serve and vote. All but one must say so. That one must be the member that is to leave,
+While no leader answers, [the planner](../internal/role/coordinator/planner/replicas.go) goes by the members' own reports that they serve and vote. All but one must say so. That one must be the member that is to leave,
 or a node that did not answer at all, which is taken for the leader. A successor that answers and does not vote yet still holds up the next move.
 
 ## Tests

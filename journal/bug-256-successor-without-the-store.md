@@ -11,7 +11,7 @@ The shard still had two copies 50 s later, while the healthy spare was idle. Tha
 
 ## Cause
 
-[The planner](../internal/planner/replicas.go) knows nothing of a node's store when it chooses a successor, and does not replace one that is alive but has not joined.
+[The planner](../internal/role/coordinator/planner/replicas.go) knows nothing of a node's store when it chooses a successor, and does not replace one that is alive but has not joined.
 Since the fix of [bug 237](bug-237-drain-runs-ahead-of-the-log.md), such a successor also holds up the drain of any of the shard's voters, which the tester confirmed. Draining the successor itself does not wait.
 
 ## Fix

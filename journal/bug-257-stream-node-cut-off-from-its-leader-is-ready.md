@@ -12,7 +12,7 @@ That breaks P89 and P65 of [the promises](../docs/promises.md). No answer was wr
 
 ## Cause
 
-The fix of [bug 232](bug-232-cut-off-stream-node-is-ready.md) makes a node [unready](../internal/stream/server.go) only if its own dials to all the other voters fail.
+The fix of [bug 232](bug-232-cut-off-stream-node-is-ready.md) makes a node [unready](../internal/role/stream/server.go) only if its own dials to all the other voters fail.
 
 ## Fix
 

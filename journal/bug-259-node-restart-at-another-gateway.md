@@ -15,7 +15,7 @@ The new call has a new send time, and carries nothing of the first.
 
 ## Fix
 
-A gateway now [remembers](../internal/milvus/restart.go) when each such call was sent, by its client and keys, and dates the next call with those keys from then. That covers the case above.
+A gateway now [remembers](../internal/api/milvus/restart.go) when each such call was sent, by its client and keys, and dates the next call with those keys from then. That covers the case above.
 
 It does not cover a new call that goes to another gateway. The record would have to be kept at the client's home gateway, as challenges are, and every Node write would have to ask for it. That was not tried.
 pymilvus and the Go SDK restart in the same way, and were not tested or changed.

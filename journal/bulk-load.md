@@ -129,7 +129,7 @@ With all that, the first run was no faster than before, and a small read took 30
 | Reading 16 bytes to 30 KB | 3 ms a request |
 
 On the machines, tunnels about double that. At the target rate some 3,000 requests a second and 800 MB/s of reads would have left nothing of 24 machines. Yet nearly every
-read is of a file that an index node wrote seconds ago. So in a rush it [keeps](../internal/recent/shelf.go) its files for a minute, its mark goes in their names, and readers ask it first.
+read is of a file that an index node wrote seconds ago. So in a rush it [keeps](../internal/cluster/peercache/shelf.go) its files for a minute, its mark goes in their names, and readers ask it first.
 Any failure falls back on the store. Query nodes' reads of the store went from over 300 MB/s to none.
 
 The price is that nobody reads the store's copy before the logs are trimmed, which used to be a check on it. Those puts now carry an MD5, for 5% of an index node's time. Seal

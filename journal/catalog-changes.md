@@ -23,14 +23,14 @@ was never changed. The simulator had one collection with one definition.
 
 Each collection has an **epoch**, a counter of the changes that clients can observe. The catalog
 publishes it first, and then each shard commits it to its log, which we call a
-[fence](../internal/shard/fence.go). The leader answers a fence as it answers a delete: when every lease
+[fence](../internal/role/stream/shard/fence.go). The leader answers a fence as it answers a delete: when every lease
 holder has applied the entry or has lost its lease. Every feed and every reply from a leader carries the
 log's epoch. A gateway that has been told of a later epoch than its definition's reads the catalog
 again, and refuses calls for that collection until it has. A search or query compares the two after it
 has its snapshot, and starts again by itself if a change overtook it.
 
 A drop is the highest epoch. A log that has it refuses every write, and a gateway that hears of it
-stops following the collection. The [steps](../internal/gateway/catalog.go) are:
+stops following the collection. The [steps](../internal/role/gateway/catalog.go) are:
 
 1. Fence the present epoch, which changes nothing. If a shard has no majority, the drop is refused here.
 2. Mark the collection in the catalog. From now on the drop cannot be undone.
@@ -38,7 +38,7 @@ stops following the collection. The [steps](../internal/gateway/catalog.go) are:
 4. Remove the collection from the catalog, which frees its name and its files, and acknowledge.
 
 If the gateway dies after step 2, each leader commits the epoch by itself once it reads the catalog,
-and the [coordinator](../internal/coordinator/drops.go) does steps 3 and 4. So does another drop, or a
+and the [coordinator](../internal/role/coordinator/drops.go) does steps 3 and 4. So does another drop, or a
 create of the same name. The collection is listed until step 4. Otherwise a caller whose drop had timed out
 could take `has_collection` returning false as proof that the rows were down, when they might not be.
 

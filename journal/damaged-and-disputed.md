@@ -5,7 +5,7 @@ the first owner that answered, even if the planner had seen the owners disagree,
 copy could so become the base file, with a deleted row in it or a live one missing. We found this by reading. The tests
 had damage and disagreement each by itself, and never both.
 
-[Compaction](../internal/indexer/input.go) now asks every owner, and all that answer must give the same rows. One answer is
+[Compaction](../internal/role/indexer/input.go) now asks every owner, and all that answer must give the same rows. One answer is
 still enough, because after a restart the other owner cannot load the damaged file, and the planner compared the two at every
 view until then. If the owners differ, or ever have, the job fails, and the `RowsMiscounted` alert has already fired.
 

@@ -32,7 +32,7 @@ view, or the remnant would regain rows that the outputs have.
 
 ## How it was measured
 
-    go test ./internal/planner -run '^$' -bench Churn -benchtime 1x -timeout 1h -args -rows 1500000 -effort 70 -churn 1.5
+    go test ./internal/role/coordinator/planner -run '^$' -bench Churn -benchtime 1x -timeout 1h -args -rows 1500000 -effort 70 -churn 1.5
 
 runs the real planner and jobs on a fake clock. Recall is the share of the true top 10 in the routed
 cells, before any quantisation, over 1,000 queries drawn like the next rows to arrive; it repeats to

@@ -10,16 +10,16 @@ No earlier test showed the cost: the fault suite checks exact searches on at mos
 ## What we built
 
 The ordinary search already prunes by codes, but its bounds hold only with high probability, so they are of no use here.
-[The new bounds](../internal/cell/bounds.go) always hold. A row lies within the cell's radius of its centroid, within its
+[The new bounds](../internal/index/rabitq/bounds.go) always hold. A row lies within the cell's radius of its centroid, within its
 stored norm of that centroid, and within half a step in each coordinate of its decoded fine code. A wide row's coarse code already
 stored its true error. The triangle inequality, or Cauchy-Schwarz under IP, turns each of these into an interval around the distance.
 The only new memory is four bytes a cell, for the radius.
 
 The intervals enclose the float32 that `Metric.Distance` returns, so they allow for the worst rounding and for underflow. Where
 a step overflows they rule nothing out. A node visits its regions nearest first, keeps the kth least upper bound as its limit, and
-[reads the originals](../internal/sealed/exact.go) of the rows whose lower bound is within it, in batches that double.
+[reads the originals](../internal/role/query/sealed/exact.go) of the rows whose lower bound is within it, in batches that double.
 
-The gateway [first runs an approximate search](../internal/gateway/exact.go), and sends its kth distance plus 2% as the limit. It
+The gateway [first runs an approximate search](../internal/role/gateway/exact.go), and sends its kth distance plus 2% as the limit. It
 checks that the exact answer lies within that limit, and otherwise asks again without one, so the guess cannot make an answer wrong.
 Filtered searches skip this step, because the approximate search may test as many rows, and would have indexes built.
 
@@ -57,7 +57,7 @@ It replaced the scan of every original in exact mode. That scan remains only for
 
 ## How we know that it is right
 
-A [property test](../internal/sealed/exact_test.go) requires the same keys, distances and order as brute force, for 15 families of
+A [property test](../internal/role/query/sealed/exact_test.go) requires the same keys, distances and order as brute force, for 15 families of
 hard vectors, three metrics and four widths, with filters, and with floors and limits set at the very distances of rows. We weakened six of the
 margins in turn, and it failed for five. It did not notice the removal of the guard against an inner product's overflow, which matters only
 when both lengths are within a small factor of overflowing themselves.

@@ -7,7 +7,7 @@ and `tidewater status` succeeded for the 40 s that we watched. The shard was run
 stalled when one of those died.
 
 The log itself was right: a replica acknowledges nothing that it has not synced, and retries its write. But the
-error stopped in `shardlog.Status`, where nothing read it. A write that hangs was not noticed at all. The
+error stopped in `raftlog.Status`, where nothing read it. A write that hangs was not noticed at all. The
 coordinator replaced only nodes that etcd listed as dead, and this node was alive.
 
 The `failing-disks` scenario missed it because it asks only whether clients are served while one disk fails,

@@ -2,7 +2,7 @@
 
 The suite passed while drops lost writes, retries undid takedowns, and restores brought rows back. Its clients only
 inserted, deleted and read, in one collection whose definition never changed. Somebody who had written none of the fixes
-listed what the documents promise about the other calls, and added five workloads to `internal/history`. They run only
+listed what the documents promise about the other calls, and added five workloads to `internal/lab/checker`. They run only
 in new scenarios, so the old ones have the load, timing and seeds that they had.
 
 ## What is promised, and how it is checked

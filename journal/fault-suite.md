@@ -1,6 +1,6 @@
 # The fault suite and its checker
 
-The promises are in [docs/guarantees.md](../docs/guarantees.md). The checker (`internal/history`) and the first
+The promises are in [docs/guarantees.md](../docs/guarantees.md). The checker (`internal/lab/checker`) and the first
 scenarios were written from them alone, by someone who had not read the database's logic. That came later, to find
 the causes of failures. The machine had 32 cores and was shared; its load average was between 30 and 230.
 
@@ -184,7 +184,7 @@ Somebody who had written none of the code listed the promises again, above all t
 | Change | What could have gone wrong | Finding |
 |---|---|---|
 | Paced writeback (770d523) | An error is lost, or a harmless one is taken for a failure | **The second.** gVisor's source shows that it accepts a request to start writing, and answers ENOSYS to one that only waits. The code excused a refusal of its first call alone. We imitated that answer with a seccomp filter: real processes then failed every seal of a load of 60,000 rows, and after 75d0e16 they passed. The old test had used a pipe, which refuses the first call. We did not run gVisor itself |
-| Large batches of moves (9aac4e7, e4a903f) | The model of growth became less strict | **It had.** Its limits were the same, but its batches took longer than their call's timeout and still succeeded, and a large cluster could read the store unnoticed. In the planner a batch that timed out was planned again with new regions. With zones, a batch could also outrun the check on low memory. 85857ba fixed those. [Lending](../internal/sealed/borrow.go) then replaced the batches, and the model is as it was before them |
+| Large batches of moves (9aac4e7, e4a903f) | The model of growth became less strict | **It had.** Its limits were the same, but its batches took longer than their call's timeout and still succeeded, and a large cluster could read the store unnoticed. In the planner a batch that timed out was planned again with new regions. With zones, a batch could also outrun the check on low memory. 85857ba fixed those. [Lending](../internal/role/query/sealed/borrow.go) then replaced the batches, and the model is as it was before them |
 | An index's estimated rows (6e8687e) | The documented bounds do not hold | They hold, but nothing tested them. A test on real processes now does |
 | Queue waits and the limiter's floor (1dcc3db) | A node is shunned for good | No, since a report fades. The feedback has since been removed |
 | Hedging stalled reads (56fdcd9, 6c30819) | A gateway that is behind multiplies its own load | Each call is hedged once at most. We did not test this at saturation |

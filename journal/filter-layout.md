@@ -8,17 +8,17 @@ Both kept the rows in the order of their cells. The ten nearest rows that pass a
 cells, and each cell costs a centroid, a lookup table, its marks and several cache misses, for one or two rows.
 
 The earlier tests missed nothing here: the rate was measured, and reported as missed. But the only measure of it was a whole
-cluster, which takes many minutes. `TestCostOfFilters` in [internal/gateway](../internal/gateway/filterbench_test.go) now gives the
+cluster, which takes many minutes. `TestCostOfFilters` in [internal/role/gateway](../internal/role/gateway/filterbench_test.go) now gives the
 cost of every filter in about three.
 
 ## The design
 
-For each indexed field, a region has about 256 [lists](../internal/cell/lists.go), one for each stretch of the field's values. An entry is a
+For each indexed field, a region has about 256 [lists](../internal/index/rabitq/lists.go), one for each stretch of the field's values. An entry is a
 one-bit code of the row and the row's position in its cell, where the fine code is. The codes are relative to one centroid for
 the whole region, so one lookup table serves all the lists that a filter touches. Lists are appended to as cells are, so churn
 leaves no unsorted tail: a new row goes into the right list when its delta is applied.
 
-The lengths of the lists tell a node at once what scanning them would cost. It [chooses](../internal/sealed/filtered.go), region by region,
+The lengths of the lists tell a node at once what scanning them would cost. It [chooses](../internal/role/query/sealed/filtered.go), region by region,
 between that and probing the cells that the gateway named. Lists search the whole region, so the gateway leaves it out of later rounds.
 When the next round would be very wide, the gateway instead offers the nodes every region (a sweep), and says what the round would have cost.
 

@@ -42,7 +42,7 @@ These were considered, and not built:
 
 ## How to test a row
 
-A [column](../internal/filter/column.go) has two bytes for each row, in the order of the cell's
+A [column](../internal/data/filter/column.go) has two bytes for each row, in the order of the cell's
 codes. They are an order-preserving mark against some 2,000 sampled bounds, so a new value never
 needs a new code, and a common one is known exactly. A mark says yes, no or perhaps, and only the last
 reads the row. The column also counts each cell's rows for any range of marks,

@@ -35,7 +35,7 @@ so two kinds of stress were added by hand.
 
 Reading found more than running did, though none of these was seen to fail. Six packages' tests chose a free port and
 listened on it later, or again after a restart: most in the range of outgoing connections, and etcd's in that of the
-clusters which other packages start. All now [claim](../internal/ports/ports.go) ports as clusters do. The console's test
+clusters which other packages start. All now [claim](../internal/net/ports/ports.go) ports as clusters do. The console's test
 would have failed if the browser's helpers were still writing to its profile as that was removed.
 
 What is left is the fault suite itself. It holds real processes to promise 9's times, so a machine that stalls for

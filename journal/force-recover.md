@@ -24,7 +24,7 @@ wiped those disks to follow the advice has destroyed the best logs. `TestEmptyDi
 ## The design
 
 The node that receives the command asks every stream node about each shard, since a log's members can differ from
-the catalog's. `shardlog.PlanRecovery` is a pure function of their reports.
+the catalog's. `raftlog.PlanRecovery` is a pure function of their reports.
 
 **If a majority has its logs, the replicas are told to stop waiting for the rest.** They still need a majority of
 answers, and then hold an ordinary Raft election. This is as safe as Raft is, which means that it assumes that no

@@ -49,7 +49,7 @@ causes while it ran, and tried the mend for the first on the stream nodes as the
 **Seals lost packets.** Feeds stopped for 0.2 to 1.4 s, a couple of times a minute. Our first remedy was a shorter
 retransmission timeout on the stream nodes' route, for a minute. It could not have helped, since what we saw
 retransmitted was TCP inside the tunnel's TCP. Counting recoveries ten times a second showed them at the beat of
-the seals, and only on nodes that led a shard: each seal left as 8 MB at once. It now [leaves at 40 MB/s](../internal/blob/gentle.go).
+the seals, and only on nodes that led a shard: each seal left as 8 MB at once. It now [leaves at 40 MB/s](../internal/storage/blob/gentle.go).
 A node that led two shards had recovered from loss about 25 times a minute. Leading all four, one then did once in 90 s,
 and another a few times a minute.
 

@@ -15,7 +15,7 @@ linked versions, which cost two lookups to add a key and two more to forget it.
 
 ## What it gained
 
-These are `go test -bench . ./internal/growing`, on four cores of a machine whose other cores were busy, so the spread is wide. The builds alternated.
+These are `go test -bench . ./internal/storage/growing`, on four cores of a machine whose other cores were busy, so the spread is wide. The builds alternated.
 
 | Microseconds | Before | After |
 |---|---|---|

@@ -19,7 +19,7 @@ coordinator, to save wasted work; the model test runs several at once.
 Nothing before the publish is remembered, because the logs still hold the writes. So there is one
 remedy for a damaged seal file, a failed job and a view that nobody can load: seal again.
 
-The decisions are a state machine (`internal/planner`) with no clock or I/O. Its tests run the real
+The decisions are a state machine (`internal/role/coordinator/planner`) with no clock or I/O. Its tests run the real
 index jobs on a fake clock, compare every published view with a map, and check after every
 collection that the views in service still have their files.
 

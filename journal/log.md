@@ -1,6 +1,6 @@
 # The log
 
-Each shard's log is a Raft group on `go.etcd.io/raft/v3`, in `internal/shardlog`. This entry is about
+Each shard's log is a Raft group on `go.etcd.io/raft/v3`, in `internal/storage/raftlog`. This entry is about
 storage, messages and elections. Restarts and membership are in [old-disks.md](old-disks.md).
 
 Times marked *simulated* come from the package's seeded cluster (messages take up to 2 ms, syncs up to
@@ -98,7 +98,7 @@ four shards, for good. A leader sends each write to two followers and every gate
 set the p99 of strong searches and writes.
 
 The coordinator now asks the stream nodes every 5 s who leads. Once every replica of a collection has served
-for 30 s with no election, it [moves](../internal/planner/leaders.go) one lead from a node that has at least
+for 30 s with no election, it [moves](../internal/role/coordinator/planner/leaders.go) one lead from a node that has at least
 two more than another member of that shard, and waits 30 s again. Each move lowers the sum of the squares of
 the counts, so left alone the moves end. The risk was a fight with the two rules that make a leader step down,
 so a move is declined unless every gateway can reach the heir and its clock is within 250 ms of the leader's.
@@ -132,7 +132,7 @@ checks every entry, snapshot and read against one history, heals the faults and 
 first 300 seeds passed at once. Of the first 6,000, five failed, for two reasons that old-disks.md tells.
 After the last fix 20,000 passed:
 
-    go test ./internal/shardlog -run 'TestStorm$' -seeds 20000
+    go test ./internal/storage/raftlog -run 'TestStorm$' -seeds 20000
 
 We then doubted the tests, and planted twenty bugs one at a time: acknowledge before the sync, skip the
 folder's sync, read without a quorum, and so on. Fifteen were caught. The five that were not (no sync in

@@ -7,11 +7,11 @@ coordinators wins. So it must do two things that storage libraries treat as opti
 ## A directory
 
 The obvious library, gocloud's `fileblob`, does neither: it syncs nothing, and its "if not exists" is a
-stat under an in-process lock. [dir.go](../internal/blob/dir.go) writes and syncs a draft, hard-links it
+stat under an in-process lock. [dir.go](../internal/storage/blob/dir.go) writes and syncs a draft, hard-links it
 to its name, syncs the folders, and removes the draft. A rename would overwrite; `renameat2` is
 Linux's alone; a lock file outlives a killed process. A link simply fails if the name is taken.
 
-Three cases came from asking what a power cut would do. A [test](../internal/blob/dir_test.go) now records what
+Three cases came from asking what a power cut would do. A [test](../internal/storage/blob/dir_test.go) now records what
 each sync made safe. It found a fourth: a `Put` whose folder failed to sync still removed its draft, and so told
 readers that it had finished.
 

@@ -53,7 +53,7 @@ At 16,000 offered, one run each:
 | The same, and 0.3 inserts for each search let in | 6,895 | 49 | Kept, counted in rows |
 | That, with 384 gRPC workers in place of 128 | 7,620 | 46 | Within the noise; not kept |
 
-The [valve](../internal/admission/limiter.go) watches how many goroutines are runnable. At the knee the median was 2, for two processors, and under overload with 64 searches inside, about 30. We also logged how late a
+The [valve](../internal/cluster/admission/limiter.go) watches how many goroutines are runnable. At the knee the median was 2, for two processors, and under overload with 64 searches inside, about 30. We also logged how late a
 timer fired, which told the two apart as well, but would blame a noisy neighbour on the clients. Calls that wait for another node are not runnable, so an election or a stalled link does not close it. Arriving
 calls take the readings, and only when many reads are inside, so an idle gateway pays nothing.
 

@@ -43,7 +43,7 @@ not, because the collection's deletes wait for it.
 
 Some details mattered:
 
-- Go cannot recover from another goroutine's panic. [`panics.Group`](../internal/panics/group.go) carries one to the
+- Go cannot recover from another goroutine's panic. [`panics.Group`](../internal/base/panics/group.go) carries one to the
   goroutine that waits, and only after its siblings have ended. Otherwise a query node could unmap memory that they still use.
 - A follower that has panicked does not give up its leases, since that would run its broken state machine. It stops
   acknowledging and stops answering, and the shards revoke the leases as they do a dead gateway's.

@@ -5,7 +5,7 @@
 One goroutine plans a collection, and it takes a step whenever a node answers. Several parts of a step passed over every region or every delta. [A thousand nodes](thousand-nodes.md) had been tested with 8,000 regions, one delta and no compactions,
 and that test counts calls and not time, so it could not show what a step costs.
 
-[BenchmarkLargeCluster](../internal/planner/large_test.go) runs the production planner with 86,000 regions on 600 query nodes, under 60,000 inserts a second of 768 dimensions. The nodes are stand-ins that answer on a fake clock, and the planner is stepped at most every 10 ms.
+[BenchmarkLargeCluster](../internal/role/coordinator/planner/large_test.go) runs the production planner with 86,000 regions on 600 query nodes, under 60,000 inserts a second of 768 dimensions. The nodes are stand-ins that answer on a fake clock, and the planner is stepped at most every 10 ms.
 It counts the real time spent in the planner. It starts with 100,000 deltas, which is our assumption for 12 hours at that rate. In each second there were 2.1 views and 4.8 compactions.
 
 **One second of planning took 4.8 seconds**, so handoff would have fallen behind for as long as the writes lasted.

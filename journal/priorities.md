@@ -40,8 +40,8 @@ These runs are at 6,000 queries/s, where the processes were 78 to 89% busy. A da
 | d0b58c3, with region loads and deltas at niceness 5 | 98, 88 | 0.89, 0.85 |
 | Loads and deltas at niceness 5 in place of their sleeps, without the spare processor | 91, 124 | 0.83, 0.81 |
 
-We kept the [yield](../internal/cpu/yield.go), because it matched the threads for less CPU: 0.98 against 1.05 ms at 4,000 queries/s. It replaced the workers' `Gosched`.
-[`cpu.Run`](../internal/cpu/priority.go) replaced `cpu.Background`. It lowers a job only after the job has used some processor time, so a small seal or a wait for the object store never stops the world.
+We kept the [yield](../internal/base/cpu/yield.go), because it matched the threads for less CPU: 0.98 against 1.05 ms at 4,000 queries/s. It replaced the workers' `Gosched`.
+[`cpu.Run`](../internal/base/cpu/priority.go) replaced `cpu.Background`. It lowers a job only after the job has used some processor time, so a small seal or a wait for the object store never stops the world.
 Seals stay at niceness 5, because searches get dearer while seals are late, and that could feed on itself under overload.
 
 Execution slots were our first guess, and gained nothing that we could measure. In those runs the strong p99 was only 14 to 30 ms above the bounded p99, and the medians differ by 14. What remains is the backlog

@@ -15,12 +15,12 @@ many rows, and from the third round sent the whole mask. More of the lowest keys
 - The key index is a hash table, and has no order.
 - A sorted list of each region's rows costs four bytes a row and a sort at every load, for all collections, and deltas would leave it out of date. We did not build it.
 - One lowest key for each region is soon a deleted one, and then rules out nothing. We use it only to order the regions.
-- A [zone map](../internal/sealed/lowest.go) with the position of the lowest key of every 64 rows costs one byte for those rows, and only grows, like the columns. We chose it.
+- A [zone map](../internal/role/query/sealed/lowest.go) with the position of the lowest key of every 64 rows costs one byte for those rows, and only grows, like the columns. We chose it.
 
 Comparisons of the key in a filter also give a range, so an iterator's page tests the filter only on rows that may be in it. Scalar indexes are used only
 after 65,000 rows have been tested, so a query that ends sooner has none built.
 
-On the gateway, a short scan's [second round](../internal/gateway/lowest.go) asks for 4,096 keys and nothing else. The attributes and vectors of the rows chosen are read
+On the gateway, a short scan's [second round](../internal/role/gateway/lowest.go) asks for 4,096 keys and nothing else. The attributes and vectors of the rows chosen are read
 afterwards, since a vector may cost a read from the object store. The first version of this crashed gateways in the fault scenario `every-workload-in-a-storm`,
 because an iterator's copy of its view had no schema. The unit test had used an ordinary view, and now uses that copy.
 

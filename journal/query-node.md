@@ -1,8 +1,8 @@
 # The query node
 
 A query node must answer at exactly the view asked, while it loads the next, which may never be published. It must do so in about
-220 bytes a row, and on one core without loading spoiling the searches. `internal/sealed` is the loaded form of regions, with no
-goroutines of its own; `internal/query` follows views and runs the workers.
+220 bytes a row, and on one core without loading spoiling the searches. `internal/role/query/sealed` is the loaded form of regions, with no
+goroutines of its own; `internal/role/query` follows views and runs the workers.
 
 All timings here come from a shared 32-core machine whose load average was between 20 and 75. They are single runs. Trust the large
 differences only.

@@ -6,13 +6,13 @@ older retry got through ([bug 138](bug-138-retry-older-than-assumed.md)). A new 
 
 ## Design
 
-[lastwrite](../internal/lastwrite/lastwrite.go) keeps the last time of each deleted key, each call's fingerprint and each written key. An entry is 16 bytes: a time, and 62 or 63 bits
+[lastwrite](../internal/storage/lastwrite/lastwrite.go) keeps the last time of each deleted key, each call's fingerprint and each written key. An entry is 16 bytes: a time, and 62 or 63 bits
 of a SHA-256 digest. With a billion entries, about one fresh key in nine billion collides, and that costs a challenge.
 
 - **Writing.** Each seal stores its interval as sorted runs, and a drop stores the unsealed rest. So the log is never trimmed past what the store has. The leader merges
   runs every 20 s, until their number is logarithmic in the entries. Nothing is added to the log or to its snapshot.
 - **Reading.** A replica keeps runs of over 1 MB on its disk, and a digest and a checksum for every 256 entries in memory. Unsealed writes are indexed from the growing segment, if the tables have forgotten them.
-- **Deciding.** Only the leader consults the record, before it proposes, so replicas stay deterministic. The write [leaves the queue](../internal/shard/lookup.go) while another goroutine reads.
+- **Deciding.** Only the leader consults the record, before it proposes, so replicas stay deterministic. The write [leaves the queue](../internal/role/stream/shard/lookup.go) while another goroutine reads.
 - **Failing.** A record that cannot be read leaves the low-water mark to decide, at any age. A takedown waits for it for under half a second, and an insert for 3 s.
 - **Inheriting.** Deletes and calls are filed under the collection's name. Each shard of a later collection merges them into one run, whatever the number of shards was.
   Written keys are not inherited, so loading the same rows again conflicts with nothing.

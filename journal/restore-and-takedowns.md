@@ -18,7 +18,7 @@ The alternatives below were weighed on paper, and not measured.
 
 - *A checksum or count in the view* would show that something is missing, but not which interval, and views are deleted with a dropped collection.
 - *A chain of files, each naming the one before*, needs a writer that knows its predecessor. Any replica may seal, and a seal may be repeated with other bounds.
-- *A file for every sealed interval, even an empty one,* is what I built. The [reader](../internal/takedown/record.go) checks that each shard's
+- *A file for every sealed interval, even an empty one,* is what I built. The [reader](../internal/storage/takedown/record.go) checks that each shard's
   intact files cover the interval that it needs. Loss, damage and expiry are then all one thing, a gap with exact bounds. The cost is one small put
   for each shard and seal in a workload with no deletes; a workload with deletes paid that already.
 
@@ -47,7 +47,7 @@ meanwhile. The catalog therefore notes when the restore finished, and nothing ea
 - *Load under a hidden name and rename.* There is no rename, and a killed restore would leave an invisible collection that uses space.
 - *Refuse deletes in the source while the restore finishes.* That is exact, but a restore must never block a takedown.
 - *Keep the new collection closed, catch up, and then open it* is what I built. The command catches up from the record. The
-  [last step](../internal/admin/restore.go) runs in a gateway, which replays from its mirrors, opens the collection and replays again. If the command did that,
+  [last step](../internal/api/admin/restore.go) runs in a gateway, which replays from its mirrors, opens the collection and replays again. If the command did that,
   pausing or killing it between the steps would leave an open collection with a deleted row.
 
 The command must now keep each row's key and not only its digest, which is 24 more bytes a row and the string, if the key is one.

@@ -33,7 +33,7 @@ Two coordinators would have gone on for as long as the store stayed slow. The ch
 
 ## The changed checks
 
-- The new tests in `internal/gateway/challenge_test.go` play whole calls at many gaps, and are stricter than the single stories that they replace. None of them resent a delete, which hid the first fault above.
+- The new tests in `internal/role/gateway/challenge_test.go` play whole calls at many gaps, and are stricter than the single stories that they replace. None of them resent a delete, which hid the first fault above.
 - `TestARecordThatHasPassedServesOnceMore` tested a mechanism that is gone. `TestIdenticalNewCallsAllPass` and `TestAnAttemptThatAppliesAtOnceTakesNoCallsPlace` cover its purpose.
 - Each `@bug` mark that moved made a test required, and the open bug got a new test that fails.
 - Moving two workloads out of `test_ordinary_work_with_threads_of_one_client` did weaken that check. One is required again, through the proxy. The other is still expected to fail, under bug 148.

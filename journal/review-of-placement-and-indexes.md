@@ -6,7 +6,7 @@ Each figure is from one run on two cores of a busy machine.
 
 **Bug 168: rows were missed if one region was found damaged while another was being compacted.** That compaction had traced its centroids to the damaged region's,
 and later rows were placed without regard to those. In a constructed case with real index jobs, all 20 such rows were missed. It needs two regions with centroids for the same
-distant category, and did not show with ordinary rows and regions chosen at random. Damaged and overgrown regions now share [one rule](../internal/planner/outdated.go).
+distant category, and did not show with ordinary rows and regions chosen at random. Damaged and overgrown regions now share [one rule](../internal/role/coordinator/planner/outdated.go).
 The test is `TestRowsAreFoundIfAnotherRegionIsFoundDamagedDuringACompaction`.
 
 **Bug 158: no compaction was committed while regions kept becoming overgrown.** Each such region had every compaction begin again, without a limit. With the limit lowered to 4,000 rows,

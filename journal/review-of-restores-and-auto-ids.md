@@ -44,7 +44,7 @@ A backup that began just as another of the same idle collection ended could get 
 
 A second reviewer, who wrote neither change, read both against 624ed7e.
 
-**The fuzzer's `isDelayed` is as strict as it was.** At 624ed7e it matched the text of `snapshot.ErrSuperseded`, and it matches the same error now.
+**The fuzzer's `isDelayed` is as strict as it was.** At 624ed7e it matched the text of `shardclient.ErrSuperseded`, and it matches the same error now.
 No other error has either text. The fuzzer never asked what had caused such a refusal: it excused one for any insert, upsert or delete. So it accepts the same histories, apart from the wording.
 It still requires that a refused write changed nothing, and still fails a round in which more than 20 prompt calls are refused so.
 What has changed is the server, which now also returns this error for a held-up write that would undo a later upsert. The fuzzer cannot tell a needless refusal of a slow write from

@@ -9,7 +9,7 @@ We knew the first from arithmetic. No test showed any of it, because the largest
 
 ## How we measured
 
-[BenchmarkHugeTable](../internal/router/huge_test.go) builds 15,996,000 cells in 86,346 regions with the production code. Its centroids are rows of the synthetic catalogue, and its regions come from one k-means.
+[BenchmarkHugeTable](../internal/index/ivf/huge_test.go) builds 15,996,000 cells in 86,346 regions with the production code. Its centroids are rows of the synthetic catalogue, and its regions come from one k-means.
 Real centroids are means of rows, and real regions come from splits, which makes them [worse](routing-table.md#a-table-that-fits-in-no-cache). There are no rows, so it cannot measure recall. It reports the share of the 100 nearest
 cells that a route of about 800 includes, and how often a tag is the nearest cell. The reference for both is a search for 20,000 cells that scores every region.
 
@@ -30,7 +30,7 @@ These times are for finding regions only, on a busy shared machine. A tag opens 
 | Graph, with a beam of 64 or 450 | 188 | 0.997 | 910 | 0.999 |
 
 The graph reads 768 bytes from a random place for each candidate, where the table reads 100 in sequence. A graph on signs might close part of that gap, and we did not try one. It would still need repair under churn, and
-copying so that older views keep theirs. We kept the [second table](../internal/router/levels.go).
+copying so that older views keep theirs. We kept the [second table](../internal/index/ivf/levels.go).
 
 ## The result
 
@@ -44,7 +44,7 @@ This is one core of an otherwise idle virtual machine, without huge pages.
 | Cells probed, and the share of the nearest 100 among them | 797, 0.9508 | 797, 0.9508 |
 | A gateway's table for a view that replaces 4 regions | 438 ms | 27 ms |
 
-The last row is [BenchmarkNextView](../internal/atlas/atlas_test.go), before and after the change. Two runs on the shared machine gave 91 and 110 µs for a tag, and 1,200 and 1,455 µs for a route. With huge pages and nearly the same settings it gave 99 to 131 µs, and about 1,200.
+The last row is [BenchmarkNextView](../internal/storage/cellmap/atlas_test.go), before and after the change. Two runs on the shared machine gave 91 and 110 µs for a tag, and 1,200 and 1,455 µs for a route. With huge pages and nearly the same settings it gave 99 to 131 µs, and about 1,200.
 The table takes 14.4 GB. Encoding it took 59 s of CPU, which a gateway spreads over 32 readers, and grouping it took 2.9 s on one core.
 
 The table scans 13 × √regions × ∛n centroids for the n nearest regions. We tuned that on the shared machine, with huge pages, where times vary by a fifth from run to run:
@@ -78,7 +78,7 @@ Three earlier pairs had been slower after it, by 1 to 12%.
 
 ## From one view to the next
 
-The [cache](../internal/atlas/cache.go) walks the last table's regions beside the new view's. A new region joins the nearest group, and only groups that gain or lose a region are encoded again. A group is split at 256 regions and dissolved
+The [cache](../internal/storage/cellmap/cache.go) walks the last table's regions beside the new view's. A new region joins the nearest group, and only groups that gain or lose a region are encoded again. A group is split at 256 regions and dissolved
 under 32. Two gateways may therefore group the same regions differently. A row's tag is still found, since a query scans about three times as many centroids as a tag does.
 
 This let us delete the lookup of every file at each view, the map of regions, and compaction's comparison of each cell with every region, which now asks the table for the nearest 16.

@@ -42,7 +42,7 @@ the cell that a row was given is always probed by a query for the same vector.
 | 40,000 | 62 µs | 7 µs | 49 µs |
 | 640,000 | 1.2 ms | 17 µs | 95 µs |
 
-Those are from `go test -bench Table ./internal/router`, on made-up centres.
+Those are from `go test -bench Table ./internal/index/ivf`, on made-up centres.
 Recall has not been measured beyond 78,000 cells.
 
 ## How many cells for this query
@@ -164,11 +164,11 @@ prefetches themselves. They now run a fixed way ahead, the rerank is one kernel,
 
 **Regions are scored from four bits**, once their panels pass 256 KB. Reading a megabyte of panels was two thirds of a tag.
 A middle is so rough a guide to a region's cells that recall did not move. The first kernel unpacked both nibbles and was
-hardly faster; in the second the [whole byte](../internal/vector/kernel/sketch.go) stands for one coordinate. Tight clumps fall back on the panels.
+hardly faster; in the second the [whole byte](../internal/data/vector/kernel/sketch.go) stands for one coordinate. Tight clumps fall back on the panels.
 
 **Selection is cheaper**: a radix sort for long routes, and a cutoff that interpolates.
 
-**Regions are [opened in rings](../internal/router/spread.go)**, until fewer than one centre in 650 is among the likeliest. At effort 350:
+**Regions are [opened in rings](../internal/index/ivf/spread.go)**, until fewer than one centre in 650 is among the likeliest. At effort 350:
 
 | Open | Centres scanned | Recall |
 |---|---|---|
@@ -203,7 +203,7 @@ principal axes, and 4-bit codes for the rerank, might each save a tenth. Neither
 
 ### The mirror's share
 
-A search looked up each of its cells in each shard's [chains](../internal/growing/cells.go). With 45,000 rows in 65,536 chains, half
+A search looked up each of its cells in each shard's [chains](../internal/storage/growing/cells.go). With 45,000 rows in 65,536 chains, half
 were in use, though only 4% of cells had a row, so it mostly fetched other cells' rows. A bitmap of 256 KB a shard now comes first, with
 a region's cells side by side: 21 µs a shard became 7, and 5.5 became 4.8 at ten million rows. A [map of their own](growing-layout.md)
-for integer keys took the history from 6.1 µs a change to 3.5. Those are from `go test -bench . ./internal/growing`.
+for integer keys took the history from 6.1 µs a change to 3.5. Those are from `go test -bench . ./internal/storage/growing`.

@@ -6,7 +6,7 @@ sections that belong to its regions. Compaction wants everything that one region
 
 ## One container
 
-Seal, base and delta files share a layout (`internal/segment/file.go`): a 16-byte prefix, a directory, and parts. The prefix,
+Seal, base and delta files share a layout (`internal/storage/segment/file.go`): a 16-byte prefix, a directory, and parts. The prefix,
 the directory and each part have their own CRC32C, so any part can be fetched by range and verified alone.
 
 - **The directory comes first**, not last as in most column formats. The store's ranged read needs an offset, and a
@@ -20,7 +20,7 @@ the directory and each part have their own CRC32C, so any part can be fetched by
   quantiser can change without a new format, and a metric set after rows were sealed needs no rewrite from L2 to IP.
 - **No compression.** Nearly all the bytes are float32.
 
-`go test -bench Base ./internal/segment`, 50,000 rows of 128 dimensions, a store in memory, two cores of a shared machine, one run:
+`go test -bench Base ./internal/storage/segment`, 50,000 rows of 128 dimensions, a store in memory, two cores of a shared machine, one run:
 388 MB/s to write, which includes sorting by cell and the store's own copy, and 2,600 MB/s to read and verify.
 
 ## What a region holds

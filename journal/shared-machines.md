@@ -24,15 +24,15 @@ rate of inserts, and with the fraction of cells probed.
 ## What we changed
 
 **Calls within a process use no socket.** A node used to dial itself, and paid for system calls, checksums and up to 3 ms of batching each way.
-Now a [call](../internal/transport/local.go) runs its handler on the caller's goroutine. One-way messages keep a queue, because the state machines send them while holding locks.
+Now a [call](../internal/net/transport/local.go) runs its handler on the caller's goroutine. One-way messages keep a queue, because the state machines send them while holding locks.
 The body is still encoded and copied, so each role has one code path. A gateway also counts its own query node at half the price of another.
 
 **Compaction has low-priority threads and processors of its own.** Go has no priorities, preempts only after 10 ms, and polls the network only that often while
 all its processors are busy. A node may run as many compactions as it has cores, and the low priority of index nodes applied only if that was their sole role.
-[`cpu.Background`](../internal/cpu/cpu.go) locks each compaction or merge to a thread of niceness 5, and raises GOMAXPROCS by one while it runs. We preferred that to pauses inside
+[`cpu.Background`](../internal/base/cpu/cpu.go) locks each compaction or merge to a thread of niceness 5, and raises GOMAXPROCS by one while it runs. We preferred that to pauses inside
 k-means, which every new loop would have to remember, and to a child process, which would need an address and a supervisor. Under a CPU quota in place of whole cores, the extra threads may get the process throttled.
 
-**Growing rows have byte codes.** Nearly all of that search was waiting for the float32 vectors of rows that were too far away. A [code](../internal/growing/codes.go) of a byte for each dimension bounds
+**Growing rows have byte codes.** Nearly all of that search was waiting for the float32 vectors of rows that were too far away. A [code](../internal/storage/growing/codes.go) of a byte for each dimension bounds
 the distance from below, so the vector is read only for the few rows that might matter, and answers do not change. A mirror that is being searched takes about a quarter more memory.
 In a second profile, at 4,500 queries/s in place of 5,400, the growing side was 11% of a gateway. The bound is loose for data that lies far from the origin, which then gains nothing.
 

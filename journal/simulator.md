@@ -1,11 +1,11 @@
 # The simulator
 
-`internal/sim` runs a cluster in one goroutine from one seed: three or four stream nodes with up to three
+`internal/lab/sim` runs a cluster in one goroutine from one seed: three or four stream nodes with up to three
 shards, two or three gateways, two coordinators, two index nodes and three query nodes.
 
-    go test ./internal/sim                                   # the stories and 200 seeds
-    go test ./internal/sim -run Seeds -seeds 10000 -timeout 0
-    go test ./internal/sim -run Seeds -seed 7214 -seeds 1    # replay one, narrated
+    go test ./internal/lab/sim                                   # the stories and 200 seeds
+    go test ./internal/lab/sim -run Seeds -seeds 10000 -timeout 0
+    go test ./internal/lab/sim -run Seeds -seed 7214 -seeds 1    # replay one, narrated
     go test ./test/mutants -run Caught/by_simulator -plant -v -timeout 0
 
 A seed costs about 0.26 s of CPU. It replays exactly on one commit, which a test checks by hashing every

@@ -27,14 +27,14 @@ The options were compared on paper, and only the last was built.
 | The kernel's count of retransmissions | It sees loss well, but not delay or a starved process, and only on Linux |
 | Each stream node times pings to its peers and the gateways, and replicas compare the results | Chosen. It covers all of those causes with one number, and costs the same however many shards there are |
 
-Three details of the [pings](../internal/transport/link.go) matter. They are timed from when they were due, because a process that is stopped four fifths of the time
+Three details of the [pings](../internal/net/transport/link.go) matter. They are timed from when they were due, because a process that is stopped four fifths of the time
 would otherwise see only quick round trips. They have their own connection with one outstanding, because a busy connection repairs a loss
 in a few milliseconds and would hide it, whereas a lone packet always costs 200 ms. And after a late ping they go five times as often for 2 s, which
 dilutes a single stall and soon collects more evidence of a lasting fault.
 
 ## Deciding
 
-Each replica tells each peer its mean delay to the other voters plus that to the gateways, [leaving out](../internal/shard/slow.go) the link between the two.
+Each replica tells each peer its mean delay to the other voters plus that to the gateways, [leaving out](../internal/role/stream/shard/slow.go) the link between the two.
 Any third node that is slow then adds the same to both figures. The leader hands over when its figure has been over three times a follower's, plus 8 ms, for 250 ms.
 We reasoned those numbers out and did not tune them: 5% loss adds about 20 ms to the figure, and one stall of any length at most about 7.
 

@@ -1,7 +1,7 @@
 # Snapshots and ticks
 
-How a gateway chooses a query's timestamp (`internal/snapshot`), and how a shard makes that timestamp
-final (`internal/shard`). Deletes have [their own entry](takedown-leases.md).
+How a gateway chooses a query's timestamp (`internal/cluster/shardclient`), and how a shard makes that timestamp
+final (`internal/role/stream/shard`). Deletes have [their own entry](takedown-leases.md).
 
 ## One condition for four levels
 

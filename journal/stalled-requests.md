@@ -44,7 +44,7 @@ closes its connection. A stream buffers its whole window unasked, so the window 
 
 We wanted to use only gRPC's public API, and did not manage it. `RecvMsg` buffers a whole message out of sight. The alternative was to
 parse HTTP/2 frames in a wrapper round the socket, which cannot tell which handler a stream belongs to. One method of an internal type is still
-used, as an `io.Reader`, in [stream.go](../internal/milvus/stream.go).
+used, as an `io.Reader`, in [stream.go](../internal/api/milvus/stream.go).
 
 Protobuf requests over 2 KiB are measured against their descriptors before they are decoded, and the filter parser asks for memory as it goes.
 

@@ -82,7 +82,7 @@ The machine had a core to spare, but **the query nodes did not**. `tidewater up`
 
 | In a query node's trace of 6 s | Change |
 |---|---|
-| A delta, a load and a closing each paced itself to a third of a core, knowing nothing of the others. Loans had no pacing: we had counted on the round trips between pages, which loopback lacks | All upkeep [takes turns](../internal/sealed/pace.go) from one timetable, which leaves searches two thirds of the node |
+| A delta, a load and a closing each paced itself to a third of a core, knowing nothing of the others. Loans had no pacing: we had counted on the round trips between pages, which loopback lacks | All upkeep [takes turns](../internal/role/query/sealed/pace.go) from one timetable, which leaves searches two thirds of the node |
 | 49 collections, marking for 22% of the time. The heap is small on purpose, and each page lent or loaded was fresh garbage | Pages and base files reuse their memory. Garbage fell from 62 MB/s to 37, in one sample each |
 | A worker with a backlog never blocked, so Go left it running for 20 ms, and replies waited up to 68 ms to be written. Gateways then hedge, and visits rose from 1.5 a query to 1.9 | It yields each millisecond |
 | Adding and removing keys waited for memory, one at a time | Prefetching 32 took a pair from 360-440 ns to 180-190 |

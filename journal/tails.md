@@ -83,7 +83,7 @@ and two cases cannot show that. But the rest of the network works meanwhile, and
 | Send everything by two paths | Three times the messages, always |
 | Number the messages, and send them through a third node when acknowledgements stop | Kept. It lies wholly in the transport |
 
-The [detour](../internal/transport/detour.go) keeps the order and repeats nothing. That matters: a gateway counts refusals to
+The [detour](../internal/net/transport/detour.go) keeps the order and repeats nothing. That matters: a gateway counts refusals to
 know that a write did not apply, and a repeated refusal would fool it. Acknowledgements ride on the messages that go the other way.
 After 20 ms without one, a small scout goes by the same path, and 15 ms later by every relay. Messages are sent
 again only through a relay that has brought an answer. Our first design sent them blindly, and on paper a leader whose own
@@ -118,7 +118,7 @@ ready. That step now forbids detours too, and someone who had not written the ch
 A throttle alone would have made catching up worse. While a dead node's replicas are being replaced, each of its shards needs both
 survivors for every commit, and one's acknowledgements shared a connection with the entries that it was sending the other for a different shard.
 
-A fixed rate would cap a bulk load, so the [throttle](../internal/transport/throttle.go) allows 48 MB/s or four times a connection's
+A fixed rate would cap a bulk load, so the [throttle](../internal/net/transport/throttle.go) allows 48 MB/s or four times a connection's
 recent flow, and leaves loopback alone. Forced on there, it made a load of 3M rows take 15.4 s against 14.5, and 37.0 against 35.8 on a busier machine, side by side.
 Two earlier loads of 5M rows, run in turns, took 35 and 24 s against 24 and 22.
 

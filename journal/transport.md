@@ -5,7 +5,7 @@ per round trip first, and by latency second: a query has 80 ms to spend.
 
 ## Framed TCP against a gRPC stream, and how long to linger
 
-`go test -run - -bench Echo -benchtime 2s ./internal/transport` makes 600-byte calls at a fixed rate over
+`go test -run - -bench Echo -benchtime 2s ./internal/net/transport` makes 600-byte calls at a fixed rate over
 loopback, both ends in one process with `GOMAXPROCS=4`. The gRPC side was one long-lived stream with a raw
 codec, fixed windows and one message a call; it is in commit 27b37e9, and has since been removed. The
 machine was busy (load 13 to 27 on 32 cores). Process CPU a call in µs, two runs each:
@@ -39,7 +39,7 @@ A busy node now also sends all its calls on [one clock](batching.md).
 
 TCP is no help: a paused process's kernel still acknowledges, and after a partition the retransmission
 timer has backed off for seconds. Regular pings would cost gateways times query nodes, for ever.
-[pulse.go](../internal/transport/pulse.go) instead pings only after half a second of silence *while
+[pulse.go](../internal/net/transport/pulse.go) instead pings only after half a second of silence *while
 something is owed*, and gives up at 1.5 s (4 s on the bulk lane, where a break throws away long jobs). A
 receiver that hears without speaking says so unasked, because a ping may be stuck behind a long queue.
 Silence is counted in ticks, so that a node which was itself paused does not blame its peers.

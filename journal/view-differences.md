@@ -7,7 +7,7 @@ twice a second, and we suspected its bursts of stalling whole machines. Reading 
 - We knew that a compaction job carried a view. So did every seal and merge job, in the form of its list of regions.
 
 Only a few regions come and go in one view, but nearly all of them gain rows, so a list of changed regions would have listed them all.
-A [Diff](../internal/view/diff.go) spends one byte on a region that stays, saying how many rows it gained, and spells out the rest.
+A [Diff](../internal/storage/view/diff.go) spends one byte on a region that stays, saying how many rows it gained, and spells out the rest.
 It names the number and stamp that it starts from. A whole view is its Diff from view 0, so there is one encoding.
 
 ## How a difference reaches a node
@@ -20,18 +20,18 @@ It names the number and stamp that it starts from. A whole view is its Diff from
 | The record begins with the step from the view before, and the whole view follows | Kept |
 
 So publishing is still one put-if-absent, and no record depends on another. A follower reads the front of the
-[record](../internal/view/record.go) by range. If it is more than 8 views behind, or anything is amiss, it reads the whole.
+[record](../internal/storage/view/record.go) by range. If it is more than 8 views behind, or anything is amiss, it reads the whole.
 It looks for the block's tombstone after each range, since a coordinator that slept through a pruning can store a second record
 under an old number, whose step starts from the right stamp. Records in JSON are still read, but older programs cannot read the new ones.
 
-A job is [abridged](../internal/protocol/abridged.go) as it leaves the coordinator: it names the newest published view, and carries
+A job is [abridged](../internal/cluster/protocol/abridged.go) as it leaves the coordinator: it names the newest published view, and carries
 the Diff from that to its own regions, which for a seal are a draft's. The planner and the workers see whole jobs as before.
 
 ## Measured
 
 A synthetic view of 8,000 regions, 1,800 deltas and 1,000 nodes, in which 20 regions are rewritten and all gain rows. One core of a busy machine:
 
-    go test -run xx -bench 'Record|Adopt|Refile' -cpu 1 ./internal/view ./internal/gateway
+    go test -run xx -bench 'Record|Adopt|Refile' -cpu 1 ./internal/storage/view ./internal/role/gateway
 
 | For each view | Before | After |
 |---|---|---|

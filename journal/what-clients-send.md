@@ -32,8 +32,8 @@ So a server can know this much.
 [Guarantees](../docs/guarantees.md#resent-and-late-calls) has its four rules. A write takes up to three steps.
 
 1. The gateway sends it with the worst that its metadata allows: how late the attempt may be, and how old its call. The leader applies it
-   unless it would [undo something](../internal/protocol/guard.go) in that time. A repeat whose keys are as it left them undoes nothing.
-2. After a conflict the caller is [challenged](../internal/milvus/challenge.go). One gateway, chosen by the client's identifier, keeps the
+   unless it would [undo something](../internal/cluster/protocol/guard.go) in that time. A repeat whose keys are as it left them undoes nothing.
+2. After a conflict the caller is [challenged](../internal/api/milvus/challenge.go). One gateway, chosen by the client's identifier, keeps the
    record for all of them. If it cannot be reached, each keeps its own.
 3. A call that has shown that it is new and alive is sent again, with only what is certain of its age. A takedown that came over 200 ms
    after it was sent still stops it.

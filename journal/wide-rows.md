@@ -13,7 +13,7 @@ the change it made a base file of 36 MB; now none is over 12 MiB.
 
 ## What changed
 
-- A row [uses up](../internal/indexer/regions.go) one of a region's 64,000 places, or more if it is wider than 200 MiB / 64,000. Splitting and dissolving
+- A row [uses up](../internal/role/indexer/regions.go) one of a region's 64,000 places, or more if it is wider than 200 MiB / 64,000. Splitting and dissolving
   go by that weight, so regions of ordinary rows are drawn exactly as before. A single limit on rows, worked out from the mean width, would be
   wrong for a collection in which only some neighbourhoods are wide.
 - A split moves whole cells, and 256 rows of a megabyte would overfill a region by themselves. Cells are therefore drawn smaller until none has more than a quarter of a region's bytes.

@@ -12,7 +12,7 @@ while labels were being added, the first labelled node would have been asked to 
 
 ## Regions
 
-One rule was added to [placement](../internal/placement/zones.go): a region's copies are not all in one zone. Levelling and gathering never break it, and a region
+One rule was added to [placement](../internal/cluster/placement/zones.go): a region's copies are not all in one zone. Levelling and gathering never break it, and a region
 that breaks it is mended like one that lacks a copy. When both copies of a region move, the planner pairs each new owner with the old one whose departure keeps the rule.
 
 **Unequal zones.** A zone can hold only one of a region's two copies. If it has most of the cores, equal shares are impossible, and levelling would search for moves that do not exist.
@@ -23,7 +23,7 @@ the whole collection. The smaller zones take at most three times their share, wh
 out would turn the loss of one zone into the loss of all. Estimating memory in the planner would need every collection's size and the scalar indexes, so query nodes
 instead say when under a tenth of their memory is available, and are then given no more copies. Regions that are left with one copy also wait for most compactions. This has
 only been tested with stand-in figures. Moves were already bounded for each node. On a fake clock, losing 70 of 210 nodes cost 1,363 moves for a third of 4,000 copies, and views were at most 3.7 s apart.
-The floor was 34.5 s old at worst, because a large cluster [doubts a mass loss](../internal/planner/loss.go) for 20 s.
+The floor was 34.5 s old at worst, because a large cluster [doubts a mass loss](../internal/role/coordinator/planner/loss.go) for 20 s.
 
 **Speed.** `BenchmarkFourBillionRows` works out one layout of 86,000 regions on 600 nodes. These are single runs on a busy machine, and this work is done outside the planner's loop.
 
@@ -67,7 +67,7 @@ gateway with a third of the nodes paused, a search could then wait until the lin
 
 The simulator found a third, in one run of 400 (seed 1004): a bounded query waited 133 ms for an election, where the limit is 100. Its gateway had no lease. It had been paused for 1.9 s
 in the previous fault, had held up one delete as it stopped and another as it caught up, and so had been judged slow, which withholds leases for 3 s. That could happen without zones too, but needs
-a leader to fail just then. We first forgave the earlier delay after a second of silence, which passed but missed shorter pauses. We dropped that for a fix of the cause, found separately: a gateway that returns from a stall now [catches up](../internal/shard/lease.go) before it has a lease.
+a leader to fail just then. We first forgave the earlier delay after a second of silence, which passed but missed shorter pauses. We dropped that for a fix of the cause, found separately: a gateway that returns from a stall now [catches up](../internal/role/stream/shard/lease.go) before it has a lease.
 
 A later run of `zone-loss` failed too: three counts and exact searches waited 3.1 to 3.3 s, until their links to the partitioned zone broke. The logs do not say why their hedges did not help. Our reading is
 that the newest view had its only loaded copy of some region in that zone. Quick reads then turn to an older view, but slow ones never did, and a unit test reproduces that. Now they do, if one owner lacks the view and the other is silent.
@@ -86,6 +86,6 @@ Leases needed no change: a delete waits for all the lost gateways at once. All o
 
 ## The other roles
 
-Meta nodes, index nodes and gateways are where the operator puts them, so the coordinator only [reports](../internal/planner/risks.go) when one zone's loss would stop them. The eight index nodes that get a large
+Meta nodes, index nodes and gateways are where the operator puts them, so the coordinator only [reports](../internal/role/coordinator/planner/risks.go) when one zone's loss would stop them. The eight index nodes that get a large
 cluster's jobs are taken from each zone in turn, so some with a warm cache survive. A query node's second source of deltas is in another zone than its first. The key directory's two holders
 ignore zones, because losing both only makes a get ask every region for a while.

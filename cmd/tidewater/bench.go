@@ -18,9 +18,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/bench"
-	"github.com/parcelbright/tidewater/internal/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/lab/bench"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // The generator collects garbage seldom, since its pauses would be charged to the
@@ -304,7 +304,7 @@ func (o *benchOptions) resolveTarget(ctx context.Context) error {
 	target := &o.config.Target
 	target.Addresses = o.addresses
 	cores := target.Cores
-	caller, err := access.CallerFromEnv()
+	caller, err := auth.CallerFromEnv()
 	if err != nil {
 		return err
 	}

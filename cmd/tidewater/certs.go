@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/access"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 func certsCommand() *cobra.Command {
@@ -15,7 +15,7 @@ func certsCommand() *cobra.Command {
 		Example: "  tidewater certs secrets --hosts search.example.com,10.0.0.5",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := access.Create(args[0], hosts); err != nil {
+			if err := auth.Create(args[0], hosts); err != nil {
 				return err
 			}
 			say(cmd, "Start every node with --security %[1]s. Keep %[1]s/ca-key.pem off them.\n"+

@@ -10,16 +10,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/meeting"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/rendezvous"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 func checkCommand() *cobra.Command {
-	var config history.Config
+	var config checker.Config
 	var duration, healing time.Duration
 	var save, load string
-	var seat meeting.Seat
+	var seat rendezvous.Seat
 	cmd := &cobra.Command{
 		Use:   "check --address HOST:PORT,...",
 		Short: "Check every promise against a running cluster, while you break it",
@@ -30,9 +30,9 @@ func checkCommand() *cobra.Command {
 			"For a secured cluster, set TIDEWATER_CA and an admin TIDEWATER_TOKEN.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			var h *history.History
+			var h *checker.History
 			if load != "" {
-				h, err = history.Load(load)
+				h, err = checker.Load(load)
 			} else {
 				h, err = record(cmd.Context(), cmd.OutOrStdout(), config, seat, duration, healing)
 			}
@@ -42,7 +42,7 @@ func checkCommand() *cobra.Command {
 			if save != "" {
 				err = errors.Join(err, h.Save(save))
 			}
-			report := history.Check(h)
+			report := checker.Check(h)
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n%v\n", report.StallTable(), report)
 			if broken := report.Broken(); broken != 0 {
 				err = errors.Join(err, fmt.Errorf("broken: %v", broken))
@@ -70,19 +70,19 @@ func checkCommand() *cobra.Command {
 
 // record runs the clients and then the audit. If only the audit fails, it
 // returns the history too, and leaves the collection for inspection.
-func record(ctx context.Context, out io.Writer, config history.Config, seat meeting.Seat, duration, healing time.Duration) (*history.History, error) {
+func record(ctx context.Context, out io.Writer, config checker.Config, seat rendezvous.Seat, duration, healing time.Duration) (*checker.History, error) {
 	if config.Seed == 0 {
 		config.Seed = rand.Uint64()
 	}
 	var err error
-	if config.Caller, err = access.CallerFromEnv(); err != nil {
+	if config.Caller, err = auth.CallerFromEnv(); err != nil {
 		return nil, err
 	}
-	if config.Meeting, err = meeting.Open(ctx, seat); err != nil {
+	if config.Meeting, err = rendezvous.Open(ctx, seat); err != nil {
 		return nil, err
 	}
 	defer config.Meeting.Close()
-	r, err := history.Record(ctx, config)
+	r, err := checker.Record(ctx, config)
 	if err != nil {
 		return nil, err
 	}

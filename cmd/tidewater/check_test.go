@@ -7,9 +7,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
-	"github.com/parcelbright/tidewater/internal/ports/portstest"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/ports/portstest"
 )
 
 func TestACheckInPartsMergesTheirWrites(t *testing.T) {

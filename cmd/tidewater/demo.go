@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/demo"
+	"github.com/parcelbright/tidewater/internal/lab/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/api/admin"
 )
 
 const forceHelp = `Bring back every shard, or just those named, that is waiting for stream nodes

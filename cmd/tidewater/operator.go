@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/backup"
-	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/api/backup"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // These describe a flag that is passed to dialNode.
@@ -35,7 +35,7 @@ func dialNode(node string) (admin.Client, error) {
 	} else if err == nil {
 		node = manifest.Nodes[len(manifest.Nodes)-1].StatusURL
 	}
-	caller, err := access.CallerFromEnv()
+	caller, err := auth.CallerFromEnv()
 	return admin.NewClient(node, caller), err
 }
 

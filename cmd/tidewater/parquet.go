@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/archive"
-	"github.com/parcelbright/tidewater/internal/backup"
+	"github.com/parcelbright/tidewater/internal/api/backup"
+	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 )
 
 func exportCommand() *cobra.Command {
@@ -65,7 +65,7 @@ func importCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		file, err := archive.Open(in, info.Size())
+		file, err := parquetio.Open(in, info.Size())
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}

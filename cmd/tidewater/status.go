@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/console"
+	"github.com/parcelbright/tidewater/internal/api/console"
 )
 
 func statusCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/parcelbright/tidewater/internal/console"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/api/console"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/node"
 )
 

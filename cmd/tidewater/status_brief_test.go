@@ -4,9 +4,9 @@ import (
 	"io"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/console"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/api/console"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
 func TestBriefStatusFailsUntilSettled(t *testing.T) {

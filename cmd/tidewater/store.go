@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 func checkStoreCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 func upCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
-	"github.com/parcelbright/tidewater/internal/wait/waittest"
+	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 func start(t *testing.T, argv ...string) *exec.Cmd {

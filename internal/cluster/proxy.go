@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/transport"
-	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // A gateway that has lost the object store can read it through the meta and index nodes. If they have

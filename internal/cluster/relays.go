@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
 // maxRelays leaves a choice when one is the peer itself, and another is down.

@@ -3,8 +3,8 @@ package cluster
 import (
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 func TestRollCallFindsOnlyTheNodesThatAnswerIt(t *testing.T) {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/transport"
-	"github.com/parcelbright/tidewater/internal/view"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // If each query node read every view, and polled for it, the object store's load would

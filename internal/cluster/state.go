@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/view"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // Notices spreads the news that something has been published. It is a hint.

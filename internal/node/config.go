@@ -10,8 +10,8 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // Config is everything that an operator tells a node.
@@ -109,7 +109,7 @@ func (c *Config) defaultRoles() []string {
 func (c *Config) exposed() bool {
 	own, _ := split(c.Addr)
 	api, _ := split(c.API)
-	return !access.Loopback(own) || !access.Loopback(c.Bind) || c.has(meta.GatewayRole) && !access.Loopback(api)
+	return !auth.Loopback(own) || !auth.Loopback(c.Bind) || c.has(meta.GatewayRole) && !auth.Loopback(api)
 }
 
 // loopbackOnly reports whether the node trusts its callers because they are on this machine.

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/codec"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 // lockPatience is how long a node waits for its predecessor to finish exiting.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cpu"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
 )
 
 // The Go runtime collects only when the heap grows, or every two minutes, and

@@ -17,20 +17,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/blob"
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/api/console"
+	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/connlimit"
-	"github.com/parcelbright/tidewater/internal/console"
-	"github.com/parcelbright/tidewater/internal/cpu"
-	"github.com/parcelbright/tidewater/internal/gateway"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/panics"
-	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/recent"
-	"github.com/parcelbright/tidewater/internal/transport"
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/connlimit"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 // maxRefreshes is room for every gateway to change the catalog at once.
@@ -38,7 +38,7 @@ const maxRefreshes = 64
 
 type node struct {
 	Config
-	guard     *access.Guard
+	guard     *auth.Guard
 	log       *slog.Logger
 	metrics   *prometheus.Registry
 	panics    *panics.Monitor
@@ -68,7 +68,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err := c.complete(); err != nil {
 		return err
 	}
-	guard, err := access.Open(c.Security)
+	guard, err := auth.Open(c.Security)
 	if err != nil {
 		return fmt.Errorf("--security: %w", err)
 	}
@@ -180,7 +180,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	}
 	network.SetRelays(state.Relays)
 	p.network, p.state = network, state
-	store = recent.NewStore(store, network, p.meta.Members, n.metrics)
+	store = peercache.NewStore(store, network, p.meta.Members, n.metrics)
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics, Panics: n.panics}
 	p.disks = n.openDisks()
 	env.Disk, env.StoreDisk = p.disks.own, p.disks.store

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/ports"
-	"github.com/parcelbright/tidewater/internal/ports/portstest"
-	"github.com/parcelbright/tidewater/internal/shardlog"
-	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/net/ports"
+	"github.com/parcelbright/tidewater/internal/net/ports/portstest"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/raftlog"
 )
 
 func must(t *testing.T, err error) {
@@ -52,8 +52,8 @@ func TestAFolderStartsOnlyWithItsOwnStoreAndAddress(t *testing.T) {
 	fresh := func(*testing.T, string) {}
 	etcd := func(t *testing.T, dir string) { must(t, os.MkdirAll(filepath.Join(dir, "meta", "etcd"), 0o750)) }
 	log := func(t *testing.T, dir string) {
-		replica, err := shardlog.Open(t.Context(), shardlog.Config{
-			Shard: "1/0", Self: "a:10", Founders: ours, FS: shardlog.Dir(filepath.Join(dir, "stream", "shard-1-0")),
+		replica, err := raftlog.Open(t.Context(), raftlog.Config{
+			Shard: "1/0", Self: "a:10", Founders: ours, FS: raftlog.Dir(filepath.Join(dir, "stream", "shard-1-0")),
 			Store: blob.NewMemory(), Rand: rand.New(rand.NewPCG(1, 2)),
 		})
 		must(t, err)

@@ -6,16 +6,16 @@ import (
 	"net"
 	"sync/atomic"
 
-	"github.com/parcelbright/tidewater/internal/admin"
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/api/milvus"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/coordinator"
-	"github.com/parcelbright/tidewater/internal/gateway"
-	"github.com/parcelbright/tidewater/internal/indexer"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/milvus"
-	"github.com/parcelbright/tidewater/internal/protocol"
-	"github.com/parcelbright/tidewater/internal/query"
-	"github.com/parcelbright/tidewater/internal/stream"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/role/coordinator"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/role/indexer"
+	"github.com/parcelbright/tidewater/internal/role/query"
+	"github.com/parcelbright/tidewater/internal/role/stream"
 )
 
 // role is one of a node's jobs. Making one registers its message handlers.

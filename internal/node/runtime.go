@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/parcelbright/tidewater/internal/cpu"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
 )
 
 // indexNiceness gives an index node a third of a busy core's attention: enough

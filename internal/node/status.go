@@ -17,12 +17,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/connlimit"
-	"github.com/parcelbright/tidewater/internal/cpu"
-	"github.com/parcelbright/tidewater/internal/failpoint"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/connlimit"
 )
 
 // serveStatus serves the node's status, metrics and profiles until ctx ends.
@@ -41,17 +41,17 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 	admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	failpoint.Register(admin)
-	mux.Handle("/", n.guard.Require(access.Admin, admin))
+	mux.Handle("/", n.guard.Require(auth.Admin, admin))
 	// A web page must not be able to act through an operator's browser.
-	handler := http.NewCrossOriginProtection().Handler(n.guard.Require(access.Read, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.NewCrossOriginProtection().Handler(n.guard.Require(auth.Read, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := connlimit.FromRequest(r)
-		caller, _ := n.guard.Identify(access.TokenOf(r))
+		caller, _ := n.guard.Identify(auth.TokenOf(r))
 		conn.SetCaller(caller)
 		conn.Authenticated()
 		mux.ServeHTTP(w, r)
 	})))
 	if n.loopbackOnly() {
-		handler = access.RequireLoopbackHost(handler)
+		handler = auth.RequireLoopbackHost(handler)
 	}
 	server := &http.Server{
 		Handler: connlimit.Throttling(handler), ConnContext: l.ConnContext, MaxHeaderBytes: connlimit.MaxHeaderBytes, IdleTimeout: 2 * time.Minute,

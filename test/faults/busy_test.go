@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // A busy node holds its calls for a flush clock, paces its reads from clients, and shares connections
@@ -64,9 +64,9 @@ func (r *run) burst(ctx context.Context, gateway int) {
 	defer cancel()
 	var searches sync.WaitGroup
 	for i := range burstSearches {
-		service := history.BoundedQueries
+		service := checker.BoundedQueries
 		if i%4 == 0 {
-			service = history.StrongQueries
+			service = checker.StrongQueries
 		}
 		searches.Go(func() { r.load.Try(ctx, gateway, service) })
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // These scenarios strike while a gateway is on a detour or is losing its lease. Both

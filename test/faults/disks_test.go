@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 var (

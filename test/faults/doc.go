@@ -1,4 +1,4 @@
-// Package faults breaks clusters of real processes while package history keeps
+// Package faults breaks clusters of real processes while package checker keeps
 // them under load, and fails if any promise in docs/guarantees.md is broken.
 //
 // The scenarios measure time, so they want the machine to themselves, and run

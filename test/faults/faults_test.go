@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // fault is one thing that can go wrong. It lasts until the cluster is healed.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // withoutMajority marks a fault as leaving no shard a majority. Once the
@@ -18,8 +18,8 @@ func withoutMajority(f fault) fault {
 		time.Sleep(hold)
 		ctx, cancel := context.WithTimeout(r.Context(), recoveryTime)
 		defer cancel()
-		if c := r.load.Try(ctx, 0, history.Inserts); c.Outcome != history.Refused {
-			r.Errorf("BROKEN %v: during %q, %v was not refused: %s", history.Majority, f.name, c, c.Error)
+		if c := r.load.Try(ctx, 0, checker.Inserts); c.Outcome != checker.Refused {
+			r.Errorf("BROKEN %v: during %q, %v was not refused: %s", checker.Majority, f.name, c, c.Error)
 		}
 	}
 	return f
@@ -52,7 +52,7 @@ func oldDiskMajority(r *run) {
 			if disk == "old" {
 				forget = r.backUp(b)
 			}
-			r.await("writes on two replicas", func() bool { return r.load.Try(r.Context(), 0, history.Inserts).Outcome == history.OK })
+			r.await("writes on two replicas", func() bool { return r.load.Try(r.Context(), 0, checker.Inserts).Outcome == checker.OK })
 			time.Sleep(calm)
 			r.kill(a, b)
 			forget()

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/internal/workload"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 var (

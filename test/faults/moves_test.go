@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // drains begins to drain a node and at once breaks something, perhaps that node.
@@ -67,10 +67,10 @@ func regionsReshape(r *run) {
 		{kill.to(queryNode), kill.to(indexNode)}, {cutOff.to(queryNode), kill.to(coordinator)}, {pause.to(queryNode), kill.to(leader)},
 		{emptyDisk.to(queryNode), pause.to(coordinator)}, {kill.to(queryNode), pause.to(gateway)},
 	} {
-		next := r.rand.IntN(history.Neighbourhoods)
+		next := r.rand.IntN(checker.Neighbourhoods)
 		faults[0] = during(faults[0], 1500*time.Millisecond, func(ctx context.Context, r *run) {
 			next++
-			r.load.Empty(ctx, next%history.Neighbourhoods)
+			r.load.Empty(ctx, next%checker.Neighbourhoods)
 			_ = r.load.Compact(ctx, 0) // it may be cut off
 		})
 		r.suffer(longEnoughToMove, faults...)

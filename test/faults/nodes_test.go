@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 type nodes = []*local.Node

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 const (
@@ -36,10 +36,10 @@ type run struct {
 	*testing.T
 	*local.Cluster
 	dir    string
-	admin  access.Caller
+	admin  auth.Caller
 	web    *http.Client // for status ports
-	load   *history.Recorder
-	others []*history.Recorder // of further collections
+	load   *checker.Recorder
+	others []*checker.Recorder // of further collections
 	s3     *s3Setting          // or nil
 	rand   *rand.Rand
 	faults int
@@ -48,7 +48,7 @@ type run struct {
 	// prompt names the faults through which promise 14's limits on latency must hold.
 	prompt []string
 
-	current history.Fault
+	current checker.Fault
 	undo    []func()
 	mayDie  map[*local.Node]bool // any other node that exits has crashed
 	retired map[*local.Node]bool // healing leaves these down
@@ -95,9 +95,9 @@ func (r *run) start(s scenario) {
 	}
 	if *secure {
 		s.options.Security = filepath.Join(dir, "security")
-		r.must(access.Create(s.options.Security, nil))
+		r.must(auth.Create(s.options.Security, nil))
 	}
-	r.admin, err = access.CallerIn(s.options.Security, access.Admin)
+	r.admin, err = auth.CallerIn(s.options.Security, auth.Admin)
 	r.must(err)
 	r.web = r.admin.HTTP()
 	r.web.Timeout = time.Second
@@ -106,7 +106,7 @@ func (r *run) start(s scenario) {
 	r.Cluster, err = local.Start(ctx, s.options)
 	r.must(err)
 	r.Cleanup(func() { r.kill(r.Nodes...) })
-	r.load, err = history.Record(ctx, history.Config{
+	r.load, err = checker.Record(ctx, checker.Config{
 		Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: s.rows, Shards: s.shards, Slowdown: s.slowdown, TightBounds: s.tightBounds,
 		Workloads: s.workloads, Command: r.command(s.options.Security), Scratch: filepath.Join(dir, "backups"),
 	})
@@ -141,7 +141,7 @@ const overlapMark = " + "
 func (r *run) suffer(hold time.Duration, faults ...fault) {
 	r.checkDuplicates() // before a gateway's count dies with it
 	victims := r.choose(faults)
-	r.current = history.Fault{From: r.load.Now(), Single: len(faults) == 1 && faults[0].single}
+	r.current = checker.Fault{From: r.load.Now(), Single: len(faults) == 1 && faults[0].single}
 	for i, f := range faults {
 		if i > 0 {
 			r.current.Name += overlapMark
@@ -158,7 +158,7 @@ func (r *run) suffer(hold time.Duration, faults ...fault) {
 	r.heal()
 	r.current.Until = r.load.Now()
 	r.load.Note(r.current)
-	r.current = history.Fault{}
+	r.current = checker.Fault{}
 }
 
 // choose picks victims for each fault, apart from the others' where it can.
@@ -256,9 +256,9 @@ func (r *run) await(what string, done func() bool) {
 }
 
 // stuck returns the promises that a cluster breaks by not recovering.
-func (r *run) stuck() history.Promises {
+func (r *run) stuck() checker.Promises {
 	if r.current.BadDisk {
-		return history.Recovery | history.OldDisks
+		return checker.Recovery | checker.OldDisks
 	}
-	return history.Recovery
+	return checker.Recovery
 }

@@ -19,9 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/ports"
-	"github.com/parcelbright/tidewater/internal/ports/portstest"
+	"github.com/parcelbright/tidewater/internal/net/ports"
+	"github.com/parcelbright/tidewater/internal/net/ports/portstest"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 // Each request to the store is delayed by a random time between these.

@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // These scenarios run on an S3 store with latency. Beside the usual collection they have dozens of quiet ones,
@@ -41,7 +41,7 @@ type s3Setting struct {
 	paused     atomic.Bool
 	written    sync.Map // has the path of every request but a get, and so of every object that may exist
 	endpoints  []*endpoint
-	heavy      *history.Recorder
+	heavy      *checker.Recorder
 	heavyShard string
 }
 
@@ -83,17 +83,17 @@ func (r *run) addCollections() {
 	ctx, cancel := context.WithTimeout(r.Context(), 2*recoveryTime)
 	defer cancel()
 	add := func(count int, heavy bool) {
-		added, errs := make([]*history.Recorder, count), make([]error, count)
+		added, errs := make([]*checker.Recorder, count), make([]error, count)
 		var creating sync.WaitGroup
 		for i := range added {
-			config := history.Config{Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: 100, Shards: 1, Quiet: true, Heavy: heavy}
-			creating.Go(func() { added[i], errs[i] = history.Record(ctx, config) })
+			config := checker.Config{Gateways: r.Gateways, Caller: r.admin, Seed: r.rand.Uint64(), Rows: 100, Shards: 1, Quiet: true, Heavy: heavy}
+			creating.Go(func() { added[i], errs[i] = checker.Record(ctx, config) })
 		}
 		creating.Wait()
-		r.others = append(r.others, slices.DeleteFunc(added, func(other *history.Recorder) bool { return other == nil })...)
+		r.others = append(r.others, slices.DeleteFunc(added, func(other *checker.Recorder) bool { return other == nil })...)
 		err := errors.Join(errs...)
 		if err != nil {
-			r.Fatalf("BROKEN %v: with no fault, and beside %d others, a new collection took no rows: %v", history.Recovery, 1+len(r.others), err)
+			r.Fatalf("BROKEN %v: with no fault, and beside %d others, a new collection took no rows: %v", checker.Recovery, 1+len(r.others), err)
 		}
 	}
 	const atOnce = 4
@@ -182,7 +182,7 @@ func (r *run) awaitHeavyBytes(want int64) {
 	}
 }
 
-func errorOf(c *history.Call) string {
+func errorOf(c *checker.Call) string {
 	if c == nil {
 		return "none"
 	}

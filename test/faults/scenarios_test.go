@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // scenarios lists every scenario, the longest first so that the last ends soon.
@@ -213,10 +213,10 @@ func idle(r *run) {
 	r.load.Stop()
 	for range 3 {
 		time.Sleep(2 * time.Second)
-		for _, service := range []history.Service{history.BoundedQueries, history.StrongQueries} {
+		for _, service := range []checker.Service{checker.BoundedQueries, checker.StrongQueries} {
 			c := r.load.Try(r.Context(), 0, service)
 			if age := time.Since(time.UnixMilli(int64(c.Timestamp >> 18))); age.Abs() > time.Second {
-				r.Errorf("BROKEN %v: the snapshot of %v is %v from the wall clock %s", history.Snapshots, c, age, c.Error)
+				r.Errorf("BROKEN %v: the snapshot of %v is %v from the wall clock %s", checker.Snapshots, c, age, c.Error)
 			}
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // These scenarios hold promise 14: when one node is slow or lossy, latency is back within its
@@ -159,7 +159,7 @@ func slowEverywhere(r *run) {
 }
 
 // checkLatency judges the calls that were sent while a node had been slow for slowGrace.
-func (r *run) checkLatency(h *history.History) {
+func (r *run) checkLatency(h *checker.History) {
 	for _, f := range h.Faults {
 		if !slices.Contains(r.prompt, f.Name) {
 			continue
@@ -169,7 +169,7 @@ func (r *run) checkLatency(h *history.History) {
 		for _, kind := range slices.Sorted(maps.Keys(took)) {
 			slices.Sort(took[kind])
 			p99, limit := took[kind][(len(took[kind])*99+99)/100-1], queryLimit
-			if kind == string(history.Insert) || kind == string(history.Delete) {
+			if kind == string(checker.Insert) || kind == string(checker.Delete) {
 				limit = writeLimit
 			}
 			summary += fmt.Sprintf(" %s %d (of %d)", kind, p99.Milliseconds(), len(took[kind]))
@@ -185,18 +185,18 @@ func (r *run) checkLatency(h *history.History) {
 }
 
 // latencies returns how long the probes and the session searches took, by kind. A failure counts as a minute.
-func latencies(h *history.History, f history.Fault) map[string][]time.Duration {
+func latencies(h *checker.History, f checker.Fault) map[string][]time.Duration {
 	took := map[string][]time.Duration{}
 	for _, c := range h.Calls {
-		counts := c.Probe || c.Kind == history.Search && c.Level == history.Session
+		counts := c.Probe || c.Kind == checker.Search && c.Level == checker.Session
 		if !counts || c.Sent < f.Struck+slowGrace || c.Sent > f.Healed || slices.Contains(f.Gateways, c.Gateway) {
 			continue
 		}
 		kind, latency := string(c.Kind), c.Returned-c.Sent
-		if c.Kind == history.Search {
+		if c.Kind == checker.Search {
 			kind = string(c.Level)
 		}
-		if c.Outcome != history.OK {
+		if c.Outcome != checker.OK {
 			latency = time.Minute
 		}
 		took[kind] = append(took[kind], latency)

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // These scenarios strand a node where it has all that it needs to give a wrong

@@ -13,9 +13,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 var (
@@ -65,7 +65,7 @@ type scenario struct {
 	// tightBounds has bounded reads ask for snapshots that are a few milliseconds old at most.
 	tightBounds bool
 	// workloads run beside the usual clients.
-	workloads []history.Workload
+	workloads []checker.Workload
 }
 
 func (s scenario) in(suite string) bool {
@@ -86,7 +86,7 @@ func TestFaults(t *testing.T) {
 		*seed = rand.Uint64()
 	}
 	fmt.Printf("-seed %d\n", *seed)
-	totals, slots := &totals{gaps: map[string]history.Gaps{}, times: map[string]int{}}, make(chan struct{}, *clusters)
+	totals, slots := &totals{gaps: map[string]checker.Gaps{}, times: map[string]int{}}, make(chan struct{}, *clusters)
 	var running sync.WaitGroup
 	for _, s := range scenarios() {
 		if s.in(*suite) && !s.alone {
@@ -114,12 +114,12 @@ func TestFaults(t *testing.T) {
 type totals struct {
 	mu                            sync.Mutex // guards the rest
 	faults, calls, sought, missed int
-	varieties                     history.Varieties
-	gaps                          map[string]history.Gaps // the longest, by kind of fault
+	varieties                     checker.Varieties
+	gaps                          map[string]checker.Gaps // the longest, by kind of fault
 	times                         map[string]int
 }
 
-func (t *totals) add(faults int, report *history.Report) {
+func (t *totals) add(faults int, report *checker.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.faults, t.sought, t.missed = t.faults+faults, t.sought+report.Sought, t.missed+report.Missed
@@ -141,7 +141,7 @@ func (t *totals) add(faults int, report *history.Report) {
 }
 
 func (t *totals) String() string {
-	table := "\n" + history.GapHeader("Fault (times)")
+	table := "\n" + checker.GapHeader("Fault (times)")
 	for _, name := range slices.Sorted(maps.Keys(t.gaps)) {
 		table += t.gaps[name].Line(fmt.Sprintf("%s (%d)", name, t.times[name]))
 	}

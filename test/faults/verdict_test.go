@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/history"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // check stops the load and judges the record. It runs after a fatal error too.
@@ -24,7 +24,7 @@ func (r *run) check(s scenario, totals *totals) {
 		r.current.Healed, r.current.Until = max(r.current.Healed, r.current.Struck), h.End
 		h.Faults = append(h.Faults, r.current)
 	}
-	report := history.Check(h)
+	report := checker.Check(h)
 	totals.add(r.faults, report)
 	if report.Broken() != 0 {
 		r.Error(report)
@@ -32,7 +32,7 @@ func (r *run) check(s scenario, totals *totals) {
 	for _, f := range report.Faults {
 		for service, gap := range f.Gaps {
 			if slices.Contains(r.goesOn, f.Name) && gap.Longest > outageLimit {
-				r.Errorf("BROKEN back-pressure: %q stopped %v for %v: %s", f.Name, history.Service(service), gap.Longest, gap.Error)
+				r.Errorf("BROKEN back-pressure: %q stopped %v for %v: %s", f.Name, checker.Service(service), gap.Longest, gap.Error)
 			}
 		}
 	}
@@ -54,7 +54,7 @@ func (r *run) checkOthers() {
 	stopping.Wait()
 	for i, other := range r.others {
 		h := other.Finish()
-		report := history.Check(h)
+		report := checker.Check(h)
 		if report.Broken() != 0 {
 			r.Errorf("in further collection %d: %v", i, report)
 		}
@@ -78,7 +78,7 @@ func (r *run) checkLogs() {
 			r.Errorf("%s crashed:\n%s", n.Name, trace)
 		}
 		if line := miscount.Find(log); line != nil {
-			r.Errorf("BROKEN %v: %s logged: %s", history.RightRows, n.Name, line)
+			r.Errorf("BROKEN %v: %s logged: %s", checker.RightRows, n.Name, line)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (r *run) checkLocks() {
 		return
 	}
 	for _, address := range r.Gateways {
-		reply, err := access.Caller{TLS: r.admin.TLS}.HTTP().Post("https://"+address+"/v2/vectordb/collections/list", "application/json", nil)
+		reply, err := auth.Caller{TLS: r.admin.TLS}.HTTP().Post("https://"+address+"/v2/vectordb/collections/list", "application/json", nil)
 		r.must(err)
 		if r.must(reply.Body.Close()); reply.StatusCode != http.StatusUnauthorized {
 			r.Errorf("BROKEN security: %s answered a stranger with %s", address, reply.Status)
@@ -100,6 +100,6 @@ func (r *run) checkLocks() {
 // checkDuplicates makes sure that no gateway's last guard has hidden a duplicate.
 func (r *run) checkDuplicates() {
 	if n := r.metric("tidewater_merge_duplicates_total", r.WithRole("gateway")...); n > 0 {
-		r.Errorf("BROKEN %v: gateways dropped %v duplicates while merging", history.NoDuplicates, n)
+		r.Errorf("BROKEN %v: gateways dropped %v duplicates while merging", checker.NoDuplicates, n)
 	}
 }

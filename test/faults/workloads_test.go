@@ -10,16 +10,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/history"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/checker"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // workloadScenarios add clients that do more than insert, delete and search. The usual
 // clients run too and are held to promise 9, so a workload that stalls them fails its scenario.
 func workloadScenarios() []scenario {
-	only := func(w history.Workload) []history.Workload { return []history.Workload{w} }
-	all := []history.Workload{history.CatalogChanges, history.BulkDeletes, history.Iterators, history.Backups, history.SDKRetries}
+	only := func(w checker.Workload) []checker.Workload { return []checker.Workload{w} }
+	all := []checker.Workload{checker.CatalogChanges, checker.BulkDeletes, checker.Iterators, checker.Backups, checker.SDKRetries}
 	nothing := fault{"nothing", true, everyNode.victims, func(*run, nodes) {}}
 	common := []fault{nothing, pause.to(gateway), kill.to(leader), cutOff.to(gateway), kill.to(gateway), pause.to(leader)}
 	commonAnd := func(more ...fault) func(*run) { return inTurn(slices.Concat(common, more)...) }
@@ -27,24 +27,24 @@ func workloadScenarios() []scenario {
 		{name: "every-workload-in-a-storm", workloads: all, play: storm("stream", "stream", "gateway", "gateway", "query", "meta", "index")},
 		{name: "every-workload-overlapping", workloads: all, play: overlapping(8)},
 		{name: "vectors-in-the-store", noVectorCache: true, options: local.Options{Query: 4},
-			workloads: []history.Workload{history.BulkDeletes, history.Iterators, history.Backups}, play: func(r *run) {
+			workloads: []checker.Workload{checker.BulkDeletes, checker.Iterators, checker.Backups}, play: func(r *run) {
 				inTurn(nothing, kill.to(queryNode), pause.to(queryNode), kill.to(coordinator), kill.to(indexNode),
 					storeFails.to(queryNode), storeSlow.to(queryNode), storeFails.toAll(everyNode))(r)
 				outlast(kill.to(queryNode))(r) // Its regions move, and their new owners have no vectors either.
 			}},
-		{name: "catalog-changes", workloads: only(history.CatalogChanges), play: commonAnd(
+		{name: "catalog-changes", workloads: only(checker.CatalogChanges), play: commonAnd(
 			storeFails.to(gateway), storeFails.toAll(every("stream")), storeSlow.to(gateway), kill.to(coordinator), storeFails.toAll(everyNode))},
-		{name: "bulk-deletes", workloads: only(history.BulkDeletes), play: commonAnd(
+		{name: "bulk-deletes", workloads: only(checker.BulkDeletes), play: commonAnd(
 			kill.to(queryNode), kill.to(indexNode), storeFails.toAll(everyNode))},
-		{name: "iterators", workloads: only(history.Iterators), play: commonAnd(
+		{name: "iterators", workloads: only(checker.Iterators), play: commonAnd(
 			kill.to(queryNode), pause.to(queryNode), kill.to(coordinator), storeFails.toAll(everyNode))},
-		{name: "backups", workloads: only(history.Backups), play: commonAnd(
+		{name: "backups", workloads: only(checker.Backups), play: commonAnd(
 			kill.to(coordinator), kill.toAll(every("index")), storeFails.to(gateway), storeFails.toAll(everyNode))},
-		{name: "sdk-retries", workloads: only(history.SDKRetries), play: commonAnd(
+		{name: "sdk-retries", workloads: only(checker.SDKRetries), play: commonAnd(
 			cutOff.to(leader), pause.to(gateway), kill.to(queryNode), emptyDisk.to(leader), storeFails.toAll(everyNode))},
-		{name: "proxy-retries", workloads: only(history.ProxiedRetries), play: commonAnd(cutOff.to(leader))},
+		{name: "proxy-retries", workloads: only(checker.ProxiedRetries), play: commonAnd(cutOff.to(leader))},
 		// A resent delete is judged by reading its rows. Clients get few calls through an outage, so there are two.
-		{name: "sdk-retries-without-reads", workloads: only(history.SDKRetries), play: outlast(kill.toAll(every("query")), kill.toAll(every("query")))},
+		{name: "sdk-retries-without-reads", workloads: only(checker.SDKRetries), play: outlast(kill.toAll(every("query")), kill.toAll(every("query")))},
 		{name: "every-workload", quick: true, workloads: all, play: inTurn(
 			withoutTimeLimits(pause.to(gateway)), storeFails.to(gateway), withoutTimeLimits(kill.to(leader)))},
 	}
@@ -68,7 +68,7 @@ func (r *run) command(securityDir string) func(context.Context, ...string) error
 		cmd := exec.CommandContext(ctx, *binary, append(args, "--node", urls[int(turn.Add(1))%len(urls)])...)
 		cmd.WaitDelay = time.Second
 		if securityDir != "" {
-			cmd.Env = append(os.Environ(), "TIDEWATER_TOKEN="+r.admin.Token, "TIDEWATER_CA="+filepath.Join(securityDir, access.CAFile))
+			cmd.Env = append(os.Environ(), "TIDEWATER_TOKEN="+r.admin.Token, "TIDEWATER_CA="+filepath.Join(securityDir, auth.CAFile))
 		}
 		out, err := cmd.CombinedOutput()
 		if err != nil {
@@ -79,7 +79,7 @@ func (r *run) command(securityDir string) func(context.Context, ...string) error
 }
 
 // checkCoverage fails a scenario whose workloads never made some of the calls that they are there for.
-func (r *run) checkCoverage(workloads []history.Workload, coverage history.Coverage) {
+func (r *run) checkCoverage(workloads []checker.Workload, coverage checker.Coverage) {
 	if len(workloads) == 0 {
 		return
 	}

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/transport"
-	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // These scenarios lose a whole zone of three, and hold the other two to promise 9's times.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/wait"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 // action is one kind of step. Its weights say how often a worker and a background

@@ -12,8 +12,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/codec"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 // search is a search request. The checks work with distances, which are scores negated

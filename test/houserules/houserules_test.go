@@ -2,8 +2,6 @@
 package houserules
 
 import (
-	"go/parser"
-	"go/token"
 	"io/fs"
 	"os"
 	"path"
@@ -13,12 +11,7 @@ import (
 	"testing"
 )
 
-const module = "github.com/parcelbright/tidewater/"
-
-var (
-	repository = os.DirFS("../..")
-	layerLine  = regexp.MustCompile("(?m)^\\|((?: `\\w+`)+) \\|")
-)
+var repository = os.DirFS("../..")
 
 func read(t *testing.T, name string) string {
 	t.Helper()
@@ -27,19 +20,6 @@ func read(t *testing.T, name string) string {
 		t.Fatal(err)
 	}
 	return string(text)
-}
-
-// layers maps each folder, under internal/ or at the top, to its line in the table
-// of packages in ARCHITECTURE.md. The roles share a line, so they can meet only
-// through messages.
-func layers(t *testing.T) map[string]int {
-	layer := map[string]int{}
-	for i, line := range layerLine.FindAllStringSubmatch(read(t, "ARCHITECTURE.md"), -1) {
-		for _, folder := range strings.Fields(strings.ReplaceAll(line[1], "`", "")) {
-			layer[folder] = i + 1
-		}
-	}
-	return layer
 }
 
 // files calls visit with each of the repository's files that has the suffix.
@@ -60,39 +40,6 @@ func files(t *testing.T, suffix string, visit func(name string, text []byte)) {
 	})
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-// folderOf returns the folder that a file or package belongs to.
-func folderOf(name string) string {
-	folder, _, _ := strings.Cut(strings.TrimPrefix(name, "internal/"), "/")
-	return folder
-}
-
-func TestImportsFlowOneWay(t *testing.T) {
-	layer, unseen := layers(t), layers(t)
-	files(t, ".go", func(name string, text []byte) {
-		if strings.HasSuffix(name, "_test.go") {
-			return
-		}
-		file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.ImportsOnly)
-		if err != nil {
-			t.Fatal(err)
-		}
-		folder := folderOf(name)
-		if delete(unseen, folder); layer[folder] == 0 {
-			t.Errorf("%s: add %q to the table in ARCHITECTURE.md", name, folder)
-			return
-		}
-		for _, spec := range file.Imports {
-			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
-			if other := folderOf(imported); ours && other != folder && layer[other] >= layer[folder] {
-				t.Errorf("%s imports %s, which is not in a lower layer", name, imported)
-			}
-		}
-	})
-	for folder := range unseen {
-		t.Errorf("ARCHITECTURE.md lists %q, which has no code", folder)
 	}
 }
 

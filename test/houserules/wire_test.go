@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/failure"
-	"github.com/parcelbright/tidewater/internal/protocol"
-	reads "github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	reads "github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
 // messages are the bodies that nodes send one another.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 func TestKillingEverythingLosesNothing(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 // filter draws an expression, and says the same in Go. Between them they pass from

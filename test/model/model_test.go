@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/schema"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 // read makes a read at a random level, and returns its result with the rows that

@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
-	"github.com/parcelbright/tidewater/internal/meta"
-	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/internal/workload"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 func TestLargeLimitsOfWideVectorsAreAccurateAndStayOutOfTheSlowQueue(t *testing.T) {

@@ -23,119 +23,119 @@ func in(file, right, wrong string) []edit { return []edit{{file, right, wrong}} 
 
 // The mistakes that more than one bug makes.
 var (
-	earlyAck    = in("shardlog/write.go", "d.held[n].write <= d.synced", "true")
-	loseEvicted = in("indexer/compact.go", "Block: evicted}", "}; _ = evicted")
-	noQuorum    = in("shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
-	oldBarrier  = in("snapshot/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
-	noToken     = in("snapshot/snapshot.go", "h.time < want.Token", "false")
-	noLeaseWait = in("shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
-	noProof     = in("snapshot/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
-	oneVoucher  = in("snapshot/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
-	trustDisk   = in("shardlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
-	overlap     = edit{"gateway/search.go", "results[i], err = shard.Read(s.mask.frontier,", "floor, _ := shard.Bounds(); results[i], err = shard.Read(floor,"}
+	earlyAck    = in("storage/raftlog/write.go", "d.held[n].write <= d.synced", "true")
+	loseEvicted = in("role/indexer/compact.go", "Block: evicted}", "}; _ = evicted")
+	noQuorum    = in("role/stream/shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
+	oldBarrier  = in("cluster/shardclient/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
+	noToken     = in("cluster/shardclient/snapshot.go", "h.time < want.Token", "false")
+	noLeaseWait = in("role/stream/shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
+	noProof     = in("cluster/shardclient/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
+	oneVoucher  = in("cluster/shardclient/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
+	trustDisk   = in("storage/raftlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
+	overlap     = edit{"role/gateway/search.go", "results[i], err = shard.Read(s.mask.frontier,", "floor, _ := shard.Bounds(); results[i], err = shard.Read(floor,"}
 )
 
 var bugs = []bug{
 	{1, "acknowledge while the sync runs", "lost-majority", earlyAck},
 	{1, "compaction loses the rows it evicts", "handoff-races", loseEvicted},
 	{1, "acknowledge while the sync runs", simulator, earlyAck},
-	{1, "never sync", simulator, in("shardlog/wal.go", "err = file.Sync()", "err = nil")},
-	{1, "trim unsealed writes", simulator, in("shard/trim.go", "r.marks[n].time < needed", "needed > 0")},
+	{1, "never sync", simulator, in("storage/raftlog/wal.go", "err = file.Sync()", "err = nil")},
+	{1, "trim unsealed writes", simulator, in("role/stream/shard/trim.go", "r.marks[n].time < needed", "needed > 0")},
 	{1, "compaction loses the rows it evicts", simulator, loseEvicted},
 
 	{2, "join a barrier that began 20 ms ago", "handoff-races", oldBarrier},
-	{2, "compaction keeps dead rows", "handoff-races", in("segment/track.go", "!t.dead[n+i]", "true")},
+	{2, "compaction keeps dead rows", "handoff-races", in("storage/segment/track.go", "!t.dead[n+i]", "true")},
 	{2, "answer without a quorum", "stranded-leader", noQuorum},
-	{2, "locate keys by an earlier view", "handoff-races", in("directory/directory.go", "return e.stamp == stamp })", "return true })")},
+	{2, "locate keys by an earlier view", "handoff-races", in("role/gateway/keydir/directory.go", "return e.stamp == stamp })", "return true })")},
 	{2, "serve REST at Eventually", "stranded-gateway",
-		in("milvus/rest_entities.go", "return commonpb.ConsistencyLevel(level), nil", "_ = level; return commonpb.ConsistencyLevel_Eventually, nil")},
+		in("api/milvus/rest_entities.go", "return commonpb.ConsistencyLevel(level), nil", "_ = level; return commonpb.ConsistencyLevel_Eventually, nil")},
 	{2, "join a barrier that began 20 ms ago", simulator, oldBarrier},
 	{2, "answer without a quorum", stories, noQuorum},
 
 	{3, "ignore a bound under the default", "tight-bounds",
-		in("milvus/options.go", "o.bound = time.Duration(ms) * time.Millisecond", "o.bound = max(o.bound, time.Duration(ms)*time.Millisecond)")},
+		in("api/milvus/options.go", "o.bound = time.Duration(ms) * time.Millisecond", "o.bound = max(o.bound, time.Duration(ms)*time.Millisecond)")},
 	{3, "ignore the session token", "handoff-races", noToken},
-	{3, "trust a token that tracks no reads", "stranded-gateway", in("milvus/options.go", "o.tracksReads && guarantee != 0", "guarantee != 0")},
+	{3, "trust a token that tracks no reads", "stranded-gateway", in("api/milvus/options.go", "o.tracksReads && guarantee != 0", "guarantee != 0")},
 	{3, "ignore the bound", simulator,
-		in("snapshot/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-max(h.began, 0))", "want.Bound = max(want.Bound, time.Second)")},
+		in("cluster/shardclient/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-max(h.began, 0))", "want.Bound = max(want.Bound, time.Second)")},
 	{3, "ignore the session token", simulator, noToken},
 
-	{4, "overlap the two sides without the guard", "handoff-races", []edit{overlap, {"gateway/merge.go", "; twice {", "; twice && false {"}}},
+	{4, "overlap the two sides without the guard", "handoff-races", []edit{overlap, {"role/gateway/merge.go", "; twice {", "; twice && false {"}}},
 	{4, "overlap the two sides behind the guard", "handoff-races", []edit{overlap}},
-	{4, "keep a row that a delta replaces", simulator, in("segment/track.go", "r.key == c.Key", "r.key == c.Key && r.row%8 != 7")},
+	{4, "keep a row that a delta replaces", simulator, in("storage/segment/track.go", "r.key == c.Key", "r.key == c.Key && r.row%8 != 7")},
 
-	{5, "acknowledge an insert once proposed", "stranded-leader", in("shard/leader.go", "l.stamped, l.proposals = e.time,",
+	{5, "acknowledge an insert once proposed", "stranded-leader", in("role/stream/shard/leader.go", "l.stamped, l.proposals = e.time,",
 		"for _, w := range p.waiters { if !w.takedown { l.tell(w.gateway, w.outcome) } }; l.stamped, l.proposals = e.time,")},
-	{5, "never say that a write was refused", "lost-majority", in("snapshot/write.go", "return p.doubts > 0", "return p.doubts >= 0")},
+	{5, "never say that a write was refused", "lost-majority", in("cluster/shardclient/write.go", "return p.doubts > 0", "return p.doubts >= 0")},
 	{5, "call a doubtful write refused", simulator,
-		in("snapshot/write.go", "outcome.Verdict > protocol.InDoubt", "outcome.Verdict >= protocol.InDoubt")},
+		in("cluster/shardclient/write.go", "outcome.Verdict > protocol.InDoubt", "outcome.Verdict >= protocol.InDoubt")},
 
 	{6, "acknowledge a delete at once", "delete-lag", noLeaseWait},
 	{6, "answer after the lease has ended", "stranded-gateway",
-		in("snapshot/snapshot.go", "(leased || want.Bound > DefaultBound)", "true")},
-	{6, "show rows deleted after the snapshot", "delete-lag", in("gateway/merge.go", "return fate.Takedown != 0 ||", "return")},
+		in("cluster/shardclient/snapshot.go", "(leased || want.Bound > DefaultBound)", "true")},
+	{6, "show rows deleted after the snapshot", "delete-lag", in("role/gateway/merge.go", "return fate.Takedown != 0 ||", "return")},
 	{6, "a region misses the deletes during its compaction", "delete-lag",
-		in("sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
+		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
-		in("milvus/delete_filter.go", "d.deleteKeys(ctx, keys, at)", "d.deleteKeys(ctx, keys[map[bool]int{false: 1}[whole]:], at)")},
+		in("api/milvus/delete_filter.go", "d.deleteKeys(ctx, keys, at)", "d.deleteKeys(ctx, keys[map[bool]int{false: 1}[whole]:], at)")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},
-	{6, "a new leader does not wait", simulator, in("shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
-	{6, "lease before the log has the gateway", simulator, in("shard/lease.go", "g.standing == registered &&", "")},
+	{6, "a new leader does not wait", simulator, in("role/stream/shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
+	{6, "lease before the log has the gateway", simulator, in("role/stream/shard/lease.go", "g.standing == registered &&", "")},
 	{6, "leave a gateway out of the log", simulator,
-		in("shard/leader.go", "e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)", "p.joined = append(p.joined, g)")},
-	{6, "use a lease before its feed", simulator, in("snapshot/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
-	{6, "count a lease from its arrival", simulator, in("snapshot/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now")},
-	{6, "use a lease that is vouched for, and over", simulator, in("snapshot/snapshot.go", "leased := now < h.leased &&", "leased :=")},
+		in("role/stream/shard/leader.go", "e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)", "p.joined = append(p.joined, g)")},
+	{6, "use a lease before its feed", simulator, in("cluster/shardclient/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
+	{6, "count a lease from its arrival", simulator, in("cluster/shardclient/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now")},
+	{6, "use a lease that is vouched for, and over", simulator, in("cluster/shardclient/snapshot.go", "leased := now < h.leased &&", "leased :=")},
 	{6, "use a lease with no proof that it stands", simulator, noProof},
 	{6, "use a lease with no proof that it stands", "stranded-gateway", noProof},
-	{6, "give no notice", simulator, in("shard/revoke.go", "now.Elapsed+noticeWait", "now.Elapsed")},
-	{6, "give notice before the revocation commits", simulator, in("shard/leader.go", "g.revocable = false", "g.revocable = false; l.giveNotice(now, g)")},
-	{6, "vouch despite an applied revocation", simulator, in("shard/revoke.go", "x.time > ask.Since", "false")},
-	{6, "vouch despite an uncommitted revocation", simulator, in("shard/revoke.go", "e.time > ask.Since", "false")},
+	{6, "give no notice", simulator, in("role/stream/shard/revoke.go", "now.Elapsed+noticeWait", "now.Elapsed")},
+	{6, "give notice before the revocation commits", simulator, in("role/stream/shard/leader.go", "g.revocable = false", "g.revocable = false; l.giveNotice(now, g)")},
+	{6, "vouch despite an applied revocation", simulator, in("role/stream/shard/revoke.go", "x.time > ask.Since", "false")},
+	{6, "vouch despite an uncommitted revocation", simulator, in("role/stream/shard/revoke.go", "e.time > ask.Since", "false")},
 	{6, "believe one voucher", simulator, oneVoucher},
 	{6, "believe one voucher", "ignorant-witnesses", oneVoucher},
 	{6, "use a lease with no proof that it stands", "interrupted-revocations", noProof},
 	{6, "acknowledge a delete at once", "stuttering-gateways", noLeaseWait},
-	{otherRule, "keep to a relay that has stopped", "lost-relays", in("transport/strand.go", "} else if via != s.via {", "} else if s.via == \"\" {")},
-	{6, "count a voucher from its arrival", simulator, in("snapshot/vouch.go", "voucher{from, v.Asked,", "voucher{from, now,")},
-	{6, "ask about revocations after the feed", simulator, in("snapshot/vouch.go", "Since: l.since", "Since: l.have()")},
-	{6, "confirm a change of definition once it commits", drops, in("shard/leader.go", "var held []waiter", "endFences(p.fences, true); p.fences = nil; var held []waiter")},
-	{6, "leave the epoch out of the feed", drops, in("shard/feed.go", ", Epoch: l.epoch", "")},
-	{6, "answer after hearing of a drop", drops, in("snapshot/machine.go", "m.close(ErrDropped)", "")},
-	{1, "take writes after a drop", drops, in("shard/admit.go", "if l.dropping() {", "if false {")},
-	{9, "ask nobody to vouch", simulator, in("snapshot/barrier.go", "m.doubted = now", "m.doubted = 0")},
-	{9, "revoke when no gateway is ahead", simulator, in("shard/revoke.go", "reached > t.overdue", "reached >= 0")},
+	{otherRule, "keep to a relay that has stopped", "lost-relays", in("net/transport/strand.go", "} else if via != s.via {", "} else if s.via == \"\" {")},
+	{6, "count a voucher from its arrival", simulator, in("cluster/shardclient/vouch.go", "voucher{from, v.Asked,", "voucher{from, now,")},
+	{6, "ask about revocations after the feed", simulator, in("cluster/shardclient/vouch.go", "Since: l.since", "Since: l.have()")},
+	{6, "confirm a change of definition once it commits", drops, in("role/stream/shard/leader.go", "var held []waiter", "endFences(p.fences, true); p.fences = nil; var held []waiter")},
+	{6, "leave the epoch out of the feed", drops, in("role/stream/shard/feed.go", ", Epoch: l.epoch", "")},
+	{6, "answer after hearing of a drop", drops, in("cluster/shardclient/machine.go", "m.close(ErrDropped)", "")},
+	{1, "take writes after a drop", drops, in("role/stream/shard/admit.go", "if l.dropping() {", "if false {")},
+	{9, "ask nobody to vouch", simulator, in("cluster/shardclient/barrier.go", "m.doubted = now", "m.doubted = 0")},
+	{9, "revoke when no gateway is ahead", simulator, in("role/stream/shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
-		in("gateway/read.go", "Snapshot: shared.snapshot,", "Snapshot: hlc.At(time.Now()),")},
-	{7, "show a sealed row that was replaced", "handoff-races", in("gateway/merge.go", "|| sealed && fate.Changed", "")},
-	{7, "skip a gap in the feed", simulator, in("snapshot/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
+		in("role/gateway/read.go", "Snapshot: shared.snapshot,", "Snapshot: hlc.At(time.Now()),")},
+	{7, "show a sealed row that was replaced", "handoff-races", in("role/gateway/merge.go", "|| sealed && fate.Changed", "")},
+	{7, "skip a gap in the feed", simulator, in("cluster/shardclient/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
 
-	{8, "tag a whole call by its first row", "handoff-races", in("gateway/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
-	{8, "trust the tag of a rewritten region", "handoff-races", in("gateway/route.go", "if found ||", "if found || true ||")},
+	{8, "tag a whole call by its first row", "handoff-races", in("role/gateway/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
+	{8, "trust the tag of a rewritten region", "handoff-races", in("role/gateway/route.go", "if found ||", "if found || true ||")},
 
-	{9, "hold elections after 2 s", "time-tick-stall", in("shardlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
-	{9, "hedge a search after 2 s", "one-of-each", in("gateway/scatter.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},
-	{9, "wait 2 s for a silent leader", simulator, in("snapshot/link.go", "patience = 200 *", "patience = 2000 *")},
+	{9, "hold elections after 2 s", "time-tick-stall", in("storage/raftlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
+	{9, "hedge a search after 2 s", "one-of-each", in("role/gateway/scatter.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},
+	{9, "wait 2 s for a silent leader", simulator, in("cluster/shardclient/link.go", "patience = 200 *", "patience = 2000 *")},
 
 	{10, "trust an old disk", "old-disk-majority", trustDisk},
 	{10, "found a shard again on an empty disk", "old-disk-majority",
-		in("shardlog/open.go", "recorded, err = r.cfg.Store.Get(ctx, name)", "first, err = true, nil")},
+		in("storage/raftlog/open.go", "recorded, err = r.cfg.Store.Get(ctx, name)", "first, err = true, nil")},
 	{10, "ignore a frame's checksum", simulator,
-		in("shardlog/frame.go", "== codec.Checksum(body)", "== codec.Checksum(body) || true")},
+		in("storage/raftlog/frame.go", "== codec.Checksum(body)", "== codec.Checksum(body) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
-	{11, "ignore the Go SDK's retry header", "every-workload", in("milvus/retry.go", "if call.retries > 0 {", "if false {")},
-	{11, "take every pymilvus call for a new one", "every-workload", in("milvus/retry.go", "	case pythonSDK:", "	case sdks:")},
-	{11, "ignore how long a request was delayed", "every-workload", in("milvus/retry.go", "call.sendTime = millis(sendTime)", "")},
-	{11, "apply no delete made during a restore", "every-workload", in("backup/restore.go", "def, p.deletedSinceLoad)", "def, nil)")},
-	{2, "delete by filter whatever has changed", "every-workload", in("shard/condition.go", "if !state.changed {", "if true {")},
-	{7, "take a new snapshot for each page", "every-workload", in("gateway/iterator.go", "if q.pinned == 0 {", "if true {")},
-	{6, "hide no later delete from an iterator", "every-workload", in("gateway/pins.go", "if len(c.Deletes) == 0 {", "if true {")},
-	{otherRule, "tell no log of a change of index", "catalog-changes", in("milvus/collection.go", "c.Epoch++", "")},
+	{11, "ignore the Go SDK's retry header", "every-workload", in("api/milvus/retry.go", "if call.retries > 0 {", "if false {")},
+	{11, "take every pymilvus call for a new one", "every-workload", in("api/milvus/retry.go", "	case pythonSDK:", "	case sdks:")},
+	{11, "ignore how long a request was delayed", "every-workload", in("api/milvus/retry.go", "call.sendTime = millis(sendTime)", "")},
+	{11, "apply no delete made during a restore", "every-workload", in("api/backup/restore.go", "def, p.deletedSinceLoad)", "def, nil)")},
+	{2, "delete by filter whatever has changed", "every-workload", in("role/stream/shard/condition.go", "if !state.changed {", "if true {")},
+	{7, "take a new snapshot for each page", "every-workload", in("role/gateway/iterator.go", "if q.pinned == 0 {", "if true {")},
+	{6, "hide no later delete from an iterator", "every-workload", in("role/gateway/pins.go", "if len(c.Deletes) == 0 {", "if true {")},
+	{otherRule, "tell no log of a change of index", "catalog-changes", in("api/milvus/collection.go", "c.Epoch++", "")},
 
-	{otherRule, "ignore a range's far end", "time-tick-stall", in("milvus/bounds.go", "if !o.radius.set {", "if true {")},
-	{otherRule, "forget retry IDs at an election", simulator, in("shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},
+	{otherRule, "ignore a range's far end", "time-tick-stall", in("api/milvus/bounds.go", "if !o.radius.set {", "if true {")},
+	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
-	{otherRule, "stamp by the wall clock alone", simulator, in("shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(len(p.waiters))")},
+	{otherRule, "stamp by the wall clock alone", simulator, in("role/stream/shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(len(p.waiters))")},
 }

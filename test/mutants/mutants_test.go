@@ -116,14 +116,14 @@ func (b bug) runScenario(t *testing.T, suite string) []string {
 // simulate returns the failures of seeds with the bug, up to one that names its promise.
 func (b bug) simulate(t *testing.T) (failures []string) {
 	program := filepath.Join(t.TempDir(), "sim")
-	goTool(t, "test", "-c", "-vet=off", "-overlay", b.overlay(t), "-o", program, "./internal/sim")
+	goTool(t, "test", "-c", "-vet=off", "-overlay", b.overlay(t), "-o", program, "./internal/lab/sim")
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	test := map[string]string{simulator: "TestSeeds", stories: "TestStories", drops: "TestDrops"}[b.checker]
 	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", test, "-test.cpu", "3", "-seeds", seeds)
 	out, err := run.StdoutPipe()
 	must(t, err)
-	run.Dir, run.Stderr = filepath.Join(root, "internal/sim"), run.Stdout
+	run.Dir, run.Stderr = filepath.Join(root, "internal/lab/sim"), run.Stdout
 	must(t, run.Start())
 	for lines := bufio.NewScanner(out); ctx.Err() == nil && lines.Scan(); {
 		if failure := seedFailure.FindString(lines.Text()); failure != "" {

@@ -15,11 +15,11 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/backup"
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/hlc"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/api/backup"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 var small = local.Options{Stream: 1, Query: 1, Index: 1}

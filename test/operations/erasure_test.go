@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/codec"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // eraseWithin is the least limit that docs/operations.md says can be kept.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/transport"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
 func TestAFailedLogDiskIsReportedAndReplacedAndCanReturn(t *testing.T) {

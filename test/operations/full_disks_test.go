@@ -14,9 +14,9 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/disk"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/meta"
+	"github.com/parcelbright/tidewater/internal/base/disk"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // inMountNamespace reports whether the test may mount file systems. If not, it has run

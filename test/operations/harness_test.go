@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // patience is far longer than anything here should take.
@@ -27,7 +27,7 @@ type site struct {
 	*local.Cluster
 	t      *testing.T
 	client *client.Client
-	caller access.Caller
+	caller auth.Caller
 }
 
 func start(t *testing.T, o local.Options) *site {
@@ -35,10 +35,10 @@ func start(t *testing.T, o local.Options) *site {
 	s := &site{t: t}
 	o.Security, o.Meta, o.Gateways = t.TempDir(), 1, 1
 	o.Env = append([]string{"TIDEWATER_SEAL=500,200ms"}, o.Env...)
-	s.check(access.Create(o.Security, nil))
+	s.check(auth.Create(o.Security, nil))
 	s.Cluster = localtest.Start(t, o)
 	var err error
-	s.caller, err = access.CallerIn(o.Security, access.Admin)
+	s.caller, err = auth.CallerIn(o.Security, auth.Admin)
 	s.check(err)
 	s.client, err = client.DialTLS(s.caller.TLS, s.caller.Token, s.Gateways...)
 	s.check(err)
@@ -55,7 +55,7 @@ func (s *site) check(err error) {
 
 func (s *site) try(args ...string) (string, error) {
 	cmd := exec.CommandContext(s.t.Context(), s.Nodes[0].Argv[0], append(args, "--node", s.Nodes[0].StatusURL)...)
-	cmd.Env = append(os.Environ(), "TIDEWATER_TOKEN="+s.caller.Token, "TIDEWATER_CA="+filepath.Join(s.Security, access.CAFile))
+	cmd.Env = append(os.Environ(), "TIDEWATER_TOKEN="+s.caller.Token, "TIDEWATER_CA="+filepath.Join(s.Security, auth.CAFile))
 	out, err := cmd.CombinedOutput()
 	s.t.Logf("$ tidewater %s\n%s", strings.Join(args, " "), out)
 	return string(out), err

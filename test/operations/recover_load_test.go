@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // The leader survives, so it holds every acknowledged write, and none may be lost.

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/admin"
-	"github.com/parcelbright/tidewater/internal/blob"
-	"github.com/parcelbright/tidewater/internal/catalog"
-	"github.com/parcelbright/tidewater/internal/segment"
-	"github.com/parcelbright/tidewater/internal/view"
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // The formats that are private to one package are tested there: docs/operations.md lists them.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/local"
+	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
 // The harness has one meta node and one gateway, which no placement can make safe.

@@ -141,7 +141,7 @@ def test_import_does_not_mangle_binary_columns(up):
 def test_import_of_32_bit_deltas_from_duckdb(up):
     """DuckDB has delta-encoded a column of 32-bit hashes in 33 bits. The import stores the file's numbers, or refuses
     the file and writes nothing. It accepts a file of 30-bit hashes."""
-    k, files = up(), Path(__file__).resolve().parents[2] / "internal/archive/testdata"
+    k, files = up(), Path(__file__).resolve().parents[2] / "internal/storage/parquetio/testdata"
     create(client := k.client())
     for bits in (32, 30):
         done = k.cli("import", "c", files / f"duckdb-{bits}-bit-hashes.parquet", check=False)

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/parcelbright/tidewater/internal/read"
-	"github.com/parcelbright/tidewater/internal/router"
-	"github.com/parcelbright/tidewater/internal/schema"
-	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/internal/workload"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/ivf"
+	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 const (
@@ -52,12 +52,12 @@ func divide(source *workload.Synthetic) [][]uint64 {
 	for n := range uint64(*regions * regionSample) {
 		sample = source.AppendRow(sample, n)
 	}
-	middles, _ := router.Partition(sample, dim, router.Options{RowsPerCell: regionSample})
-	var pieces []*router.Piece
+	middles, _ := ivf.Partition(sample, dim, ivf.Options{RowsPerCell: regionSample})
+	var pieces []*ivf.Piece
 	for some := range slices.Chunk(middles, middlesPerPiece*dim) {
-		pieces = append(pieces, router.NewPiece(dim, some))
+		pieces = append(pieces, ivf.NewPiece(dim, some))
 	}
-	table, homes := router.NewTable(vector.L2, pieces), make([]int32, *rows/thinning)
+	table, homes := ivf.NewTable(vector.L2, pieces), make([]int32, *rows/thinning)
 	inParallel(len(homes), func(n int) {
 		var row [dim]float32
 		p := table.Nearest(source.AppendRow(row[:0], uint64(n)))
@@ -79,7 +79,7 @@ func (d *data) cluster(source *workload.Synthetic, members [][]uint64) [][][]flo
 		for _, n := range members[r] {
 			vectors = source.AppendRow(vectors, n)
 		}
-		centres, of := router.Partition(vectors, dim, router.Options{RowsPerCell: router.RowsPerCell / thinning})
+		centres, of := ivf.Partition(vectors, dim, ivf.Options{RowsPerCell: ivf.RowsPerCell / thinning})
 		d.Centres[r], cells[r] = centres, make([][]float32, len(centres)/dim)
 		for i, cell := range of {
 			cells[r][cell] = append(cells[r][cell], vectors[i*dim:][:dim]...)
@@ -112,10 +112,10 @@ func (d *data) findNeighbours(source *workload.Synthetic, cells [][][]float32) {
 	})
 }
 
-func (d *data) table() *router.Table {
-	pieces := make([]*router.Piece, len(d.Centres))
-	inParallel(len(pieces), func(r int) { pieces[r] = router.NewPiece(dim, d.Centres[r]) })
-	return router.NewTable(vector.L2, pieces)
+func (d *data) table() *ivf.Table {
+	pieces := make([]*ivf.Piece, len(d.Centres))
+	inParallel(len(pieces), func(r int) { pieces[r] = ivf.NewPiece(dim, d.Centres[r]) })
+	return ivf.NewTable(vector.L2, pieces)
 }
 
 func inParallel(n int, do func(i int)) {

@@ -23,8 +23,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/parcelbright/tidewater/internal/router"
-	"github.com/parcelbright/tidewater/internal/workload"
+	"github.com/parcelbright/tidewater/internal/index/ivf"
+	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 var (
@@ -70,7 +70,7 @@ func main() {
 
 type bench struct {
 	*data
-	tables []*router.Table
+	tables []*ivf.Table
 }
 
 func (b *bench) tag(source *workload.Synthetic) {
@@ -80,7 +80,7 @@ func (b *bench) tag(source *workload.Synthetic) {
 		vectors = source.AppendRow(vectors, 1<<40+n)
 	}
 	var distance float32
-	took := b.time(calls, func(t *router.Table, call int) {
+	took := b.time(calls, func(t *ivf.Table, call int) {
 		for row := range slices.Chunk(vectors[call*rowsPerCall*dim:][:rowsPerCall*dim], dim) {
 			distance += t.Nearest(row).Distance / (passes * calls * rowsPerCall)
 		}
@@ -89,14 +89,14 @@ func (b *bench) tag(source *workload.Synthetic) {
 }
 
 func (b *bench) route(effort float64) {
-	var probes []router.Probe
-	took := b.time(len(b.Queries)/4, func(t *router.Table, i int) { probes = t.Route(b.Queries[i], effort, probes[:0]) })
+	var probes []ivf.Probe
+	took := b.time(len(b.Queries)/4, func(t *ivf.Table, i int) { probes = t.Route(b.Queries[i], effort, probes[:0]) })
 	var found, sought, cells, regions float64
 	for i, query := range b.Queries {
 		probes = b.tables[0].Route(query, effort, probes[:0])
 		for _, row := range b.Neighbours[i] {
 			home := b.tables[0].Nearest(row)
-			if sought++; slices.ContainsFunc(probes, func(p router.Probe) bool { return p.Region == home.Region && p.Cell == home.Cell }) {
+			if sought++; slices.ContainsFunc(probes, func(p ivf.Probe) bool { return p.Region == home.Region && p.Cell == home.Cell }) {
 				found++
 			}
 		}
@@ -114,7 +114,7 @@ const passes = 6
 
 // time returns the microseconds of CPU for one of n calls. It takes the best pass
 // over each stretch of calls, which leaves out most of a busy machine's noise.
-func (b *bench) time(n int, call func(t *router.Table, i int)) float64 {
+func (b *bench) time(n int, call func(t *ivf.Table, i int)) float64 {
 	const stretch = 50
 	best := slices.Repeat([]time.Duration{time.Hour}, n/stretch)
 	for pass := range passes {

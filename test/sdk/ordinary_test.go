@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 )
 
 // Nothing here is a retry, though most calls repeat an earlier one to the byte.

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 // Where "make test" installs the SDKs.
@@ -71,8 +71,8 @@ func TestStockClients(t *testing.T) {
 func TestStockClientsWithTLSAndTokens(t *testing.T) {
 	require(t, python)
 	dir := t.TempDir()
-	created := access.Create(dir, nil)
-	admin, err := access.CallerIn(dir, access.Admin)
+	created := auth.Create(dir, nil)
+	admin, err := auth.CallerIn(dir, auth.Admin)
 	if err := errors.Join(created, err); err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func TestStockClientsWithTLSAndTokens(t *testing.T) {
 
 	t.Setenv("TIDEWATER_SECURITY", dir)
 	run(t, gateways, python, "-m", "unittest", "-v", "secured_test")
-	testREST(t, gateways, "https", "--cacert", filepath.Join(dir, access.CAFile), "-H", "Authorization: Bearer "+admin.Token)
+	testREST(t, gateways, "https", "--cacert", filepath.Join(dir, auth.CAFile), "-H", "Authorization: Bearer "+admin.Token)
 }
 
 func TestVectorDBBench(t *testing.T) {

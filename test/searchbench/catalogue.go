@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cell"
-	"github.com/parcelbright/tidewater/internal/router"
+	"github.com/parcelbright/tidewater/internal/index/ivf"
+	"github.com/parcelbright/tidewater/internal/index/rabitq"
 )
 
 // compactions is how often every row is routed afresh and every region then
@@ -16,8 +16,8 @@ const compactions = 3
 // catalogue is the data, indexed.
 type catalogue struct {
 	*data
-	table   *router.Table
-	indexes []*cell.Index
+	table   *ivf.Table
+	indexes []*rabitq.Index
 }
 
 // region is some rows and their cells.
@@ -36,7 +36,7 @@ func buildCatalogue(d *data) *catalogue {
 	}
 	parallel(len(regions), func(r int) { regions[r].findCentres(d) })
 
-	c := &catalogue{data: d, table: d.tableOf(regions), indexes: make([]*cell.Index, len(regions))}
+	c := &catalogue{data: d, table: d.tableOf(regions), indexes: make([]*rabitq.Index, len(regions))}
 	spent := parallel(len(regions), func(r int) { c.indexes[r] = regions[r].encode(d) })
 	var bytes int64
 	for _, x := range c.indexes {
@@ -52,8 +52,8 @@ func perRow(spent time.Duration) float64 { return spent.Seconds() * 1e6 / float6
 // cluster begins with one cell a region, drawn from a sample of the rows.
 func (d *data) cluster() []uint32 {
 	const sampling = 20
-	coarse, _ := router.Partition(d.vectors[:*rows/sampling**dim], *dim,
-		router.Options{Metric: d.metric, RowsPerCell: *regionRows / sampling})
+	coarse, _ := ivf.Partition(d.vectors[:*rows/sampling**dim], *dim,
+		ivf.Options{Metric: d.metric, RowsPerCell: *regionRows / sampling})
 	var regions []region
 	for centre := range slices.Chunk(coarse, *dim) {
 		regions = append(regions, region{centres: centre})
@@ -79,10 +79,10 @@ func (d *data) cluster() []uint32 {
 	return places
 }
 
-func (d *data) tableOf(regions []region) *router.Table {
-	pieces := make([]*router.Piece, len(regions))
-	parallel(len(regions), func(r int) { pieces[r] = router.NewPiece(*dim, regions[r].centres) })
-	return router.NewTable(d.metric, pieces)
+func (d *data) tableOf(regions []region) *ivf.Table {
+	pieces := make([]*ivf.Piece, len(regions))
+	parallel(len(regions), func(r int) { pieces[r] = ivf.NewPiece(*dim, regions[r].centres) })
+	return ivf.NewTable(d.metric, pieces)
 }
 
 func (r *region) partition(d *data) {
@@ -90,7 +90,7 @@ func (r *region) partition(d *data) {
 	for _, row := range r.rows {
 		vectors = append(vectors, d.row(int(row))...)
 	}
-	r.centres, r.cells = router.Partition(vectors, *dim, router.Options{Metric: d.metric, RowsPerCell: *rowsPerCell, Warm: r.centres})
+	r.centres, r.cells = ivf.Partition(vectors, *dim, ivf.Options{Metric: d.metric, RowsPerCell: *rowsPerCell, Warm: r.centres})
 }
 
 func (r *region) members() (byCell [][]uint32) {
@@ -117,8 +117,8 @@ func (r *region) findCentres(d *data) {
 	}
 }
 
-func (r *region) encode(d *data) *cell.Index {
-	x := cell.New(d.metric, *dim, r.centres)
+func (r *region) encode(d *data) *rabitq.Index {
+	x := rabitq.New(d.metric, *dim, r.centres)
 	for c, members := range r.members() {
 		for _, row := range members {
 			x.Add(c, row, d.row(int(row)))

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/internal/vector/kernel"
-	"github.com/parcelbright/tidewater/internal/workload"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 // data is a catalogue, some queries, and each query's true neighbours.

@@ -22,10 +22,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/parcelbright/tidewater/internal/cell"
-	"github.com/parcelbright/tidewater/internal/router"
-	"github.com/parcelbright/tidewater/internal/vector"
-	"github.com/parcelbright/tidewater/internal/workload"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/ivf"
+	"github.com/parcelbright/tidewater/internal/index/rabitq"
+	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 var (
@@ -39,7 +39,7 @@ var (
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
 	queries     = flag.Int("queries", 2000, "held-out queries")
-	rowsPerCell = flag.Int("cell", router.RowsPerCell, "mean rows a cell")
+	rowsPerCell = flag.Int("cell", ivf.RowsPerCell, "mean rows a cell")
 	regionRows  = flag.Int("region", 40_000, "mean rows a region")
 	efforts     = flag.String("efforts", "50,100,150,200", "efforts to try")
 	// -cpuprofile shows where a search's time goes; neither its gain nor its overhead was measured. It is off because
@@ -76,14 +76,14 @@ func main() {
 // searcher does for one query what a gateway and a query node do between them.
 type searcher struct {
 	*catalogue
-	cells   cell.Searcher
-	probes  []router.Probe
+	cells   rabitq.Searcher
+	probes  []ivf.Probe
 	byOwner [][]uint32
 	owners  []int
 	routing time.Duration
 }
 
-func (s *searcher) search(query []float32, effort float64) []cell.Hit {
+func (s *searcher) search(query []float32, effort float64) []rabitq.Hit {
 	start := time.Now()
 	s.probes = s.table.Route(query, effort, s.probes[:0])
 	s.routing += time.Since(start)
@@ -112,7 +112,7 @@ func (c *catalogue) measure(effort float64) {
 	s := searcher{catalogue: c, byOwner: make([][]uint32, len(c.indexes))}
 	var found, regions, cells, scanned, reranked, read int
 	var passes []time.Duration
-	answers := make([]cell.Hit, *queries**k)
+	answers := make([]rabitq.Hit, *queries**k)
 	for range 3 {
 		start := threadTime()
 		for q := range *queries {

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/internal/access"
-	"github.com/parcelbright/tidewater/internal/local"
-	"github.com/parcelbright/tidewater/internal/local/localtest"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
 func must[T any](value T, err error) T {
@@ -30,27 +30,27 @@ func must[T any](value T, err error) T {
 
 func secrets(t *testing.T) string {
 	dir := t.TempDir()
-	must(0, access.Create(dir, nil))
+	must(0, auth.Create(dir, nil))
 	return dir
 }
 
 type secured struct {
 	*local.Cluster
 	// callers holds one for each level, and at 0 one with another cluster's admin token.
-	callers   [access.Admin + 1]access.Caller
-	elsewhere *access.Guard
+	callers   [auth.Admin + 1]auth.Caller
+	elsewhere *auth.Guard
 }
 
 func TestASecuredCluster(t *testing.T) {
 	dir, other := secrets(t), secrets(t)
 	s := secured{
 		Cluster:   localtest.Start(t, local.Options{Security: dir, Query: 1, Index: 1, Gateways: 1}),
-		elsewhere: must(access.Open(other)),
+		elsewhere: must(auth.Open(other)),
 	}
-	for level := access.Read; level <= access.Admin; level++ {
-		s.callers[level] = must(access.CallerIn(dir, level))
+	for level := auth.Read; level <= auth.Admin; level++ {
+		s.callers[level] = must(auth.CallerIn(dir, level))
 	}
-	s.callers[0] = access.Caller{TLS: s.callers[access.Read].TLS, Token: must(access.CallerIn(other, access.Admin)).Token}
+	s.callers[0] = auth.Caller{TLS: s.callers[auth.Read].TLS, Token: must(auth.CallerIn(other, auth.Admin)).Token}
 
 	t.Run("the API goes by the token", s.testAPI)
 	t.Run("status ports go by the token", s.testStatus)
@@ -60,36 +60,36 @@ func TestASecuredCluster(t *testing.T) {
 
 func (s *secured) testAPI(t *testing.T) {
 	ctx := t.Context()
-	for level := access.Admin; level <= access.Admin; level-- { // down to 0
+	for level := auth.Admin; level <= auth.Admin; level-- { // down to 0
 		c := must(client.DialTLS(s.callers[level].TLS, s.callers[level].Token, s.Gateways...))
 		defer c.Close()
-		expect := func(call string, need access.Level, err error) {
+		expect := func(call string, need auth.Level, err error) {
 			denied := errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "permission denied")
 			if level >= need && err != nil || level < need && !denied {
 				t.Errorf("%s at level %d: %v", call, level, err)
 			}
 		}
 		_, err := client.Create[int64](ctx, c, client.Spec{Name: fmt.Sprint("by", int(level)), Dim: 1})
-		expect("create", access.Admin, err)
-		rows, err := client.Open[int64](ctx, c, fmt.Sprint("by", int(access.Admin)))
-		if expect("describe", access.Read, err); err != nil {
+		expect("create", auth.Admin, err)
+		rows, err := client.Open[int64](ctx, c, fmt.Sprint("by", int(auth.Admin)))
+		if expect("describe", auth.Read, err); err != nil {
 			continue
 		}
 		_, err = rows.Insert(ctx, client.Row[int64]{Key: 1, Vector: []float32{1}})
-		expect("insert", access.Write, err)
-		expect("flush", access.Write, rows.Flush(ctx))
+		expect("insert", auth.Write, err)
+		expect("flush", auth.Write, rows.Flush(ctx))
 		_, err = rows.Search(ctx, []float32{1}, 1, client.Options{})
-		expect("search", access.Read, err)
+		expect("search", auth.Read, err)
 		_, err = rows.Delete(ctx, 2)
-		expect("delete", access.Write, err)
-		expect("compact", access.Admin, rows.Compact(ctx))
+		expect("delete", auth.Write, err)
+		expect("compact", auth.Admin, rows.Compact(ctx))
 	}
 	if reply := exchange(must(net.Dial("tcp", s.Gateways[0])), "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"); reply != "" {
 		t.Errorf("the API answered plain text with %q", reply)
 	}
 }
 
-func (s *secured) get(level access.Level, n *local.Node, path string) (int, string) {
+func (s *secured) get(level auth.Level, n *local.Node, path string) (int, string) {
 	reply := must(s.callers[level].HTTP().Get(n.URL(path)))
 	defer reply.Body.Close()
 	return reply.StatusCode, string(must(io.ReadAll(reply.Body)))
@@ -97,8 +97,8 @@ func (s *secured) get(level access.Level, n *local.Node, path string) (int, stri
 
 func (s *secured) testStatus(t *testing.T) {
 	for _, n := range s.Nodes {
-		for path, need := range map[string]access.Level{"/status": access.Read, "/metrics": access.Read, "/debug/pprof/": access.Admin} {
-			for level := range access.Admin + 1 {
+		for path, need := range map[string]auth.Level{"/status": auth.Read, "/metrics": auth.Read, "/debug/pprof/": auth.Admin} {
+			for level := range auth.Admin + 1 {
 				if code, _ := s.get(level, n, path); (code == http.StatusOK) != (level >= need) {
 					t.Errorf("%s%s at level %d: %d", n.Name, path, level, code)
 				}
@@ -149,8 +149,8 @@ func (s *secured) testPeers(t *testing.T) {
 func (s *secured) testSecrecy(t *testing.T) {
 	shown := string(must(os.ReadFile(filepath.Join(s.Dir, "cluster.json"))))
 	for _, n := range s.Nodes {
-		_, status := s.get(access.Read, n, "/status")
-		_, metrics := s.get(access.Read, n, "/metrics")
+		_, status := s.get(auth.Read, n, "/status")
+		_, metrics := s.get(auth.Read, n, "/metrics")
 		shown += status + metrics + string(must(os.ReadFile(filepath.Join(s.Dir, "logs", n.Name+".log"))))
 	}
 	for level, caller := range s.callers {

@@ -1,7 +1,7 @@
-// Kernelgen writes the x86-64 assembly of internal/vector/kernel, where each
+// Kernelgen writes the x86-64 assembly of internal/data/vector/kernel, where each
 // routine is documented beside its plain Go twin. Run it with
 //
-//	go generate ./internal/vector/kernel
+//	go generate ./internal/data/vector/kernel
 package main
 
 import (

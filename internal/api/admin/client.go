@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+)
+
+// Client talks to one node.
+type Client struct {
+	web *http.Client
+	url string
+}
+
+// NewClient returns a client of the node with that status URL.
+func NewClient(statusURL string, caller auth.Caller) Client {
+	return Client{web: caller.HTTP()}.at(statusURL)
+}
+
+func (c Client) at(statusURL string) Client {
+	c.url = strings.TrimSuffix(strings.TrimSuffix(statusURL, "/"), "/status")
+	return c
+}
+
+// Of returns a client of another node.
+func (c Client) Of(node meta.Member) Client { return c.at(node.StatusURL) }
+
+// Members returns the cluster's nodes, dead ones too.
+func (c Client) Members(ctx context.Context) (members []meta.Member, err error) {
+	err = c.Ask(ctx, http.MethodGet, "/members", &members)
+	return members, err
+}
+
+// Find returns the first of the cluster's members that matches, and a client of it.
+func (c Client) Find(ctx context.Context, what string, match func(meta.Member) bool) (meta.Member, Client, error) {
+	members, err := c.Members(ctx)
+	if i := slices.IndexFunc(members, match); i >= 0 {
+		return members[i], c.Of(members[i]), nil
+	}
+	return meta.Member{}, c, cmp.Or(err, failure.NotFound.Errorf("there is no %s among %d nodes", what, len(members)))
+}
+
+// Ask makes a request that has no body, of any path on the status port, and
+// decodes the JSON reply into answer.
+func (c Client) Ask(ctx context.Context, method, path string, answer any) error {
+	return c.send(ctx, method, path, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(answer) })
+}
+
+func (c Client) send(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := c.web.Do(request)
+	if err != nil {
+		return failure.Unavailable.Errorf("%w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return fmt.Errorf("%s: %s", c.url, bytes.TrimSpace(why))
+	}
+	return read(response.Body)
+}
+
+// call puts the reply's answer in *answer, and shows visit each chunk of data.
+func (c Client) call(ctx context.Context, route string, request, answer any, visit func(chunk) error) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, http.MethodPost, root+version+"/"+route, body, func(body io.Reader) (err error) {
+		for in := gob.NewDecoder(body); err == nil; {
+			var next chunk
+			switch err = in.Decode(&next); {
+			case err != nil:
+				return failure.Unknown.Errorf("the reply of %s broke off: %w", c.url, err)
+			case next.Err != "":
+				return next.Code.With(next.Err)
+			case next.End:
+				return nil
+			case next.Answer:
+				err = json.Unmarshal(next.Data, answer)
+			case visit != nil:
+				err = visit(next)
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,108 @@
+// Package admin is what an operator's commands say to a node's status port, and
+// how the node answers: draining, recovering shards, and moving whole collections in and out.
+//
+// Invariant: rows come in through the log, like any write, and go out from one
+// published view, so at one timestamp.
+package admin
+
+import (
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// The routes lie under root, and each begins with the version.
+const (
+	root    = "/admin/"
+	version = "v1"
+)
+
+// maxRequest is far above a batch of rows.
+const maxRequest = 64 << 20
+
+// Server answers on one node.
+type Server struct {
+	cluster.Node
+	ClusterID string
+	Gateway   *gateway.Gateway // or nil
+	Replicas  func() int       // how many log replicas are here; nil without the stream role
+	// EtcdMembers lists the embedded etcd's members. It is nil with an external etcd.
+	EtcdMembers []string
+
+	history catalog.History
+}
+
+// A reply is a stream of chunks. One holds its answer as JSON, and any others
+// hold data. The last has End set, so a broken stream is never taken as whole.
+type chunk struct {
+	Answer bool
+	Data   []byte
+	Done   float64 // the share of the whole that has now been sent
+	End    bool
+	Code   failure.Code
+	Err    string
+}
+
+type reply struct{ out *gob.Encoder }
+
+func (r reply) answer(v any) error {
+	data, err := json.Marshal(v)
+	return errors.Join(err, r.out.Encode(chunk{Answer: true, Data: data}))
+}
+
+func (r reply) data(data []byte, done float64) error {
+	return r.out.Encode(chunk{Data: data, Done: done})
+}
+
+// Handler returns the routes under /admin/. Only an admin may be let through to it.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	route := func(name string, here bool, serve func(context.Context, *json.Decoder, reply) error) {
+		mux.HandleFunc("POST "+root+version+"/"+name, func(w http.ResponseWriter, r *http.Request) {
+			out, err := reply{gob.NewEncoder(w)}, failure.NotServed.Errorf("%s is not a gateway", s.Name)
+			if here {
+				err = serve(r.Context(), json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)), out)
+			}
+			end := chunk{End: true}
+			if err != nil {
+				end.Code, end.Err = failure.CodeOf(err), err.Error()
+			}
+			_ = out.out.Encode(end) // fails only if the asker has gone
+		})
+	}
+	route("drain", true, decoded(s.drain))
+	route("recover", true, decoded(s.recoverShards))
+	route("recover-etcd", true, decoded(s.recoverEtcd))
+	route("holdings", true, decoded(s.holdings))
+	route("describe", s.Gateway != nil, decoded(s.describe))
+	route("create", s.Gateway != nil, decoded(s.create))
+	route("clock", s.Gateway != nil, decoded(s.readClock))
+	route("write", s.Gateway != nil, decoded(s.write))
+	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
+	route("relatives", s.Gateway != nil, decoded(s.relatives))
+	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
+	route("writes", s.Gateway != nil, decoded(s.writes))
+	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
+	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)
+	})
+	return mux
+}
+
+func decoded[Request any](serve func(context.Context, Request, reply) error) func(context.Context, *json.Decoder, reply) error {
+	return func(ctx context.Context, body *json.Decoder, out reply) error {
+		var request Request
+		if err := body.Decode(&request); err != nil {
+			return failure.Invalid.Errorf("%w", err)
+		}
+		return serve(ctx, request, out)
+	}
+}

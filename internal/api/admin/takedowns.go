@@ -1,0 +1,253 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// logsTimeout bounds a wait for a collection's logs to answer.
+const logsTimeout = 15 * time.Second
+
+// Relative is a collection, live or dropped, whose deletes concern another because the
+// two may hold the same rows.
+type Relative struct {
+	Cluster string
+	ID      catalog.ID
+	Name    string // or empty, if the only catalog that had it is lost
+	// Created is that of its definition, and serves only to identify it. Older manifests lack it.
+	Created hlc.Timestamp `json:",omitempty"`
+	// Restored says that it came from a backup, and Since is when that restore finished.
+	Restored bool          `json:",omitempty"`
+	Since    hlc.Timestamp `json:",omitempty"`
+	Dropped  bool          `json:",omitempty"`
+	// DroppedAt is that of its definition. Older manifests lack it.
+	DroppedAt hlc.Timestamp `json:",omitempty"`
+	// Root is the collection that its rows were first written to. Older manifests lack it.
+	Root catalog.GlobalID `json:",omitempty"`
+	// Namesakes is that of its catalog.Origin.
+	Namesakes *catalog.Namesakes `json:",omitempty"`
+}
+
+// GlobalID identifies the collection among those of all clusters.
+func (r Relative) GlobalID() catalog.GlobalID { return r.ID.In(r.Cluster) }
+
+// Is reports whether two descriptions are of one collection. An ID does not show that, since a store that
+// has been rolled back gives out the same IDs again. Nothing else is known of one whose catalog is lost.
+func (r Relative) Is(other Relative) bool {
+	if r.Created != 0 && other.Created != 0 && r.Created != other.Created {
+		return false
+	}
+	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || r.Name == other.Name && r.Since == other.Since)
+}
+
+// RelatedTo reports whether another collection may hold the same rows as s: because backups and
+// restores link the two, or because it had the same name afterwards, whether created or restored.
+func (s Snapshot) RelatedTo(other Relative) bool {
+	if other.Root == s.Collection.Root(s.Cluster) {
+		return true
+	}
+	later := other.Cluster != s.Cluster || other.ID > s.Collection.ID
+	return later && (other.Name == s.Collection.Name || other.Name == "")
+}
+
+// mayBeOf reports whether a definition in the cluster's history may be that of the snapshot's collection.
+// Either may lack its time of creation, and one whose catalog is lost has only an ID.
+func (s Snapshot) mayBeOf(def *catalog.Collection) bool {
+	own := s.Collection
+	if def.ID != own.ID || def.Name != own.Name {
+		return def.ID == own.ID && def.Name == ""
+	}
+	return def.Created() == 0 || own.Created() == 0 || def.Created() == own.Created() && openedAt(def) == openedAt(own)
+}
+
+func openedAt(def *catalog.Collection) hlc.Timestamp {
+	if def.Origin == nil {
+		return 0
+	}
+	return def.Origin.Opened
+}
+
+type relativesReply struct {
+	Cluster   string
+	Relatives []Relative
+}
+
+// Relatives returns the cluster's ID, and its collections that are related to the one in a
+// snapshot, by rising ID. A snapshot that names no cluster is taken to be of this one.
+func (c Client) Relatives(ctx context.Context, of Snapshot) (cluster string, relatives []Relative, err error) {
+	var r relativesReply
+	err = c.call(ctx, "relatives", of, &r, nil)
+	return r.Cluster, r.Relatives, err
+}
+
+func (s *Server) relatives(ctx context.Context, of Snapshot, out reply) error {
+	of.Cluster = cmp.Or(of.Cluster, s.ClusterID)
+	relatives, err := s.findRelatives(ctx, of)
+	if err != nil {
+		return err
+	}
+	return out.answer(relativesReply{s.ClusterID, relatives})
+}
+
+func (s *Server) findRelatives(ctx context.Context, of Snapshot) ([]Relative, error) {
+	if of.Collection == nil {
+		return nil, failure.Invalid.Errorf("the request names no collection")
+	}
+	current, all, err := s.allCollections(ctx)
+	return s.relativesAmong(current, all, of), err
+}
+
+func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collection, of Snapshot) (relatives []Relative) {
+	// A store that was rolled back to before the collection gives out lower IDs again, so they no longer show which had the name first.
+	forgotten := !slices.ContainsFunc(all, of.mayBeOf)
+	for _, def := range all {
+		// A collection whose restore has not finished has never accepted a client's delete.
+		if def.Restoring() {
+			continue
+		}
+		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Created: def.Created(), Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
+		r.DroppedAt = def.DroppedAt()
+		if def.Origin != nil {
+			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
+		}
+		if of.RelatedTo(r) || forgotten && r.Name == of.Collection.Name {
+			relatives = append(relatives, r)
+		}
+	}
+	return relatives
+}
+
+// allCollections returns the newest catalog, and every collection that there has ever been.
+func (s *Server) allCollections(ctx context.Context) (*catalog.Catalog, []*catalog.Collection, error) {
+	if err := s.State.Refresh(ctx); err != nil {
+		return nil, nil, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	}
+	current := s.State.Catalog()
+	all, err := s.history.Through(ctx, s.Store, current.Version)
+	return current, all, err
+}
+
+// Reading says how complete a stream of one collection's deletes was.
+type Reading struct {
+	// Through is how far the collection was read: hlc.Max if it has been dropped.
+	Through hlc.Timestamp
+	// DroppedAt identifies that drop, which a rollback of the store may yet undo. See catalog.Collection.DroppedAt.
+	DroppedAt hlc.Timestamp `json:",omitempty"`
+	// Gaps are the intervals whose deletes may be missing. One that ends at hlc.Max means that
+	// the collection's logs could not be read. Otherwise, every delete that was acknowledged
+	// before the call is at or before Through.
+	Gaps []takedown.Interval
+	// Lost are the intervals whose deletes force-recover may have given up. Unlike a gap, one can never be closed.
+	Lost []takedown.Interval
+}
+
+type takedownsRequest struct {
+	ID    catalog.ID
+	After hlc.Timestamp
+}
+
+// Takedowns passes to visit the deletes later than after in a collection, which may have been
+// dropped. With an after of hlc.Max it only finds out how far the collection has got.
+func (c Client) Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Reading, err error) {
+	err = c.call(ctx, "takedowns", takedownsRequest{id, after}, &r, func(next chunk) error {
+		entries, err := takedown.Unmarshal(next.Data)
+		if err != nil {
+			return err
+		}
+		return visit(entries)
+	})
+	return r, err
+}
+
+func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
+	reading, err := s.readTakedowns(ctx, r, func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) })
+	if err != nil {
+		return err
+	}
+	reading.Lost, err = takedown.NewRecord(s.Store, uint64(r.ID)).Lost(ctx, r.After)
+	if err != nil {
+		return failure.Unavailable.Errorf("cannot read the record of takedowns: %v", err)
+	}
+	return out.answer(reading)
+}
+
+func (s *Server) readTakedowns(ctx context.Context, r takedownsRequest, send sendEntries) (Reading, error) {
+	// The unsealed deletes come first. Whatever is sealed meanwhile is then in the store.
+	recent, unreachable := s.recentDeletes(ctx, r.ID, r.After)
+	current, all, err := s.allCollections(ctx)
+	if err != nil {
+		return Reading{}, err
+	}
+	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == r.ID })
+	if i < 0 {
+		return Reading{}, failure.NotFound.Errorf("there has never been a collection %d", r.ID)
+	}
+	dropped := current.Dropped(r.ID)
+	if def := current.Get(r.ID); def != nil && def.Dropping() {
+		// Its last deletes are in the record once the drop has finished. If it cannot, the logs are stalled.
+		unreachable = s.FinishDrop(ctx, def)
+		dropped = unreachable == nil
+	}
+	var reading Reading
+	switch {
+	case dropped:
+		reading.Through, reading.DroppedAt = hlc.Max, all[i].DroppedAt()
+		reading.Gaps, err = s.scanRecord(ctx, all[i], takedown.Interval{After: r.After, Through: hlc.Max}, send)
+	case unreachable != nil:
+		reading, err = s.readStalled(ctx, all[i], r.After, send)
+	default:
+		reading, err = s.readLive(ctx, all[i], r.After, recent, send)
+	}
+	return reading, err
+}
+
+func (s *Server) recentDeletes(ctx context.Context, id catalog.ID, after hlc.Timestamp) (gateway.RecentDeletes, error) {
+	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
+	defer cancel()
+	return s.Gateway.DeletesAfter(ctx, id, after)
+}
+
+type sendEntries = func([]takedown.Entry) error
+
+func (s *Server) readLive(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, recent gateway.RecentDeletes, send sendEntries) (Reading, error) {
+	for _, change := range recent.Changes {
+		entries := make([]takedown.Entry, len(change.Deletes))
+		for i, key := range change.Deletes {
+			entries[i] = takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time, Positions: change.Positions}
+		}
+		if err := send(entries); err != nil {
+			return Reading{}, err
+		}
+	}
+	gaps, err := s.scanRecord(ctx, def, takedown.Interval{After: after, Through: recent.After}, send)
+	return Reading{Through: recent.Through, Gaps: gaps}, err
+}
+
+// readStalled reads what was sealed of a collection whose logs do not answer.
+func (s *Server) readStalled(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, send sendEntries) (Reading, error) {
+	v, err := view.Latest(ctx, s.Store, def.ID)
+	if err != nil {
+		return Reading{}, err
+	}
+	gaps, err := s.scanRecord(ctx, def, takedown.Interval{After: after, Through: v.Frontier}, send)
+	return Reading{Through: v.Frontier, Gaps: append(gaps, takedown.Interval{After: v.Frontier, Through: hlc.Max})}, err
+}
+
+func (s *Server) scanRecord(ctx context.Context, def *catalog.Collection, wanted takedown.Interval, send sendEntries) ([]takedown.Interval, error) {
+	if wanted.After >= wanted.Through {
+		return nil, nil
+	}
+	if len(def.Shards) == 0 { // Its definition is lost, so nothing can show that its record is complete.
+		return []takedown.Interval{wanted}, nil
+	}
+	return takedown.NewRecord(s.Store, uint64(def.ID)).Scan(ctx, wanted, len(def.Shards), send)
+}

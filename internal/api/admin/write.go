@@ -1,0 +1,190 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// Describe returns a collection's definition, or an error that matches failure.NotFound.
+func (c Client) Describe(ctx context.Context, name string) (def *catalog.Collection, err error) {
+	err = c.call(ctx, "describe", name, &def, nil)
+	return def, err
+}
+
+func (s *Server) describe(ctx context.Context, name string, out reply) error {
+	def, err := s.Gateway.Describe(ctx, name)
+	if err != nil {
+		return err
+	}
+	return out.answer(def)
+}
+
+// Create makes an empty collection that is like another in all but its name and origin.
+func (c Client) Create(ctx context.Context, name string, like catalog.Collection, origin *catalog.Origin) (def *catalog.Collection, err error) {
+	like.Name, like.Origin = name, origin
+	err = c.call(ctx, "create", like, &def, nil)
+	return def, err
+}
+
+func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
+	err := schema.CheckName("collection", def.Name)
+	if err == nil {
+		err = def.Schema.Check()
+	}
+	if err == nil && def.Origin != nil {
+		err = s.markCopied(ctx, def.Origin.Root)
+	}
+	if err == nil {
+		def.Copied = false
+		err = s.Gateway.Create(ctx, def, len(def.Shards))
+	}
+	if err != nil {
+		return err
+	}
+	return s.describe(ctx, def.Name, out)
+}
+
+// markCopied has the writes to a restore's root recorded from now on, if that collection still exists here.
+func (s *Server) markCopied(ctx context.Context, root catalog.GlobalID) error {
+	all, err := s.Gateway.List(ctx)
+	for _, def := range all {
+		if def.ID.In(s.ClusterID) == root && !def.Copied {
+			err = s.Gateway.Alter(ctx, def.Name, func(newest *catalog.Collection) error {
+				newest.Copied = newest.Copied || newest.ID == def.ID
+				return nil
+			})
+		}
+	}
+	if errors.Is(err, failure.NotFound) {
+		return nil
+	}
+	return err
+}
+
+type writeRequest struct {
+	Collection catalog.ID
+	Rows       []byte // if there are any
+	Deletes    []byte // if there are any
+	Restore    bool
+	Retry      shardclient.Retry
+	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
+	Began *clockReading
+}
+
+const (
+	// writePatience outlasts a failover, and a wait for a full backlog to be sealed.
+	writePatience = time.Minute
+	// pause separates two attempts, or two polls.
+	pause = 100 * time.Millisecond
+	// closeWait is how soon the end of a connection follows its request, if the command has given up.
+	closeWait = 25 * time.Millisecond
+	// keysPerDelete keeps a request far below maxRequest, even with long keys.
+	keysPerDelete = 512
+)
+
+// Write upserts rows, which must be valid. If def is that of a collection being
+// restored, the write counts as the restore's own. Any other fails if it is held
+// up and one of its keys is deleted meanwhile, and some of its rows may then have applied.
+func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) error {
+	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)})
+}
+
+// Delete removes the rows that a restore wrote under some keys. It spares any that a client has written since.
+func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []schema.Key) error {
+	for batch := range slices.Chunk(keys, keysPerDelete) {
+		var encoded codec.Writer
+		schema.EncodeKeys(&encoded, batch)
+		err := c.write(ctx, writeRequest{Collection: def.ID, Deletes: encoded.Buf})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// write gives all its attempts one ID, so that none can apply after another and undo a delete.
+func (c Client) write(ctx context.Context, request writeRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	began := time.Now()
+	request.Retry = shardclient.Retry{Expiry: hlc.At(began.Add(writePatience))}
+	rand.Read(request.Retry.ID[:])
+	for {
+		var err error
+		if request.Rows != nil && !request.Restore {
+			request.Began, err = c.readingAt(ctx, began)
+		}
+		if err == nil {
+			err = c.call(ctx, "write", request, nil, nil)
+		}
+		passing := []failure.Code{failure.Overloaded, failure.Unavailable, failure.Unknown}
+		if !slices.Contains(passing, failure.CodeOf(err)) || wait.Sleep(ctx, pause) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
+	m, def := gateway.Mutation{Restore: r.Restore}, s.State.Catalog().Get(r.Collection)
+	if def == nil {
+		return failure.NotFound.Errorf("the collection has been dropped")
+	}
+	if r.Deletes != nil {
+		keys := codec.NewReader(r.Deletes)
+		deletes := schema.DecodeKeys(keys)
+		if keys.Finish() != nil {
+			return failure.Invalid.Errorf("these are not keys")
+		}
+		return s.deleteRestored(ctx, def.ID, deletes)
+	}
+	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
+		return failure.Invalid.Errorf("these are not rows of collection %q", def.Name)
+	}
+	write := func(retry shardclient.Retry) error {
+		m.Retry = retry
+		_, err := s.Gateway.Write(ctx, def.ID, m)
+		return err
+	}
+	if r.Restore {
+		// No client can write until every batch has applied, and from then on its ID stops a late copy.
+		return write(r.Retry)
+	}
+	return r.writeImported(ctx, write)
+}
+
+// writeImported gives a batch of an import the guard of any other upsert that may have been held up. It never
+// follows a delete that overtook it, and it replaces a newer row only if its command is still waiting.
+func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.Retry) error) (err error) {
+	retry := r.Retry
+	if r.Began == nil {
+		retry.Sent = retry.Expiry.Add(-writePatience) // by the command's own clock
+		err = write(retry)
+	} else if retry.Earliest, err = r.Began.moment(); err == nil {
+		late := retry
+		late.Late = true
+		err = write(late)
+		if errors.Is(err, shardclient.ErrSuperseded) && wait.Sleep(ctx, closeWait) == nil {
+			err = write(retry)
+		}
+	}
+	if errors.Is(err, shardclient.ErrSuperseded) {
+		return errBatchOvertaken
+	}
+	return err
+}
+
+// errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
+var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
+	"it may have been written; importing it again brings back such a row, unless you first remove it from the file")

@@ -1,0 +1,153 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// patience is how long a node gets to answer before it is shown as silent.
+	patience = 700 * time.Millisecond
+	// crowdPatience takes its place in a large cluster, whose idle links go cold.
+	crowdPatience = 3 * time.Second
+	// askAllUpTo is the size of cluster beyond which query and index nodes are
+	// not asked, so that an open page costs little however many there are.
+	askAllUpTo = 100
+	// stalledAfter is several missed ticks, and still short of the default bound.
+	stalledAfter = 1.0 // seconds
+)
+
+// Overview is the whole cluster at one moment, as one node sees it.
+type Overview struct {
+	Nodes       []Node       `json:"nodes"`
+	Collections []Collection `json:"collections"`
+}
+
+// Node is one member.
+type Node struct {
+	meta.Member
+	State   string  `json:"state"`  // "ready", "degraded" (it has problems), "catching up", "silent", "dead", or "alive" if not asked
+	Vitals  *Vitals `json:"vitals"` // nil unless it answered
+	Drained bool    `json:"drained"`
+}
+
+// Collection is one collection's two sides.
+type Collection struct {
+	Name    string      `json:"name"`
+	Dim     int         `json:"dim"`
+	Metric  string      `json:"metric"`
+	Shards  []Shard     `json:"shards"`
+	View    view.Number `json:"view"`
+	Oldest  view.Number `json:"oldest"`
+	Deltas  int         `json:"deltas"`
+	Regions []Region    `json:"regions"`
+	// Restoring says that a restore into it has not finished, so it refuses clients.
+	Restoring bool `json:"restoring"`
+}
+
+// Shard is one log.
+type Shard struct {
+	Name     string   `json:"name"`
+	Replicas []string `json:"replicas"`
+	Leader   string   `json:"leader"` // or empty
+	// Stalled says that no leader has lately committed anything, not even a tick.
+	Stalled bool `json:"stalled"`
+	Growing int  `json:"growing"` // changes above the frontier
+}
+
+// Region is one sealed segment. Its counts include dead rows.
+type Region struct {
+	ID     view.RegionID `json:"id"`
+	Rows   int           `json:"rows"`
+	Added  int           `json:"added"`
+	Owners []string      `json:"owners"`
+}
+
+func (c *Console) overview(ctx context.Context) Overview {
+	o := Overview{Nodes: c.survey(ctx), Collections: []Collection{}}
+	for _, def := range c.node.State.Catalog().Collections {
+		if v := c.node.State.WholeView(ctx, def.ID); v != nil {
+			o.Collections = append(o.Collections, c.describe(ctx, o.Nodes, def, v))
+		}
+	}
+	return o
+}
+
+// survey asks the nodes how they are. It believes an answer over what etcd says.
+func (c *Console) survey(ctx context.Context) []Node {
+	members := c.node.Members(ctx)
+	limit := patience
+	if len(members) > askAllUpTo {
+		limit = crowdPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	nodes := make([]Node, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		n := &nodes[i]
+		if *n = (Node{Member: m, State: "dead", Drained: c.node.State.Catalog().Drains(m.Addr)}); m.Alive {
+			n.State = "alive"
+		}
+		if len(members) > askAllUpTo && !m.Has(meta.GatewayRole) && !m.Has(meta.StreamRole) && !m.Has(meta.MetaRole) {
+			continue
+		}
+		asking.Go(func() {
+			switch v, err := protocol.Ask[Vitals](ctx, c.node.Net, m.Addr, protocol.KindVitals, nil); {
+			case err == nil && len(v.Problems) > 0:
+				n.State, n.Vitals = "degraded", &v
+			case err == nil && v.Ready:
+				n.State, n.Vitals = "ready", &v
+			case err == nil:
+				n.State, n.Vitals = "catching up", &v
+			case m.Alive:
+				n.State = "silent"
+			}
+		})
+	}
+	asking.Wait()
+	return nodes
+}
+
+func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Collection, v *view.View) Collection {
+	byAddr := make(map[transport.Addr]string, len(nodes))
+	for _, n := range nodes {
+		byAddr[n.Addr] = n.Name
+	}
+	names := func(addrs []transport.Addr) (names []string) {
+		for _, addr := range addrs {
+			names = append(names, cmp.Or(byAddr[addr], string(addr)))
+		}
+		return names
+	}
+	d := Collection{Name: def.Name, Dim: def.Schema.Dim, Metric: def.Metric.String(), View: v.Number, Oldest: v.Oldest, Deltas: len(v.Deltas), Regions: []Region{}}
+	d.Restoring = def.Restoring()
+	for _, r := range v.Regions {
+		d.Regions = append(d.Regions, Region{r.ID, r.Rows, r.Added, names(r.Owners)})
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for i, placed := range def.Shards {
+		s := Shard{Name: def.ShardName(i), Replicas: names(placed.Members), Stalled: true}
+		for _, n := range nodes {
+			if n.Vitals == nil || !slices.Contains(n.Vitals.LeaderOf, s.Name) || !s.Stalled {
+				continue
+			}
+			s.Leader, s.Stalled = n.Name, n.Vitals.Values["stream_tick_age_seconds:"+s.Name] > stalledAfter
+			ask := protocol.AskBacklog{Shard: catalog.ShardID{Collection: def.ID, Index: i}, After: v.Frontier}
+			backlog, _ := protocol.Ask[protocol.Backlog](ctx, c.node.Net, n.Addr, protocol.KindBacklog, ask) // none, if just sealed
+			s.Growing = backlog.Changes
+		}
+		d.Shards = append(d.Shards, s)
+	}
+	return d
+}

@@ -1,0 +1,100 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+const (
+	// autoIDLength is the most digits that an auto ID has.
+	autoIDLength = 16
+	// An insert whose keys are skipped is sent again after a pause that doubles, for about 10 s in all.
+	firstSkipPause, lastSkipPause = 5 * time.Millisecond, 6 * time.Second
+)
+
+// chooseKeys fills in keys with auto IDs, and returns a time at which no row had any of them.
+func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Key, retry shardclient.Retry) (hlc.Timestamp, error) {
+	if retry.Expiry != 0 {
+		return 0, unsupported("a retry ID with auto IDs, which would differ on each attempt,")
+	}
+	// All the keys fall on one shard, which the request decides. So every attempt at a call
+	// goes to the shard that knows whether an earlier one was applied.
+	shards := max(len(c.Shards), 1)
+	shard := int(retry.Fingerprint % uint64(shards))
+	free := hlc.Max
+	for len(keys) > 0 {
+		n := int64(len(keys))
+		first, at, err := s.gateway.TakeAutoIDs(ctx, c.ID, shard, n)
+		if errors.Is(err, failure.NotFound) {
+			return 0, err
+		}
+		if err != nil { // Whatever became of the reservation, no row has been written.
+			return 0, failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
+		}
+		free = min(free, at)
+		for id := first; id < first+n; id++ {
+			key := schema.Key{Int: id}
+			if c.key.Type == schema.String {
+				key = schema.Key{Str: strconv.FormatInt(id, 10)}
+			}
+			if key.Shard(shards) == shard {
+				keys[0], keys = key, keys[1:]
+			}
+		}
+	}
+	return free, nil
+}
+
+// insertNew writes rows whose auto IDs were free at some time, and returns the keys that they ended up
+// with. The shard skips a key that has been written since, or that it cannot check. That row gets another ID.
+func (s *server) insertNew(ctx context.Context, c *collection, rows schema.Rows, free hlc.Timestamp, retry shardclient.Retry) (hlc.Timestamp, []schema.Key, error) {
+	keys, pending := slices.Clone(rows.Keys), rows
+	for pause := firstSkipPause; ; pause *= 2 {
+		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry}, protocol.Condition{UnchangedSince: free, AutoIDs: true})
+		if err == nil && len(skipped) == 0 {
+			return t, keys, nil
+		}
+		if err == nil {
+			// The shard has let this call through, and would now take it for a repetition of itself.
+			retry = shardclient.Retry{Fingerprint: retry.Fingerprint}
+			var positions []int
+			pending, positions = selectRows(&rows, keys, skipped)
+			err = failure.Overloaded.Errorf("the shard is too busy to check that these auto IDs are unused; retry later, or send fewer rows at once")
+			if pause <= lastSkipPause && wait.Sleep(ctx, pause) == nil {
+				free, err = s.chooseKeys(ctx, c, pending.Keys, retry)
+			}
+			for i, position := range positions {
+				keys[position] = pending.Keys[i]
+			}
+		}
+		if err != nil && pending.Len() < rows.Len() {
+			return 0, nil, failure.Unknown.Errorf("%d rows were inserted, and then: %v", rows.Len()-pending.Len(), err)
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+// selectRows returns a copy of the rows whose entries in keys are among those wanted, and their positions.
+func selectRows(rows *schema.Rows, keys, wanted []schema.Key) (selected schema.Rows, positions []int) {
+	wanted = slices.SortedFunc(slices.Values(wanted), schema.Key.Compare)
+	for i, key := range keys {
+		if _, found := slices.BinarySearchFunc(wanted, key, schema.Key.Compare); found {
+			selected.Append(rows.Row(i))
+			positions = append(positions, i)
+		}
+	}
+	return selected, positions
+}

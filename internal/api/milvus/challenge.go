@@ -1,0 +1,219 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+)
+
+// A write that would overwrite something newer if it were old is challenged: it is answered with
+// an error after which its SDK sends it again by itself. An attempt whose caller has left never
+// returns. One that does return shows whether its call had lost an attempt before:
+//
+//   - Go numbers its attempts.
+//   - Node's attempts share an idempotency key, so it does not matter.
+//   - pymilvus carries only its backoff from attempt to attempt. It sleeps 10 ms before a call's
+//     first retry, and three times longer before each of the next, whether the cause was a broken
+//     connection or a rate limit. Sent back once, a new call returns after 10 ms. One that
+//     had already lost an attempt cannot return in less than 30 ms.
+//
+// Delay can only make a new pymilvus call look like a retry, never the reverse. To allow for it the challenge is
+// repeated, with three times the margin each time. Nothing says which thread an attempt comes from, so a client's
+// identical calls are judged together (see gateway.ChallengeTable). test/sdk runs this against the real SDKs.
+
+// goBackoff is the Go SDK's shortest sleep.
+const goBackoff = 180 * time.Millisecond
+
+// nodeHold is longer than the Node SDK takes to make all its attempts, if each fails at once.
+const nodeHold = 250 * time.Millisecond
+
+// errResend is sent as the gRPC status Unavailable, after which the Go and Node SDKs resend a call.
+var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
+
+// errSentBack is sent as the gRPC status Aborted, after which pymilvus backs off and resends a call, even with retry_on_rate_limit=False.
+// A Status would not do for a delete either. Behind some proxies AsyncMilvusClient passes for the synchronous client, and 3.0.2 does not report one.
+var errSentBack = errors.New("outcome unknown: this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is")
+
+// challengedRequests remembers which requests this gateway has challenged lately. It waits for the record
+// of such a request before it tries the write, and for that of any other only if the write fails.
+type challengedRequests struct {
+	mu   sync.Mutex // guards last
+	last boundedMap[[2]uint64, time.Time]
+}
+
+func (r *challengedRequests) add(client, request uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.last.put([2]uint64{client, request}, time.Now())
+}
+
+func (r *challengedRequests) has(client, request uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last, ok := r.last.get([2]uint64{client, request})
+	return ok && time.Since(last) < protocol.ChallengeLife
+}
+
+// asking returns an operation on the records of this attempt's call.
+func (c *writeCall) asking(op protocol.ChallengeOp) protocol.AskChallenge {
+	return protocol.AskChallenge{Client: c.client.key, Request: c.request, Op: op, Attempt: c.attempt, Ago: time.Since(c.opened)}
+}
+
+// takeRecord starts to fetch the record of the challenge that this attempt may answer. The attempt must end with leave.
+func (c *writeCall) takeRecord(ctx context.Context) {
+	c.record, c.ended = make(chan protocol.ChallengeFound, 1), make(chan struct{})
+	ask := c.asking(protocol.TakeChallenge)
+	if c.sdk == pythonSDK {
+		ask.Op = protocol.NoteArrival
+	}
+	go func() { // The gateway bounds each wait.
+		ctx := context.WithoutCancel(ctx)
+		ask.Ago = time.Since(c.opened)
+		found := c.server.gateway.Challenge(ctx, ask)
+		c.record <- found
+		if ask.Op != protocol.NoteArrival || !found.Found {
+			return
+		}
+		<-c.ended
+		if !c.awaited {
+			c.server.gateway.Challenge(ctx, c.asking(protocol.NoteDeparture))
+		}
+	}()
+}
+
+// leave ends the attempt, so that identical calls do not wait for it.
+func (c *writeCall) leave() {
+	if c.ended != nil {
+		close(c.ended)
+	}
+}
+
+// recall finds out, once, whether this attempt may answer a challenge.
+func (c *writeCall) recall(ctx context.Context) {
+	if c.recalled || c.sdk == goSDK && c.retries == 0 {
+		return
+	}
+	if c.record == nil {
+		c.takeRecord(ctx)
+	}
+	found := <-c.record
+	c.recalled, c.challenge, c.absence = true, found.Challenge, found.Absence+c.arrived.Sub(c.opened)
+	// Only a ruling shows that a pymilvus call is new.
+	c.challenge.New = found.Found && (c.sdk == nodeSDK || c.sdk == goSDK && c.challenge.Answers == c.retries)
+}
+
+// nextRecord returns the call's record as it would be if the attempt were sent back now.
+func (c *writeCall) nextRecord() protocol.Challenge {
+	next := c.challenge
+	if next.Answers == 0 || c.sdk == pythonSDK && !next.New {
+		first := c.Earliest
+		next.FirstSent = 0
+		if c.sendTime != 0 {
+			next.FirstSent, first = c.sendTime.Time().UnixMilli(), c.arrived
+		}
+		next.FirstHeld = time.Since(first)
+		next.Elapsed = next.FirstHeld
+	} else {
+		next.Elapsed += c.absence + time.Since(c.arrived)
+	}
+	next.Answers++
+	return next
+}
+
+// challengeAgain returns the reply to a Go or Node call that has a conflict, and has not shown that it is new.
+func (c *writeCall) challengeAgain(ctx context.Context) error {
+	if ctx.Err() != nil || c.retries > 0 {
+		return c.stop()
+	}
+	if c.sdk == nodeSDK && c.client.sentAgo+c.client.slack >= nodePatience {
+		// Nothing tells an answer from an earlier attempt that was held up too. Those that followed
+		// this one at the SDK's own pace arrive during this wait, and find no challenge to answer.
+		if wait.Sleep(ctx, nodeHold) != nil {
+			return c.stop()
+		}
+	}
+	ask := c.asking(protocol.PutChallenge)
+	ask.Challenge = c.nextRecord()
+	ask.Challenge.Soonest = nodeBackoff // Another attempt that was held up beside this one is no answer.
+	if c.sdk == goSDK {
+		ask.Challenge.Soonest = goBackoff
+	}
+	c.server.challenged.add(c.client.key, c.request)
+	c.server.gateway.Challenge(ctx, ask)
+	return errResend
+}
+
+// stop returns the reply to a call that cannot show that it is new.
+func (c *writeCall) stop() error {
+	c.stopped = c.challenge.Refusal == failure.Invalid
+	return errResent(c.challenge.Reason)
+}
+
+// awaitRuling holds a pymilvus attempt until it and the identical ones have been judged. It is Undecided if the caller leaves.
+func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
+	c.awaited = true
+	c.server.challenged.add(c.client.key, c.request)
+	for ctx.Err() == nil {
+		ask := c.asking(protocol.AwaitRuling)
+		ask.Challenge = c.nextRecord()
+		ask.MaxHold = protocol.ChallengeLife
+		if deadline, ok := ctx.Deadline(); ok {
+			ask.MaxHold = deadline.Sub(c.arrived) / 2
+		}
+		found := c.server.gateway.Challenge(ctx, ask)
+		if found.Ruling == protocol.Pass {
+			found.Challenge.Reason, found.Challenge.Refusal = c.challenge.Reason, c.challenge.Refusal
+			c.challenge, c.absence = found.Challenge, found.Absence+c.arrived.Sub(c.opened)
+		}
+		if found.Ruling != protocol.Undecided {
+			return found.Ruling
+		}
+	}
+	return protocol.Undecided
+}
+
+// testBackoff returns the reply to a pymilvus call that has a reason not to go ahead, or nil once it has been shown to be new.
+func (c *writeCall) testBackoff(ctx context.Context) error {
+	switch c.awaitRuling(ctx) {
+	case protocol.Pass:
+		return nil
+	case protocol.SendBack:
+		if c.takedown {
+			return fmt.Errorf("%w; _async=True needs a retry ID, and so does AsyncMilvusClient unless a proxy passes on its user agent as user-agent or x-user-agent", errSentBack)
+		}
+		return fmt.Errorf("%w; a call with _async=True needs a retry ID instead: %.1000s", errSentBack, c.challenge.Reason)
+	case protocol.Stop:
+		c.challenge.Reason += "; if the call is new, it took too long to come back, and needs a smaller batch or a retry ID"
+	}
+	return c.stop()
+}
+
+// followOverload records that a pymilvus attempt is about to be answered with a real rate limit, which also lengthens its backoff.
+func (c *writeCall) followOverload(ctx context.Context) {
+	c.challenge.Reason, c.challenge.Twins = "", false
+	if c.challenge.New || c.awaitRuling(ctx) == protocol.Pass {
+		c.awaitRuling(ctx) // The record then says that the call is new.
+	}
+}
+
+// firstSent returns when a challenged call was first sent, and whether it had been under way for longer
+// than a race lasts when it was first answered. The challenge has measured a round trip, so a slow link
+// is not taken for a slow clock, nor the reverse: this attempt was sent after the answer, and its
+// send time and the first one's are by the same clock.
+func (c *writeCall) firstSent() (sent time.Time, late bool) {
+	first := &c.challenge
+	arrived := c.arrived.Add(-c.absence - first.Elapsed)
+	sent = arrived
+	if first.FirstSent != 0 && c.sendTime != 0 {
+		transit := min(c.client.possibleDelay, max(c.absence-first.Soonest, 0))
+		sent = c.arrived.Add(-transit - c.sendTime.Time().Sub(time.UnixMilli(first.FirstSent)))
+		sent = earlier(sent, arrived.Add(first.FirstHeld))
+	}
+	return sent, arrived.Add(first.FirstHeld).Sub(sent) > protocol.RaceWindow
+}

@@ -1,0 +1,269 @@
+package milvus
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// The keys of a collection's Notes.
+const (
+	noteSchema   = "schema"      // as the client declared it
+	noteLevel    = "consistency" // the default level's name
+	noteReleased = "released"    // present between a release and the next load
+	noteIndex    = "index/"      // and then the index's name
+
+	// Each of these is a catalog.Drop. See guardRemoval.
+	noteLastRelease   = "last_release"
+	noteLastIndexDrop = "last_index_drop"
+)
+
+// collection is a definition with its notes decoded. It is immutable.
+type collection struct {
+	*catalog.Collection
+	declared *schemapb.CollectionSchema
+	level    commonpb.ConsistencyLevel
+	created  hlc.Timestamp
+	released bool
+	indexes  map[string]index
+	exact    bool // the vector's index is FLAT, which promises full recall
+
+	fields      []field // as declared, and then the dynamic field
+	key, vector *field
+}
+
+// field says where one of a client's fields is in a row.
+type field struct {
+	schema.Field // only its name is set for the vector
+	id           int64
+	dataType     schemapb.DataType
+	attr         int          // its position in Schema.Attrs, or -1
+	fallback     schema.Value // its default value, or null
+}
+
+func (f *field) dynamic() bool { return f.Name == schema.DynamicField }
+
+// collection returns the definition for a call that goes on to the logs, which find out if it is stale.
+func (s *server) collection(ctx context.Context, name string) (*collection, error) {
+	return s.lookUp(ctx, name, Gateway.Collection)
+}
+
+// described returns the definition for a call that is answered from the definition alone.
+func (s *server) described(ctx context.Context, name string) (*collection, error) {
+	return s.lookUp(ctx, name, Gateway.Describe)
+}
+
+func (s *server) lookUp(ctx context.Context, name string, find func(Gateway, context.Context, string) (*catalog.Collection, error)) (*collection, error) {
+	if err := schema.CheckName("collection", name); err != nil {
+		return nil, err
+	}
+	def, err := find(s.gateway, ctx, name)
+	if errors.Is(err, failure.NotFound) {
+		// Older clients go by these words.
+		return nil, failure.NotFound.With(fmt.Sprintf("can't find collection: collection not found[collection=%s]", name))
+	} else if err != nil {
+		return nil, err
+	}
+	return s.collections.get(def, newCollection)
+}
+
+func (s *server) collectionByID(ctx context.Context, id int64) (*collection, error) {
+	all, err := s.gateway.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, def := range all {
+		if def.ID == catalog.ID(id) {
+			return s.collections.get(def, newCollection)
+		}
+	}
+	return nil, failure.NotFound.Errorf("no collection has the ID %d", id)
+}
+
+// readable returns a collection that has not been released.
+func (s *server) readable(ctx context.Context, name string) (*collection, error) {
+	c, err := s.collection(ctx, name)
+	if err == nil && c.released {
+		c, err = s.described(ctx, name) // This refusal never reaches the logs, so it needs a current definition.
+	}
+	if err == nil && c.released {
+		return nil, c.errNotLoaded()
+	}
+	return c, err
+}
+
+func (c *collection) errNotLoaded() error {
+	return coded{invalid("collection not loaded[collection=%s]", c.Name), notLoaded}
+}
+
+var errRedefined = failure.Unavailable.Errorf("the collection's definition changed during the call; retry")
+
+// read answers a query that was built from c, unless c turns out to have been replaced.
+func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	call := callOf(ctx)
+	if mayRunLong(&q.Requests[0]) {
+		if err := call.moveTo(&s.budgets.Scans); err != nil {
+			return gateway.Answer{}, err
+		}
+	}
+	q.Reserve = call.reserveResult
+	answer, err := s.gateway.Read(ctx, c.ID, q)
+	if err == nil && answer.Epoch > c.Epoch {
+		return gateway.Answer{}, errRedefined
+	}
+	return answer, err
+}
+
+// mayRunLong reports whether a read is anything but an approximate search or a get.
+func mayRunLong(r *read.Request) bool {
+	_, byKey, _ := r.Filter.Keys()
+	return r.Filter.Costly() || r.Mode != read.Nearest && !byKey
+}
+
+// maxDrops is how often one call starts again because its collection was dropped.
+const maxDrops = 4
+
+// withCurrentDefinition runs a read, and runs it again if its collection was changed, or was dropped
+// and perhaps created anew. The gateway has been told of the change by then, so the next lookup finds it.
+// A read that is overtaken by one change after another goes on until its caller's deadline.
+func withCurrentDefinition[Reply any](ctx context.Context, read func() (Reply, error)) (Reply, error) {
+	forgetAttempt := callOf(ctx).checkpoint()
+	for drops := 0; ; forgetAttempt() {
+		reply, err := read()
+		dropped := errors.Is(err, shardclient.ErrDropped) || errors.Is(err, gateway.ErrDropped)
+		if dropped && drops < maxDrops {
+			drops++
+		} else if !errors.Is(err, errRedefined) || ctx.Err() != nil {
+			return reply, err
+		}
+	}
+}
+
+// explainDrop keeps a write to c from being refused as "not found" when a new collection has c's name,
+// since the sender of a delete would conclude that its rows are gone. Unlike a read, the write is not
+// run again, because it may have been meant for the old collection.
+func (s *server) explainDrop(ctx context.Context, c *collection, err error) error {
+	if errors.Is(err, shardclient.ErrDropped) && !errors.Is(err, failure.Unknown) {
+		// The logs have told of the drop before the catalog has. If the name is now free, or is about to be, a retry is of no use.
+		current, lookupErr := s.described(ctx, c.Name)
+		if errors.Is(lookupErr, failure.NotFound) {
+			return lookupErr
+		}
+		if lookupErr == nil && current.Dropping() {
+			err = gateway.ErrDropped
+		}
+	}
+	if !errors.Is(err, gateway.ErrDropped) {
+		return err
+	}
+	current, lookupErr := s.collection(ctx, c.Name)
+	if lookupErr != nil {
+		return lookupErr
+	}
+	if current.ID != c.ID {
+		return failure.Unavailable.Errorf("collection %q has been dropped and created again; repeat the call if it is meant for the new one", c.Name)
+	}
+	return err
+}
+
+func newCollection(def *catalog.Collection) (*collection, error) {
+	created, _ := strconv.ParseUint(def.Notes[catalog.NoteCreated], 10, 64)
+	c := &collection{
+		Collection: def, declared: &schemapb.CollectionSchema{}, indexes: make(map[string]index),
+		level:   commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[def.Notes[noteLevel]]),
+		created: hlc.Timestamp(created), released: def.Notes[noteReleased] != "",
+	}
+	err := protojson.Unmarshal([]byte(def.Notes[noteSchema]), c.declared)
+	c.declared.Name = def.Name // which differs if it was restored under another
+	for key, note := range def.Notes {
+		if name, ok := strings.CutPrefix(key, noteIndex); ok {
+			var x index
+			err = errors.Join(err, json.Unmarshal([]byte(note), &x))
+			c.indexes[name] = x
+			// An index of type FLAT makes every search exact. It is not the default because an exact search took about
+			// 0.7 s at 10M rows under load; FLAT itself was not measured. Choose it only if no search of the collection
+			// may miss a row. journal/exact-search.md covers the search, but does not name this type.
+			c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
+		}
+	}
+	if err = errors.Join(err, c.placeFields()); err != nil {
+		return nil, failure.Unavailable.Errorf("the catalog's notes on collection %q are damaged: %v", def.Name, err)
+	}
+	return c, nil
+}
+
+func (c *collection) placeFields() error {
+	s := &c.Schema
+	for _, declared := range c.declared.Fields {
+		f := field{Field: schema.Field{Name: declared.Name}, id: declared.FieldID, dataType: declared.DataType, attr: s.Attr(declared.Name)}
+		if f.attr >= 0 {
+			f.Field = s.Attrs[f.attr]
+			f.fallback, _ = defaultOf(declared, f.Field) // checked at creation
+		} else if declared.IsPrimaryKey {
+			f.Field = s.Key
+		}
+		c.fields = append(c.fields, f)
+	}
+	if last := len(s.Attrs) - 1; s.Dynamic {
+		c.fields = append(c.fields, field{Field: s.Attrs[last], id: int64(firstFieldID + len(c.fields)), dataType: schemapb.DataType_JSON, attr: last})
+	}
+	if c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector); c.key == nil || c.vector == nil {
+		return errors.New("the key or the vector is missing")
+	}
+	return nil
+}
+
+// field returns the field with that name, or nil.
+func (c *collection) field(name string) *field {
+	for i := range c.fields {
+		if c.fields[i].Name == name {
+			return &c.fields[i]
+		}
+	}
+	return nil
+}
+
+func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().UnixMilli()) }
+
+// alter makes a change that clients can observe, and returns when no gateway can answer without it.
+// It raises the epoch even if edit changes nothing, since the call may repeat one that failed half way.
+func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
+	return s.editDefinition(ctx, name, func(c *collection) error {
+		c.Epoch++
+		if err := c.dateRemovals(); err != nil {
+			return err
+		}
+		return edit(c)
+	})
+}
+
+// editDefinition edits the newest definition of a collection, whose notes edit may change in place.
+func (s *server) editDefinition(ctx context.Context, name string, edit func(*collection) error) error {
+	if _, err := s.collection(ctx, name); err != nil {
+		return err
+	}
+	return s.gateway.Alter(ctx, name, func(def *catalog.Collection) error {
+		def.Notes = maps.Clone(def.Notes)
+		c, err := newCollection(def)
+		if err != nil {
+			return err
+		}
+		return edit(c)
+	})
+}

@@ -1,0 +1,104 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+)
+
+const (
+	// version is that of the protocol, since clients choose features by it.
+	version = "v2.6.18-tidewater"
+	// There is one database, and each collection has one partition.
+	defaultDatabase  = "default"
+	defaultPartition = "_default"
+)
+
+func checkDatabase(ctx context.Context, request any) error {
+	name := ""
+	if r, ok := request.(interface{ GetDbName() string }); ok {
+		name = r.GetDbName()
+	}
+	if name == "" {
+		name = header(ctx, "dbname")
+	}
+	if name != "" && name != defaultDatabase {
+		return unsupported("database %.80q, or any but %q,", name, defaultDatabase)
+	}
+	return nil
+}
+
+// checkScope refuses a call that is aimed at a part of a collection.
+func checkScope(namespace string, partitions ...string) error {
+	if namespace != "" {
+		return unsupported("a namespace")
+	}
+	for _, name := range partitions {
+		if name != "" && name != defaultPartition {
+			return unsupported("partition %.80q, or any but %q,", name, defaultPartition)
+		}
+	}
+	return nil
+}
+
+func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
+	s.clients.measureConnection(ctx, s.arrivalNow())
+	identifier := s.clients.connect(ctx, connectingSDK(ctx, r.GetClientInfo().GetSdkType()), millis(header(ctx, "client-request-unixmsec")), r.GetClientInfo().GetLocalTime(), s.arrivalNow())
+	return &milvuspb.ConnectResponse{
+		Status: success, Identifier: identifier,
+		ServerInfo: &commonpb.ServerInfo{BuildTags: version, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},
+	}, nil
+}
+
+func getVersion(context.Context, *milvuspb.GetVersionRequest) (*milvuspb.GetVersionResponse, error) {
+	return &milvuspb.GetVersionResponse{Status: success, Version: version}, nil
+}
+
+// allocTimestamp gives this gateway's clock. Only a shard's log orders writes.
+func allocTimestamp(context.Context, *milvuspb.AllocTimestampRequest) (*milvuspb.AllocTimestampResponse, error) {
+	return &milvuspb.AllocTimestampResponse{Status: success, Timestamp: uint64(hlc.At(failpoint.Wall()))}, nil
+}
+
+func listDatabases(context.Context, *milvuspb.ListDatabasesRequest) (*milvuspb.ListDatabasesResponse, error) {
+	return &milvuspb.ListDatabasesResponse{
+		Status: success, DbNames: []string{defaultDatabase}, DbIds: []int64{1}, CreatedTimestamp: []uint64{0},
+	}, nil
+}
+
+// checkHealth reports whether every shard has a majority. A collection that is
+// dropped while it asks has no shards to be unhealthy.
+func (s *server) checkHealth(ctx context.Context, _ *milvuspb.CheckHealthRequest) (*milvuspb.CheckHealthResponse, error) {
+	for _, c := range s.gateway.Catalog(ctx).Collections {
+		if _, err := s.gateway.Now(ctx, c.ID); err != nil && !errors.Is(err, failure.NotFound) {
+			return &milvuspb.CheckHealthResponse{Status: success, Reasons: []string{statusOf(err, false).Reason}}, nil
+		}
+	}
+	return &milvuspb.CheckHealthResponse{Status: success, IsHealthy: true}, nil
+}
+
+func listAliases(_ context.Context, r *milvuspb.ListAliasesRequest) (*milvuspb.ListAliasesResponse, error) {
+	return &milvuspb.ListAliasesResponse{Status: success, DbName: defaultDatabase, CollectionName: r.CollectionName}, nil
+}
+
+func (s *server) showPartitions(ctx context.Context, r *milvuspb.ShowPartitionsRequest) (*milvuspb.ShowPartitionsResponse, error) {
+	c, err := s.described(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.ShowPartitionsResponse{
+		Status: success, PartitionNames: []string{defaultPartition}, PartitionIDs: []int64{int64(c.ID)},
+		CreatedTimestamps: []uint64{uint64(c.created)}, CreatedUtcTimestamps: []uint64{c.createdMillis()},
+	}, nil
+}
+
+func (s *server) hasPartition(ctx context.Context, r *milvuspb.HasPartitionRequest) (*milvuspb.BoolResponse, error) {
+	_, err := s.described(ctx, r.CollectionName)
+	return &milvuspb.BoolResponse{Status: success, Value: r.PartitionName == defaultPartition}, err
+}

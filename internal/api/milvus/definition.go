@@ -1,0 +1,162 @@
+package milvus
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// firstFieldID is where Milvus starts numbering a collection's fields.
+const firstFieldID = 100
+
+var fieldTypes = map[schemapb.DataType]schema.Type{
+	schemapb.DataType_Bool: schema.Bool, schemapb.DataType_Int8: schema.Int8, schemapb.DataType_Int16: schema.Int16,
+	schemapb.DataType_Int32: schema.Int32, schemapb.DataType_Int64: schema.Int64, schemapb.DataType_Float: schema.Float,
+	schemapb.DataType_Double: schema.Double, schemapb.DataType_VarChar: schema.String, schemapb.DataType_JSON: schema.JSON,
+}
+
+// define turns a client's schema into ours, and puts the client's in the form in
+// which it is described and compared.
+func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {
+	switch {
+	case len(declared.Functions) > 0:
+		return s, unsupported("a function in a schema")
+	case len(declared.StructArrayFields) > 0:
+		return s, unsupported("an array of structs")
+	case declared.EnableNamespace:
+		return s, unsupported("a namespace")
+	}
+	if err := checkOptions("collection property", declared.Properties); err != nil {
+		return s, err
+	}
+	// A schema that was read from Milvus may list the dynamic field itself.
+	declared.Fields = slices.DeleteFunc(declared.Fields, func(f *schemapb.FieldSchema) bool {
+		return declared.EnableDynamicField && f.IsDynamic && f.Name == schema.DynamicField
+	})
+	for i, f := range declared.Fields {
+		f.FieldID, f.AutoID = int64(firstFieldID+i), f.AutoID || f.IsPrimaryKey && declared.AutoID
+		slices.SortFunc(f.TypeParams, func(a, b *commonpb.KeyValuePair) int { return strings.Compare(a.Key, b.Key) })
+		if err := addField(&s, f); err != nil {
+			return s, err
+		}
+	}
+	if s.Dynamic = declared.EnableDynamicField; s.Dynamic {
+		s.Attrs = append(s.Attrs, schema.Field{Name: schema.DynamicField, Type: schema.JSON, Nullable: true})
+	}
+	if declared.AutoID, declared.DbName = s.AutoID, ""; s.Dim == 0 {
+		return s, invalid("the schema needs a FloatVector field with a dimension of 1 to %d", schema.MaxDim)
+	}
+	if s.AutoID && s.Key.Type == schema.String && s.Key.MaxLength < autoIDLength {
+		return s, invalid("primary key %q needs a max_length of %d to hold an auto ID", s.Key.Name, autoIDLength)
+	}
+	return s, s.Check()
+}
+
+func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
+	if err := checkField(f); err != nil {
+		return err
+	}
+	if f.DataType == schemapb.DataType_FloatVector && !f.IsPrimaryKey {
+		if s.Vector != "" {
+			return unsupported("a second vector field (%.80q)", f.Name)
+		}
+		if f.Nullable || f.DefaultValue.GetData() != nil {
+			return unsupported("a vector field that is nullable or has a default")
+		}
+		s.Vector, s.Dim = f.Name, typeParam(f, "dim")
+		return nil
+	}
+	field := schema.Field{Name: f.Name, Type: fieldTypes[f.DataType], Nullable: f.Nullable}
+	if field.Type == schema.String {
+		field.MaxLength = typeParam(f, "max_length")
+	}
+	fallback, err := defaultOf(f, field)
+	switch {
+	case field.Type == 0:
+		return unsupported("the type %v of field %.80q", f.DataType, f.Name)
+	case err != nil:
+		return err
+	case !f.IsPrimaryKey:
+		s.Attrs = append(s.Attrs, field)
+	case s.Key.Type != 0 || !fallback.Null():
+		return invalid("there must be one primary key, with no default value")
+	default:
+		s.Key, s.AutoID = field, f.AutoID
+	}
+	return nil
+}
+
+func checkField(f *schemapb.FieldSchema) error {
+	switch {
+	case f.IsPartitionKey || f.IsClusteringKey:
+		return unsupported("a partition or clustering key (field %.80q)", f.Name)
+	case f.AutoID && !f.IsPrimaryKey:
+		return invalid("field %.80q has auto_id but is not the primary key", f.Name)
+	case filter.IsReserved(f.Name):
+		return invalid("a field cannot be named %q, which is a keyword in filters", f.Name)
+	}
+	if err := checkKnown(f); err != nil {
+		return err
+	}
+	return checkOptions("field parameter", f.TypeParams, "dim", "max_length")
+}
+
+// checkOptions refuses any option that is turned on and is not among those given.
+// Whether files are mapped is a hint, which changes no answer.
+func checkOptions(kind string, options []*commonpb.KeyValuePair, known ...string) error {
+	for _, option := range options {
+		if !isOff(option.Value) && option.Key != "mmap.enabled" && !slices.Contains(known, option.Key) {
+			return unsupported("the %s %.80q", kind, option.Key)
+		}
+	}
+	return nil
+}
+
+func isOff(value string) bool { return value == "" || strings.EqualFold(value, "false") }
+
+// typeParam returns a numeric parameter of a field, or 0, which is never valid.
+func typeParam(f *schemapb.FieldSchema, key string) int {
+	for _, p := range f.TypeParams {
+		if p.Key == key {
+			n, _ := strconv.Atoi(p.Value)
+			return n
+		}
+	}
+	return 0
+}
+
+// defaultOf returns the value that stands in where a row has none, or null.
+func defaultOf(f *schemapb.FieldSchema, field schema.Field) (schema.Value, error) {
+	var v schema.Value
+	switch data := f.DefaultValue.GetData().(type) {
+	case nil:
+		return v, nil
+	case *schemapb.ValueField_BoolData:
+		v = schema.BoolValue(data.BoolData)
+	case *schemapb.ValueField_IntData:
+		v = intValue(data.IntData)
+	case *schemapb.ValueField_LongData:
+		v = intValue(data.LongData)
+	case *schemapb.ValueField_FloatData:
+		v = floatValue(data.FloatData)
+	case *schemapb.ValueField_DoubleData:
+		v = doubleValue(data.DoubleData)
+	case *schemapb.ValueField_StringData:
+		v = stringValue(data.StringData)
+	case *schemapb.ValueField_BytesData:
+		v = jsonValue(data.BytesData)
+	}
+	if v.Type != valueType(field.Type) {
+		return v, invalid("the default value of field %.80q is not of type %v", f.Name, field.Type)
+	}
+	if err := field.CheckNew(v); err != nil {
+		return v, invalid("the default value of field %.80q: %v", f.Name, err)
+	}
+	return v, nil
+}

@@ -1,0 +1,228 @@
+package milvus
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/test/regression"
+)
+
+// twinShard is a gateway with one shard, whose rows all match. A test may pause each scan and each delete.
+type twinShard struct {
+	*stub
+	written            map[int64]hlc.Timestamp // the live rows
+	clock              hlc.Timestamp
+	ended              time.Time      // when the other attempt did
+	owed               map[int64]bool // the rows that were written between the other attempt's first snapshot and this one's
+	nowTakes           time.Duration
+	scans, deletes     int
+	onScan, onDeleting func(n int)
+}
+
+func newTwinShard(t *testing.T) (*twinShard, *server) {
+	stub, s := newStub(t)
+	g := &twinShard{stub: stub, written: map[int64]hlc.Timestamp{1: 1, 2: 1}, clock: 1, onScan: func(int) {}, onDeleting: func(int) {}}
+	s.gateway = g
+	g.onWrite = func(m gateway.Mutation) error {
+		if g.supersedes(m.Retry) {
+			return failure.Invalid.Errorf("%w", shardclient.ErrSuperseded)
+		}
+		return nil
+	}
+	return g, s
+}
+
+func (g *twinShard) supersedes(r shardclient.Retry) bool {
+	return r.Unkeyed && r.Fingerprint != 0 && !r.New && !r.Earliest.IsZero() && r.Earliest.Before(g.ended)
+}
+
+func (g *twinShard) covers(r shardclient.Retry, key int64) bool {
+	return r.Unkeyed && r.Fingerprint != 0 && r.Began != 0 && !g.ended.IsZero() && !g.owed[key]
+}
+
+func (g *twinShard) Now(ctx context.Context, _ catalog.ID) (hlc.Timestamp, error) {
+	err := wait.Sleep(ctx, g.nowTakes)
+	return g.clock, err
+}
+
+func (g *twinShard) upsert(key int64) {
+	g.clock++
+	g.written[key] = g.clock
+}
+
+// endTwin has an identical call end after a pause. Row 1 is then listed again.
+func (g *twinShard) endTwin(pause time.Duration) {
+	time.Sleep(pause)
+	clear(g.written)
+	g.ended = time.Now()
+	time.Sleep(time.Millisecond)
+	g.upsert(1)
+}
+
+func (g *twinShard) Read(context.Context, catalog.ID, gateway.Query) (gateway.Answer, error) {
+	g.scans++
+	g.onScan(g.scans)
+	var hits []read.Hit
+	for key := range int64(3) {
+		if g.written[key] != 0 {
+			hits = append(hits, read.Hit{Row: schema.Row{Key: schema.Key{Int: key}}})
+		}
+	}
+	return gateway.Answer{Results: []read.Result{{Hits: hits}}, Snapshot: g.clock}, nil
+}
+
+func (g *twinShard) WriteIf(_ context.Context, _ catalog.ID, m gateway.Mutation, c protocol.Condition) (_ hlc.Timestamp, skipped []schema.Key, _ error) {
+	if m.Retry.DryRun {
+		return 0, slices.DeleteFunc(slices.Clone(m.Deletes), func(key schema.Key) bool { return !g.covers(m.Retry, key.Int) }), nil
+	}
+	g.deletes++
+	g.onDeleting(g.deletes)
+	for _, key := range m.Deletes {
+		if at := g.written[key.Int]; at != 0 && !g.covers(m.Retry, key.Int) && (at <= c.UnchangedSince || c.OrMatches != nil && !g.supersedes(m.Retry)) {
+			delete(g.written, key.Int)
+		} else {
+			skipped = append(skipped, key)
+		}
+	}
+	return g.clock, skipped, nil
+}
+
+func (g *twinShard) delete(ctx context.Context, s *server) error {
+	_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
+	return err
+}
+
+// Bugs 146, 195 and 207. The hooks play a retry that ends while the first attempt is held up.
+func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
+	const soon = protocol.RaceWindow / 4
+	for name, c := range map[string]struct {
+		bug  int
+		play func(*twinShard)
+	}{
+		"a quick retry, before the scan": {195, func(g *twinShard) {
+			g.onScan = func(n int) {
+				if n == 1 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+		"a quick retry, before the delete": {195, func(g *twinShard) {
+			g.onDeleting = func(n int) {
+				if n == 1 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+		"a retry, before the delete of a rewritten row": {146, func(g *twinShard) {
+			g.onDeleting = func(n int) {
+				switch n {
+				case 1:
+					g.upsert(1)
+				case 2:
+					g.endTwin(time.Second)
+				}
+			}
+		}},
+		"a retry, before the delete of a rewritten row that it does not cover": {146, func(g *twinShard) {
+			g.owed = map[int64]bool{1: true}
+			g.onDeleting = func(n int) {
+				switch n {
+				case 1:
+					g.upsert(1)
+				case 2:
+					g.endTwin(time.Second)
+				}
+			}
+		}},
+		"a quick retry, before a slow first snapshot": {195, func(g *twinShard) {
+			g.nowTakes, g.owed = time.Second, map[int64]bool{1: true}
+			g.onScan = func(n int) {
+				if n == 1 {
+					g.endTwin(0)
+					g.ended = g.ended.Add(-soon) // It ended while the attempt was waiting.
+				}
+			}
+		}},
+		"a quick retry that overtook the first snapshot, and missed a row": {207, func(g *twinShard) {
+			g.nowTakes, g.owed = soon, map[int64]bool{1: true}
+			g.onScan = func(n int) {
+				if n == 1 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+		"a quick retry, after some rows were deleted": {195, func(g *twinShard) {
+			g.onDeleting = func(n int) {
+				if n == 1 {
+					g.upsert(1)
+				}
+			}
+			g.onScan = func(n int) {
+				if n == 2 {
+					g.endTwin(soon)
+				}
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var kept bool
+			synctest.Test(t, func(t *testing.T) {
+				g, s := newTwinShard(t)
+				c.play(g)
+				_ = g.delete(sdkCall(t, s, goSDK)(0), s) // Nobody reads the first attempt's reply.
+				if g.ended.IsZero() {
+					t.Fatal("set-up: the retry did not run")
+				}
+				kept = g.written[1] != 0
+			})
+			if !kept {
+				regression.Fatalf(t, c.bug, "the first attempt erased a row that was listed after its retry had ended")
+			}
+		})
+	}
+}
+
+// The call must not be challenged, since pymilvus with _async=True cannot answer.
+func TestANewDeleteByFilterSucceedsBesideIdenticalOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newTwinShard(t)
+		// Row 1 was written after the others scanned, and goes on being rewritten, so only this call can remove it.
+		g.owed = map[int64]bool{1: true}
+		g.onScan = func(int) { g.endTwin(time.Millisecond) }
+		g.onDeleting = func(int) { g.upsert(1) }
+		err := g.delete(sdkCall(t, s, goSDK)(0), s)
+		if err != nil || len(g.written) > 0 {
+			t.Errorf("%d rows are left, and the error is %v", len(g.written), err)
+		}
+	})
+}
+
+func TestANewDeleteByFilterOutlastsAnIdenticalOneThatEndsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newTwinShard(t)
+		g.owed = map[int64]bool{1: true} // It was written after the other call had scanned, so only this one can remove it.
+		g.onScan = func(n int) {
+			if n == 1 {
+				g.endTwin(time.Second)
+			}
+		}
+		err := g.delete(sdkCall(t, s, goSDK)(0), s)
+		if len(g.written) > 0 {
+			regression.Fatalf(t, 260, "%d rows are left, and the error is %v", len(g.written), err)
+		}
+	})
+}

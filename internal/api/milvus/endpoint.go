@@ -1,0 +1,160 @@
+package milvus
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+)
+
+// maxRequest is Milvus's default, to which tools size their batches.
+const maxRequest = admission.MaxRequestBytes
+
+// endpoint takes one RPC from the wire to its handler and back.
+type endpoint struct {
+	handler
+	server *server
+	name   string
+	need   auth.Level
+	reply  protoreflect.MessageType
+	// saturated is the reply to a call that the limiter refuses, as most calls may be.
+	saturated proto.Message
+
+	first   sync.Once // so that RPCs that nobody calls have no series
+	latency prometheus.Observer
+}
+
+func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
+	start, ctx := time.Now(), stream.Context()
+	c := ctx.Value(grpcCallKey{}).(*grpcCall)
+	c.opened = start
+	c.reply.meter.charge(&c.handler) // until fail, or until send has finished with the reply
+	defer c.end()
+	var request []byte
+	var reply proto.Message
+	err := e.server.authorize(ctx, e.need)
+	stranger := errors.Is(err, auth.ErrStranger)
+	if !stranger {
+		c.reply.conn.Authenticated()
+	}
+	if err == nil {
+		request, reply, err = e.answer(ctx, c, start)
+	}
+	if resend := resendStatus(err); resend != nil {
+		e.server.countFailure(e.name, failure.Unknown)
+		return c.fail(stream, resend)
+	}
+	if err != nil {
+		if e.changes && e.bulky {
+			err = reportUnread(ctx, err)
+		}
+		reply = e.failed(err)
+	}
+	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
+	e.latency.Observe(time.Since(start).Seconds())
+	if thrown := e.pageStatus(ctx, request, err); thrown != nil {
+		return c.fail(stream, thrown)
+	}
+	return c.send(stream, reply, stranger)
+}
+
+// resendStatus returns the gRPC status of a challenge that is sent as one, and nil for any other error.
+func resendStatus(err error) error {
+	switch {
+	case errors.Is(err, errResend):
+		return status.Error(codes.Unavailable, errResend.Error())
+	case errors.Is(err, errSentBack):
+		return status.Error(codes.Aborted, err.Error())
+	}
+	return nil
+}
+
+// answer also returns the request if it was read, even though the call then failed.
+func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (request []byte, reply proto.Message, err error) {
+	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
+	caller := c.request.Caller
+	request, err = e.server.limiter.Admit(e.kind, caller, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
+	if err != nil {
+		return request, nil, err
+	}
+	defer e.server.limiter.Leave(e.kind, caller)
+	reply, err = e.run(ctx, request)
+	return request, reply, err
+}
+
+// authorize comes before the request is read, so that a stranger takes no room in a budget.
+func (s *server) authorize(ctx context.Context, need auth.Level) error {
+	if s.guard == nil {
+		return nil
+	}
+	return s.guard.Check(tokenOf(ctx), need)
+}
+
+func tokenOf(ctx context.Context) string {
+	token, _ := base64.StdEncoding.DecodeString(header(ctx, "authorization")) // what is not base64 is no token
+	return string(token)
+}
+
+// failed returns a reply that holds nothing but err.
+func (e *endpoint) failed(err error) proto.Message {
+	e.server.countFailure(e.name, err)
+	if err == admission.ErrSaturated {
+		return e.saturated
+	}
+	return e.replyOf(err)
+}
+
+// encoded returns a message that is sent as m would be, for the price of a copy.
+func encoded(m proto.Message) proto.Message {
+	body, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	blank := &emptypb.Empty{}
+	blank.ProtoReflect().SetUnknown(body)
+	return blank
+}
+
+func (e *endpoint) replyOf(err error) proto.Message {
+	status := statusOf(err, e.changes)
+	if e.name == "Delete" {
+		// AsyncMilvusClient 3.0.2 ignores the code, and would confirm the takedown. But it reads this as
+		// an integer, so text makes it raise an error, which quotes the first 200 characters.
+		status.ExtraInfo["report_value"] = fmt.Sprintf("%.200s", status.Reason)
+	}
+	field := e.reply.Descriptor().Fields().ByName("status")
+	if field == nil {
+		return status
+	}
+	reply := e.reply.New()
+	reply.Set(field, protoreflect.ValueOfMessage(status.ProtoReflect()))
+	return reply.Interface()
+}
+
+func (s *server) countFailure(method string, err error) {
+	s.failures.WithLabelValues(method, failure.CodeOf(err).Error()).Inc()
+	s.log.Debug("call failed", "method", method, "error", err)
+}
+
+// header returns one value of a call's metadata, or "".
+func header(ctx context.Context, key string) string {
+	if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}

@@ -1,0 +1,193 @@
+package milvus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+)
+
+// index is what a client asked for. Tidewater indexes every vector in its own
+// way, so only the metric and FLAT change what it does. An index on a scalar field has
+// the query nodes make theirs before the first filter needs it.
+type index struct {
+	Field  string
+	Params map[string]string
+}
+
+// The types of index that change only how fast, or how nearly, a query is answered.
+var (
+	vectorIndexes = strings.Fields("AUTOINDEX FLAT HNSW HNSW_SQ HNSW_PQ HNSW_PRQ IVF_FLAT IVF_SQ8 IVF_PQ IVF_RABITQ SCANN DISKANN")
+	scalarIndexes = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID")
+)
+
+func parseMetric(name string) (vector.Metric, error) {
+	if metric, ok := vector.ParseMetric(name); ok {
+		return metric, nil
+	}
+	return 0, unsupported("the metric type %.40q, or any but L2, IP and COSINE,", name)
+}
+
+func (s *server) createIndex(ctx context.Context, r *milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
+	return success, s.createIndexes(ctx, r.CollectionName, r)
+}
+
+// createIndexes does not challenge a pymilvus call that may merely be a retry, because one with _async=True could not answer.
+func (s *server) createIndexes(ctx context.Context, name string, requests ...*milvuspb.CreateIndexRequest) error {
+	request := fmt.Sprintf("create index %q %q %q", name, requests[0].FieldName, requests[0].IndexName)
+	return s.guardAddition(ctx, request, false, func(attempt addition) error {
+		return s.alter(ctx, name, func(c *collection) error {
+			before := len(c.indexes)
+			if err := s.addIndexes(c, requests...); err != nil || len(c.indexes) == before {
+				return err
+			}
+			return attempt.checkNote(c, noteLastIndexDrop)
+		})
+	})
+}
+
+// addIndexes edits a definition that is being created or altered.
+func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequest) error {
+	for _, r := range requests {
+		if proto.Size(r) > maxDefinition {
+			return invalid("the index's parameters are over the limit of %d bytes", maxDefinition)
+		}
+		params := make(map[string]string)
+		if err := s.eachParam(r.ExtraParams, func(p param) error { params[p.key] = p.value; return nil }); err != nil {
+			return err
+		}
+		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
+		if err := c.addIndex(cmp.Or(r.IndexName, r.FieldName), index{Field: r.FieldName, Params: params}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) addIndex(name string, x index) (err error) {
+	types := scalarIndexes
+	if x.Field == c.Schema.Vector {
+		// COSINE is what Milvus takes if no metric is named.
+		if c.Metric, err = parseMetric(cmp.Or(x.Params["metric_type"], "COSINE")); err != nil {
+			return err
+		}
+		types, x.Params["metric_type"] = vectorIndexes, c.Metric.String()
+	}
+	switch {
+	case c.field(x.Field) == nil && (!c.Schema.Dynamic || x.Params["json_cast_type"] == ""):
+		return invalid("field %.80q does not exist", x.Field)
+	case !slices.Contains(types, x.Params["index_type"]):
+		return unsupported("the index type %.40q on field %.80q", x.Params["index_type"], x.Field)
+	case len(c.indexes) >= schema.MaxFields:
+		return invalid("a collection can have %d indexes at most", schema.MaxFields)
+	}
+	for otherName, other := range c.indexes {
+		clashes := otherName == name || other.Field == x.Field && x.Field == c.Schema.Vector
+		if same := otherName == name && other.Field == x.Field && maps.Equal(other.Params, x.Params); clashes && !same {
+			return failure.Exists.Errorf("field %q already has a different index, %q; drop it first", other.Field, otherName)
+		}
+	}
+	note, err := json.Marshal(x)
+	c.indexes[name], c.Notes[noteIndex+name] = x, string(note)
+	c.declareIndexed()
+	return err
+}
+
+func (c *collection) declareIndexed() {
+	c.Indexed = nil
+	for _, attr := range c.Schema.Attrs {
+		if len(c.indexNames(attr.Name, "")) > 0 {
+			c.Indexed = append(c.Indexed, attr.Name)
+		}
+	}
+}
+
+// indexNames returns, in order, the indexes with that field and name. Either may
+// be empty to match any.
+func (c *collection) indexNames(field, name string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.indexes)), func(other string) bool {
+		return name != "" && name != other || field != "" && field != c.indexes[other].Field
+	})
+}
+
+// dropIndex leaves the metric as it is, until another index sets it.
+func (s *server) dropIndex(ctx context.Context, r *milvuspb.DropIndexRequest) (*commonpb.Status, error) {
+	request := fmt.Sprintf("drop index %q %q %q", r.CollectionName, r.FieldName, r.IndexName)
+	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.dropIndex(r, attempt) })
+	})
+}
+
+func (c *collection) dropIndex(r *milvuspb.DropIndexRequest, attempt removal) error {
+	names := c.indexNames(r.FieldName, r.IndexName)
+	if len(names) > 1 {
+		return invalid("there are %d such indexes; give an index name", len(names))
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	delete(c.Notes, noteIndex+names[0])
+	delete(c.indexes, names[0])
+	c.declareIndexed()
+	return attempt.record(c, noteLastIndexDrop)
+}
+
+// describeIndex reports every index as finished, because every row can be
+// searched from the moment that it is written. Pending rows await a seal or a compaction.
+func (s *server) describeIndex(ctx context.Context, r *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {
+	return withCurrentDefinition(ctx, func() (*milvuspb.DescribeIndexResponse, error) { return s.describeIndexOnce(ctx, r) })
+}
+
+func (s *server) describeIndexOnce(ctx context.Context, r *milvuspb.DescribeIndexRequest) (*milvuspb.DescribeIndexResponse, error) {
+	c, err := s.described(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	names := c.indexNames(r.FieldName, r.IndexName)
+	if len(names) == 0 {
+		return nil, coded{failure.NotFound.Errorf("index not found[collection=%s]", c.Name), indexNotFound}
+	}
+	rows, err := s.gateway.EstimateRows(ctx, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	pending, err := s.gateway.PendingRows(ctx, c.ID)
+	reply := &milvuspb.DescribeIndexResponse{Status: success}
+	for i, name := range names {
+		x := c.indexes[name]
+		description := &milvuspb.IndexDescription{
+			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field,
+			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(pending),
+		}
+		for _, key := range slices.Sorted(maps.Keys(x.Params)) {
+			description.Params = append(description.Params, &commonpb.KeyValuePair{Key: key, Value: x.Params[key]})
+		}
+		reply.IndexDescriptions = append(reply.IndexDescriptions, description)
+	}
+	return reply, err
+}
+
+func (s *server) indexState(ctx context.Context, r *milvuspb.GetIndexStateRequest) (*milvuspb.GetIndexStateResponse, error) {
+	_, err := s.describeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: r.CollectionName, FieldName: r.FieldName, IndexName: r.IndexName})
+	return &milvuspb.GetIndexStateResponse{Status: success, State: commonpb.IndexState_Finished}, err
+}
+
+func (s *server) indexProgress(ctx context.Context, r *milvuspb.GetIndexBuildProgressRequest) (*milvuspb.GetIndexBuildProgressResponse, error) {
+	found, err := s.describeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: r.CollectionName, FieldName: r.FieldName, IndexName: r.IndexName})
+	if err != nil {
+		return nil, err
+	}
+	rows := found.IndexDescriptions[0].TotalRows
+	return &milvuspb.GetIndexBuildProgressResponse{Status: success, IndexedRows: rows, TotalRows: rows}, nil
+}

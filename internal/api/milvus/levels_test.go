@@ -1,0 +1,34 @@
+package milvus
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/net/auth"
+)
+
+func TestEveryMethodHasItsLevel(t *testing.T) {
+	_, s := newStub(t)
+	handlers, got := s.handlers(), map[auth.Level][]string{}
+	for _, name := range slices.Sorted(maps.Keys(handlers)) {
+		level := need(name, handlers[name])
+		got[level] = append(got[level], name)
+		if !slices.Contains(levels[level], name) {
+			t.Errorf("%s is not in the table of levels", name)
+		}
+	}
+	for level, want := range map[auth.Level]string{
+		auth.Read: "AllocTimestamp CheckHealth Connect DescribeCollection DescribeIndex GetCollectionStatistics GetIndexBuildProgress " +
+			"GetIndexState GetLoadState GetLoadingProgress GetPersistentSegmentInfo GetQuerySegmentInfo GetVersion HasCollection " +
+			"HasPartition ListAliases ListDatabases Query Search ShowCollections ShowPartitions",
+		auth.Write: "Delete Flush GetFlushState Insert LoadCollection Upsert",
+		auth.Admin: "CreateCollection CreateIndex DropCollection DropIndex GetCompactionState GetCompactionStateWithPlans " +
+			"ManualCompaction ReleaseCollection",
+	} {
+		if names := strings.Join(got[level], " "); names != want || len(got[level]) != len(levels[level]) {
+			t.Errorf("level %d is for %s, and the table lists %v", level, names, levels[level])
+		}
+	}
+}

@@ -1,0 +1,289 @@
+package milvus
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// maxParams bounds the JSON of a call's parameters, which is remembered.
+const maxParams = 16 << 10
+
+type param struct{ key, value string }
+
+// eachParam visits the parameters that are set: first those in the JSON object
+// "params", then the other pairs, since each SDK uses a different one of the two.
+func (s *server) eachParam(pairs []*commonpb.KeyValuePair, visit func(param) error) (err error) {
+	var nested []param
+	for _, pair := range pairs {
+		if pair.Key == "params" && pair.Value != "" && pair.Value != "{}" {
+			if nested, err = s.params.get(pair.Value, parseParams); err != nil {
+				return err
+			}
+		}
+	}
+	for i := 0; i < len(nested) && err == nil; i++ {
+		err = visit(nested[i])
+	}
+	for _, pair := range pairs {
+		if pair.Key != "params" && pair.Value != "" && err == nil {
+			err = visit(param{pair.Key, pair.Value})
+		}
+	}
+	return err
+}
+
+func parseParams(text string) ([]param, error) {
+	var object map[string]json.RawMessage
+	if len(text) > maxParams || json.Unmarshal([]byte(text), &object) != nil {
+		return nil, invalid("params must be a JSON object of at most %d bytes, not %.80q", maxParams, text)
+	}
+	var params []param
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		var value string
+		if json.Unmarshal(object[key], &value) != nil {
+			value = string(object[key])
+		}
+		if value != "" {
+			params = append(params, param{key, value})
+		}
+	}
+	return params, nil
+}
+
+// unset is the limit of a query that has none, and the decimals of a score
+// that is not rounded.
+const unset = -1
+
+// options are the parameters of a search or a query.
+type options struct {
+	limit, offset, decimals int64
+	vectorField, metric     string
+	exact, tracksReads      bool
+	iterator                bool
+	collectionID            int64 // that an iterator began on, or 0
+	recall                  float64
+	radius, rangeFilter     scoreBound
+	bound                   time.Duration
+}
+
+func (s *server) options(pairs []*commonpb.KeyValuePair) (options, error) {
+	o := options{limit: unset, decimals: unset, bound: shardclient.DefaultBound}
+	if err := s.eachParam(pairs, o.set); err != nil {
+		return o, err
+	}
+	if o.limit == 0 || o.limit+o.offset > read.MaxLimit {
+		return o, invalid("the limit (topk) is %d and the offset %d; the limit must be positive and their sum at most %d",
+			o.limit, o.offset, read.MaxLimit)
+	}
+	return o, nil
+}
+
+func (o *options) set(p param) (err error) {
+	switch p.key {
+	case "topk", "limit":
+		o.limit, err = p.integer(unset, read.MaxLimit)
+	case "offset":
+		o.offset, err = p.integer(0, read.MaxLimit)
+	case "round_decimal":
+		o.decimals, err = p.integer(unset, 6)
+	case "anns_field":
+		o.vectorField = p.value
+	case "metric_type":
+		o.metric = p.value
+	// An exact search gains the true nearest rows, where the default aims for a recall of at least 0.95. It is off
+	// because it is slow: its median was about 0.7 s at 10M rows under load, when the p99 of other searches was under
+	// 20 ms. Ask for it when no row may be missed, or to measure recall. See journal/exact-search.md.
+	case "exact":
+		o.exact, err = p.boolean()
+	// This can spare a Session read the barrier of a Strong one: in one large run their medians were 8 and 20 ms
+	// (journal/full-load.md). It is off because stock clients do not send back their reads' snapshots, which could then
+	// go backward. Send it only with the highest session token seen, as the Go client does. See journal/api.md.
+	case "tracks_reads":
+		o.tracksReads, err = p.boolean()
+	// This keeps one snapshot for all the pages of a query; no gain was measured. It is off because every gateway must
+	// then hold that snapshot, and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree
+	// with each other. See journal/pinned-snapshots.md.
+	case "iterator":
+		o.iterator, err = p.boolean()
+	case "collection_id":
+		o.collectionID, err = p.integer(0, math.MaxInt64)
+	case "max_staleness_ms":
+		var ms int64
+		ms, err = p.integer(0, math.MaxInt64/int64(time.Millisecond))
+		o.bound = time.Duration(ms) * time.Millisecond
+	case "radius":
+		o.radius, err = p.scoreBound()
+	case "range_filter":
+		o.rangeFilter, err = p.scoreBound()
+	case "recall":
+		if o.recall, err = strconv.ParseFloat(p.value, 64); err != nil || !(o.recall > 0 && o.recall <= 1) {
+			err = invalid("recall must be over 0 and at most 1, not %.40q", p.value)
+		}
+	case "ef", "nprobe", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
+		"reduce_stop_for_best", "page_retain_order":
+		// These tune how Milvus finds an answer. Here recall does that.
+	default:
+		if !isOff(p.value) {
+			err = unsupported("the parameter %.40q", p.key)
+		}
+	}
+	return err
+}
+
+func (p param) integer(least, most int64) (int64, error) {
+	n, err := strconv.ParseInt(p.value, 10, 64)
+	if err != nil { // Python may spell it 500.0
+		x, floatErr := strconv.ParseFloat(p.value, 64)
+		if n = int64(x); floatErr == nil && float64(n) == x {
+			err = nil
+		}
+	}
+	if err != nil || n < least || n > most {
+		return 0, invalid("%s must be a whole number from %d to %d, not %.40q", p.key, max(least, 0), most, p.value)
+	}
+	return n, nil
+}
+
+func (p param) boolean() (bool, error) {
+	b, err := strconv.ParseBool(p.value)
+	if err != nil {
+		return false, invalid("%s must be true or false, not %.40q", p.key, p.value)
+	}
+	return b, nil
+}
+
+// readRequest is what a search and a query have in common.
+type readRequest interface {
+	GetConsistencyLevel() commonpb.ConsistencyLevel
+	GetUseDefaultConsistency() bool
+	GetGuaranteeTimestamp() uint64
+	GetTravelTimestamp() uint64
+}
+
+// The values of guarantee_timestamp that name a level and not a time.
+var guaranteedLevels = [...]shardclient.Level{shardclient.Strong, shardclient.Eventually, shardclient.Bounded}
+
+// freshness works out what a read asks of its snapshot.
+func (c *collection) freshness(r readRequest, o options) (shardclient.Freshness, error) {
+	f := shardclient.Freshness{Bound: o.bound}
+	level, guarantee := r.GetConsistencyLevel(), r.GetGuaranteeTimestamp()
+	if guarantee >= uint64(len(guaranteedLevels)) {
+		f.Token = hlc.Timestamp(guarantee)
+	}
+	if r.GetUseDefaultConsistency() {
+		level = c.level
+	}
+	switch level {
+	case commonpb.ConsistencyLevel_Strong:
+		if !r.GetUseDefaultConsistency() && f.Token == 0 { // Older clients send only the timestamp.
+			f.Level = guaranteedLevels[guarantee]
+		}
+	case commonpb.ConsistencyLevel_Session:
+		// Stock clients track no reads, and most no writes: only Strong keeps
+		// their snapshots from going backward.
+		if o.tracksReads && guarantee != 0 {
+			f.Level = shardclient.Session
+		}
+	case commonpb.ConsistencyLevel_Bounded:
+		f.Level = shardclient.Bounded
+	case commonpb.ConsistencyLevel_Eventually:
+		f.Level = shardclient.Eventually
+	case commonpb.ConsistencyLevel_Customized:
+		if f.Token != 0 {
+			f.Level = shardclient.Session
+		} else if guarantee != 0 { // pymilvus sends 1 if it was given no timestamp, and that must not lift the bound.
+			f.Level = shardclient.Bounded
+		}
+	default:
+		return f, invalid("there is no consistency level %d", level)
+	}
+	if f.Level == shardclient.Bounded && f.Bound == 0 {
+		f.Level = shardclient.Strong
+	}
+	if r.GetTravelTimestamp() != 0 {
+		return f, unsupported("travel_timestamp")
+	}
+	return f, nil
+}
+
+// page returns which page of an iterator a query is, or nil if it is none. pymilvus sends the first
+// page's snapshot back as the guarantee timestamp. While it skips an iterator's offset it turns
+// the iterator flag off, and then only the collection ID shows that the query is a page.
+func (c *collection) page(f shardclient.Freshness, o options) (*gateway.Page, error) {
+	if !o.iterator && (o.collectionID == 0 || f.Token == 0) {
+		return nil, nil
+	}
+	if o.collectionID != 0 && o.collectionID != int64(c.ID) {
+		return nil, invalid("collection %q has been dropped and created again since this iterator began", c.Name)
+	}
+	return &gateway.Page{Snapshot: f.Token}, nil
+}
+
+func (c *collection) filter(ctx context.Context, source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {
+	if source == "" && len(values) == 0 {
+		return nil, nil
+	}
+	call, listed := callOf(ctx), 0
+	for _, value := range values {
+		array := value.GetArrayVal()
+		listed += len(array.GetBoolData().GetData()) + len(array.GetLongData().GetData()) +
+			len(array.GetDoubleData().GetData()) + len(array.GetStringData().GetData())
+	}
+	if listed > filter.MaxValues {
+		return nil, invalid("the filter's templates list over %d values", filter.MaxValues)
+	}
+	if bytes := int64(listed) * filter.ValueBytes; bytes > admission.CallBytes {
+		if err := call.reserve(bytes); err != nil {
+			return nil, err
+		}
+	}
+	templates := make(map[string]filter.Template, len(values))
+	for name, value := range values {
+		t, ok := templateOf(value)
+		if !ok {
+			return nil, unsupported("the kind of value given for template {%.40s}", name)
+		}
+		templates[name] = t
+	}
+	return filter.ParseWithin(source, &c.Schema, templates, call.reserve)
+}
+
+func templateOf(value *schemapb.TemplateValue) (t filter.Template, ok bool) {
+	switch v := value.GetVal().(type) {
+	case *schemapb.TemplateValue_BoolVal:
+		t.Values = []schema.Value{schema.BoolValue(v.BoolVal)}
+	case *schemapb.TemplateValue_Int64Val:
+		t.Values = []schema.Value{intValue(v.Int64Val)}
+	case *schemapb.TemplateValue_FloatVal:
+		t.Values = []schema.Value{doubleValue(v.FloatVal)}
+	case *schemapb.TemplateValue_StringVal:
+		t.Values = []schema.Value{stringValue(v.StringVal)}
+	case *schemapb.TemplateValue_ArrayVal:
+		array := v.ArrayVal
+		if len(array.GetArrayData().GetData())+len(array.GetJsonData().GetData()) > 0 {
+			return t, false
+		}
+		t.List, t.Values = true, slices.Concat(
+			convert(array.GetBoolData().GetData(), schema.BoolValue), convert(array.GetLongData().GetData(), intValue),
+			convert(array.GetDoubleData().GetData(), doubleValue), convert(array.GetStringData().GetData(), stringValue))
+	default:
+		return t, false
+	}
+	return t, !slices.ContainsFunc(t.Values, func(v schema.Value) bool { return math.IsNaN(v.Float) })
+}

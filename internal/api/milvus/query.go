@@ -1,0 +1,140 @@
+package milvus
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+const countField = "count(*)"
+
+func isCount(field string) bool { return strings.EqualFold(strings.TrimSpace(field), countField) }
+
+// query returns rows in the order of their keys, or counts them. A get is a
+// query whose filter lists keys.
+func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
+	return withCurrentDefinition(ctx, func() (*milvuspb.QueryResults, error) { return s.queryOnce(ctx, r) })
+}
+
+func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
+	if err := checkScope(r.GetNamespace(), r.PartitionNames...); err != nil {
+		return nil, err
+	}
+	c, err := s.readable(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.options(r.QueryParams)
+	if err != nil {
+		return nil, err
+	}
+	if o.radius.set || o.rangeFilter.set {
+		return nil, invalid("radius and range_filter belong to a search, not a query")
+	}
+	freshness, err := c.freshness(r, o)
+	if err != nil {
+		return nil, err
+	}
+	page, err := c.page(freshness, o)
+	if err != nil {
+		return nil, err
+	}
+	q := gateway.Query{Freshness: freshness, Page: page}
+	if err := c.checkCursor(ctx, r.Expr, page != nil); err != nil {
+		return nil, err
+	}
+	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
+	if err == nil && page == nil {
+		err = s.checkIDs(ctx, c, r.Expr, which, freshness)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(r.OutputFields, isCount) {
+		if r.Expr == "" && o.limit == unset && (mayBeNodeCall(ctx) || sdkOf(ctx) == pythonSDK) {
+			return nil, invalid("give some ids, a filter or a limit: this SDK sends an empty list of ids as a query for every row")
+		}
+		return s.scan(ctx, c, q, read.Request{Filter: which}, r.OutputFields, o)
+	}
+	if len(r.OutputFields) > 1 || o.limit != unset || o.offset != 0 {
+		return nil, invalid("%s cannot have other output fields, a limit or an offset", countField)
+	}
+	return s.count(ctx, c, q, read.Request{Mode: read.Count, Filter: which})
+}
+
+func (s *server) count(ctx context.Context, c *collection, q gateway.Query, request read.Request) (*milvuspb.QueryResults, error) {
+	q.Requests = []read.Request{request}
+	answer, err := s.read(ctx, c, q)
+	if err != nil {
+		return nil, err
+	}
+	count := columnOf([]schema.Value{intValue(answer.Results[0].Count)}, schema.Int64)
+	return &milvuspb.QueryResults{
+		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot), OutputFields: []string{countField},
+		FieldsData: []*schemapb.FieldData{{Type: schemapb.DataType_Int64, FieldName: countField, Field: &schemapb.FieldData_Scalars{Scalars: count}}},
+	}, nil
+}
+
+// scan returns every row that the request selects, up to any limit.
+func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, request read.Request, fields []string, o options) (*milvuspb.QueryResults, error) {
+	out, err := c.output(fields)
+	if err != nil {
+		return nil, err
+	}
+	if err := callOf(ctx).reserveNames(out.members); err != nil {
+		return nil, err
+	}
+	out.add(c.key)
+	request.WantAttrs, request.WantVector = out.wantAttrs, out.wantVector
+	var whole bool
+	if request.Mode = read.Scan; o.limit != unset {
+		request.Limit, whole = int(o.limit+o.offset), true
+	} else {
+		request.Limit, whole = firstLimit(request.Filter)
+	}
+	// Pages would each have a snapshot of their own, so a full answer is thrown
+	// away and a longer one asked for.
+	for most := int(read.MaxBytes / out.size(1)); ; request.Limit = min(scanGrowth*request.Limit, most) {
+		q.Requests = []read.Request{request}
+		answer, err := s.read(ctx, c, q)
+		switch {
+		case err != nil:
+			return nil, err
+		case whole || len(answer.Results[0].Hits) < request.Limit:
+			return out.rowsReply(ctx, answer, o.offset)
+		case request.Limit == most:
+			return nil, read.ErrTooLarge
+		}
+	}
+}
+
+// scanGrowth keeps the rows thrown away to a fraction of a large result.
+const scanGrowth = 8
+
+// firstLimit returns the limit with which to begin a scan that has none, and whether
+// it is sure to be enough.
+func firstLimit(which *filter.Expr) (limit int, whole bool) {
+	if keys, limited, _ := which.Keys(); limited && len(keys) <= read.MaxLimit {
+		return max(len(keys), 1), true
+	}
+	return read.MaxLimit, false
+}
+
+func (out *output) rowsReply(ctx context.Context, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
+	columns, err := out.data(ctx, skip(answer.Results[0].Hits, offset))
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.QueryResults{
+		Status: answered(answer.Token), CollectionName: out.Name, SessionTs: uint64(answer.Snapshot),
+		OutputFields: out.names(), PrimaryFieldName: out.key.Name, FieldsData: columns,
+	}, nil
+}

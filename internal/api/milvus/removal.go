@@ -1,0 +1,158 @@
+package milvus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// removal is one attempt at dropping or releasing something by name.
+type removal struct {
+	*writeCall
+	retry shardclient.Retry
+}
+
+var errAlreadyApplied = errors.New("an earlier attempt at this call was applied")
+
+// guardRemoval runs a call that drops or releases something by name. If it was resent or delayed,
+// the name may by now belong to something that its sender never saw. So it takes the same
+// tests as an insert (see retry.go), with the catalog's records in place of a shard's tombstones.
+// The request is any text that is the same for every attempt at the call.
+func (s *server) guardRemoval(ctx context.Context, request string, remove func(removal) error) error {
+	call, err := s.beginWrite(ctx)
+	if err != nil {
+		return err
+	}
+	call.undatedBy = otherSDK // An attempt that never arrived has removed nothing, and the catalog knows the ID of any other.
+	call.ofCatalog = true
+	call.identify(keyedWrite, xxhash.Sum64String(request))
+	return call.submit(ctx, func(retry shardclient.Retry) error {
+		err := remove(removal{&call, retry})
+		if errors.Is(err, errAlreadyApplied) {
+			return nil
+		}
+		return err
+	})
+}
+
+// idempotencyKey returns what only the attempts at this call share, or 0. Node gives
+// the same identifier and send time to all the calls of one millisecond.
+func (r removal) idempotencyKey() uint64 {
+	if r.Expiry != 0 {
+		return xxhash.Sum64(r.ID[:])
+	}
+	if r.nodeCall == 0 {
+		return 0
+	}
+	return r.request
+}
+
+// check returns an error if the call may be older than what it would remove. It is given the
+// version of the catalog that made that, and the calls that may have removed something of its name.
+func (r removal) check(made uint64, earlier []catalog.Drop) error {
+	if key := r.idempotencyKey(); key != 0 && slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Call == key }) {
+		return errAlreadyApplied
+	}
+	if !r.mayPrecede(made, earlier) {
+		return nil
+	}
+	return failure.Invalid.Errorf("%w: the collection was created or changed after this call may first have been sent; "+
+		"if it is still wanted, make a new call", shardclient.ErrSuperseded)
+}
+
+// mayPrecede compares versions of the catalog, so it does not matter whether the gateways' clocks agree.
+func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
+	if !r.retry.ResentSince.IsZero() && len(earlier) > 0 {
+		// Its first attempt may be of any age. That would cover the making of every
+		// collection, so it is stopped only if that attempt may have applied.
+		return true
+	}
+	age := r.arrived.Sub(r.retry.Earliest)
+	if r.retry.Sent != 0 {
+		// A send time older than any retry shows a slow clock.
+		age = max(age, min(r.arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
+	}
+	return age > transitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.arrived.Add(-age))
+}
+
+// record checks a release or a drop of an index from a definition that is being altered, and keeps it in a note.
+// The note has only the last such call. It stands for all of them, and none is later than the last change.
+func (r removal) record(c *collection, note string) error {
+	changed := max(uint64(c.ID), c.ChangedIn)
+	var earlier []catalog.Drop
+	var last catalog.Drop
+	if json.Unmarshal([]byte(c.Notes[note]), &last) == nil {
+		earlier = []catalog.Drop{{Name: c.Name, Version: changed, Call: last.Call}}
+	}
+	next, err := json.Marshal(catalog.Drop{Call: r.idempotencyKey()})
+	if err != nil {
+		return err
+	}
+	c.Notes[note] = string(next)
+	return r.check(changed, earlier)
+}
+
+// addition is one attempt at creating or loading something by name.
+type addition removal
+
+// guardAddition is guardRemoval for a call that would undo a drop or a release if it was resent or delayed.
+// Unless testPython is set, a pymilvus call with no retry ID is taken for its first attempt.
+func (s *server) guardAddition(ctx context.Context, request string, testPython bool, add func(addition) error) error {
+	call, err := s.beginWrite(ctx)
+	if err != nil {
+		return err
+	}
+	if !testPython && call.sdk == pythonSDK && call.Expiry == 0 {
+		call.sdk, call.resentSince = otherSDK, time.Time{}
+	}
+	call.ofCatalog = true
+	call.identify(keyedWrite, xxhash.Sum64String(request))
+	return call.submit(ctx, func(retry shardclient.Retry) error { return add(addition{&call, retry}) })
+}
+
+// check returns an error if the call may be older than the last of the removals that it would undo.
+func (a addition) check(removals []catalog.Drop) error {
+	if len(removals) == 0 || !removal(a).mayPrecede(removals[len(removals)-1].Version, removals) {
+		return nil
+	}
+	return failure.Invalid.Errorf("%w: it would undo a drop or a release that came after this call may first have been sent; "+
+		"if it is still wanted, make a new call", shardclient.ErrSuperseded)
+}
+
+// checkNote is check for the removal in a note of a definition that is being altered.
+func (a addition) checkNote(c *collection, note string) error {
+	var last catalog.Drop
+	if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
+		return nil
+	}
+	return a.check([]catalog.Drop{last})
+}
+
+// dateRemovals begins each alteration. A removal's note is written before its version is known, so the next
+// alteration of any kind fills that in. Calls that are sent together then do not stop each other.
+func (c *collection) dateRemovals() error {
+	changed := max(uint64(c.ID), c.ChangedIn)
+	for _, note := range []string{noteLastRelease, noteLastIndexDrop} {
+		var last catalog.Drop
+		if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
+			continue
+		}
+		last.Version = min(cmp.Or(last.Version, changed), changed) // A restored note has another catalog's version.
+		dated, err := json.Marshal(last)
+		if err != nil {
+			return err
+		}
+		c.Notes[note] = string(dated)
+	}
+	return nil
+}

@@ -1,0 +1,304 @@
+package milvus
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/connlimit"
+)
+
+const (
+	restPrefix = "/v2/vectordb/"
+	// transferTime is how long a body may take, either way: the largest at 1 MiB/s.
+	transferTime = time.Minute
+	// notAuthenticated is the code that Milvus gives a stranger over REST.
+	notAuthenticated = 1800
+)
+
+// route is one call of Milvus's REST API. It turns JSON into requests for the
+// handlers, and takes its budget, token level and metrics from one RPC.
+type route struct {
+	rpc string
+	run func(ctx context.Context, body []byte) (restReply, error)
+}
+
+// routes lists every route that is supported.
+func (s *server) routes() map[string]route {
+	return map[string]route{
+		"entities/search": takes("Search", s.restSearch),
+		"entities/query":  takes("Query", s.restQuery),
+		"entities/get":    takes("Query", s.restGet),
+		"entities/insert": takes("Insert", s.restInsert),
+		"entities/upsert": takes("Upsert", s.restUpsert),
+		"entities/delete": takes("Delete", s.restDelete),
+
+		"collections/create":         takes("CreateCollection", s.restCreate),
+		"collections/drop":           takes("DropCollection", s.restDrop),
+		"collections/load":           takes("LoadCollection", s.restLoad),
+		"collections/release":        takes("ReleaseCollection", s.restRelease),
+		"collections/describe":       takes("DescribeCollection", s.restDescribe),
+		"collections/has":            takes("HasCollection", s.restHas),
+		"collections/list":           takes("ShowCollections", s.restList),
+		"collections/get_load_state": takes("GetLoadState", s.restLoadState),
+		"collections/get_stats":      takes("GetCollectionStatistics", s.restStatistics),
+		"collections/flush":          takes("Flush", s.restFlush),
+
+		"indexes/create":   takes("CreateIndex", s.restCreateIndexes),
+		"indexes/describe": takes("DescribeIndex", s.restDescribeIndex),
+		"indexes/list":     takes("DescribeIndex", s.restListIndexes),
+	}
+}
+
+// inDatabase is a part of every request.
+type inDatabase struct{ DbName string }
+
+func (r inDatabase) GetDbName() string { return r.DbName }
+
+// inCollection is a part of nearly every request, and the whole of some.
+type inCollection struct {
+	inDatabase
+	CollectionName string
+}
+
+func takes[Request any](rpc string, f func(context.Context, Request) (restReply, error)) route {
+	return route{rpc, func(ctx context.Context, body []byte) (restReply, error) {
+		if bytes := decodedJSONBytes(body); bytes > admission.CallBytes {
+			if err := callOf(ctx).reserve(bytes); err != nil {
+				return restReply{}, err
+			}
+		}
+		var request Request
+		if err := decodeJSON(body, &request); err != nil {
+			return restReply{}, err
+		}
+		if err := checkDatabase(ctx, request); err != nil {
+			return restReply{}, err
+		}
+		return f(ctx, request)
+	}}
+}
+
+func decodeJSON(body []byte, into any) error {
+	if !utf8.Valid(body) { // which the decoder would quietly mend
+		return invalid("the request is not UTF-8")
+	}
+	if err := schema.CheckJSONEscapes(body); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil && err != io.EOF { // no body is an empty object
+		if name, unknown := strings.CutPrefix(err.Error(), "json: unknown field "); unknown {
+			return unsupported("the option %.80s", name)
+		}
+		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok { // whose own text names our types
+			option := wrong.Field[strings.LastIndex(wrong.Field, ".")+1:]
+			return invalid("%s cannot be the JSON %.40s", cmp.Or(option, "the request"), wrong.Value)
+		}
+		return invalid("malformed JSON: %.200v", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return invalid("malformed JSON: there is more after the request")
+	}
+	return nil
+}
+
+type restReply struct {
+	Code    int32   `json:"code"`
+	Message string  `json:"message,omitempty"`
+	Outcome string  `json:"outcome,omitempty"`
+	Data    any     `json:"data,omitempty"`
+	Topks   []int64 `json:"topks,omitempty"`
+}
+
+// record is a JSON object in a reply.
+type record map[string]any
+
+// done is the reply of a call that has nothing to tell.
+func done(_ any, err error) (restReply, error) { return restReply{Data: record{}}, err }
+
+// serveREST serves until the listener is closed, and then lets calls finish.
+func (s *server) serveREST(listener *port) {
+	web := &http.Server{
+		Handler: connlimit.Throttling(s.restHandler()), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: connlimit.MaxHeaderBytes,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return withConn(listener.listener.ConnContext(ctx, conn), conn)
+		},
+	}
+	defer web.Close()
+	web.Serve(listener.rest)
+	ctx, cancel := context.WithTimeout(context.Background(), drainTime)
+	defer cancel()
+	web.Shutdown(ctx)
+}
+
+func (s *server) restHandler() http.Handler {
+	mux, handlers := http.NewServeMux(), s.handlers()
+	for path, route := range s.routes() {
+		h := handlers[route.rpc]
+		mux.Handle("POST "+restPrefix+path, &restEndpoint{
+			route: route, server: s, budget: h.budget, kind: h.kind, changes: h.changes, need: need(route.rpc, h), maxBody: h.maxBody(),
+		})
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		_, text := refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false)
+		send(w, http.StatusNotFound, text, func() {})
+	})
+	// Without this, any web page could drop the collections of a cluster on loopback.
+	handler := http.NewCrossOriginProtection().Handler(mux)
+	if s.loopbackOnly {
+		return auth.RequireLoopbackHost(handler)
+	}
+	return handler
+}
+
+// restEndpoint takes one route from the wire to its handler and back.
+type restEndpoint struct {
+	route
+	server  *server
+	budget  *admission.Budget
+	kind    admission.Kind
+	need    auth.Level
+	changes bool
+	maxBody int
+}
+
+// restTransfer is the reading of a request, or the writing of a reply.
+type restTransfer struct {
+	*http.ResponseController
+	reply bool
+}
+
+func (t restTransfer) Abort() {
+	t.SetReadDeadline(time.Now()) // Before it replies, net/http reads what is left of a request.
+	if t.reply {
+		t.SetWriteDeadline(time.Now())
+	}
+}
+
+func (restTransfer) Orphaned() bool { return false }
+
+func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	start, status := time.Now(), http.StatusOK
+	if e.changes {
+		r = withArrival(r, start)
+	}
+	text, err := e.answer(w, r)
+	if err != nil {
+		e.server.countFailure(e.rpc, err)
+		status, text = refusal(err, e.changes)
+	}
+	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
+	held := admission.Hold{Caller: connlimit.FromRequest(r).Caller()}
+	e.server.budgets.HoldReply(&held, len(text), errors.Is(err, auth.ErrStranger), restTransfer{http.NewResponseController(w), true})
+	defer held.Release()
+	send(w, status, text, held.Advance)
+}
+
+// answer returns the text of a successful reply.
+func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte, err error) {
+	defer e.server.panics.Recover("", e.rpc, &err)
+	token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	err = e.server.guard.Check(token, e.need)
+	caller, valid := e.server.guard.Identify(token)
+	if valid {
+		conn := connlimit.FromRequest(r)
+		conn.SetCaller(caller)
+		conn.Authenticated()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.URL.RawQuery != "" {
+		return nil, unsupported("an option in the URL")
+	}
+	timeout, err := strconv.ParseUint(cmp.Or(r.Header.Get("Request-Timeout"), "30"), 10, 20) // Milvus's default
+	if err != nil || timeout == 0 {
+		return nil, invalid("Request-Timeout must be a number of seconds")
+	}
+	c := &call{}
+	c.setCaller(caller)
+	defer c.release()
+	body, err := e.server.limiter.Admit(e.kind, caller, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
+	if err != nil {
+		return nil, err
+	}
+	defer e.server.limiter.Leave(e.kind, caller)
+	headers := metadata.Pairs("dbname", r.Header.Get("DB-Name"))
+	for name, values := range r.Header {
+		headers.Append(name, values...)
+	}
+	c.init(metadata.NewIncomingContext(r.Context(), headers), min(time.Duration(timeout)*time.Second, maxCallTime), e.server.budgets)
+	defer c.cancel()
+	reply, err := e.run(c, body)
+	if err != nil {
+		return nil, err
+	}
+	if rows, ok := reply.Data.(table); ok {
+		return rows.reply(c, reply.Topks)
+	}
+	return json.Marshal(reply)
+}
+
+// receive reads a request's body, whose length HTTP need not announce.
+func (e *restEndpoint) receive(c *call, w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	limit := e.maxBody + 1
+	if r.ContentLength >= 0 {
+		limit = int(min(r.ContentLength, int64(limit)))
+	}
+	if err := c.admit(e.budget); err != nil {
+		return nil, err
+	}
+	c.request.Await(restTransfer{ResponseController: http.NewResponseController(w)})
+	body, err := c.receive(r.Body, limit)
+	if len(body) > e.maxBody {
+		return nil, invalid("the request is too large: over the limit of %d bytes; send smaller batches", e.maxBody)
+	}
+	return body, err
+}
+
+// refusal reports err. As in Milvus, the status is 200 unless the token is at fault.
+func refusal(err error, changes bool) (status int, text []byte) {
+	told := statusOf(err, changes)
+	switch status = http.StatusOK; {
+	case errors.Is(err, auth.ErrStranger):
+		status, told.Code = http.StatusUnauthorized, notAuthenticated
+	case errors.Is(err, failure.Denied):
+		status = http.StatusForbidden
+	}
+	text, _ = json.Marshal(restReply{Code: told.Code, Message: told.Reason, Outcome: told.ExtraInfo["outcome"]}) // it cannot fail
+	return status, text
+}
+
+// send writes a reply, and calls progress after each piece of it.
+func send(w http.ResponseWriter, status int, text []byte, progress func()) {
+	w.Header().Set("Content-Type", "application/json")
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTime))
+	w.WriteHeader(status)
+	for piece := range slices.Chunk(text, admission.PieceBytes) {
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+		progress()
+	}
+	io.WriteString(w, "\n")
+}

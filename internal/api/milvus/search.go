@@ -1,0 +1,176 @@
+package milvus
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// maxVectors is the most that one search may hold, as in Milvus.
+const maxVectors = 16384
+
+// vectorBytes is about what the gateway keeps for each vector of a search, beside its hits.
+const vectorBytes = 512
+
+func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
+	return withCurrentDefinition(ctx, func() (*milvuspb.SearchResults, error) { return s.searchOnce(ctx, r) })
+}
+
+func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
+	c, err := s.readable(ctx, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.options(r.SearchParams)
+	if err != nil {
+		return nil, err
+	}
+	out, err := c.output(r.OutputFields)
+	if err != nil {
+		return nil, err
+	}
+	if err := callOf(ctx).reserveNames(out.members); err != nil {
+		return nil, err
+	}
+	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
+		out.add(c.key) // that SDK reads only columns, and would show scores with no keys
+	}
+	query, err := out.searchQuery(ctx, r, o)
+	if err != nil {
+		return nil, err
+	}
+
+	size := out.size(int64(len(query.Requests)) * (o.limit + o.offset))
+	if size > read.MaxBytes {
+		return nil, invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", len(query.Requests), o.limit)
+	}
+	if err := callOf(ctx).reserveResult(size + int64(len(query.Requests))*vectorBytes); err != nil {
+		return nil, err
+	}
+
+	answer, err := s.read(ctx, c, query)
+	if err != nil {
+		return nil, err
+	}
+	results, err := out.searchResult(ctx, answer.Results, o)
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.SearchResults{
+		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot),
+		Results: results,
+	}, nil
+}
+
+func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o options) (q gateway.Query, err error) {
+	if err := out.checkSearch(r, o); err != nil {
+		return q, err
+	}
+	request := read.Request{Metric: out.Metric, Limit: int(o.limit + o.offset), WantAttrs: out.wantAttrs, WantVector: out.wantVector}
+	if q.Recall = float32(o.recall); o.exact || out.exact || o.recall == 1 {
+		request.Mode = read.Exact
+	}
+	if request.Floor, err = o.floor(out.Metric); err != nil {
+		return q, err
+	}
+	if q.Freshness, err = out.freshness(r, o); err != nil {
+		return q, err
+	}
+	if request.Filter, err = out.filter(ctx, r.Dsl, r.ExprTemplateValues); err != nil {
+		return q, err
+	}
+	q.Requests, err = out.forEachVector(ctx, r, request)
+	return q, err
+}
+
+func (c *collection) checkSearch(r *milvuspb.SearchRequest, o options) error {
+	switch {
+	case r.GetIds() != nil:
+		return unsupported("search by IDs")
+	case len(r.SubReqs) > 0 || len(r.FunctionScore.GetFunctions()) > 0 || r.Highlighter != nil:
+		return unsupported("hybrid search, reranking or highlighting")
+	case o.iterator:
+		return unsupported("a search iterator")
+	case o.limit == unset:
+		return invalid("a search needs a limit (topk) from 1 to %d", read.MaxLimit)
+	case o.vectorField != "" && o.vectorField != c.Schema.Vector:
+		return invalid("anns_field is %.80q, but the vector field is %q", o.vectorField, c.Schema.Vector)
+	case o.metric != "" && !strings.EqualFold(o.metric, c.Metric.String()):
+		return invalid("metric type not match: the search asks for %.40s and the collection uses %v, which its index sets", o.metric, c.Metric)
+	}
+	return checkScope(r.GetNamespace(), r.PartitionNames...)
+}
+
+// forEachVector returns a copy of request for each of a search's vectors.
+func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchRequest, request read.Request) ([]read.Request, error) {
+	var group commonpb.PlaceholderGroup
+	if err := decode(ctx, r.GetPlaceholderGroup(), &group); err != nil {
+		return nil, err
+	}
+	if len(group.Placeholders) != 1 {
+		return nil, invalid("a search needs one placeholder with its vectors, and has %d", len(group.Placeholders))
+	}
+	vectors, dim := group.Placeholders[0].Values, c.Schema.Dim
+	switch kind := group.Placeholders[0].Type; {
+	case kind != commonpb.PlaceholderType_FloatVector:
+		return nil, unsupported("searching with a %v", kind)
+	case len(vectors) < 1 || len(vectors) > maxVectors:
+		return nil, invalid("the search has %d vectors (nq); it must have 1 to %d", len(vectors), maxVectors)
+	case r.Nq != 0 && r.Nq != int64(len(vectors)):
+		return nil, invalid("nq is %d, but there are %d vectors", r.Nq, len(vectors))
+	}
+	requests := make([]read.Request, len(vectors))
+	for i, encoded := range vectors {
+		if len(encoded) != 4*dim {
+			return nil, invalid("search vector %d has dimension %g, but field %q has dimension %d", i, float64(len(encoded))/4, c.Schema.Vector, dim)
+		}
+		request.Vector = make([]float32, dim)
+		copy(codec.FloatBytes(request.Vector), encoded)
+		if err := schema.CheckVector(request.Vector); err != nil {
+			return nil, invalid("search vector %d: %v", i, err)
+		}
+		requests[i] = request
+	}
+	return requests, nil
+}
+
+func (out *output) searchResult(ctx context.Context, results []read.Result, o options) (_ *schemapb.SearchResultData, err error) {
+	data := &schemapb.SearchResultData{
+		NumQueries: int64(len(results)), Topks: make([]int64, len(results)),
+		PrimaryFieldName: out.key.Name, OutputFields: out.names(),
+	}
+	var all []read.Hit
+	for i, result := range results {
+		hits := skip(o.within(out.Metric, result.Hits), o.offset)
+		data.Topks[i], data.TopK = int64(len(hits)), max(data.TopK, int64(len(hits)))
+		if i == 0 {
+			all = slices.Clip(hits)
+		} else {
+			all = append(all, hits...)
+		}
+	}
+	data.Ids = idsOf(out.key.Type, all, keyOf)
+	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals) })
+	data.FieldsData, err = out.data(ctx, all)
+	return data, err
+}
+
+func skip(hits []read.Hit, offset int64) []read.Hit { return hits[min(int(offset), len(hits)):] }
+
+func round(score float32, decimals int64) float32 {
+	if decimals == unset {
+		return score
+	}
+	scale := math.Pow10(int(decimals))
+	return float32(math.Round(float64(score)*scale) / scale)
+}

@@ -1,0 +1,186 @@
+// Package milvus serves Milvus's gRPC and REST protocols on top of a gateway, so
+// that stock clients work unchanged. docs/compatibility.md lists what it covers.
+//
+// Invariant: a request is checked in full before any of it is applied, and is
+// either honoured or answered with a Status that says why not. Nothing that
+// would change an answer is ignored.
+package milvus
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/connlimit"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// Gateway is what the server needs of a *gateway.Gateway.
+type Gateway interface {
+	Collection(ctx context.Context, name string) (*catalog.Collection, error)
+	Describe(ctx context.Context, name string) (*catalog.Collection, error)
+	List(ctx context.Context) ([]*catalog.Collection, error)
+	Catalog(ctx context.Context) *catalog.Catalog
+	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
+	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
+	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
+	FirstVersionAfter(time.Time) uint64
+	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
+	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
+	CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error
+	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)
+	Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound
+	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
+	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
+	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
+	PendingRows(ctx context.Context, id catalog.ID) (int, error)
+	EstimateRows(context.Context, catalog.ID) (int64, error)
+	View(ctx context.Context, id catalog.ID) (*view.View, error)
+}
+
+var _ Gateway = (*gateway.Gateway)(nil)
+
+// drainTime is how long calls in flight may take to finish at shutdown. Cutting
+// a write short would leave its client not knowing the outcome.
+const drainTime = time.Second
+
+type server struct {
+	gateway      Gateway
+	guard        *auth.Guard
+	log          *slog.Logger
+	panics       *panics.Monitor
+	loopbackOnly bool // see Config
+
+	budgets *admission.Budgets
+	limiter *admission.Limiter
+
+	collections memo[*catalog.Collection, *collection]
+	params      memo[string, []param]
+
+	// These tell how long ago a write may have been sent. See retry.go.
+	clients    clientTable
+	challenged challengedRequests
+	restarts   restartedCalls
+	pauses     pauseDetector
+
+	latency  *prometheus.HistogramVec
+	failures *prometheus.CounterVec
+}
+
+func newServer(g Gateway, guard *auth.Guard, log *slog.Logger, metrics prometheus.Registerer) *server {
+	budgets := admission.NewBudgets()
+	budgets.Register(metrics)
+	return &server{
+		gateway: g,
+		guard:   guard,
+		log:     log,
+		budgets: budgets,
+		limiter: admission.NewLimiter(),
+		latency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tidewater_api_seconds", Help: "Time to answer a client's call.",
+			Buckets: prometheus.ExponentialBuckets(0.000625, 2, 14), // one edge is the 80 ms target
+		}, []string{"method"}),
+		failures: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "tidewater_api_failures_total", Help: "Calls that were answered with an error.",
+		}, []string{"method", "code"}),
+	}
+}
+
+// Config is what an API needs beside its gateway.
+type Config struct {
+	Guard *auth.Guard // or nil, to let everybody do anything
+	// LoopbackOnly refuses REST requests that are addressed to any other host.
+	LoopbackOnly bool
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer // or nil
+	Panics       *panics.Monitor       // or nil
+	// ReadPause, if set, says how long to let further requests gather on a gRPC connection
+	// that has just brought some.
+	ReadPause func() time.Duration
+}
+
+// API serves a gateway's clients.
+type API struct {
+	s         *server
+	readPause func() time.Duration
+}
+
+// New returns the API of a gateway.
+func New(g Gateway, c Config) *API {
+	s := newServer(g, c.Guard, c.Log, c.Metrics)
+	s.loopbackOnly, s.panics = c.LoopbackOnly, c.Panics
+	return &API{s, c.ReadPause}
+}
+
+// Problems reports the budgets that are full, and the calls that have stalled.
+func (a *API) Problems() []protocol.Problem { return a.s.budgets.Problems() }
+
+// Serve answers clients on listener until ctx ends, and then returns nil.
+func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // Calls go on while the server drains.
+	// Stopping the gRPC server shuts the port.
+	s, shared := a.s, newPort(running, listener, a.s.guard.Public())
+	shared.readPause = a.readPause
+	var detector sync.WaitGroup
+	detector.Go(func() { s.pauses.run(running) })
+	defer detector.Wait()
+	defer stop()
+	var rest sync.WaitGroup
+	rest.Go(shared.run)
+	rest.Go(func() { s.serveREST(shared) })
+	rest.Go(func() { s.budgets.ExpireStalled(shared.open) })
+	defer rest.Wait()
+	defer shared.shut()
+
+	rpc := grpc.NewServer(
+		grpc.Creds(shared),
+		// Stock clients ping idle connections every 5 or 10 s, which gRPC's default
+		// policy punishes. Our own pings free what a vanished client holds.
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+		// Windows that adapt cost a ping and its answer for nearly every call.
+		// A stream can buffer its window without being asked, so that is small. Reading
+		// a longer piece of a request widens it.
+		grpc.StaticStreamWindowSize(64<<10),
+		grpc.StaticConnWindowSize(16<<20),
+		// A worker keeps its grown stack. Most calls wait on other nodes, so there
+		// are many more workers than cores; past them, calls get new goroutines.
+		grpc.NumStreamWorkers(128),
+		grpc.MaxHeaderListSize(16<<10),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.InTapHandle(s.beginCall),
+		grpc.ForceServerCodecV2(replyCodec{encoding.GetCodecV2("proto")}),
+		grpc.UnknownServiceHandler(refuseUnknown),
+		grpc.WaitForHandlers(true),
+	)
+	rpc.RegisterService(s.service(), nil)
+
+	served := make(chan error, 1)
+	go func() { served <- rpc.Serve(shared.rpc) }()
+	select {
+	case err := <-served:
+		rpc.Stop()
+		return err
+	case <-ctx.Done():
+		defer time.AfterFunc(drainTime, rpc.Stop).Stop()
+		rpc.GracefulStop()
+		<-served
+		return nil
+	}
+}

@@ -1,0 +1,237 @@
+package milvus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// putRequest is what an insert and an upsert have in common.
+type putRequest interface {
+	GetCollectionName() string
+	GetPartitionName() string
+	GetNamespace() string
+	GetFieldsData() []*schemapb.FieldData
+	GetNumRows() uint32
+	GetSchemaTimestamp() uint64
+}
+
+func (s *server) insert(ctx context.Context, r *milvuspb.InsertRequest) (*milvuspb.MutationResult, error) {
+	return s.put(ctx, r, false)
+}
+
+func (s *server) upsert(ctx context.Context, r *milvuspb.UpsertRequest) (*milvuspb.MutationResult, error) {
+	if r.PartialUpdate || len(r.FieldOps) > 0 {
+		return nil, unsupported("a partial update")
+	}
+	result, err := s.put(ctx, r, true)
+	if err == nil {
+		result.UpsertCnt = result.InsertCnt
+	}
+	return result, err
+}
+
+// put writes rows, each replacing any with its key. An upsert differs only in
+// bringing its own keys to a collection with auto IDs.
+func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
+	c, call, err := s.writable(ctx, r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName())
+	if err != nil {
+		return nil, err
+	}
+	var mismatch error
+	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
+		mismatch = coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
+		if !call.mayRestart() && call.sdk != nodeSDK {
+			return nil, mismatch
+		}
+	}
+	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
+		return nil, err
+	}
+	keyed := upsert || !c.Schema.AutoID
+	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+	if err != nil && mismatch != nil {
+		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
+		i := slices.IndexFunc(r.GetFieldsData(), func(d *schemapb.FieldData) bool { return d.FieldName == c.key.Name })
+		if n := int(r.GetNumRows()); i >= 0 && keyed && n > 0 && n <= maxBatch {
+			rows = schema.Rows{}
+			rows.Keys, err = c.keys(r.GetFieldsData()[i], n, true)
+		}
+		if err != nil {
+			return nil, mismatch
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	var free hlc.Timestamp
+	if keyed {
+		call.setFormerID(c, rows.Keys, &rows)
+		call.identify(keyedWrite, hashRows(c, &rows))
+	} else {
+		call.identify(unkeyedWrite, hashRows(c, &rows))
+		free, err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if mismatch != nil {
+		err := call.submit(ctx, func(retry shardclient.Retry) error {
+			return s.explainDrop(ctx, c, s.gateway.CheckInsert(ctx, c.ID, rows.Keys, retry))
+		})
+		if err == nil && keyed && call.sdk == nodeSDK {
+			s.restarts.expect(&call, hashKeys(c, rows.Keys))
+		}
+		return nil, cmp.Or(err, mismatch)
+	}
+	if keyed && call.sdk == nodeSDK {
+		keys := hashKeys(c, rows.Keys)
+		s.restarts.date(&call, keys)
+		defer func() {
+			if !errors.Is(err, errResend) {
+				s.restarts.forget(&call, keys)
+			}
+		}()
+	}
+	result := &milvuspb.MutationResult{
+		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),
+		IDs: idsOf(c.key.Type, rows.Keys, itself), SuccIndex: make([]uint32, rows.Len()),
+	}
+	for i := range result.SuccIndex {
+		result.SuccIndex[i] = uint32(i)
+	}
+	paced := false
+	err = call.submit(ctx, func(retry shardclient.Retry) error {
+		if !paced {
+			if err := s.limiter.Pace(ctx, &rows); err != nil {
+				return err
+			}
+			s.limiter.Charge(rows.Len(), time.Now())
+			paced = true
+		}
+		if !keyed {
+			t, keys, err := s.insertNew(ctx, c, rows, free, retry)
+			result.Timestamp, result.IDs = uint64(t), idsOf(c.key.Type, keys, itself)
+			return s.explainDrop(ctx, c, err)
+		}
+		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
+		result.Timestamp = uint64(t)
+		return s.explainDrop(ctx, c, err)
+	})
+	return result, err
+}
+
+func itself(key schema.Key) schema.Key { return key }
+
+func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
+	call, err := s.beginWrite(ctx)
+	if err == nil {
+		err = checkScope(namespace, partition)
+	}
+	if err != nil {
+		return nil, call, err
+	}
+	c, err := s.collection(ctx, name)
+	if err != nil && failure.CodeOf(err) == failure.Internal {
+		err = failure.Unavailable.Errorf("%v", err) // nothing has been sent yet
+	}
+	return c, call, err
+}
+
+func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
+	c, call, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
+	if err != nil {
+		return nil, err
+	}
+	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
+	if err != nil {
+		return nil, err
+	}
+	if which == nil {
+		return nil, invalid("a delete needs a filter expression, and this one is empty")
+	}
+	if err := s.checkIDs(ctx, c, r.Expr, which, shardclient.Freshness{Level: shardclient.Strong}); err != nil {
+		return nil, s.explainDrop(ctx, c, err)
+	}
+	call.takedown = true
+	keys, _, sufficient := which.Keys()
+	switch {
+	case sufficient:
+		call.setFormerID(c, keys, nil)
+		call.identify(keyedWrite, hashKeys(c, keys))
+	case call.Expiry != 0:
+		return nil, unsupported("a retry ID on a delete that does not simply list its keys")
+	default:
+		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which)))
+	}
+	var start *firstSnapshot
+	if !sufficient && call.sdk != otherSDK {
+		start = s.takeFirstSnapshot(ctx, c, call.arrived)
+		defer start.stop()
+	}
+	var result *milvuspb.MutationResult
+	possible := possibleKeys(keys)
+	write := func(m gateway.Mutation) error {
+		t, err := s.gateway.Write(ctx, c.ID, m)
+		result = &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(t)}
+		if sufficient {
+			result.DeleteCnt = int64(len(keys))
+		}
+		return err
+	}
+	err = call.submit(ctx, func(retry shardclient.Retry) (err error) {
+		if sufficient {
+			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
+		} else {
+			result, err = s.deleteMatching(ctx, c, which, retry, start)
+		}
+		return s.explainDrop(ctx, c, err)
+	})
+	// A delete by filter records that it has ended. One by keys must not, since its record
+	// would say that they were absent at a time after the read.
+	confirm := gateway.Mutation{Confirm: true}
+	if !sufficient {
+		confirm.Retry.Fingerprint = call.Fingerprint
+	}
+	if call.stopped && start != nil {
+		confirm.Retry.Began = start.wait()
+	}
+	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
+		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
+		return result, nil
+	}
+	return result, err
+}
+
+// possibleKeys leaves out the keys that are too long for any row. A log entry holds whole keys, so one
+// of many megabytes would hold up its shard. The collection's own max_length is not the limit, because a
+// restore applies a takedown to the backups of earlier collections of the same name.
+func possibleKeys(keys []schema.Key) []schema.Key {
+	tooLong := func(key schema.Key) bool { return len(key.Str) > schema.MaxString }
+	if !slices.ContainsFunc(keys, tooLong) {
+		return keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), tooLong)
+}
+
+// noneMatch reports whether it is known that no live row passes a filter. If the read fails, a
+// resent delete is therefore not repeated. A new call still is, so takedowns do not depend on the query nodes.
+func (s *server) noneMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: which}}})
+	return err == nil && len(answer.Results[0].Hits) == 0
+}

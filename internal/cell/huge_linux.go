@@ -1,7 +1,0 @@
-package cell
-
-import "golang.org/x/sys/unix"
-
-func adviseHugePages(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // a kernel without them is only slower
-}

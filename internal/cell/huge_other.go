@@ -1,5 +1,0 @@
-//go:build !linux
-
-package cell
-
-func adviseHugePages([]byte) {}

@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// A client that inserts as fast as it can takes every idle core, on every role, and fills the backlog
+// so that other clients' inserts are refused too. While a gateway is serving reads, it therefore holds
+// bulk inserts to a steady rate. journal/load-memory.md has the trials.
+const (
+	// An insert of bulkRows or more is a bulk insert. Smaller ones never wait.
+	bulkRows = 100
+	// Bulk inserts are paced while the gateway admits at least servingReads reads a second.
+	servingReads = 50
+	// bulkBytesPerCore is their rate a second, for each of the gateway's processors.
+	bulkBytesPerCore = 2 << 20
+	// maxBulkWait is the longest wait for a turn. One insert never delays the next by more,
+	// so a client that sends one at a time is never refused.
+	maxBulkWait = 5 * time.Second
+)
+
+var errBulkQueueFull = failure.Overloaded.Errorf("this gateway is pacing bulk inserts to protect searches, and too many are waiting; retry later")
+
+// bulkPace is the limiter's schedule of bulk inserts. The limiter's mutex guards it.
+type bulkPace struct {
+	reads        int       // admitted since countedFrom
+	countedFrom  time.Time // at most about a second ago
+	servingUntil time.Time
+	next         time.Time // when the next bulk insert may go
+}
+
+func (b *bulkPace) noteRead(now time.Time) {
+	if now.Sub(b.countedFrom) > time.Second {
+		b.reads, b.countedFrom = 0, now
+	}
+	b.reads++
+	if b.reads == servingReads {
+		b.servingUntil = now.Add(2 * time.Second)
+	}
+}
+
+// bookBulk gives a bulk insert the next turn, and returns how long it must wait for it.
+func (l *Limiter) bookBulk(bytes int, now time.Time) (time.Duration, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.After(l.bulk.servingUntil) {
+		return 0, nil
+	}
+	delay := max(0, l.bulk.next.Sub(now))
+	if delay > maxBulkWait {
+		return 0, errBulkQueueFull
+	}
+	cost := time.Duration(bytes) * time.Second / time.Duration(bulkBytesPerCore*l.processors)
+	l.bulk.next = now.Add(delay + min(cost, maxBulkWait))
+	return delay, nil
+}
+
+// Pace returns when rows may be written.
+func (l *Limiter) Pace(ctx context.Context, rows *schema.Rows) error {
+	if rows.Len() < bulkRows {
+		return nil
+	}
+	delay, err := l.bookBulk(rows.Size(), time.Now())
+	if delay > 0 && wait.Sleep(ctx, delay) != nil {
+		return errBulkQueueFull
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+// Package peercache lets nodes read a file that has just been written from its writer's
+// memory. In a bulk load every file is read twice or more within seconds, mostly in
+// small ranges, and an object store would spend more on that than on keeping it.
+//
+// Invariant: a writer offers a file only once the object store has it, and any read
+// that it does not answer goes to the store. So no result depends on this package.
+package peercache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+const (
+	// rangeBytes is the most that one call asks for.
+	rangeBytes = 4 << 20
+	// A writer that has not answered within patience is left alone for shunTime.
+	patience, shunTime = 3 * time.Second, 5 * time.Second
+	// maxGone bounds the names that a reader remembers not to ask for.
+	maxGone = 1 << 14
+	// markPrefix is in the name of no other file.
+	markPrefix = "-by"
+)
+
+// Mark returns what a file's name must contain for its writer to offer it.
+func Mark(writer transport.Addr) string {
+	return fmt.Sprintf("%s%08x", markPrefix, uint32(xxhash.Sum64String(string(writer))))
+}
+
+// Store is an object store whose ranges are read from their writers where possible.
+type Store struct {
+	blob.Store
+	net     *transport.Network
+	members func() []meta.Member
+	bytes   prometheus.Counter
+
+	mu      sync.Mutex // guards the fields below
+	gone    map[string]bool
+	shunned map[transport.Addr]time.Time // until when
+}
+
+// NewStore returns store, with a short cut to the members' Shelves.
+func NewStore(store blob.Store, net *transport.Network, members func() []meta.Member, metrics prometheus.Registerer) *Store {
+	return &Store{
+		Store: store, net: net, members: members, gone: map[string]bool{}, shunned: map[transport.Addr]time.Time{},
+		bytes: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+			Name: "tidewater_blob_spared_bytes_total", Help: "Bytes read from a file's writer instead of the object store.",
+		}),
+	}
+}
+
+// ReadAt implements blob.Store.
+func (s *Store) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	for writer := s.writer(name); writer != "" && len(p) > 0; {
+		n := min(len(p), rangeBytes)
+		if err := s.ask(ctx, writer, name, p[:n], offset); err != nil {
+			if ctx.Err() == nil {
+				s.noteFailure(writer, name, err)
+			}
+			break
+		}
+		s.bytes.Add(float64(n))
+		if p, offset = p[n:], offset+int64(n); len(p) == 0 {
+			return nil
+		}
+	}
+	return s.Store.ReadAt(ctx, name, p, offset)
+}
+
+// writer returns the node that may still have a file, or "".
+func (s *Store) writer(name string) transport.Addr {
+	if !strings.Contains(name, markPrefix) {
+		return ""
+	}
+	for _, m := range s.members() {
+		if m.Serves(meta.IndexRole) && strings.Contains(name, Mark(m.Addr)) && s.worthAsking(m.Addr, name) {
+			return m.Addr
+		}
+	}
+	return ""
+}
+
+func (s *Store) worthAsking(writer transport.Addr, name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.gone[name] && time.Now().After(s.shunned[writer])
+}
+
+func (s *Store) ask(ctx context.Context, writer transport.Addr, name string, p []byte, offset int64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	ask := protocol.AskRange{File: name, Offset: uint64(offset), Size: uint64(len(p))}
+	data, err := s.net.Call(ctx, writer, transport.Bulk, protocol.KindRange, codec.Marshal(&ask))
+	if err == nil && len(data) != len(p) {
+		return fmt.Errorf("%s sent %d bytes of %s, not %d", writer, len(data), name, len(p))
+	}
+	copy(p, data)
+	return err
+}
+
+func (s *Store) noteFailure(writer transport.Addr, name string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case errors.Is(err, failure.NotFound):
+		if len(s.gone) == maxGone {
+			clear(s.gone)
+		}
+		s.gone[name] = true
+	case !errors.Is(err, failure.Overloaded):
+		s.shunned[writer] = time.Now().Add(shunTime)
+	}
+}

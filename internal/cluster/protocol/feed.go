@@ -1,0 +1,117 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// Feed is every committed write to a shard in (After, Through]. Within one log epoch it is true
+// whoever sends it and whoever receives it, so one encoding serves all gateways.
+type Feed struct {
+	Shard          catalog.ShardID
+	After, Through hlc.Timestamp
+	// Floor is how far the shard has let go of sealed writes, and is at most After.
+	// A gateway that has not got so far must start afresh from there.
+	Floor hlc.Timestamp
+	// Epoch is the highest that the log had committed when this piece was sent.
+	Epoch catalog.Epoch
+	// LogEpoch is the sender's; see Request.
+	LogEpoch uint64
+	// Urgent says that a delete is waiting for the gateway to acknowledge.
+	Urgent  bool
+	Changes []*growing.Change
+}
+
+// Encode implements codec.Encoder.
+func (m *Feed) Encode(w *codec.Writer) {
+	encodeShard(w, m.Shard)
+	w.Uint64(uint64(m.After))
+	w.Uint64(uint64(m.Through))
+	w.Uint64(uint64(m.Floor))
+	w.Uint(m.LogEpoch)
+	w.Bool(m.Urgent)
+	w.Uint(uint64(m.Epoch))
+	w.Count(len(m.Changes))
+	for _, c := range m.Changes {
+		c.Encode(w)
+		c.Positions.Encode(w)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (m *Feed) Decode(r *codec.Reader) {
+	*m = Feed{
+		Shard: decodeShard(r), After: hlc.Timestamp(r.Uint64()), Through: hlc.Timestamp(r.Uint64()),
+		Floor: hlc.Timestamp(r.Uint64()), LogEpoch: r.Uint(), Urgent: r.Bool(), Epoch: catalog.Epoch(r.Uint()),
+	}
+	changes := make([]growing.Change, r.Count(12))
+	m.Changes = make([]*growing.Change, len(changes))
+	last := m.After
+	var writes schema.WriteDecoder
+	for i := range changes {
+		c := &changes[i]
+		c.DecodeWith(r, &writes)
+		c.Positions = takedown.DecodePositions(r)
+		if c.Time <= last {
+			r.Fail("a feed's changes are out of order")
+		}
+		m.Changes[i], last = c, c.Time
+	}
+	if last > m.Through {
+		r.Fail("a feed overruns its interval")
+	}
+}
+
+// Raft carries a message from one replica of a shard's log to another.
+type Raft struct {
+	Shard catalog.ShardID
+	// Wall is the sender's wall clock, by which a leader checks its own.
+	Wall hlc.Timestamp
+	// Sought says that a Stranded gateway has just turned to the sender.
+	Sought bool
+	// Room is how many more bytes of inserts the sender's disk can take.
+	Room int
+	// Reach says how well the sender reaches the nodes other than the receiver.
+	Reach Reach
+	// Floor is that of the newest published view that the sender knows of. It lets a replica
+	// that cannot read the views trim all the same.
+	Floor hlc.Timestamp
+	Data  []byte
+}
+
+// Reach sums up a replica's links, as a measure of how quickly it could serve as the leader.
+type Reach struct {
+	// Delay is the mean round trip to the voters, plus that to the gateways. It is zero if unknown.
+	Delay time.Duration
+	// Loss is the part of Delay that is due to lost packets.
+	Loss time.Duration
+	// Down counts those that do not answer.
+	Down int
+}
+
+// Encode implements codec.Encoder.
+func (m *Raft) Encode(w *codec.Writer) {
+	encodeShard(w, m.Shard)
+	w.Uint64(uint64(m.Wall))
+	w.Bool(m.Sought)
+	w.Uint(uint64(m.Room))
+	w.Int(int64(m.Reach.Delay))
+	w.Int(int64(m.Reach.Loss))
+	w.Uint(uint64(m.Reach.Down))
+	w.Uint64(uint64(m.Floor))
+	w.Bytes(m.Data)
+}
+
+// Decode implements codec.Decoder.
+func (m *Raft) Decode(r *codec.Reader) {
+	*m = Raft{
+		Shard: decodeShard(r), Wall: hlc.Timestamp(r.Uint64()), Sought: r.Bool(), Room: int(r.Uint()),
+		Reach: Reach{time.Duration(r.Int()), time.Duration(r.Int()), int(r.Uint())}, Floor: hlc.Timestamp(r.Uint64()), Data: r.Bytes(),
+	}
+}

@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/raftlog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// These are the messages of "tidewater force-recover". They travel as JSON.
+
+// AskInspection asks a replica what it holds, once it has taken note of its shard's latest record.
+type AskInspection struct {
+	catalog.ShardID
+	Record raftlog.Record
+}
+
+// Inspection is what one replica of a shard holds.
+type Inspection struct {
+	Log raftlog.Report
+	// Certain is the time of the last entry that it knows to have committed. It holds every
+	// write up to then. Newest is the time of its last entry.
+	Certain, Newest hlc.Timestamp
+	// Unconfirmed are the times of its writes after Certain, in order.
+	Unconfirmed []hlc.Timestamp
+}
+
+// Resume asks a replica to stop waiting for the Missing members.
+type Resume struct {
+	Shard   catalog.ShardID
+	Missing []transport.Addr
+}
+
+// Force asks a replica to carry on as the only member of a shard. Acknowledged writes may be lost.
+type Force struct {
+	Shard catalog.ShardID
+	// Inspected is the report that the decision rests on. The replica refuses if its log has changed since.
+	Inspected raftlog.Report
+	LogEpoch  uint64
+	// After is at or after every timestamp that the old log is known to have issued.
+	After hlc.Timestamp
+	// Sealed, unless zero, is a frontier that the log may not have reached. The writes up to it
+	// are in a published view, and the shard must no longer answer for them.
+	Sealed hlc.Timestamp
+	// Deletes were committed by the old log and are missing from this replica. They are applied again.
+	Deletes []schema.Key
+	// Runs divide Deletes among the writes that first made them. It is empty if none of those had positions.
+	Runs []DeleteRun
+}
+
+// DeleteRun gives the positions of the deletes from one index of Force.Deletes up to the next run.
+type DeleteRun struct {
+	First     int
+	Positions *takedown.Positions
+}
+
+// AskMirror asks a gateway what it has seen of a shard's writes after some time.
+type AskMirror struct {
+	Shard catalog.ShardID
+	After hlc.Timestamp
+}
+
+// Mirror describes a gateway's copy of a shard's committed writes.
+type Mirror struct {
+	LogEpoch uint64
+	// HasLeader says that a leader has answered the gateway within the length of a lease.
+	HasLeader bool
+	Newest    hlc.Timestamp
+	Writes    []MirroredWrite
+}
+
+// MirroredWrite is a committed write, without its rows.
+type MirroredWrite struct {
+	Time      hlc.Timestamp
+	Rows      int
+	Deletes   []schema.Key
+	Positions *takedown.Positions
+}

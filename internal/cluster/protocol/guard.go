@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+)
+
+// SendTimeLife is how long a client usually goes on sending one call with the same send time, and so how long
+// a shard remembers the ID that is made from it. The Node SDK makes four attempts of 15 s at most calls.
+const SendTimeLife = 65 * time.Second
+
+// MaxSendAge is the oldest that a send time is believed to be. It is the timeout of the Node SDK's inserts.
+const MaxSendAge = 24 * time.Hour
+
+// MaxRetryLife is the longest that a shard remembers a retry ID, and so the oldest that a call with one can be.
+const MaxRetryLife = 5 * time.Minute
+
+// RaceWindow is how long a write may be under way and still count as merely racing the
+// deletes that overtook it. Refusing those would fail ordinary concurrent calls.
+const RaceWindow = 200 * time.Millisecond
+
+// LateMargin is by how much an insert's send time must precede a delete's for it
+// to count as late. It allows for the skew between two clients that run NTP.
+const LateMargin = 250 * time.Millisecond
+
+// Guard says how old a write may be, so that a delayed or resent one does not undo a later one.
+// A shard answers Superseded, and applies nothing, if any of these holds:
+//
+//   - The write inserts a key that was deleted after Since, or after ResentSince.
+//   - A write with its Fingerprint applied after either time, and one of its keys has changed since.
+//   - It is Late, and one of its keys has changed after Since.
+//
+// Whatever the shard cannot find out about those times counts against the write. The zero value guards nothing.
+type Guard struct {
+	// Since is the earliest time, by the shard's log, at which this attempt may have been sent.
+	Since hlc.Timestamp
+	// ResentSince, unless zero, says that the call may have had earlier attempts, from that time on.
+	ResentSince hlc.Timestamp
+	// Watched is the first reading of the log's clock that the gateway took. It has allowed for any leap
+	// of that clock since then. The shard allows for earlier ones, in these times and in Attempt.Sent.
+	Watched hlc.Timestamp
+	// Fingerprint, unless zero, is a hash of the request, under FingerprintLimit. The shard records it.
+	Fingerprint uint64
+	GuardFlags
+}
+
+// FingerprintLimit leaves a fingerprint's top bit to the log.
+const FingerprintLimit = 1 << 63
+
+// GuardFlags is the part of a Guard that does not depend on the shard.
+type GuardFlags struct {
+	// Strict has deletes count however recent Since is. Without it, a write that has been
+	// under way only briefly is concurrent with the deletes that overtook it.
+	Strict bool
+	// Late says that the attempt may have been held up, so that its caller may have moved on. It implies Strict.
+	Late bool
+	// AnyAge says that nothing bounds the age of the earlier attempts. Every earlier write then counts, except a delete
+	// before ResentSince whose key has been written again, and a gap before that time in the shard's durable record.
+	AnyAge bool
+	// GapsSince, unless zero, is a time before which the call cannot have begun. A gap counts from then on, even before ResentSince.
+	// It then counts against a takedown only if all its keys are known to have been deleted since, and one may have been written again.
+	GapsSince hlc.Timestamp
+	// Began, unless zero, is a Strong snapshot that a delete by filter took after it arrived and before its scans.
+	// The write that ends the call records it. The call's conditional deletes skip any key for which an identical call has
+	// done the work since, and a dry run of one lists just those keys as skipped.
+	Began hlc.Timestamp
+	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
+	New bool
+	// Unkeyed says that any repetition does harm, since it would write other keys: the
+	// call is an insert with auto IDs, or a delete by filter. With ResentSince, a repetition counts at any age.
+	Unkeyed bool
+	// Unique says that no other call has its Fingerprint, and that it may have been sent before. It is stopped if that is on record,
+	// which outlasts the log's memory of IDs: a forced recovery skips some, and a new collection inherits none.
+	Unique bool
+	// Restored says that the collection has a past in another cluster, of which this one has no record.
+	Restored bool
+	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
+	// as Deletes. They are those of an insert unless the attempt is a Takedown.
+	DryRun bool
+}
+
+func (f *GuardFlags) all() [8]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique}
+}
+
+// Encode implements codec.Encoder.
+func (g *Guard) Encode(w *codec.Writer) {
+	w.Uint(uint64(g.Since))
+	w.Uint(uint64(g.ResentSince))
+	w.Uint(uint64(g.Watched))
+	w.Uint(g.Fingerprint)
+	var bits byte
+	for i, flag := range g.all() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	w.Byte(bits)
+	w.Uint(uint64(g.GapsSince))
+	w.Uint(uint64(g.Began))
+}
+
+// Decode implements codec.Decoder.
+func (g *Guard) Decode(r *codec.Reader) {
+	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Watched: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
+	bits := r.Byte()
+	for i, flag := range g.all() {
+		*flag = bits&(1<<i) != 0
+	}
+	g.GapsSince, g.Began = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
+}

@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// The messages in this file are rare, so they travel as JSON, through Ask and Answer.
+
+// AskBacklog asks any replica of a shard what it has applied above After.
+type AskBacklog struct {
+	Shard catalog.ShardID
+	After hlc.Timestamp
+	// Budget is how many bytes the asker would like one seal to hold.
+	Budget int
+	// NetLimit, unless 0, asks for Backlog.NetBytes, which need not be counted beyond it.
+	NetLimit int
+}
+
+// Backlog describes a shard's writes above some frontier.
+type Backlog struct {
+	Leader  transport.Addr // as far as this replica knows
+	Newest  hlc.Timestamp  // of any applied entry, a tick too
+	Changes int            // rows written and keys deleted, and one for each write of neither
+	Bytes   int
+	// NetBytes is at least the size of one seal of all the writes, which leaves out the rows
+	// that later ones have deleted or replaced. If that is over NetLimit, it is just Bytes.
+	NetBytes int
+	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
+	Cut hlc.Timestamp
+	// Crowded says that the replica would soon have to refuse inserts if its log were not trimmed.
+	Crowded bool
+}
+
+// Seal asks any replica of a shard to store the net effect of its writes in
+// (After, Through] as File. A leader that has not reached Through ticks up to it;
+// a follower waits a moment and then fails with failure.NotServed.
+type Seal struct {
+	Shard          catalog.ShardID
+	After, Through hlc.Timestamp
+	File           string
+}
+
+// Prepare asks a query node to be ready to serve a view.
+type Prepare struct {
+	// The view lists only that node's regions, and only the recent deltas. A region that
+	// needs older ones gets them from a published view.
+	view.View
+	// Couriers are the index nodes to ask for new deltas, in order, before the store.
+	Couriers []transport.Addr
+}
+
+// Prepared says that a query node can serve all its regions of a view.
+type Prepared struct {
+	Regions []RegionState
+	// Damaged has the bad files that the node has met in the store since its last answer. They
+	// may be why it lacks the view's other regions.
+	Damaged []string `json:",omitempty"`
+	// Steps counts the base files that the node has loaded, and the deltas applied.
+	Steps uint64
+	// LowMemory says that the node's machine has little room for more regions.
+	LowMemory bool
+	// Failure is why the node has lately failed to load a region or apply a delta, if it lacks some of the view.
+	Failure string `json:",omitempty"`
+}
+
+// RegionState is what a query node knows of a region and a view does not.
+type RegionState struct {
+	ID         view.RegionID
+	Live, Dead int
+	Digest     uint32 // of the live rows, in any order
+	Probes     uint64 // cells of it scanned on this node so far
+}
+
+// Upkeep asks the coordinator to do some work now, and how far it has got.
+// Asking again is harmless.
+type Upkeep struct {
+	Collection catalog.ID
+	// Seal asks that the frontier pass every write at or below it.
+	Seal hlc.Timestamp
+	// Compact asks also that rows deleted at or below it be dropped from their files.
+	Compact hlc.Timestamp
+	// Damaged asks that these files be replaced, if the newest view names them.
+	Damaged []string `json:",omitempty"`
+}
+
+// UpkeepState says whether a published view satisfies an Upkeep.
+type UpkeepState struct {
+	Sealed, Compacted bool
+	// PendingRows counts the rows of the regions that will be compacted even if nothing more is written.
+	PendingRows int
+}

@@ -1,0 +1,171 @@
+package shardclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+)
+
+const (
+	// queryWait is how long a query waits for a snapshot: two failovers.
+	queryWait = 3 * time.Second
+	// maxTokenLead is how far a query's token may be ahead of the logs and still be waited
+	// for. An idle log lags the wall clock by up to 200 ms, so a token in that gap can be
+	// honest: from a clock, or from a dropped collection that had the same name.
+	maxTokenLead = time.Second
+	// maxLogLag is how far a snapshot's timestamp may be behind the leaders' clocks before the excess
+	// counts against a query's bound. The contract allows a second. A working log is not so far
+	// behind, but one that has just regained its majority is, until its next tick.
+	maxLogLag = 800 * time.Millisecond
+	// maxBarriers bounds the barriers that wait for a slow feed.
+	maxBarriers = 64
+)
+
+// barrier says that every write acknowledged before began is at or below time.
+type barrier struct {
+	began time.Duration
+	time  hlc.Timestamp
+	clock hlc.Timestamp // the latest that a leader had told when the barrier was formed
+}
+
+// query is a query waiting for a snapshot.
+type query struct {
+	want    Freshness
+	arrived time.Duration
+	done    func(Snapshot, error)
+}
+
+// Peek returns a snapshot for a query that arrived by now, if it need not wait.
+func (m *Machine) Peek(now time.Duration, want Freshness) (Snapshot, bool) {
+	h, ok := m.backdated()
+	if !ok {
+		return Snapshot{}, false
+	}
+	return h.serve(want, now, now)
+}
+
+// Ready reports whether the gateway has a snapshot within the default bound, and its leases.
+func (m *Machine) Ready(now time.Duration) bool {
+	h, ok := m.backdated()
+	return ok && now-h.began <= DefaultBound && now < h.leased
+}
+
+// Acquire calls done once, with a snapshot for a query that arrived by now.
+func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot, error)) {
+	if s, ok := m.Peek(now, want); ok {
+		done(s, nil)
+	} else if m.closed != nil {
+		done(Snapshot{}, m.closed)
+	} else {
+		m.wanted, m.queries = now, append(m.queries, query{want, now, done})
+		if want.Level != Strong {
+			m.doubted = now
+		}
+	}
+}
+
+// formBarrier makes a barrier of the shards' latest grants.
+func (m *Machine) formBarrier() {
+	// The first grants of a new collection carry the time zero. Waiting for a time above
+	// that makes the first snapshot wait for each log's first entry.
+	b := barrier{began: never, time: 1, clock: m.fastestClock()}
+	for _, l := range m.links {
+		b.began, b.time = min(b.began, l.grant.Probe), max(b.time, l.grant.Newest)
+	}
+	n := len(m.barriers)
+	if b.began <= m.began || n > 0 && b.began <= m.barriers[n-1].began {
+		return
+	}
+	m.barriers = append(m.barriers[:min(n, maxBarriers-1)], b)
+}
+
+// target returns the timestamp that every shard must reach, or 0.
+func (m *Machine) target() hlc.Timestamp {
+	if len(m.barriers) == 0 {
+		return 0
+	}
+	return m.barriers[len(m.barriers)-1].time
+}
+
+// advance completes the barriers that the feeds have reached, publishes the
+// horizon, and answers the queries that it satisfies.
+func (m *Machine) advance(now time.Duration) {
+	h := horizon{time: hlc.Max, leased: never, unrevoked: never}
+	for _, l := range m.links {
+		h.time, h.leased, h.unrevoked = min(h.time, l.have()), min(h.leased, l.leased), min(h.unrevoked, l.unrevoked)
+	}
+	for len(m.barriers) > 0 && m.barriers[0].time <= h.time {
+		m.began, m.beganClock = m.barriers[0].began, m.barriers[0].clock
+		m.barriers = slices.Delete(m.barriers, 0, 1)
+	}
+	if h.began = m.began; h.began == 0 {
+		return
+	}
+	h.lag = max(m.beganClock.Time().Sub(h.time.Time())-maxLogLag, 0)
+	old := m.horizon.Load()
+	if old != nil && slices.EqualFunc(old.shards, m.links, func(s *growing.Segment, l *link) bool { return s == l.mirror }) {
+		if old.time == h.time && old.began == h.began && old.leased == h.leased && old.unrevoked == h.unrevoked {
+			return
+		}
+		h.shards = old.shards
+	} else {
+		h.shards = m.Mirrors()
+	}
+	published := h
+	m.horizon.Store(&published)
+	h, _ = m.backdated()
+	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&h, now) })
+}
+
+// answer ends the query if the horizon decides it.
+func (q *query) answer(h *horizon, now time.Duration) bool {
+	if s, ok := h.serve(q.want, q.arrived, now); ok {
+		q.done(s, nil)
+		return true
+	}
+	if h.began > q.arrived && q.want.Token > h.time.Add(maxTokenLead) {
+		// No shard ever issued the token, and idle ticks will not reach it soon. Ticking
+		// up to it would let a client drag the logs' clocks into the future.
+		q.done(Snapshot{}, failure.Invalid.Errorf("guarantee timestamp %v is later than any that this "+
+			"collection has issued (%v)", q.want.Token, h.time))
+		return true
+	}
+	return false
+}
+
+// expireQueries fails the queries that have waited too long, and returns when
+// the next will have.
+func (m *Machine) expireQueries(now time.Duration) time.Duration {
+	for len(m.queries) > 0 {
+		q := m.queries[0]
+		if now < q.arrived+queryWait {
+			return q.arrived + queryWait
+		}
+		m.queries = m.queries[1:]
+		q.done(Snapshot{}, m.whyStalled(now))
+	}
+	return never
+}
+
+// whyStalled names the shard that holds up the barriers.
+func (m *Machine) whyStalled(now time.Duration) error {
+	slowest := m.links[0]
+	for _, l := range m.links {
+		if l.lost(now) {
+			return l.errNoMajority()
+		}
+		if l.have() < slowest.have() {
+			slowest = l
+		}
+	}
+	return failure.Unavailable.Errorf("shard %s is behind: its feed has reached %v and the query needs %v; retry",
+		slowest.name, slowest.have(), m.target())
+}
+
+func (l *link) errNoMajority() error {
+	return failure.Unavailable.Errorf("shard %s has no leader that this gateway can reach; a majority of %v must be up",
+		l.name, l.members)
+}

@@ -1,0 +1,53 @@
+package filter
+
+import (
+	"strconv"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// maxShapeBytes is about where a shape is cut off. Filters that agree that far share one.
+const maxShapeBytes = 120
+
+var operatorNames = [...]string{
+	opAnd: "and", opOr: "or", opNot: "not", opIsNull: "is_null", opIn: "in", opLike: "like",
+	opContainsAny: "contains_any", opContainsAll: "contains_all", opLength: "length",
+	opEqual: "eq", opLess: "lt", opAtMost: "le",
+	opAdd: "add", opSubtract: "sub", opMultiply: "mul", opDivide: "div", opQuotient: "quo", opModulo: "mod", opPower: "pow",
+}
+
+// Shape describes a filter without its values, for example "and(in(category),lt(price,?))".
+// Searches whose filters have one shape are likely to behave alike. A nil filter's is empty.
+func (e *Expr) Shape(s *schema.Schema) string {
+	if e == nil {
+		return ""
+	}
+	return string(e.root.appendShape(make([]byte, 0, 2*maxShapeBytes), s))
+}
+
+func (n *node) appendShape(shape []byte, s *schema.Schema) []byte {
+	switch n.op {
+	case opLiteral:
+		return append(shape, '?')
+	case opIntKey, opStringKey:
+		return append(shape, s.Key.Name...)
+	case opAttr:
+		return append(shape, s.Attrs[n.attr].Name...)
+	case opPath:
+		shape = append(shape, s.Attrs[n.attr].Name...)
+		for _, step := range n.values {
+			if len(shape) < maxShapeBytes {
+				shape = append(strconv.AppendQuote(append(shape, '['), string(step.Bytes[:min(len(step.Bytes), 32)])), ']')
+			}
+		}
+		return shape
+	}
+	shape = append(append(shape, operatorNames[n.op]...), '(')
+	for i := 0; i < len(n.args) && len(shape) < maxShapeBytes; i++ {
+		if i > 0 {
+			shape = append(shape, ',')
+		}
+		shape = n.args[i].appendShape(shape, s)
+	}
+	return append(shape, ')')
+}

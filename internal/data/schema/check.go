@@ -1,0 +1,162 @@
+package schema
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"unicode/utf8"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+)
+
+// Limits on a schema and its values. Those on names, fields, strings and JSON
+// are Milvus's defaults, so that data moves between the two.
+const (
+	MaxName   = 255
+	MaxFields = 64
+	MaxString = 65535
+	MaxJSON   = 65536
+	// MaxNorm keeps every squared distance, and sums of thousands of them, far
+	// inside float32, which ends at 3e38.
+	MaxNorm = 1e15
+	// MinNorm keeps the square of a vector that is not zero from underflowing.
+	MinNorm = 1e-18
+)
+
+// String returns the name by which Milvus clients know t.
+func (t Type) String() string {
+	names := [...]string{"null", "Bool", "Int8", "Int16", "Int32", "Int64", "Float", "Double", "VarChar", "JSON"}
+	if int(t) >= len(names) {
+		return fmt.Sprintf("Type(%d)", uint8(t))
+	}
+	return names[t]
+}
+
+// Attr returns the position in Attrs of the field with that name, or -1.
+func (s *Schema) Attr(name string) int {
+	for i := range s.Attrs {
+		if s.Attrs[i].Name == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// Check says what, if anything, is wrong with a schema.
+func (s *Schema) Check() error {
+	switch {
+	case s.Key.Type != Int64 && s.Key.Type != String:
+		return failure.Invalid.Errorf("the primary key must be one Int64 or VarChar field")
+	case s.Key.Nullable:
+		return failure.Invalid.Errorf("primary key %q cannot be nullable", s.Key.Name)
+	case s.Dim < 1 || s.Dim > MaxDim:
+		return failure.Invalid.Errorf("field %q has dimension %d, outside 1 to %d", s.Vector, s.Dim, MaxDim)
+	case 2+len(s.Attrs) > MaxFields:
+		return failure.Invalid.Errorf("the schema has %d fields, over the limit of %d", 2+len(s.Attrs), MaxFields)
+	}
+	named := append([]Field{s.Key, {Name: s.Vector}}, s.Attrs...)
+	if s.Dynamic {
+		named = named[:len(named)-1]
+	}
+	seen := make(map[string]bool)
+	for _, f := range named {
+		if err := CheckName("field", f.Name); err != nil {
+			return err
+		}
+		if seen[f.Name] {
+			return failure.Invalid.Errorf("duplicate field name %q", f.Name)
+		}
+		seen[f.Name] = true
+		if f.Type == String && (f.MaxLength < 1 || f.MaxLength > MaxString) {
+			return failure.Invalid.Errorf("field %q needs a max_length from 1 to %d", f.Name, MaxString)
+		}
+	}
+	return nil
+}
+
+// CheckName refuses a name, of the kind of thing given, that is not an identifier.
+func CheckName(kind, name string) error {
+	if name == "" || len(name) > MaxName {
+		return failure.Invalid.Errorf("a %s name must have 1 to %d characters", kind, MaxName)
+	}
+	for i, c := range []byte(name) {
+		if letter := c|0x20 >= 'a' && c|0x20 <= 'z'; !letter && c != '_' && (i == 0 || c < '0' || c > '9') {
+			return failure.Invalid.Errorf("%s name %q must be letters, digits and underscores, and not start with a digit", kind, name)
+		}
+	}
+	return nil
+}
+
+// Check says why v, which is null or of f's type, does not fit f. The error
+// names neither the field nor the row.
+func (f *Field) Check(v Value) error {
+	if v.Null() {
+		if !f.Nullable {
+			return failure.Invalid.With("the value is null, and the field is not nullable")
+		}
+		return nil
+	}
+	switch f.Type {
+	case Int8, Int16, Int32:
+		if limit := int64(1) << (8<<(f.Type-Int8) - 1); v.Int < -limit || v.Int >= limit {
+			return invalid("%d is out of range for %v", v.Int, f.Type)
+		}
+	case Float, Double:
+		if math.IsNaN(v.Float) || math.IsInf(v.Float, 0) {
+			return invalid("%v is not a finite number", v.Float)
+		}
+	case String:
+		if len(v.Bytes) > f.MaxLength {
+			return invalid("the string's length is %d bytes, over the max_length of %d", len(v.Bytes), f.MaxLength)
+		}
+		if !utf8.Valid(v.Bytes) {
+			return invalid("the string is not UTF-8")
+		}
+	case JSON:
+		if len(v.Bytes) > MaxJSON {
+			return invalid("the JSON's length is %d bytes, over the limit of %d", len(v.Bytes), MaxJSON)
+		}
+		if !json.Valid(v.Bytes) || !utf8.Valid(v.Bytes) {
+			return invalid("the value is not valid JSON")
+		}
+	}
+	return nil
+}
+
+// CheckVector says why no distance to v could be computed. The error names
+// neither the field nor the row.
+func CheckVector(v []float32) error {
+	var squared float32
+	for _, x := range v {
+		squared += x * x
+	}
+	if squared <= MaxNorm*MaxNorm { // false for NaN too
+		return nil
+	}
+	for i, x := range v {
+		if x-x != 0 {
+			return invalid("element %d of the vector is %v; NaN and Inf are not allowed", i, x)
+		}
+	}
+	return invalid("the vector's norm is over %g, so its distances would overflow", MaxNorm)
+}
+
+// CheckMagnitude refuses a vector that is not zero, but is so short that it would be indexed as if it were.
+// That does not apply under COSINE, which indexes only its direction.
+func CheckMagnitude(v []float32) error {
+	var squared float64
+	for _, x := range v {
+		squared += float64(x) * float64(x)
+		if squared >= MinNorm*MinNorm {
+			return nil
+		}
+	}
+	if squared == 0 {
+		return nil
+	}
+	return invalid("the vector's norm is under %g, so its distances would underflow; scale the vectors up", MinNorm)
+}
+
+func invalid(format string, args ...any) error {
+	return failure.Invalid.With(fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,83 @@
+package schema
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+)
+
+// Key is a row's ID. A collection uses one of the two fields and leaves the
+// other zero. Keys are always compared in full, never by their hashes.
+type Key struct {
+	Int int64
+	Str string
+}
+
+// Hash is the same on every node and in every version: it places keys on shards.
+func (k Key) Hash() uint64 {
+	if k.Str != "" {
+		return xxhash.Sum64String(k.Str)
+	}
+	return codec.Mix(uint64(k.Int))
+}
+
+var tableSeed = maphash.MakeSeed()
+
+// SeededHash is for hash tables in memory. It differs from one process to the next, so
+// that no client can choose keys that collide. Anybody can find such keys for Hash.
+func (k Key) SeededHash() uint64 {
+	if k.Str != "" {
+		return maphash.String(tableSeed, k.Str)
+	}
+	return maphash.Comparable(tableSeed, k.Int)
+}
+
+// Shard returns which of n shards orders the writes to k. It uses the hash's
+// high bits, leaving the low ones to the directory of keys.
+func (k Key) Shard(n int) int { return int((k.Hash() >> 32) * uint64(n) >> 32) }
+
+// Compare orders keys by value.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Int, other.Int), cmp.Compare(k.Str, other.Str))
+}
+
+// String shows k as a filter would spell it.
+func (k Key) String() string {
+	if k.Str != "" {
+		return strconv.Quote(k.Str)
+	}
+	return strconv.FormatInt(k.Int, 10)
+}
+
+// Encode implements codec.Encoder.
+func (k Key) Encode(w *codec.Writer) {
+	w.Text(k.Str)
+	if k.Str == "" {
+		w.Int(k.Int)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (k *Key) Decode(r *codec.Reader) {
+	if length := r.Uint(); length == 0 {
+		*k = Key{Int: r.Int()}
+	} else {
+		*k = Key{Str: string(r.Take(int(min(length, math.MaxInt32))))}
+	}
+}
+
+// EncodeKeys writes a list of keys.
+func EncodeKeys(w *codec.Writer, keys []Key) {
+	w.Count(len(keys))
+	for _, k := range keys {
+		k.Encode(w)
+	}
+}
+
+// DecodeKeys reads what EncodeKeys wrote.
+func DecodeKeys(r *codec.Reader) []Key { return new(WriteDecoder).decodeKeys(r) }

@@ -1,0 +1,150 @@
+package ivf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+// Piece is one region's share of a Table. It is immutable, and costs far more
+// to make than a Table does, so keep it for as long as the centres stand.
+//
+// A piece holds its centres as a cell holds rows: as signs to scan and bytes to
+// rerank, of the rotated difference from their middle.
+type Piece struct {
+	cells  int
+	origin []float32 // the middle of the centres, rotated
+
+	blocks  []byte
+	codes   []int8
+	steps   []float32
+	squares []float32 // of the centres' lengths, in whole lanes
+	// exact has the rotated centres, end to end, if their bytes are too coarse to tell them apart. That
+	// happens when a region spans clumps that lie much farther apart than the cells within each.
+	exact []float32
+
+	// These are nil unless several cells have the same centroid. See copies.go.
+	repeated []repeatedCentroid
+	repeats  []cellRange // the cells whose centroid an earlier cell has too
+}
+
+// NewPiece prepares a region's cell centres, which lie end to end, for
+// routing. It does not keep the slice.
+func NewPiece(dim int, centres []float32) *Piece {
+	p := newPiece(matrix{dim, centres}, vector.RotationOf(vector.CodeWidth(dim)).Apply)
+	p.findRepeats(matrix{dim, centres})
+	return p
+}
+
+func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {
+	n, dim, width := points.len(), points.width, vector.CodeWidth(points.width)
+	lanes, blockBytes := kernel.WholeLanes(n), kernel.BlockBytes(width)
+	// A query reads a little of each part, and one allocation puts them on the fewest pages.
+	memory := make([]float32, width+2*lanes+(lanes/kernel.Lanes*blockBytes+n*width)/4)
+	p := &Piece{cells: n}
+	p.steps = carve[float32](&memory, lanes)
+	p.origin = carve[float32](&memory, width)
+	p.blocks = carve[byte](&memory, lanes/kernel.Lanes*blockBytes)
+	p.codes = carve[int8](&memory, n*width)
+	p.squares = carve[float32](&memory, lanes)
+	if n == 0 {
+		return p
+	}
+	residual, scratch := make([]float32, width), make([]float32, width)
+	vector.Middle(p.origin[:dim], n, points.row)
+	for c := range n {
+		clear(residual)
+		kernel.AddScaled(residual, points.row(c), p.origin, -1)
+		rotate(residual, scratch)
+		code := kernel.Encode(p.code(c), residual, kernel.BytePeak)
+		norm := float32(math.Sqrt(float64(code.Exact)))
+		kernel.SetBlock(p.blocks[c/kernel.Lanes*blockBytes:], c%kernel.Lanes, residual, code.Exact, norm)
+		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))
+	}
+	rotate(p.origin, scratch)
+	if p.blurred() {
+		p.exact = make([]float32, n*width)
+		for c := range n {
+			copy(p.exact[c*width:], points.row(c))
+			rotate(p.exact[c*width:][:width], scratch)
+		}
+	}
+	return p
+}
+
+// blurredWithin is a multiple of the squared rounding error of a centre's bytes.
+const blurredWithin = 16
+
+// blurred reports whether any two centres lie so close together that rounding matters.
+func (p *Piece) blurred() bool {
+	type entry struct {
+		cell  int
+		first float32 // coordinate
+	}
+	width, entries := len(p.origin), make([]entry, p.cells)
+	for c := range entries {
+		entries[c] = entry{c, p.steps[c] * float32(p.code(c)[0])}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.first, b.first) })
+	centre := make([]float32, width)
+	for i, e := range entries {
+		limit := blurredWithin * float32(width) * p.steps[e.cell] * p.steps[e.cell] / 12
+		p.centre(centre, e.cell)
+		for _, other := range entries[i+1:] {
+			if gap := other.first - e.first; gap*gap > limit {
+				break
+			}
+			if kernel.CodeL2(centre, p.origin, p.code(other.cell), p.steps[other.cell]) < limit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// carve takes n elements, which must be a whole number of floats, from the front of memory.
+func carve[T float32 | byte | int8](memory *[]float32, n int) []T {
+	if n == 0 {
+		return nil
+	}
+	front := (*memory)[:n*int(unsafe.Sizeof(T(0)))/4]
+	*memory = (*memory)[len(front):]
+	return unsafe.Slice((*T)(unsafe.Pointer(&front[0])), n)
+}
+
+// Cells returns the number of cells in the region.
+func (p *Piece) Cells() int { return p.cells }
+
+func (p *Piece) code(cell int) []int8 { return p.codes[cell*len(p.origin):][:len(p.origin)] }
+
+// noStep is the step of a code that adds nothing to its centre.
+var noStep float32
+
+func (p *Piece) coded(cell int) kernel.Coded {
+	if p.exact != nil {
+		return kernel.Coded{Centre: &p.exact[cell*len(p.origin)], Code: &p.codes[cell*len(p.origin)], Step: &noStep}
+	}
+	return kernel.Coded{Centre: &p.origin[0], Code: &p.codes[cell*len(p.origin)], Step: &p.steps[cell]}
+}
+
+// centre sets dst to a cell's centre, rotated, as nearly as its code tells.
+func (p *Piece) centre(dst []float32, cell int) {
+	if p.exact != nil {
+		copy(dst, p.exact[cell*len(p.origin):][:len(p.origin)])
+		return
+	}
+	copy(dst, p.origin)
+	kernel.AddCode(dst, p.code(cell), p.steps[cell])
+}
+
+// squareTo returns the squared distance from a rotated point to a cell's centre.
+func (p *Piece) squareTo(point []float32, cell uint32) float32 {
+	if p.exact != nil {
+		return kernel.SquaredL2(point, p.exact[int(cell)*len(p.origin):][:len(p.origin)])
+	}
+	return kernel.CodeL2(point, p.origin, p.code(int(cell)), p.steps[cell])
+}

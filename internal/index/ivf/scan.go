@@ -1,0 +1,98 @@
+package ivf
+
+import (
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+// A large table is in no cache, so the prefetches run this many blocks, regions' middles
+// and codes ahead of the work. Half or twice as many do about as well.
+const fetchAhead, regionsAhead, codesAhead = 12, 4, 24
+
+// place is a Probe without a distance.
+type place struct{ region, cell uint32 }
+
+// scan opens some regions, and bounds the score of each of their cells.
+func (d *descent) scan(chosen []uint32) {
+	if len(chosen) == 0 {
+		return
+	}
+	pieces, block := d.table.pieces, len(d.blocks)
+	ahead := d.list(chosen)
+	for _, r := range chosen[:min(len(chosen), regionsAhead)] {
+		kernel.PrefetchEarly(pieces[r].origin)
+	}
+	for i, r := range chosen {
+		if i+regionsAhead < len(chosen) {
+			kernel.PrefetchEarly(pieces[chosen[i+regionsAhead]].origin)
+		}
+		p := pieces[r]
+		out := d.bounds[kernel.Lanes*block:][:len(p.squares)]
+		d.signs.AimL2(d.query, p.origin, routeSigmas)
+		d.signs.Scan(out, d.blocks[block:][:len(out)/kernel.Lanes], ahead[block:])
+		if d.byProduct {
+			kernel.AddScaled(out, out, p.squares, -1)
+		}
+		kernel.PadLanes(out[:p.cells])
+		block += len(out) / kernel.Lanes
+	}
+}
+
+// list opens regions, and makes room for their bounds. For each of the descent's
+// blocks it returns the one to prefetch while that is scanned.
+func (d *descent) list(chosen []uint32) (ahead []*byte) {
+	pieces, size, at := d.table.pieces, kernel.BlockBytes(len(d.query)), len(d.blocks)
+	// This loop never branches on a piece, so all of them come from memory at once.
+	lanes := len(d.bounds)
+	for _, r := range chosen {
+		lanes += max(len(pieces[r].squares), pieces[r].cells)
+	}
+	end := lanes / kernel.Lanes
+	blocks, firsts := extend(d.blocks, end+fetchAhead), extend(d.firsts, end)
+	for _, r := range chosen {
+		p := pieces[r]
+		for b := range len(p.squares) / kernel.Lanes {
+			blocks[at], firsts[at] = &p.blocks[b*size], place{r, uint32(b * kernel.Lanes)}
+			at++
+		}
+	}
+	for ; at < len(blocks); at++ {
+		blocks[at] = blocks[end-1]
+	}
+	d.blocks, d.firsts, d.bounds = blocks[:end], firsts, extend(d.bounds, lanes)
+	return blocks[fetchAhead:]
+}
+
+// rerank scores the cells whose bound is below limit, and reports whether there were any.
+func (d *descent) rerank(limit float32) bool { return d.score(d.below(d.bounds, limit)) }
+
+// score is rerank for the cells at some positions in d.bounds.
+func (d *descent) score(positions []uint32) bool {
+	start := len(d.found)
+	if len(positions) == 0 {
+		return false
+	}
+	d.found, d.scores = extend(d.found, start+len(positions)), extend(d.scores[:start], start+len(positions))
+	d.coded = vector.Resize(d.coded, len(positions)+codesAhead)
+	pieces, found, scores, coded := d.table.pieces, d.found[start:], d.scores[start:], d.coded
+	for i, position := range positions {
+		first := d.firsts[position/kernel.Lanes]
+		cell := first.cell + position%kernel.Lanes
+		found[i], coded[i] = Probe{Region: int(first.region), Cell: cell}, pieces[first.region].coded(int(cell))
+		d.bounds[position] = infinity
+	}
+	for i := range codesAhead {
+		coded[len(found)+i] = coded[len(found)-1]
+	}
+	for _, cell := range found[:min(len(found), codesAhead)] {
+		kernel.PrefetchEarly(pieces[cell.Region].code(int(cell.Cell)))
+	}
+	kernel.CodesL2(scores, d.query, coded, coded[codesAhead:])
+	if d.byProduct {
+		for i, cell := range found {
+			scores[i] -= pieces[cell.Region].squares[cell.Cell]
+		}
+	}
+	d.scores = kernel.PadLanes(d.scores)
+	return true
+}

@@ -1,0 +1,123 @@
+package rabitq
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+// No code under seven bits can give a score to 1%, so a search that has less must read
+// its k results from disk anyway. Then the code need only rule the others out.
+const (
+	// wideFrom is the width at which memory is worth more than those reads. A row then
+	// takes 230 bytes in place of 650, and at 768 dimensions 330 in place of 950.
+	wideFrom = 512
+	// coarseStep is the grid, in standard deviations, that best fits a Gaussian with a sign and
+	// two bits of magnitude. For ten results a search read 52, 20, 14 and 12 originals with
+	// none to three such bits.
+	coarseStep = 0.586
+	// foretellRows bounds the reads that one search has in the disk's queue.
+	foretellRows = 64
+)
+
+// scannedSigns returns how many of a wide row's signs make up its short code. The others lie
+// with its magnitudes. A scan is bound by the bytes that it reads, and half the signs still rule
+// out all but a few rows in a thousand. Fewer would cost too many reranks on harder data.
+func scannedSigns(width int) int { return width / 2 &^ 31 }
+
+// coarseRecord precedes the planes of a row's magnitudes. With its
+// signs they expand to a code, and step*code less the residual is at right angles to
+// the residual, so that estimates have no bias. This is extended RaBitQ (Gao and
+// others, SIGMOD 2025), with one grid for all rows in place of a search for the best.
+type coarseRecord struct {
+	record
+	miss float32 // the squared distance from the residual to step*code
+	// bias is |r|² + 2 step c·code, for the residual r and the centroid c. It lets a rerank do
+	// without the centroid, which is twelve times the size of the record, by
+	//
+	//	|q-c-r|² ≈ |q-c|² + bias - 2 step q·code.
+	bias float32
+}
+
+func coarse(r *record) *coarseRecord { return (*coarseRecord)(unsafe.Pointer(r)) }
+
+func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(coarseRecord{}):] }
+
+// encodeCoarse stores the coarse code of x.residual, given its signs and squared length.
+func (x *Index) encodeCoarse(r *record, block []byte, lane int, centroid []float32, squares float32) {
+	x.expanded = vector.Resize(x.expanded, x.width)
+	kernel.SetPlanes(x.planes(r), x.residual, 1/(coarseStep*sqrt(squares/float32(x.width))))
+	kernel.Expand(x.expanded, x.planes(r), block, lane)
+	r.step = squares / max(kernel.CodeDot(x.residual, x.expanded), math.SmallestNonzeroFloat32)
+	clear(x.scratch)
+	coarse(r).miss = kernel.CodeL2(x.residual, x.scratch, x.expanded, r.step)
+	coarse(r).bias = squares + 2*r.step*kernel.CodeDot(centroid, x.expanded)
+}
+
+// coarseDistance returns a row's distance by its coarse code, and a doubt that is
+// never zero unless the distance is exact.
+func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
+	p, r, n := w.probe, coarse(w.record), int(w.place)
+	if s.metric == vector.Cosine && (r.step == noDirection || s.length == 0) {
+		return rightAngle, 0
+	}
+	s.expanded = vector.Resize(s.expanded, s.width)
+	kernel.Expand(s.expanded, s.planes(w.record), unsafe.Slice(s.block(runAt(p.runs, n), n), s.blockBytes), n%kernel.Lanes)
+	toCentroid := p.distance
+	if p.listed {
+		toCentroid = s.centreDistance(p)
+	}
+	product, deviation := r.step*kernel.CodeDot(s.queryIn(p.source), s.expanded), sqrt(r.miss/float32(s.width))
+	if s.metric == vector.IP {
+		distance, sigma = toCentroid-product, s.length*(deviation+p.noise)
+	} else {
+		distance = max(0, toCentroid+r.bias-2*product)
+		sigma = 2*sqrt(distance+r.miss)*(deviation+p.noise) + float32(s.width)*p.noise*p.noise
+		// The terms may be much larger than their sum, and so may their rounding errors.
+		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + s.sources[p.source].length*s.residual(w))
+	}
+	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
+}
+
+// withoutUnlikely drops the contenders that are not worth a disk read. They are in order of their
+// estimates. The last few rows of a result are spares, which the gateway asked for in case some are
+// deleted. So a row whose estimate is more than a standard error beyond the kth is two or more beyond
+// the last row that the client will see. That does not hold where the estimates crowd together, as among
+// near-duplicates, since their order then says little.
+func (s *Searcher) withoutUnlikely(contenders []candidate) []candidate {
+	k := s.best.k
+	if !s.wide || k == 0 || len(contenders) <= k || s.thorough() {
+		return contenders
+	}
+	kth, near := contenders[k-1].distance, 0
+	for _, c := range contenders {
+		if max(c.distance-kth, kth-c.distance) <= c.sigma {
+			near++
+		}
+	}
+	if near > 1+k/3 {
+		return contenders
+	}
+	return slices.DeleteFunc(contenders, func(c candidate) bool { return c.distance-c.sigma > kth })
+}
+
+// foretell is called before contender i is read. It tells Expect of the next ones
+// that will probably be read too, unless it has done so already.
+func (s *Searcher) foretell(contenders []candidate, i int) {
+	if s.Expect == nil || i < s.foretold {
+		return
+	}
+	limit := s.best.limit
+	if limit == infinity {
+		limit = contenders[min(s.best.k, len(contenders))-1].distance
+	}
+	s.foretold = min(i+foretellRows, len(contenders))
+	for _, c := range contenders[i:s.foretold] {
+		if c.sigma > 0 && c.distance-rankSigmas*c.sigma <= limit {
+			s.Expect(int(c.source), c.row)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package rabitq
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pageBytes is the unit in which an index takes memory. Half a page lies
+	// unused on average, which is 2% of a region of 40,000 rows.
+	pageBytes = 256 << 10
+	// slabPages is the unit in which the process does. Indexes share slabs so
+	// that all can have huge pages, without which most reranks miss the TLB.
+	slabPages = 64
+	// hugePages is how many pages make a huge page. Memory goes back to the
+	// system in that unit, since giving back less would break one up.
+	hugePages = 2 << 20 / pageBytes
+)
+
+// pages serves every index in the process, as the heap would. It is mapped
+// memory because the collector lets garbage grow in proportion to its heap.
+var pages pool
+
+type pool struct {
+	mu    sync.Mutex // guards the fields below, and the slabs' free bits
+	slabs []*slab    // oldest first
+	made  int
+}
+
+type slab struct {
+	serial int // how many slabs were made before it
+	memory []byte
+	free   uint64 // a bit for each page
+}
+
+type page struct {
+	slab   *slab
+	number int
+}
+
+func (p page) memory() []byte { return p.slab.memory[p.number*pageBytes:][:pageBytes] }
+
+// get returns the first free page of the oldest slab, so that later ones can drain.
+func (p *pool) get() page {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.slabs, func(s *slab) bool { return s.free != 0 })
+	if i < 0 {
+		i, p.slabs = len(p.slabs), append(p.slabs, mapSlab(p.made))
+		p.made++
+	}
+	s := p.slabs[i]
+	number := bits.TrailingZeros64(s.free)
+	s.free &^= 1 << number
+	return page{s, number}
+}
+
+func (p *pool) put(freed page) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	const wholeHugePage = 1<<hugePages - 1
+	s, first := freed.slab, freed.number/hugePages*hugePages
+	switch s.free |= 1 << freed.number; {
+	case s.free == math.MaxUint64:
+		p.slabs = slices.DeleteFunc(p.slabs, func(other *slab) bool { return other == s })
+		if err := unix.Munmap(s.memory); err != nil {
+			panic(fmt.Sprintf("rabitq: unmapping a slab: %v", err))
+		}
+	case s.free>>first&wholeHugePage == wholeHugePage:
+		// If this fails the memory merely stays resident.
+		_ = unix.Madvise(s.memory[first*pageBytes:][:hugePages*pageBytes], unix.MADV_DONTNEED)
+	}
+}
+
+// Tidemark divides the slabs that would hold every page in use from those that
+// could be given back. Free pages below it cost memory, unless a whole huge page
+// of them lies together.
+type Tidemark struct {
+	serial int // of the newest slab below the mark
+	free   int // pages below the mark
+}
+
+// FindTidemark describes the memory of all the process's indexes as it is now.
+func FindTidemark() Tidemark { return pages.tidemark() }
+
+func (p *pool) tidemark() (t Tidemark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	used := 0
+	for _, s := range p.slabs {
+		used += slabPages - bits.OnesCount64(s.free)
+	}
+	for _, s := range p.slabs[:(used+slabPages-1)/slabPages] {
+		t.serial, t.free = s.serial, t.free+bits.OnesCount64(s.free)
+	}
+	return t
+}
+
+// Strands reports whether x has pages above the mark, and Repack would move all
+// of it below. It is for x's writer.
+func (t Tidemark) Strands(x *Index) bool {
+	held := x.arena.pages
+	return len(held) <= t.free && slices.ContainsFunc(held, func(p page) bool { return p.slab.serial > t.serial })
+}
+
+func mapSlab(serial int) *slab {
+	memory, err := unix.Mmap(-1, 0, slabPages*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("rabitq: out of memory for codes: %v", err))
+	}
+	adviseHugePages(memory)
+	return &slab{serial, memory, math.MaxUint64}
+}

@@ -1,0 +1,248 @@
+package rabitq
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+const (
+	// A distance from a fine code has a Gaussian error of known size. It is
+	// reported only if scoreSigmas of those are within scoreTolerance, which
+	// leaves under one wrong score in ten million even of those at the edge.
+	scoreTolerance = 0.01
+	scoreSigmas    = 5.5
+	// rankSigmas is the doubt allowed for when ranking, where a slip costs
+	// only a little recall.
+	rankSigmas = 3
+	// crowdedSigmas keeps what the fine codes lose to about 1% of recall. See closeCall.
+	crowdedSigmas = 0.05
+
+	// roundoff bounds the relative error of rotating in float32.
+	roundoff = 4e-7
+	// rightAngle is the squared distance between unit vectors of cosine 0.
+	// Cosine is searched as that distance, which is twice Metric.Distance.
+	rightAngle = 2
+)
+
+// roundingError returns the standard deviation of rounding, in steps.
+func roundingError(dim int) float32 {
+	if dim < 8 {
+		// So few values are behind all the rotated coordinates that their
+		// errors are not independent, and the sum has heavier tails.
+		return 2 / sqrt(12)
+	}
+	return 1 / sqrt(12)
+}
+
+func (s *Searcher) rerankWaiting() {
+	for _, w := range s.scanner.waiting {
+		if w.bound >= s.best.limit {
+			continue
+		}
+		source := w.probe.source
+		s.work.Reranked++
+		c := candidate{source: int32(source), row: w.record.row}
+		if s.wide {
+			c.distance, c.sigma = s.coarseDistance(w)
+		} else {
+			c.distance, c.sigma = s.fineDistance(w.probe, w.record)
+		}
+		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
+			c.centroidDistance, c.residual = w.probe.distance, s.residual(w)
+			if w.probe.listed {
+				c.centroidDistance = s.centreDistance(w.probe)
+			}
+			s.best.add(c)
+		}
+	}
+	s.scanner.waiting = s.scanner.waiting[:0]
+}
+
+// residual returns the length of a row's residual, which is stored with its short code.
+// It is never zero, so that a caller can use zero for a row that was found without codes.
+func (s *Searcher) residual(w suspect) float32 {
+	place := int(w.place)
+	block := s.block(runAt(w.probe.runs, place), place)
+	return max(kernel.LaneNorm(unsafe.Slice(block, s.blockBytes), place%kernel.Lanes), math.SmallestNonzeroFloat32)
+}
+
+// fineDistance returns a row's distance by its fine code, and the standard
+// deviation of that figure.
+func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
+	query := s.queryIn(p.source)
+	switch {
+	case s.metric == vector.IP:
+		distance = -kernel.Dot(query, p.centre) - r.step*kernel.CodeDot(query, s.code(r))
+		sigma = s.length * (r.step*s.rounding + p.noise)
+	case s.metric == vector.Cosine && (r.step == noDirection || s.length == 0):
+		return rightAngle, 0
+	default:
+		distance = kernel.CodeL2(query, p.centre, s.code(r), r.step)
+		sigma = 2*sqrt(distance)*(r.step*s.rounding+p.noise) + roundoff*distance
+		sigma += float32(s.width) * p.noise * p.noise // even a distance of zero may be all noise
+		distance = max(0, distance-float32(s.width)*r.step*r.step/12)
+	}
+	return finite(distance, sigma)
+}
+
+// finite passes on a distance and its doubt, unless they overflowed: then only the
+// original can say.
+func finite(distance, sigma float32) (float32, float32) {
+	if sum := distance + sigma; sum-sum != 0 {
+		return overflow, overflow / 8
+	}
+	return distance, sigma
+}
+
+const overflow = math.MaxFloat32 / 2
+
+// settle replaces the distances that are too doubtful with exact ones.
+func (s *Searcher) settle(read ReadOriginal) error {
+	contenders := s.withoutUnlikely(s.best.drain())
+	closeCall := s.closeCall(contenders)
+	s.markTies(contenders)
+	s.foretold, s.doubtful = 0, s.doubtful[:0]
+	for i, c := range contenders {
+		if i >= s.best.k+maxTies && s.best.limit <= s.best.own {
+			break // The rest were kept in case one equals the query, and k rows are already as good as that.
+		}
+		if !s.mayPlace(c) {
+			continue
+		}
+		if !c.settled() && (c.tied || c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
+			if s.wide {
+				s.foretell(contenders, i)
+			}
+			if err := s.improve(&c, read); err != nil {
+				return err
+			}
+			if !c.settled() {
+				s.doubtful = append(s.doubtful, c)
+				continue
+			}
+		}
+		s.best.add(c)
+	}
+	return s.settleFromOriginals(read)
+}
+
+const (
+	// shortResult is the most rows that a gateway asks for when its client wants five.
+	shortResult = 7
+	// twinResidual is the share by which the stored norms of two equal residuals can differ: two steps of 8 bits.
+	twinResidual = 1.0 / 64
+	// tieWindow is how many of the next contenders each is compared with.
+	tieWindow = 4
+)
+
+// markTies marks the contenders, which are in order, that their codes may have put in the wrong order.
+// The client's cut may fall between any two, since the gateway merges several nodes' rows. In a long
+// result a chance tie seldom lies at the cut, and costs little recall if it does. But near-duplicates
+// always tie, so those are marked: rows of one cell whose residuals are equally long.
+func (s *Searcher) markTies(contenders []candidate) {
+	for i := range contenders {
+		a := &contenders[i]
+		for j := i + 1; j < min(i+1+tieWindow, len(contenders)); j++ {
+			b := &contenders[j]
+			if b.distance-a.distance >= rankSigmas*sqrt(a.sigma*a.sigma+b.sigma*b.sigma) {
+				break
+			}
+			if a.source == b.source && a.centroidDistance == b.centroidDistance &&
+				max(a.residual, b.residual) <= (1+twinResidual)*min(a.residual, b.residual) {
+				a.tied, b.tied = true, true
+			}
+		}
+	}
+}
+
+// settled reports whether the local disk has nothing more to say about a candidate.
+func (c candidate) settled() bool { return c.sigma == 0 || c.refined != 0 }
+
+// mayPlace reports whether a candidate could still enter the result.
+func (s *Searcher) mayPlace(c candidate) bool {
+	return s.best.wants(c) && (s.metric == vector.IP || s.best.limit != 0)
+}
+
+// improve scores a candidate from the local disk, which has its refinement or its original.
+func (s *Searcher) improve(c *candidate, read ReadOriginal) error {
+	if s.Stored != nil {
+		refinement, err := s.Stored.Refinement(int(c.source), c.row)
+		if err != nil {
+			return err
+		}
+		if refinement != nil {
+			s.work.Read++
+			s.refine(c, refinement)
+			return nil
+		}
+	}
+	return s.readExact(c, read)
+}
+
+func (s *Searcher) readExact(c *candidate, read ReadOriginal) error {
+	original := s.scratch[:len(s.query)]
+	if err := read(int(c.source), c.row, original); err != nil {
+		return err
+	}
+	s.work.Read++
+	s.makeExact(c, original)
+	return nil
+}
+
+// closeCall returns the distance from which a contender's place in the result
+// is in enough doubt to be settled by its original.
+func (s *Searcher) closeCall(contenders []candidate) float32 {
+	// In a short result any row may tie with one that another node or the growing side has.
+	if s.wide || s.precise || s.best.k <= shortResult {
+		return -infinity
+	}
+	k := s.best.k
+	// A gateway asks for a few more rows than its client did, so the cut that matters lies
+	// somewhere in the last two thirds of the result. The fraction of the answer that the
+	// fine codes put on the wrong side of it is about a quarter of sigma over the distances'
+	// range there. That is usually too little to be worth the disk, but not among near-copies.
+	if n := min(k, len(contenders)); n > 1 {
+		first, last := contenders[(n-1)/3], contenders[n-1]
+		if last.sigma > crowdedSigmas*(last.distance-first.distance) {
+			return first.distance
+		}
+	}
+	from := infinity
+	if len(contenders) > k+k/2+6 || s.thorough() { // Many rows vie for the last place, or any is too many.
+		for _, outsider := range contenders[min(k, len(contenders)):] {
+			from = min(from, outsider.distance-rankSigmas*outsider.sigma)
+		}
+	}
+	return from
+}
+
+// accurate reports whether a candidate's distance is good enough to report. Under IP one that may be the
+// query's own is not, since the row that equals the query may be on another node, or still growing.
+func (s *Searcher) accurate(c candidate) bool {
+	if s.metric == vector.IP && s.best.mayBeQuery(c) {
+		return false
+	}
+	size := max(c.distance, -c.distance)
+	if s.metric == vector.Cosine {
+		size = min(size, max(rightAngle-size, size-rightAngle))
+	}
+	return scoreSigmas*c.sigma <= scoreTolerance*size
+}
+
+func (s *Searcher) makeExact(c *candidate, original []float32) {
+	c.distance, c.sigma = s.stretch()*s.metric.Distance(s.query, original), 0
+	if c.distance != c.distance { // infinities of both signs were summed
+		c.distance = infinity
+	}
+}
+
+// stretch returns the ratio of a candidate's distance to Metric.Distance.
+func (s *Searcher) stretch() float32 {
+	if s.metric == vector.Cosine {
+		return rightAngle
+	}
+	return 1
+}

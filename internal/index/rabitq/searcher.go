@@ -1,0 +1,226 @@
+package rabitq
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+// Hit is a row that a search found.
+type Hit struct {
+	Source   int // which call to Scan found it, counting from 0 since Reset
+	Row      uint32
+	Distance float32 // as Metric.Distance, to within 1%
+	// CentroidDistance is the same distance to the centroid of the row's cell, and Residual is
+	// the Euclidean distance between that centroid and the row.
+	CentroidDistance, Residual float32
+}
+
+// ReadOriginal fills dst with the original vector of a row.
+type ReadOriginal func(source int, row uint32, dst []float32) error
+
+// Stored is for rows whose originals are far away, and that have a Refinement close at hand.
+type Stored interface {
+	// Refinement returns nil if the row's original is as cheap to read. The result is valid until the next call.
+	Refinement(source int, row uint32) (Refinement, error)
+	// ExpectOriginal is told of all the refined rows whose originals may be read, before the first is.
+	ExpectOriginal(source int, row uint32)
+}
+
+// Work counts what a search has done.
+type Work struct {
+	Scanned  int // short codes
+	Reranked int // fine or coarse codes
+	Read     int // original vectors or refinements
+}
+
+// Searcher finds the nearest rows in chosen cells of several indexes. The zero
+// value is ready for Reset. It is for one goroutine, and allocates nothing once
+// it has served a few searches.
+type Searcher struct {
+	// Expect, if set, is told of originals that Finish is about to read one by one,
+	// so that a disk can fetch them together.
+	Expect func(source int, row uint32)
+	// Stored, if set, is tried before any original is read.
+	Stored Stored
+
+	layout
+	metric   vector.Metric
+	query    []float32     // as given
+	hash     vector.Digest // of query, or zero until it is needed
+	placed   []float32
+	length   float32 // of placed
+	rounding float32 // see roundingError
+	work     Work
+
+	probed, cells int // cells named, out of those that the sources have
+	insisted      bool
+	precise       bool
+
+	sources []source
+	ready   int       // how many of them rotateQuery has seen
+	common  rotated   // for the sources that have no origin of their own
+	queries []float32 // the memory of the rotated queries
+	probes  []probe   // not yet scanned
+	picked  []uint32  // the sets of places that they have picked
+	scanner scanner
+	best    shortlist
+
+	listScan listScan
+
+	foretold int    // how many of the contenders being settled foretell has looked at
+	expanded []int8 // a coarse code
+	scratch  []float32
+	zeros    []float32
+	doubtful []candidate // even after their refinements
+	hits     []Hit
+}
+
+// source is one call to Scan.
+type source struct {
+	index  *Index
+	accept func(row uint32) bool
+	rotated
+}
+
+// rotated is the query in the coordinates of an index.
+type rotated struct {
+	query  []float32
+	length float32
+}
+
+// probe is a cell to scan.
+type probe struct {
+	source   int
+	cell     *cell
+	centre   []float32
+	rows     int // with runs, the cell as it stood when the scan was planned
+	runs     []run
+	picked   []uint32 // the set of the places to search; nil means all
+	picks    int      // how many those are
+	distance float32  // from the query to the centroid
+	listed   bool     // the cell is not scanned, but has a row that a list led to; distance is not set
+	noise    float32  // the error that float32 adds to a fine code's, in the same units
+}
+
+// Reset begins a search for the k rows nearest to query.
+func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
+	s.layout, s.metric, s.work = newLayout(len(query)), metric, Work{}
+	s.query, s.rounding = append(s.query[:0], query...), roundingError(len(query))
+	s.placed, s.scratch = vector.Resize(s.placed, s.width), vector.Resize(s.scratch, s.width)
+	metric.Place(s.placed, query)
+	s.length = sqrt(kernel.Dot(s.placed, s.placed))
+	clear(s.sources)
+	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
+	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
+	s.listScan.reset()
+	s.hash = vector.Digest{}
+	s.best.shrink()
+	s.best.reset(k, infinity)
+	s.best.own = 0
+	if metric == vector.IP {
+		s.best.own = metric.Distance(query, query)
+	}
+}
+
+// Scan adds cells of x to the search; name each cell once. Only rows that
+// accept approves can be found, and nil approves all. The work is put off, so x
+// must stay open and accept valid until Finish returns.
+func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) {
+	if x.width != s.width || x.metric != s.metric {
+		panic(fmt.Sprintf("rabitq: a %v search of width %d met a %v index of width %d", s.metric, s.width, x.metric, x.width))
+	}
+	for _, c := range cells {
+		kernel.Prefetch(x.cells[c : c+1])
+		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centre: x.centre(int(c))})
+	}
+	s.probed, s.cells = s.probed+len(cells), s.cells+len(x.cells)
+	s.sources = append(s.sources, source{index: x, accept: accept})
+}
+
+// SetMaxDistance lets the search leave out the rows that are farther than a distance. It must
+// come before any scanning.
+func (s *Searcher) SetMaxDistance(distance float32) {
+	s.best.ceiling = distance * s.stretch()
+	s.best.limit = s.best.ceiling
+}
+
+// Insist makes the search as careful as one that probes every cell.
+func (s *Searcher) Insist() { s.insisted = true }
+
+// SetPrecise makes the search prune less by short codes, and score every row of its result
+// from the original vector.
+func (s *Searcher) SetPrecise() { s.precise = true }
+
+// Flush does the scanning that has been put off.
+func (s *Searcher) Flush() {
+	if s.best.k > 0 {
+		for _, src := range s.sources {
+			src.index.mustBeOpen()
+		}
+		s.rotateQuery()
+		s.scanner.sigmas = scanSigmas
+		if s.thorough() {
+			s.scanner.sigmas = thoroughSigmas
+		}
+		s.scanProbes()
+		s.scanLists()
+	}
+	s.picked = s.picked[:0]
+}
+
+// rotateQuery catches up with the sources added since it was last called.
+func (s *Searcher) rotateQuery() {
+	for ; s.ready < len(s.sources); s.ready++ {
+		src := &s.sources[s.ready]
+		if src.index.origin != nil {
+			src.rotated = s.rotateFor(src.index)
+			continue
+		}
+		if s.common.query == nil {
+			s.common = s.rotateFor(src.index)
+		}
+		src.rotated = s.common
+	}
+}
+
+func (s *Searcher) rotateFor(x *Index) rotated {
+	used := len(s.queries)
+	s.queries = slices.Grow(s.queries, s.width)[:used+s.width]
+	query := s.queries[used:]
+	x.rotate(query, s.placed, s.scratch)
+	return rotated{query, sqrt(kernel.Dot(query, query))}
+}
+
+func (s *Searcher) queryIn(source int) []float32 { return s.sources[source].query }
+
+// Finish returns the k nearest accepted rows, nearest first, or all of them if
+// there are fewer. It calls read for the rare rows whose codes are too coarse
+// to score or rank, or with wide vectors for all that may be in the result. A caller
+// who wants more may Scan further cells and Finish again. The result is valid
+// until the next call of any method.
+func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
+	s.Flush()
+	if err := s.settle(read); err != nil {
+		return nil, err
+	}
+	s.hits = s.hits[:0]
+	for _, c := range s.best.top() {
+		s.hits = append(s.hits, Hit{int(c.source), c.row, c.distance / s.stretch(), c.centroidDistance / s.stretch(), c.residual})
+	}
+	return s.hits, nil
+}
+
+// thorough reports whether the search probes every cell, or so many that the
+// caller must want a recall that more cells alone cannot give: the codes lose
+// up to 0.7%. Such a search takes no chances on short codes, and settles every
+// close call. An ordinary one probes about 100 cells, 4% of its indexes', and
+// one for hundreds of rows probes hundreds.
+func (s *Searcher) thorough() bool {
+	return s.precise || s.insisted || s.probed == s.cells || s.probed > 300+2*s.best.k && 5*s.probed > s.cells
+}
+
+// Work returns the work done since Reset.
+func (s *Searcher) Work() Work { return s.work }

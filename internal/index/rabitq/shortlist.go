@@ -1,0 +1,147 @@
+package rabitq
+
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+// maxTies bounds the rows kept beyond k because their codes cannot be told
+// apart, and so the originals that one search may read: about 20 ms of work.
+// It does not apply to rows that may equal the query, or a row could not be found by its own vector.
+const maxTies = 16384
+
+// candidate is an accepted row, whose distance is known to within a Gaussian error.
+type candidate struct {
+	distance, sigma            float32
+	source                     int32
+	row                        uint32
+	centroidDistance, residual float32 // as in Hit
+	// refined is not zero once a refinement has scored the row well enough. It is then part of the vector's hash.
+	refined uint32
+	// tied says that its order against a neighbour in the result is in doubt. See markTies.
+	tied bool
+}
+
+// ownSigmas is the doubt allowed for in deciding that a row is not the query itself.
+const ownSigmas = 4
+
+// mayBeQuery reports whether a candidate's distance is in doubt, and may be that of the query from itself.
+func (l *shortlist) mayBeQuery(c candidate) bool {
+	return max(c.distance-l.own, l.own-c.distance) < ownSigmas*c.sigma
+}
+
+// shortlist keeps the candidates that may yet be among the k nearest.
+type shortlist struct {
+	k int
+	// limit is a distance within which k candidates surely lie, or the ceiling,
+	// beyond which none is wanted.
+	limit, ceiling float32
+	uppers         []float32 // a max-heap of the k least upper bounds
+	candidates     []candidate
+	own            float32 // the distance of a row that equals the query
+	kept           int     // how many candidates the last trim left
+
+	// These are the working memory of sort.
+	distances []float32
+	order     []uint32
+	unsorted  []candidate
+}
+
+func (l *shortlist) reset(k int, ceiling float32) {
+	l.k, l.limit, l.ceiling, l.uppers, l.candidates = k, ceiling, ceiling, l.uppers[:0], l.candidates[:0]
+	l.kept = 0
+}
+
+func (l *shortlist) wants(c candidate) bool {
+	return c.distance-rankSigmas*c.sigma < l.limit || len(l.uppers) < l.k && l.ceiling == infinity
+}
+
+func (l *shortlist) add(c candidate) {
+	if len(l.candidates) >= 2*max(l.k+maxTies, l.kept) {
+		l.trim()
+	}
+	l.candidates = append(l.candidates, c)
+	switch upper := c.distance + rankSigmas*c.sigma; {
+	case len(l.uppers) < l.k:
+		if l.uppers = append(l.uppers, upper); len(l.uppers) < l.k {
+			return
+		}
+		for i := l.k/2 - 1; i >= 0; i-- {
+			l.sink(i, l.uppers[i])
+		}
+	case upper < l.uppers[0]:
+		l.sink(0, upper)
+	}
+	if l.limit = l.uppers[0]; l.limit > l.ceiling {
+		l.limit = l.ceiling
+	}
+}
+
+// sink puts x in the heap at position i or below.
+func (l *shortlist) sink(i int, x float32) {
+	heap := l.uppers
+	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child+1] > heap[child] {
+			child++
+		}
+		if heap[child] <= x {
+			break
+		}
+		heap[i] = heap[child]
+	}
+	heap[i] = x
+}
+
+// trim drops the candidates that the limit has overtaken, and sorts the rest.
+func (l *shortlist) trim() {
+	l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool {
+		return c.distance-rankSigmas*c.sigma > l.limit
+	})
+	l.sort()
+	if most := l.k + maxTies; len(l.candidates) > most {
+		rest := slices.DeleteFunc(l.candidates[most:], func(c candidate) bool { return !l.mayBeQuery(c) })
+		l.candidates = l.candidates[:most+len(rest)]
+	}
+	l.kept = len(l.candidates)
+}
+
+// shrink gives up the memory that a search of a very large burst took.
+func (l *shortlist) shrink() {
+	if cap(l.candidates) > 4*(l.k+maxTies) {
+		*l = shortlist{}
+	}
+}
+
+// sort orders the candidates by distance. A comparison sort of a hundred would spend most of its
+// time on mispredicted branches, which kernel.Order does not have.
+func (l *shortlist) sort() {
+	l.distances = l.distances[:0]
+	for i := range l.candidates {
+		l.distances = append(l.distances, l.candidates[i].distance)
+	}
+	if slices.IsSorted(l.distances) {
+		return
+	}
+	l.distances = kernel.PadLanes(l.distances)
+	l.order = kernel.Order(l.order, l.distances, len(l.candidates))
+	l.unsorted = append(l.unsorted[:0], l.candidates...)
+	for to, from := range l.order {
+		l.candidates[to] = l.unsorted[from]
+	}
+}
+
+// drain empties the list and returns its candidates, nearest first. They share
+// its memory, which is safe for a caller who adds each back at most once, in order.
+func (l *shortlist) drain() []candidate {
+	l.trim()
+	all := l.candidates
+	l.reset(l.k, l.ceiling)
+	return all
+}
+
+// top returns the k nearest candidates, in order.
+func (l *shortlist) top() []candidate {
+	l.trim()
+	return l.candidates[:min(l.k, len(l.candidates))]
+}

@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/lab/workload"
+)
+
+const (
+	// replaceShare of the inserted rows replace a Zipf-popular listing.
+	replaceShare = 0.1
+	// Of deleted listings, these shares are the oldest and the Zipf-popular.
+	// The rest are drawn evenly, so that every segment loses rows.
+	expiredShare, popularShare = 0.25, 0.25
+	popularIDs                 = 1 << 20
+	// maxDraws bounds the search for an ID that can be written.
+	maxDraws = 1000
+
+	// These shares of the queries look for the row last inserted, and the row
+	// last deleted. Ordinary queries would seldom come near either.
+	freshShare, takedownShare = 0.02, 0.01
+	// sessions is how many clients the calls are spread over.
+	sessions = 32
+)
+
+// kind is a kind of call. The first three are also the consistency levels.
+type kind int
+
+const (
+	strongQuery kind = iota
+	sessionQuery
+	boundedQuery
+	insertCall
+	replaceCall
+	deleteCall
+	kinds
+)
+
+func (k kind) String() string {
+	return [...]string{"strong", "session", "bounded", "insert", "upsert", "delete"}[k]
+}
+
+func (k kind) isQuery() bool { return k <= boundedQuery }
+
+// aim is what a query looks for.
+type aim int
+
+const (
+	anyTopic aim = iota
+	lastInsert
+	lastDelete
+)
+
+// A call is one request and the time at which it is due.
+type call struct {
+	due     time.Duration
+	kind    kind
+	session int
+
+	query uint64 // its number in the workload
+	aim   aim
+
+	write writeNumber
+	rows  []uint32 // that it puts or ends
+}
+
+// A schedule draws a run's calls as a Poisson process, and enters its writes
+// in the ledger.
+type schedule struct {
+	random  *rand.Rand
+	ledger  *ledger
+	rates   [kinds]float64 // calls a second
+	total   float64
+	now     time.Duration
+	queries uint64
+	oldest  uint32   // the next ID to expire
+	popular []uint32 // by rank; an ID that is not live gives way to another
+}
+
+func newSchedule(b *Bench, load Load) *schedule {
+	s := &schedule{
+		random:  rand.New(rand.NewPCG(b.config.Catalogue.Seed, b.part.global(b.queries))),
+		ledger:  b.ledger,
+		queries: b.queries,
+		popular: make([]uint32, min(popularIDs, b.part.share(b.config.Catalogue.Rows))),
+	}
+	load.Rate /= float64(b.part.Count)
+	puts := load.Rate * insertsPerQuery / rowsPerCall
+	s.rates = [kinds]float64{
+		strongQuery:  load.Rate * strongShare,
+		sessionQuery: load.Rate * sessionShare,
+		boundedQuery: load.Rate * (1 - strongShare - sessionShare),
+		insertCall:   puts * (1 - replaceShare),
+		replaceCall:  puts * replaceShare,
+		deleteCall:   load.Rate * deletesPerQuery / rowsPerCall,
+	}
+	if load.Soak {
+		s.rates[deleteCall] = s.rates[insertCall]
+	}
+	for _, rate := range s.rates {
+		s.total += rate
+	}
+	b.ledger.begin(poissonBound((s.total - load.Rate) * (load.WarmUp + load.Duration).Seconds()))
+	for rank := range s.popular {
+		s.popular[rank] = s.anyID()
+	}
+	return s
+}
+
+// poissonBound is many standard deviations above a Poisson count's mean, large or small.
+func poissonBound(mean float64) int { return int(1.1*mean) + 1000 }
+
+// advance moves to the time of the next call, and returns it.
+func (s *schedule) advance() time.Duration {
+	s.now += time.Duration(s.random.ExpFloat64() / s.total * float64(time.Second))
+	return s.now
+}
+
+// draw returns the call that is due now.
+func (s *schedule) draw() call {
+	c := call{due: s.now, session: s.random.IntN(sessions)}
+	for u := s.random.Float64() * s.total; u >= s.rates[c.kind] && c.kind < kinds-1; c.kind++ {
+		u -= s.rates[c.kind]
+	}
+	if !c.kind.isQuery() {
+		s.planWrite(&c)
+		return c
+	}
+	c.query = s.queries
+	s.queries++
+	if u := s.random.Float64(); u < freshShare {
+		c.aim = lastInsert
+	} else if u < freshShare+takedownShare {
+		c.aim = lastDelete
+	}
+	return c
+}
+
+func (s *schedule) planWrite(c *call) {
+	c.write, c.rows = s.ledger.plan(s.now), make([]uint32, 0, rowsPerCall)
+	for draws := 0; len(c.rows) < rowsPerCall && draws < maxDraws; draws++ {
+		switch c.kind {
+		case insertCall:
+			c.rows = append(c.rows, s.ledger.insert(c.write))
+		case replaceCall:
+			if id := s.popularID(); s.ledger.isWritable(id) {
+				c.rows = append(c.rows, s.ledger.replace(c.write, id))
+			}
+		case deleteCall:
+			if id := s.doomedID(); s.ledger.isWritable(id) {
+				c.rows = append(c.rows, s.ledger.delete(c.write, id))
+			}
+		}
+	}
+}
+
+func (s *schedule) doomedID() uint32 {
+	switch u := s.random.Float64(); {
+	case u < expiredShare:
+		for s.oldest+1 < s.ledger.rowCount.Load() && !s.ledger.isWritable(s.oldest) {
+			s.oldest++
+		}
+		return s.oldest
+	case u < expiredShare+popularShare:
+		return s.popularID()
+	}
+	return s.anyID()
+}
+
+func (s *schedule) popularID() uint32 {
+	id := &s.popular[workload.Zipf(s.random.Float64(), len(s.popular))]
+	if !s.ledger.isLive(*id) {
+		*id = s.anyID()
+	}
+	return *id
+}
+
+// anyID returns a live ID, unless they have become very scarce.
+func (s *schedule) anyID() (id uint32) {
+	for range maxDraws {
+		if id = s.oldest + s.random.Uint32N(s.ledger.rowCount.Load()-s.oldest); s.ledger.isLive(id) {
+			break
+		}
+	}
+	return id
+}

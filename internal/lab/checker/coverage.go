@@ -1,0 +1,76 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// coverageGoal is a sort of call that a workload exists to make.
+type coverageGoal struct {
+	workload Workload
+	name     string
+	met      func(*Call) bool
+}
+
+func succeeded(is func(*Call) bool) func(*Call) bool {
+	return func(c *Call) bool { return c.Outcome == OK && is(c) }
+}
+
+var coverageGoals = [...]coverageGoal{
+	{CatalogChanges, "drops", succeeded(func(c *Call) bool { return c.Definition == Absent })},
+	{CatalogChanges, "changes to IP or COSINE", succeeded(func(c *Call) bool { return c.Definition == IP || c.Definition == Cosine })},
+	{CatalogChanges, "searches between changes", succeeded(func(c *Call) bool { return c.Kind == Search && len(c.Rows) > 0 })},
+	{BulkDeletes, "bulk deletes by key", succeeded(func(c *Call) bool { return c.Kind == Delete && !c.ByFilter })},
+	{BulkDeletes, "bulk deletes by filter", succeeded(func(c *Call) bool { return c.Kind == Delete && c.ByFilter })},
+	{BulkDeletes, "searches of an emptied collection", succeeded(func(c *Call) bool { return c.Kind == Search && len(c.Rows) == 0 })},
+	{Iterators, "later pages of iterators", succeeded(func(c *Call) bool { return c.Level == LaterPage })},
+	{Backups, "restores", succeeded(func(c *Call) bool { return c.Kind == Restore })},
+	{SDKRetries, "writes resent by pymilvus", func(c *Call) bool { return c.Resent && (c.SDK == PythonClient || c.SDK == PythonORM) }},
+	{SDKRetries, "writes resent by Node", func(c *Call) bool { return c.Resent && c.SDK == NodeSDK }},
+	{SDKRetries, "writes resent by Go", func(c *Call) bool { return c.Resent && c.SDK == GoSDK }},
+	{SDKRetries, "inserts delayed past a takedown", func(c *Call) bool {
+		return c.Kind == Insert && c.SDK != "" && !c.Resent && c.Returned-c.Sent > takedownDelay
+	}},
+	{SDKRetries, "rows listed again after a takedown", succeeded(func(c *Call) bool { return c.Relisting })},
+	{ProxiedRetries, "inserts that a proxy held up", func(c *Call) bool { return c.SDK != "" && !c.Resent && c.Returned-c.Sent > takedownDelay }},
+	{ProxiedRetries, "writes resent through a proxy", func(c *Call) bool { return c.Resent }},
+	{ProxiedRetries, "rows listed again through a proxy", succeeded(func(c *Call) bool { return c.Relisting })},
+}
+
+// Coverage counts the calls that the workloads exist to make. A workload whose calls always
+// failed would break no promise, and prove nothing.
+type Coverage [len(coverageGoals)]int
+
+func coverageOf(h *History) (counts Coverage) {
+	for _, e := range append([]*Episode{{Iterators, h.Calls}}, h.Episodes...) {
+		for i, goal := range coverageGoals {
+			for _, c := range e.Calls {
+				if goal.workload == e.Workload && goal.met(c) {
+					counts[i]++
+				}
+			}
+		}
+	}
+	return counts
+}
+
+// Missing names the sorts of call that some workloads should have made, and did not.
+func (c Coverage) Missing(workloads []Workload) (names []string) {
+	for i, goal := range coverageGoals {
+		if c[i] == 0 && slices.Contains(workloads, goal.workload) {
+			names = append(names, goal.name)
+		}
+	}
+	return names
+}
+
+func (c Coverage) String() string {
+	var counts []string
+	for i, goal := range coverageGoals {
+		if c[i] > 0 {
+			counts = append(counts, fmt.Sprint(c[i], " ", goal.name))
+		}
+	}
+	return strings.Join(counts, ", ")
+}

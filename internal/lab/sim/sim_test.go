@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed to simulate")
+	seedCount = flag.Uint64("seeds", 200, "how many seeds to simulate; a single one is narrated")
+)
+
+// TestSeeds is the simulator. To replay a failure:
+//
+//	go test ./internal/lab/sim -run Seeds -seed 1234 -seeds 1
+func TestSeeds(t *testing.T) {
+	var trace io.Writer
+	if *seedCount == 1 {
+		trace = os.Stdout
+	}
+	if testing.Short() {
+		*seedCount = min(*seedCount, 8) // The race detector makes a seed take seconds.
+	}
+	var (
+		runs    errgroup.Group
+		mu      sync.Mutex // guards counts and slowest
+		counts  = map[string]int{}
+		slowest = map[string]time.Duration{}
+	)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range *seedCount {
+		runs.Go(func() error {
+			result, err := Run(*firstSeed+i, trace)
+			if err != nil {
+				t.Error(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range result.Counts {
+				counts[name] += n
+			}
+			for kind, took := range result.Slowest {
+				slowest[kind] = max(slowest[kind], took)
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[name], name)
+	}
+	t.Log("slowest calls with one fault:", slowest)
+}
+
+// TestConditionalWrites runs a quarter as many seeds, with a client that makes conditional writes.
+func TestConditionalWrites(t *testing.T) {
+	testVariant(t, variant{conditional: true}, keysUnchanged, keysMatching, keysChanged, keysUnchecked)
+}
+
+// TestStagedInserts makes chunks so small that every insert of two rows or more is staged.
+func TestStagedInserts(t *testing.T) {
+	testVariant(t, variant{conditional: true, chunkBytes: 18}, electionsWhileStaging, trimsWhileStaging)
+}
+
+// TestZones loses whole zones in half of its runs, within promise 9's limits. The rest have the
+// usual storms, after which the replicas and regions must spread over the zones again.
+func TestZones(t *testing.T) {
+	testVariant(t, variant{zoned: true}, zonesLost, replicasDoubledUp)
+}
+
+// TestSuspendedMachines stops the monotonic clocks of gateways, leaders and coordinators along with their processes.
+func TestSuspendedMachines(t *testing.T) {
+	testVariant(t, variant{suspends: true}, gatewaysSuspended)
+}
+
+// testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
+func testVariant(t *testing.T, v variant, events ...string) {
+	seeds := (*seedCount + 3) / 4
+	if testing.Short() {
+		seeds = 4
+	}
+	var trace io.Writer
+	if *seedCount == 1 {
+		trace = os.Stdout
+	}
+	var (
+		runs   errgroup.Group
+		mu     sync.Mutex // guards counts
+		counts = map[string]int{}
+	)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range seeds {
+		runs.Go(func() error {
+			result, err := run(*firstSeed+i, trace, v)
+			if err != nil {
+				t.Error(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range result.Counts {
+				counts[name] += n
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	for _, name := range events {
+		t.Logf("%10d %s", counts[name], name)
+		if counts[name] == 0 && seeds >= 50 {
+			t.Errorf("no run had any %s", name)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Run(seed, nil)
+			again, _ := Run(seed, io.Discard)
+			if first.Digest == 0 || first.Digest != again.Digest {
+				t.Errorf("two runs had digests %x and %x", first.Digest, again.Digest)
+			}
+		})
+	}
+}

@@ -1,0 +1,224 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// deletesAtOnce keeps up with a bulk load, which makes some fifty files a second.
+const deletesAtOnce = 8
+
+// driver runs one collection's planner against the real network, store and clock.
+type driver struct {
+	ctx        context.Context
+	stop       context.CancelFunc
+	node       cluster.Node
+	collection *catalog.Collection // as it was when the driver started
+	views      *view.Ledger
+	policy     planner.Policy
+	metrics    *metrics
+	log        *slog.Logger
+	resign     func() // ends this node's term of office
+
+	changed wait.Signal // the collection's definition or newest view may have changed
+	upkeeps chan upkeep
+	health  atomic.Pointer[planner.Health] // or nil until run begins
+	damaged []string                       // the files that the last planner had yet to mend; run's own
+
+	undeleted atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
+
+	dropping bool // Server.finishDrop has been started; guarded by Server.mu
+}
+
+// undeleted is why the store has not deleted some old file, and since when that has been so.
+type undeleted struct {
+	err   error
+	since time.Time
+}
+
+// noteCollected takes the outcome of a planner.Collect.
+func (d *driver) noteCollected(err error) {
+	if !errors.Is(err, planner.ErrUndeleted) {
+		d.undeleted.Store(nil)
+	} else {
+		d.undeleted.CompareAndSwap(nil, &undeleted{err, time.Now()})
+	}
+}
+
+type upkeep struct {
+	protocol.Upkeep
+	state chan<- protocol.UpkeepState
+}
+
+func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, policy planner.Policy, m *metrics, resign func()) *driver {
+	ctx, stop := context.WithCancel(ctx)
+	return &driver{
+		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
+		metrics: m, resign: resign, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
+	}
+}
+
+// run starts a planner from the newest view, and again whenever a rival wins one or the
+// planner panics. A planner holds nothing that the published views do not, so that is always safe.
+func (d *driver) run() {
+	d.noteNotPlanning(nil)
+	for d.ctx.Err() == nil {
+		if err := d.plan(); d.ctx.Err() == nil {
+			d.log.Warn("starting again from the newest view", "error", err)
+			d.noteNotPlanning(err)
+		}
+		_ = wait.Sleep(d.ctx, retryPause)
+	}
+}
+
+// noteNotPlanning records that no planner is running. A wait that has begun carries on.
+func (d *driver) noteNotPlanning(err error) {
+	health := planner.Health{Waiting: time.Now(), Stage: "the coordinator to start from the newest view", Err: err}
+	if last := d.health.Load(); last != nil && !last.Waiting.IsZero() {
+		health.Waiting = last.Waiting
+	}
+	d.health.Store(&health)
+}
+
+func (d *driver) plan() (err error) {
+	defer d.node.Panics.Recover(d.collection.Name, "the planning", &err)
+	latest, err := planner.Resume(d.ctx, d.node.Store, d.views, d.damaged, rand.Uint64(), d.log)
+	if err != nil {
+		return err
+	}
+	d.node.State.Published(latest) // its publisher may have died before saying so
+	p := planner.New(time.Now(), planner.Config{
+		Collection: d.collection, View: latest, Policy: d.policy,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
+	})
+	d.drive(p)
+	d.damaged = slices.Collect(maps.Keys(p.Health().Damaged))
+	return fmt.Errorf("view %d is another coordinator's, or the store lacks its files or the view before", p.View().Number+1)
+}
+
+// drive feeds events to p until it is deposed, or the driver is stopped.
+func (d *driver) drive(p *planner.Planner) {
+	calls := newCalls(d.ctx, d.perform)
+	defer calls.close()
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	misplaced := d.metrics.misplaced.WithLabelValues(d.collection.Name)
+	defer d.metrics.misplaced.DeleteLabelValues(d.collection.Name)
+	for members := d.inform(p); !p.Deposed(); {
+		failpoint.Panic("coordinator/plan", d.collection.Name)
+		p.SetStoreSpace(d.node.StoreDisk.Space())
+		actions := p.Step(time.Now())
+		if p.CutOff() {
+			d.log.Warn("resigning as coordinator, since the query nodes of most zones are alive but do not answer")
+			d.resign()
+			return
+		}
+		d.health.Store(new(p.Health()))
+		d.metrics.miscounts.Add(float64(actions.Miscounts))
+		misplaced.Set(float64(p.Misplaced()))
+		for _, call := range actions.Start {
+			if call.Kind == protocol.KindPrepare {
+				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: p.Couriers(call.To)}
+			}
+			call.Request = protocol.Abridge(call.Request, p.View())
+			calls.start(call)
+		}
+		for _, id := range actions.Cancel {
+			calls.cancel(id)
+		}
+		timer.Reset(time.Until(actions.Wake))
+		select {
+		case r := <-calls.results:
+			calls.report(r, p)
+		case u := <-d.upkeeps:
+			u.state <- p.Upkeep(u.Upkeep)
+		case <-members:
+			members = d.inform(p)
+		case <-d.changed:
+			members = d.inform(p)
+		case <-timer.C:
+		case <-d.ctx.Done():
+			return
+		}
+	}
+}
+
+// inform tells p how the cluster stands, and returns notice of new members.
+func (d *driver) inform(p *planner.Planner) <-chan struct{} {
+	changed := d.node.Meta.Changed()
+	p.SetMembers(d.node.Meta.Members())
+	p.SetDrained(d.node.State.Catalog().Drained)
+	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
+		p.SetCollection(c)
+	}
+	if v := d.node.State.View(d.collection.ID); v != nil {
+		p.Notice(v)
+	}
+	return changed
+}
+
+func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err error) {
+	defer func() { d.metrics.count(call, err) }()
+	defer d.node.Panics.Recover(d.collection.Name, "a call for the planning", &err)
+	if work, ok := call.Request.(planner.StoreWork); ok {
+		if collect, ok := work.(planner.Collect); ok {
+			collect.AtOnce = deletesAtOnce
+			work = collect
+		}
+		err := work.Do(ctx, d.node.Store, d.views)
+		if _, ok := work.(planner.Collect); ok {
+			d.noteCollected(err)
+		}
+		if publish, ok := work.(planner.Publish); ok && err == nil {
+			d.node.State.Published(publish.Next)
+		}
+		return nil, err
+	}
+	net := d.node.Net
+	switch call.Kind {
+	case protocol.KindBacklog:
+		return protocol.Ask[protocol.Backlog](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindPrepare:
+		return protocol.Ask[protocol.Prepared](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindSealJob:
+		return protocol.Ask[protocol.Sealed](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindCompactJob:
+		return protocol.Ask[protocol.Compacted](ctx, net, call.To, call.Kind, call.Request)
+	case protocol.KindMergeJob:
+		return protocol.Ask[view.Delta](ctx, net, call.To, call.Kind, call.Request)
+	}
+	return protocol.Ask[struct{}](ctx, net, call.To, call.Kind, call.Request)
+}
+
+func (d *driver) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.UpkeepState, error) {
+	state := make(chan protocol.UpkeepState, 1)
+	select {
+	case d.upkeeps <- upkeep{u, state}:
+		select {
+		case answer := <-state:
+			return answer, nil
+		case <-time.After(retryPause): // The planner has panicked, or is too busy.
+			return protocol.UpkeepState{}, failure.Unavailable.Errorf("the planner of %s did not answer", d.collection.Name)
+		}
+	case <-d.ctx.Done():
+		return protocol.UpkeepState{}, failure.Unavailable.Errorf("%s no longer coordinates %s", d.node.Name, d.collection.Name)
+	case <-ctx.Done():
+		return protocol.UpkeepState{}, ctx.Err()
+	}
+}

@@ -1,0 +1,126 @@
+package planner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster/placement"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// reviewEvery spaces out looks at the layout, unless the nodes change.
+const reviewEvery = 5 * time.Second
+
+// Settle works out a good layout. It needs no store, but with a thousand nodes it takes
+// seconds, which the seals cannot wait for.
+type Settle struct {
+	nodes   []placement.Node
+	regions []placement.Region
+	owners  [][]transport.Addr // the result
+}
+
+// Do implements StoreWork.
+func (w *Settle) Do(context.Context, blob.Store, *view.Ledger) error {
+	w.owners = placement.New(w.nodes, w.regions).Settle()
+	return nil
+}
+
+func (m *moving) review() { m.stale, m.notBefore = true, time.Time{} }
+
+// settle decides anew which owners are wanted. It starts from those wanted so far, so
+// moves carry on meanwhile.
+func (p *Planner) settle() {
+	m := &p.moving
+	if !m.stale || m.settling || !p.hosts.settled || p.losses.mass || len(p.view.Regions) == 0 || !p.due(m.notBefore) {
+		return
+	}
+	var standing []transport.Addr // a node in doubt keeps its place
+	for _, h := range p.hosts.all {
+		if !h.down {
+			standing = append(standing, h.addr)
+		}
+	}
+	regions := p.view.Regions
+	work := &Settle{nodes: p.sized(p.eligible(standing)), regions: p.placeables(regions)}
+	m.settling, m.stale, m.notBefore = true, p.loading(), p.now.Add(reviewEvery)
+	m.hurry = p.large() && !p.searched()
+	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+		if m.settling = false; err != nil {
+			m.review()
+			return
+		}
+		m.wanted, m.order = map[view.RegionID][]transport.Addr{}, nil
+		for i, r := range regions {
+			if now := p.view.Region(r.ID); now != nil && work.owners[i] != nil && !sameOwners(now.Owners, work.owners[i]) {
+				m.wanted[r.ID], m.order = work.owners[i], append(m.order, r.ID)
+			}
+		}
+		if len(m.wanted) > 0 { // Outputs are placed by where regions are going.
+			p.compactions.placing = placing{}
+		}
+	})
+}
+
+func sameOwners(a, b []transport.Addr) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(o transport.Addr) bool { return !slices.Contains(b, o) })
+}
+
+// Misplaced returns how many regions have yet to reach the owners that are wanted for them.
+func (p *Planner) Misplaced() int { return len(p.moving.wanted) }
+
+// layout returns where regions will be once the wanted moves are made.
+func (p *Planner) layout(regions []view.Region) *placement.Layout {
+	return placement.New(p.sized(p.healthy()), p.placeables(regions))
+}
+
+func (p *Planner) sized(addrs []transport.Addr) []placement.Node {
+	nodes := make([]placement.Node, len(addrs))
+	for i, addr := range addrs {
+		nodes[i] = placement.Node{Addr: addr, Cores: p.hosts.byAddr[addr].cores, Zone: p.zones[addr]}
+	}
+	return nodes
+}
+
+func (p *Planner) placeables(regions []view.Region) []placement.Region {
+	busy := p.compactions.inputs()
+	placed := make([]placement.Region, len(regions))
+	for i, r := range regions {
+		placed[i] = p.placeable(r, p.copiesFor(r))
+		if wanted := p.moving.wanted[r.ID]; wanted != nil {
+			placed[i].Owners = wanted
+		}
+		// A bulk load rewrites every region soon, and a move may first read all its deltas.
+		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due && !p.borrows(&r)
+	}
+	return placed
+}
+
+// placeable weighs a region by its bytes, expressed as a number of rows that have only a vector
+// and a key. Query nodes hold fields in memory, so wide rows must be spread as evenly as many narrow ones.
+func (p *Planner) placeable(r view.Region, copies int) placement.Region {
+	narrowest := schema.Row{}.Size() + 4*p.collection.Schema.Dim
+	return placement.Region{Rows: max(r.Rows+r.Added, r.Size()/narrowest), Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
+}
+
+// findOwners drops owners that are down, and places the regions that then have
+// none. A region with one left waits for a move to give it another.
+func (p *Planner) findOwners(next *view.View) {
+	var homeless []*view.Region
+	for i := range next.Regions {
+		r := &next.Regions[i]
+		if r.Owners = p.survivors(r); len(r.Owners) == 0 {
+			homeless = append(homeless, r)
+			delete(p.moving.wanted, r.ID)
+		}
+	}
+	if len(homeless) > 0 {
+		layout := p.layout(next.Regions)
+		for _, r := range homeless {
+			r.Owners = layout.Place(p.placeable(*r, copies))
+		}
+	}
+}

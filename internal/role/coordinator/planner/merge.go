@@ -1,0 +1,170 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// mergeFanIn deltas of one tier make one of the next. Each tier writes the
+	// surviving rows once more, so it is wide: three tiers hold two hours of seals.
+	mergeFanIn = 16
+	// mergeBytes bounds a merge, which an index node holds in memory. Deltas of
+	// which fewer than minMerge fit are large enough as they are.
+	mergeBytes, minMerge = 256 << 20, 4
+	// trimBelow is the share of its regions that still need a delta, below which it is rewritten without
+	// the others' sections. Repeating that writes a row 2/3 of a time more, on average.
+	trimBelow = 0.4
+)
+
+// merging is the state of the one merge of deltas that may be in progress.
+type merging struct {
+	running   bool
+	born      view.Number
+	merged    *view.Delta
+	proposed  bool
+	notBefore time.Time
+	fruitless mergeSearch // the last that found nothing, which need not be repeated at every step
+}
+
+// mergeSearch is all that decides which deltas are worth merging.
+type mergeSearch struct {
+	view    view.Number
+	settled int
+	loading bool
+}
+
+// merge keeps down the number of files that it takes to load a region, and the space that they take.
+func (p *Planner) merge() {
+	m := &p.merging
+	p.deltaUse.update(p.view)
+	if m.running || len(p.indexers.alive) == 0 || !p.due(m.notBefore) {
+		return
+	}
+	search := mergeSearch{p.view.Number, len(p.settledDeltas()), p.loading()}
+	if search == m.fruitless {
+		return
+	}
+	deltas, bytes := p.mostlyObsolete()
+	if deltas == nil && !p.loading() {
+		deltas, bytes = p.mergeable()
+	}
+	if deltas == nil {
+		m.fruitless = search
+	}
+	if deltas == nil || !p.hasRoom(bytes) {
+		return
+	}
+	m.running, m.born = true, p.birth()
+	regions := p.view.Regions
+	p.send(&errand{
+		nodes: p.idlest(), kind: protocol.KindMergeJob, patience: allow(10*time.Second, 2*bytes),
+		request: func() any { return protocol.MergeJob{Job: p.job(m.born), Regions: regions, Deltas: deltas} },
+		done: func(_, reply any, err error) {
+			if err != nil {
+				p.log.Warn("cannot merge deltas", "error", err)
+				*m = merging{notBefore: p.now.Add(shunTime)}
+				return
+			}
+			m.merged = new(reply.(view.Delta))
+		},
+	})
+}
+
+// settledDeltas returns the oldest deltas, up to the first that may not be rewritten yet.
+func (p *Planner) settledDeltas() []view.Delta {
+	// Query nodes have applied what is under the floor. And no delta may straddle
+	// a compaction's time: its remnant would regain rows that its outputs have.
+	limit := p.view.Floor
+	for _, c := range p.compactions.all {
+		limit = min(limit, c.at)
+	}
+	return p.view.Deltas[:len(p.view.Deltas)-len(p.view.DeltasAfter(limit))]
+}
+
+// deltaUse estimates how much of each delta is still needed, from how many regions have a base
+// older than its end. A new coordinator starts afresh, which only puts the rewriting off.
+type deltaUse struct {
+	view   view.Number
+	deltas []view.Delta
+	// These count those regions for each of deltas: when this planner first saw it, and now.
+	initial, current []int
+}
+
+func (u *deltaUse) update(v *view.View) {
+	if u.view == v.Number {
+		return
+	}
+	bases := make([]hlc.Timestamp, len(v.Regions))
+	for i := range v.Regions {
+		bases[i] = v.Regions[i].Base
+	}
+	slices.Sort(bases)
+	next := deltaUse{v.Number, v.Deltas, make([]int, len(v.Deltas)), make([]int, len(v.Deltas))}
+	regions, old := 0, 0
+	for i := range v.Deltas {
+		d := &v.Deltas[i]
+		for regions < len(bases) && bases[regions] < d.Through {
+			regions++
+		}
+		for old < len(u.deltas) && u.deltas[old].Through < d.Through {
+			old++
+		}
+		next.initial[i], next.current[i] = regions, regions
+		if old < len(u.deltas) && u.deltas[old].File == d.File {
+			next.initial[i] = max(regions, u.initial[old])
+		}
+	}
+	*u = next
+}
+
+// mostlyObsolete returns the oldest run of large deltas that are worth rewriting just to drop the
+// sections of regions that have since been compacted, or nil.
+func (p *Planner) mostlyObsolete() (run []view.Delta, bytes int) {
+	for i, d := range p.settledDeltas() {
+		obsolete := float64(p.deltaUse.current[i]) < trimBelow*float64(p.deltaUse.initial[i])
+		if obsolete && d.Bytes >= p.sealBytes()/4 && (run == nil || bytes+d.Bytes <= mergeBytes) {
+			run, bytes = append(run, d), bytes+d.Bytes
+		} else if run != nil {
+			break
+		}
+	}
+	return run, bytes
+}
+
+// mergeable returns the oldest run of deltas that is worth merging, or nil.
+func (p *Planner) mergeable() (run []view.Delta, bytes int) {
+	deltas := p.settledDeltas()
+	for first := range deltas {
+		bytes = 0
+		for n, d := range deltas[first:] {
+			if d.Tier != deltas[first].Tier || bytes+d.Bytes > mergeBytes && n < minMerge {
+				break
+			}
+			if bytes+d.Bytes > mergeBytes {
+				return deltas[first : first+n], bytes
+			}
+			if bytes += d.Bytes; n+1 == mergeFanIn {
+				return deltas[first : first+n+1], bytes
+			}
+		}
+	}
+	return nil, 0
+}
+
+// applyMerge swaps the merged delta for those of its inputs that are still needed.
+func (p *Planner) applyMerge(next *view.View) {
+	m := &p.merging
+	if m.merged == nil {
+		return
+	}
+	m.proposed = true
+	input := func(d view.Delta) bool { return d.After >= m.merged.After && d.Through <= m.merged.Through }
+	if first := slices.IndexFunc(next.Deltas, input); first >= 0 {
+		next.Deltas = slices.Insert(slices.DeleteFunc(next.Deltas, input), first, *m.merged)
+	}
+}

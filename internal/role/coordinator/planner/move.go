@@ -1,0 +1,286 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// moveRegions is how many regions a node loads from the store at once. They share one
+// pass over the deltas.
+const moveRegions = 16
+
+// renewLoadedAfter is half the time for which a query node keeps a region that no view names.
+const renewLoadedAfter = 30 * time.Second
+
+// stagger keeps a node's loans apart. Those that reach it together share its cores' loaders,
+// and on one core would wait for their links in turn.
+const stagger = 100 * time.Millisecond
+
+// moving is the state of changes to the regions' owners. A new owner loads its
+// copy before any view names it, so a move never holds up a seal, and never
+// costs a region a loaded copy.
+type moving struct {
+	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
+	order   []view.RegionID                    // the keys of wanted, rising, and some that it has since lost
+	batches []*batch
+
+	hurry     bool // see loans
+	settling  bool
+	stale     bool // the layout has changed since it was reviewed
+	notBefore time.Time
+}
+
+// move gives to a copy of a region in place of the one on from. If from is empty the
+// region gains a copy, and if to is empty it loses one.
+type move struct {
+	region   view.RegionID
+	from, to transport.Addr
+	lender   transport.Addr // or empty, if the rows come from the store
+}
+
+// apply returns a region's owners after the move. It leaves them as they are if
+// events have overtaken it, so that it never takes a copy that is still needed.
+func (m move) apply(owners []transport.Addr) []transport.Addr {
+	next := slices.DeleteFunc(slices.Clone(owners), func(o transport.Addr) bool { return o == m.from })
+	if m.to != "" && !slices.Contains(owners, m.to) {
+		return append(next, m.to)
+	}
+	if m.to == "" && len(next) >= copies {
+		return next
+	}
+	return owners
+}
+
+// batch is the moves that one node is loading.
+type batch struct {
+	to               transport.Addr
+	moves            []move
+	call             CallID
+	loaded, proposed bool
+	loadedAt         time.Time
+}
+
+// traffic counts the moves under way.
+type traffic struct {
+	regions        map[view.RegionID]bool
+	reading, loans map[transport.Addr]int
+}
+
+func (t *traffic) count(m move, loaded bool) {
+	switch t.regions[m.region] = true; {
+	case loaded:
+	case m.lender == "":
+		t.reading[m.to]++
+	default:
+		t.loans[m.to]++
+		t.loans[m.lender]++
+	}
+}
+
+// loans is how many regions a node lends or borrows at once. Each takes about a third of
+// a core at either end. In a large cluster each also waits for a link to open, so
+// more overlap while no search needs the cores.
+func (p *Planner) loans(h *host) int {
+	if p.moving.hurry {
+		return 3 + h.cores/2
+	}
+	return 1 + h.cores/2
+}
+
+// keep forgets the regions that v no longer has.
+func (m *moving) keep(v *view.View) {
+	maps.DeleteFunc(m.wanted, func(id view.RegionID, _ []transport.Addr) bool { return v.Region(id) == nil })
+}
+
+// futile reports whether a batch's node is down, or its regions have been compacted. The
+// node would then never answer, and would keep its lender waiting. A batch that has waited
+// long for a view is planned again too, which renews it before its node lets the regions go.
+func (p *Planner) futile(b *batch) bool {
+	if b.loaded && !b.proposed && b.moves[0].to != "" && p.due(b.loadedAt.Add(renewLoadedAfter)) {
+		return true
+	}
+	return p.down(b.to) || !b.loaded && !slices.ContainsFunc(b.moves, func(m move) bool { return p.view.Region(m.region) != nil })
+}
+
+// move starts every move toward the wanted owners for which there is room.
+func (p *Planner) move() {
+	m := &p.moving
+	m.batches = slices.DeleteFunc(m.batches, func(b *batch) bool {
+		futile := p.futile(b)
+		if futile {
+			p.cancel(b.call)
+		}
+		return futile
+	})
+	if p.settle(); len(m.wanted) == 0 {
+		return
+	}
+	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
+	for _, b := range m.batches {
+		for _, move := range b.moves {
+			t.count(move, b.loaded)
+		}
+	}
+	started, compacting := map[transport.Addr][]move{}, p.compactions.inputs()
+	unsettled := p.unsettled()
+	for _, lone := range []bool{true, false} { // regions that lack a copy come first
+		for _, r := range unsettled {
+			if lone != (len(r.Owners) < copies) || m.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !lone {
+				continue
+			}
+			if move, ok := p.nextMove(r, t); ok {
+				t.count(move, move.to == "")
+				started[move.to] = append(started[move.to], move)
+				if m.hurry && move.to != "" {
+					p.hosts.byAddr[move.to].rested = p.now.Add(stagger)
+				}
+			}
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(started)) {
+		p.beginBatch(&batch{to: to, moves: started[to]})
+	}
+}
+
+// unsettled returns the regions of the view for which other owners are wanted, by rising ID.
+func (p *Planner) unsettled() []*view.Region {
+	m, rest := &p.moving, p.view.Regions
+	m.order = slices.DeleteFunc(m.order, func(id view.RegionID) bool { return m.wanted[id] == nil })
+	regions := make([]*view.Region, 0, len(m.order))
+	for _, id := range m.order {
+		// IDs are distinct, so a region is no further along than its ID exceeds the first.
+		if len(rest) > 0 && id >= rest[0].ID {
+			at := sort.Search(min(len(rest), int(id-rest[0].ID)), func(i int) bool { return rest[i].ID >= id })
+			rest = rest[at:]
+		}
+		if len(rest) > 0 && rest[0].ID == id {
+			regions = append(regions, &rest[0])
+		}
+	}
+	return regions
+}
+
+// nextMove returns a region's next move, if it can be made now.
+func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
+	wanted, arrived := p.moving.wanted[r.ID], true
+	m.region = r.ID
+	m.from = p.displaced(r, wanted, "")
+	borrowed := p.borrows(r)
+	if borrowed {
+		m.lender = p.lender(r, wanted, t)
+	}
+	for _, m.to = range wanted {
+		if slices.Contains(r.Owners, m.to) {
+			continue
+		}
+		if arrived = false; borrowed && m.lender == "" {
+			break
+		}
+		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
+			m.from = p.displaced(r, wanted, m.to)
+			return m, true
+		}
+	}
+	if arrived && (m.from == "" || len(r.Owners) <= copies) {
+		delete(p.moving.wanted, r.ID)
+		return m, false
+	}
+	return move{region: r.ID, from: m.from}, arrived
+}
+
+// displaced returns the owner that gives up its copy when to gains one, or "" if none does. When both
+// copies are to move, the wrong choice would leave them in one zone until the second move is made.
+func (p *Planner) displaced(r *view.Region, wanted []transport.Addr, to transport.Addr) (from transport.Addr) {
+	if len(r.Owners) < len(wanted) {
+		return ""
+	}
+	for _, owner := range r.Owners {
+		if slices.Contains(wanted, owner) {
+			continue
+		}
+		if to == "" || !p.zones.Confined(move{from: owner, to: to}.apply(r.Owners)) {
+			return owner
+		}
+		from = cmp.Or(from, owner)
+	}
+	return from
+}
+
+// borrows reports whether a move takes a region from an owner. Many nodes can pass rows
+// among themselves far faster than any store could hand them out.
+func (p *Planner) borrows(r *view.Region) bool {
+	return p.large() || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+}
+
+// lender returns the owner to borrow a region from, or "" if none is free. One that is
+// to keep its copy spares those that are being emptied, who have many more to lend.
+func (p *Planner) lender(r *view.Region, wanted []transport.Addr, t *traffic) (best transport.Addr) {
+	keeper := false
+	for _, owner := range r.Owners {
+		h, keeps := p.hosts.byAddr[owner], slices.Contains(wanted, owner)
+		if !h.lends(r.ID) || keeper && !keeps {
+			continue
+		}
+		if keeps && !keeper {
+			keeper, best = true, ""
+		}
+		if t.loans[owner] < p.loans(h) && (best == "" || t.loans[owner] < t.loans[best]) {
+			best = owner
+		}
+	}
+	return best
+}
+
+func (p *Planner) beginBatch(b *batch) {
+	if p.moving.batches = append(p.moving.batches, b); b.to == "" {
+		b.to, b.loaded = b.moves[0].from, true // nothing is to be loaded
+		return
+	}
+	regions := make([]view.Region, len(b.moves))
+	for i, move := range b.moves {
+		r := *p.view.Region(move.region)
+		owners := r.Owners
+		r.Owners, r.Sketch = nil, nil
+		if first := slices.Index(owners, move.lender); first >= 0 { // the node asks them in order
+			r.Owners = slices.Concat(owners[first:], owners[:first])
+		}
+		regions[i] = r
+	}
+	h := p.hosts.byAddr[b.to]
+	b.call = p.preload(b.to, p.view.Number, regions, func(err error) {
+		b.loaded, b.loadedAt = err == nil, p.now
+		if err != nil {
+			p.log.Warn("cannot move regions", "to", b.to, "error", err)
+			p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
+			h.rested = p.now.Add(4 * retryPause)
+		}
+	})
+}
+
+// movesReady reports whether the next view should have different owners.
+func (p *Planner) movesReady() bool {
+	if slices.ContainsFunc(p.moving.batches, func(b *batch) bool { return b.loaded }) {
+		return true
+	}
+	return slices.ContainsFunc(p.losses.owners, p.mayLose) &&
+		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return len(p.survivors(&r)) < len(r.Owners) })
+}
+
+func (p *Planner) applyMoves(next *view.View) {
+	for _, b := range p.moving.batches {
+		if b.proposed = b.loaded; !b.proposed {
+			continue
+		}
+		for _, move := range b.moves {
+			if r := next.Region(move.region); r != nil {
+				r.Owners = move.apply(r.Owners)
+			}
+		}
+	}
+}

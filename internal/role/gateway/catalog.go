@@ -1,0 +1,333 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+const (
+	// maxShards is far more than the write rate of any cluster calls for.
+	maxShards = 64
+	// Even an idle shard has heartbeats, ticks and leases. They take about 0.3% of a core for each replica, and
+	// 0.08% on every gateway (journal/shared-machines.md). These limits keep that to about 40% of a node.
+	maxReplicasPerCore, maxFollowedPerCore = 128, 512
+	// refreshPatience is how long a change of catalog waits for any one node or read.
+	refreshPatience = time.Second
+	// catalogReadTimeout bounds a read of the catalog that a call cannot do without.
+	catalogReadTimeout = 5 * time.Second
+)
+
+// Catalog returns the newest catalog, or the last one seen if the object store is down.
+func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
+	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	defer cancel()
+	_ = g.State.Refresh(ctx) // reads must go on without the store
+	return g.State.Catalog()
+}
+
+// List returns the collections that exist now. Only the object store can say that none is missing.
+func (g *Gateway) List(ctx context.Context) ([]*catalog.Collection, error) {
+	if err := g.refresh(ctx); err != nil {
+		return nil, err
+	}
+	return g.State.Catalog().Collections, nil
+}
+
+func (g *Gateway) refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
+	defer cancel()
+	if err := g.State.Refresh(ctx); err != nil {
+		return failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	}
+	return nil
+}
+
+// Collection returns the definition with which to begin a read or a write, from memory unless
+// it is known to be out of date. It may be out of date all the same, so a caller whose answer
+// depends on it must compare its epoch with Answer.Epoch.
+func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collection, error) {
+	def := g.State.Catalog().Named(name)
+	if def != nil && g.superseded(def) {
+		return g.awaitDefinition(ctx, def)
+	}
+	if def != nil && !def.Dropping() {
+		return def, nil
+	}
+	if err := g.refresh(ctx); err != nil {
+		return nil, err
+	}
+	return find(g.State.Catalog(), name)
+}
+
+// awaitDefinition returns what has replaced a superseded definition. Every call for a busy
+// collection gets here at the same moment, so they share the node's reader of the catalog.
+func (g *Gateway) awaitDefinition(ctx context.Context, old *catalog.Collection) (*catalog.Collection, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	defer cancel()
+	g.State.Poll()
+	for wait.Sleep(ctx, firstPause) == nil {
+		def, err := find(g.State.Catalog(), old.Name)
+		if err != nil || !g.superseded(def) {
+			return def, err
+		}
+	}
+	return nil, failure.Unavailable.Errorf("collection %q was changed or dropped, and this gateway has not been able to read the new catalog", old.Name)
+}
+
+// superseded reports whether the logs have told this gateway of a later epoch than def's.
+func (g *Gateway) superseded(def *catalog.Collection) bool {
+	c := (*g.open.Load())[def.ID]
+	return c != nil && c.logs.Epoch() > def.Epoch
+}
+
+// Describe returns a definition that reflects every change acknowledged before the call. Either
+// the logs or the object store can show that, so it works while one of them is down.
+func (g *Gateway) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
+	def := g.State.Catalog().Named(name)
+	var c *collection
+	if def != nil {
+		c = (*g.open.Load())[def.ID]
+	}
+	if c != nil && c.logs.Leased() && c.logs.Epoch() <= def.Epoch {
+		return def, nil
+	}
+	err := g.refresh(ctx)
+	if err == nil {
+		return find(g.State.Catalog(), name)
+	}
+	if c != nil {
+		_, stalled := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Bounded, Bound: shardclient.DefaultBound})
+		if stalled == nil && c.logs.Epoch() <= def.Epoch {
+			return def, nil
+		}
+	}
+	return nil, err
+}
+
+func find(c *catalog.Catalog, name string) (*catalog.Collection, error) {
+	if def := c.Named(name); def != nil {
+		return def, nil
+	}
+	return nil, failure.NotFound.Errorf("collection %q does not exist", name)
+}
+
+// Create adds a collection with def's name, schema and notes. Zero shards means
+// the default: as many as give each stream node one replica.
+func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int) error {
+	return g.CreateIf(ctx, def, shards, func([]catalog.Drop) error { return nil })
+}
+
+// CreateIf is Create, except that if the name is free it first calls check with its recent drops, and stops at an error.
+func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error {
+	if shards < 0 || shards > maxShards {
+		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
+	}
+	for {
+		old, err := g.create(ctx, def, shards, check)
+		if old == nil || !old.Dropping() {
+			return err
+		}
+		// The name is not free until the earlier collection's logs have all committed its drop.
+		if err := g.FinishDrop(ctx, old); err != nil {
+			return failure.Unavailable.Errorf("an earlier collection named %q is still being dropped: %v", def.Name, err)
+		}
+	}
+}
+
+// create also returns the collection that has the name already, if there is one.
+func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
+	err = g.change(ctx, func(c *catalog.Catalog) error {
+		old = c.Named(def.Name)
+		if old != nil {
+			return failure.Exists.Errorf("collection %q", def.Name)
+		}
+		if err := check(c.DropsOf(def.Name)); err != nil {
+			return err
+		}
+		var alive, dead []transport.Addr
+		members := g.Meta.Members()
+		for _, m := range members {
+			if m.Serves(meta.StreamRole) && !c.DiskFailed(m.Addr) {
+				alive = append(alive, m.Addr)
+			} else if m.Has(meta.StreamRole) {
+				dead = append(dead, m.Addr)
+			}
+		}
+		if 2*len(alive) <= g.logReplicas || len(alive)+len(dead) < g.logReplicas {
+			return failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive with a working disk",
+				g.logReplicas, len(alive)+len(dead), len(alive))
+		}
+		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {
+			alive = staying
+		}
+		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
+		def.FormerKeys = c.FormerKeys(&def)
+		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
+		c.Collections = append(c.Collections, &def)
+		return checkCapacity(c, &def, members)
+	})
+	return old, err
+}
+
+// checkCapacity refuses a collection that has just been added to c, if its shards are too many for some node.
+func checkCapacity(c *catalog.Catalog, added *catalog.Collection, members []meta.Member) error {
+	const advice = "ask for fewer shards, drop a collection, or add %s"
+	shards, replicas := 0, map[transport.Addr]int{}
+	for _, collection := range c.Collections {
+		shards += len(collection.Shards)
+		for _, shard := range collection.Shards {
+			for _, addr := range shard.Members {
+				replicas[addr]++
+			}
+		}
+	}
+	for _, m := range members {
+		cores := max(m.Cores, 1)
+		chosen := slices.ContainsFunc(added.Shards, func(s catalog.Shard) bool { return slices.Contains(s.Members, m.Addr) })
+		if m.Serves(meta.StreamRole) && chosen && replicas[m.Addr] > cores*maxReplicasPerCore {
+			return failure.Invalid.Errorf("stream node %s would hold %d shards, over the limit of %d for each of its %d cores; "+advice,
+				m.Name, replicas[m.Addr], maxReplicasPerCore, cores, "stream nodes")
+		}
+		if m.Serves(meta.GatewayRole) && shards > cores*maxFollowedPerCore {
+			return failure.Invalid.Errorf("gateway %s would follow %d shards, over the limit of %d for each of its %d cores; "+advice,
+				m.Name, shards, maxFollowedPerCore, cores, "cores to it")
+		}
+	}
+	return nil
+}
+
+// Alter applies edit to a copy of the newest definition, perhaps more than once. It may change
+// the metric, the notes and which fields are indexed. If clients can observe the change, edit
+// must raise the epoch, and Alter then returns only when no gateway can answer without it.
+func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error {
+	var def *catalog.Collection
+	var before catalog.Epoch
+	err := g.change(ctx, func(c *catalog.Catalog) (err error) {
+		def, err = find(c, name)
+		if err != nil {
+			return err
+		}
+		if def.Dropping() {
+			return failure.NotFound.Errorf("collection %q is being dropped", name)
+		}
+		before = def.Epoch
+		err = edit(def)
+		if def.Epoch != before {
+			def.ChangedIn = c.Version
+		}
+		return err
+	})
+	if err != nil || def.Epoch == before {
+		return err
+	}
+	if err := g.Fence(ctx, def); err != nil {
+		return failure.Unknown.Errorf("the change is in the catalog, but some gateways may not have it yet: %v", err)
+	}
+	return nil
+}
+
+// Drop removes a collection and everything in it. It is a takedown of every row, so it returns
+// only when the logs accept no more writes and no gateway that holds a lease can answer. Once
+// the catalog marks the collection, the coordinator finishes the drop if this call does not.
+// It first calls check with the version of the catalog that created the collection and the recent drops of its name, and stops at an error.
+// The call is recorded among those; see catalog.Drop.
+func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error {
+	if err := g.refresh(ctx); err != nil {
+		return err
+	}
+	current := g.State.Catalog()
+	def, err := find(current, name)
+	if err != nil {
+		// This call too may be resent after somebody has taken the name. It has its answer even if the store is full.
+		_ = g.State.Update(ctx, func(c *catalog.Catalog) error {
+			c.RecordDrop(name, call)
+			return nil
+		})
+		return err
+	}
+	if !def.Dropping() {
+		err = check(uint64(def.ID), current.DropsOf(name))
+		if err == nil {
+			def, err = g.beginDrop(ctx, def, call)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err = failpoint.Hit("drop/marked")
+	if err == nil {
+		err = g.FinishDrop(ctx, def)
+	}
+	if err != nil {
+		return failure.Unknown.Errorf("the drop has begun and will finish by itself, but some gateways may still show rows: %v", err)
+	}
+	g.broadcastCatalog(ctx)
+	return nil
+}
+
+// beginDrop marks a collection as being dropped, and returns its marked definition. It first
+// repeats the present epoch in the logs. A shard that has no majority thus gets the drop
+// refused with the collection intact, instead of leaving it half dropped.
+func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call uint64) (marked *catalog.Collection, err error) {
+	if err := g.Fence(ctx, def); err != nil {
+		return nil, err
+	}
+	err = g.State.Update(ctx, func(c *catalog.Catalog) error {
+		marked = c.Get(def.ID)
+		if marked == nil {
+			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
+		}
+		marked.MarkDropped(g.dropTime(def))
+		c.RecordDrop(def.Name, call)
+		return nil
+	})
+	return marked, err
+}
+
+// dropTime returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
+func (g *Gateway) dropTime(def *catalog.Collection) hlc.Timestamp {
+	at := hlc.At(time.Now())
+	if c := (*g.open.Load())[def.ID]; c != nil {
+		for _, mirror := range c.logs.Mirrors() {
+			_, newest := mirror.Bounds()
+			at = max(at, newest)
+		}
+	}
+	return at
+}
+
+// change publishes the next catalog and tells the other nodes.
+func (g *Gateway) change(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	if err := g.State.Update(ctx, edit); err != nil {
+		return err
+	}
+	g.broadcastCatalog(ctx)
+	return nil
+}
+
+// broadcastCatalog has the nodes on the request path read the catalog, so that the client's next
+// call need not wait for that. It only saves time: no promise depends on any node hearing it.
+func (g *Gateway) broadcastCatalog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, m := range g.Meta.Members() {
+		if m.Has(meta.StreamRole) || m.Has(meta.GatewayRole) {
+			wg.Go(func() { _, _ = g.Net.Call(ctx, m.Addr, transport.Bulk, protocol.KindRefresh, nil) })
+		}
+	}
+	wg.Wait()
+}

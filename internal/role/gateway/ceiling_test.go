@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
+	const limit, likeliest = 8, 1
+	for _, rowsOfLikeliest := range []int{limit, limit - 1} {
+		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+		var parts []part
+		ceilings := make([]chan read.Bound, 3)
+		for i := range ceilings {
+			ceilings[i] = make(chan read.Bound, 1)
+			node, rows, worth := listen(t), 1, float32(certain)
+			if i == likeliest {
+				rows, worth = rowsOfLikeliest, 2*certain
+			}
+			node.Handle(protocol.KindReadSealed, func(r transport.Request) {
+				var m protocol.ReadSealed
+				if err := codec.Unmarshal(r.Body, &m); err != nil {
+					r.Fail(err)
+					return
+				}
+				ceilings[i] <- m.Request.MaxDistance
+				result := read.Result{Hits: make([]read.Hit, rows)}
+				for n := range result.Hits {
+					result.Hits[n].Distance = float32(n + 1)
+				}
+				r.Reply(codec.Marshal(&result))
+			})
+			owners := g.peers.resolve([]transport.Addr{node.Self()})
+			parts = append(parts, part{id: view.RegionID(i + 1), owners: owners, cells: []uint32{0}, worth: worth})
+		}
+
+		request := read.Request{Vector: make([]float32, 1024), Limit: limit}
+		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}}, request: request, patience: slow.patience}
+		results, err := s.scatter(request, quick).askLikeliestFirst(t.Context(), request, parts)
+		must(t, err)
+		if !wantsCeiling(&request) || len(results) != len(parts) {
+			t.Fatalf("%d results from %d nodes", len(results), len(parts))
+		}
+		for i := range ceilings {
+			var want read.Bound
+			if i != likeliest && rowsOfLikeliest == limit { // Too few rows rule nothing out.
+				want = read.Bound{Set: true, Distance: limit}
+			}
+			if got := <-ceilings[i]; got != want {
+				t.Errorf("node %d was sent the ceiling %v after %d rows, want %v", i, got, rowsOfLikeliest, want)
+			}
+		}
+	}
+}

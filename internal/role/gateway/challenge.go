@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+)
+
+const (
+	// challengeCallTimeout is how long a write waits for the gateway that keeps its client's records.
+	challengeCallTimeout = 250 * time.Millisecond
+	// maxRulingWait is how long one request for a ruling is held. It is well under challengeCallTimeout.
+	maxRulingWait = 100 * time.Millisecond
+	// maxChallengeCalls bounds the calls from other gateways that are handled at once.
+	maxChallengeCalls = 1024
+	// maxChallengedRequests bounds each of a table's two maps, and maxIdenticalCalls the calls
+	// that are followed for one request. A call whose record is lost cannot show that it is new, which is safe.
+	maxChallengedRequests, maxIdenticalCalls = 1 << 14, 256
+)
+
+// Challenge keeps and finds the records of challenged calls. One gateway, chosen by the client's
+// hash, keeps a client's records. If it does not answer, each gateway keeps those that it made.
+func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
+	began, home := time.Now(), g.homeOf(ask.Client)
+	if home == g.Net.Self() || g.challenges.has(ask, began) {
+		return g.challenges.Answer(ctx, ask)
+	}
+	short, cancel := context.WithTimeout(ctx, challengeCallTimeout)
+	defer cancel()
+	found, err := protocol.Ask[protocol.ChallengeFound](short, g.Net, home, protocol.KindChallenge, ask)
+	if err == nil || ctx.Err() != nil || ask.Op != protocol.PutChallenge && ask.Op != protocol.AwaitRuling {
+		return found
+	}
+	ask.Ago += time.Since(began)
+	ask.Challenge.Elapsed += time.Since(began)
+	return g.challenges.Answer(ctx, ask)
+}
+
+// homeOf picks a gateway by rendezvous hashing, so that few clients move when one comes or goes.
+func (g *Gateway) homeOf(client uint64) transport.Addr {
+	rank := func(addr transport.Addr) uint64 { return codec.Mix(client ^ xxhash.Sum64String(string(addr))) }
+	home := g.Net.Self()
+	for _, addr := range g.otherGateways() {
+		if rank(addr) > rank(home) {
+			home = addr
+		}
+	}
+	return home
+}
+
+// serveChallenge handles protocol.KindChallenge.
+func (g *Gateway) serveChallenge(ctx context.Context, ask protocol.AskChallenge) (protocol.ChallengeFound, error) {
+	return g.challenges.Answer(ctx, ask), nil
+}
+
+// ChallengeTable holds the records of challenged calls. The zero value is empty.
+//
+// An answer is timed before it leaves, and an arrival after it has happened. So the time that
+// messages take can make a new call look like a retry, and never the reverse.
+type ChallengeTable struct {
+	mu           sync.Mutex // guards the maps, and what they point to
+	newer, older map[challengeKey]*identicalCalls
+}
+
+type challengeKey struct{ client, request uint64 }
+
+// identicalCalls has the records of one request. Threads that share a client can make it at the same time.
+type identicalCalls struct {
+	records []challengeRecord // of Go and Node calls, oldest first
+	test    *backoffTest      // of pymilvus calls, or nil
+	rulings []ruling          // that their attempts have yet to collect
+	changed chan struct{}     // closed when those who await a ruling should look again, or nil
+}
+
+type challengeRecord struct {
+	protocol.Challenge
+	answered time.Time
+}
+
+// Answer carries out an operation. Only AwaitRuling waits, and for no longer than maxRulingWait.
+func (t *ChallengeTable) Answer(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
+	began := time.Now()
+	arrived, end := began.Add(-ask.Ago), began.Add(maxRulingWait)
+	for now := began; ; now = time.Now() {
+		found, due, changed := t.answer(ask, arrived, now)
+		if changed == nil || !now.Before(end) {
+			return found
+		}
+		select {
+		case <-ctx.Done():
+			return found
+		case <-changed:
+		case <-time.After(min(due.Sub(now), end.Sub(now))):
+		}
+	}
+}
+
+// answer is Answer without the wait. For an attempt that has no ruling yet, it also says when to ask again.
+func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Time) (found protocol.ChallengeFound, due time.Time, changed <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	calls := t.find(ask, now)
+	if ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling {
+		if t.newer == nil || len(t.newer) == maxChallengedRequests {
+			t.newer, t.older = map[challengeKey]*identicalCalls{}, t.newer
+		}
+		t.newer[challengeKey{ask.Client, ask.Request}] = calls
+	}
+	switch ask.Op {
+	case protocol.PutChallenge:
+		calls.records = append(calls.records[:min(len(calls.records), maxIdenticalCalls-1)], challengeRecord{ask.Challenge, now})
+	case protocol.TakeChallenge:
+		found = calls.take(arrived)
+	case protocol.NoteArrival:
+		if calls.test != nil && calls.test.count(ask.Attempt, arrived, now) != nil {
+			found = protocol.ChallengeFound{Found: true, Challenge: calls.test.Challenge}
+		}
+	case protocol.NoteDeparture:
+		calls.depart(ask.Attempt)
+	case protocol.AwaitRuling:
+		found, due = calls.await(ask, arrived, now)
+		if found.Ruling == protocol.Undecided {
+			if calls.changed == nil {
+				calls.changed = make(chan struct{})
+			}
+			changed = calls.changed
+		}
+	}
+	return found, due, changed
+}
+
+// has reports whether the table holds anything that an operation needs.
+func (t *ChallengeTable) has(ask protocol.AskChallenge, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	calls := t.find(ask, now)
+	return calls.test != nil || calls.rulingOf(ask.Attempt) >= 0 || ask.Op == protocol.TakeChallenge && len(calls.records) > 0
+}
+
+// find returns the records of a request, without those that have expired. If there are none, the result is not in the table.
+func (t *ChallengeTable) find(ask protocol.AskChallenge, now time.Time) *identicalCalls {
+	key := challengeKey{ask.Client, ask.Request}
+	calls := cmp.Or(t.newer[key], t.older[key])
+	if calls == nil {
+		return &identicalCalls{}
+	}
+	calls.records = slices.DeleteFunc(calls.records, func(r challengeRecord) bool { return now.Sub(r.answered) >= protocol.ChallengeLife })
+	calls.rulings = slices.DeleteFunc(calls.rulings, func(r ruling) bool { return now.Sub(r.made) >= protocol.ChallengeLife })
+	if calls.test != nil && calls.test.abandoned(now) {
+		calls.test = nil
+	}
+	return calls
+}
+
+// take returns the record of a Go or Node call whose next attempt has arrived.
+func (c *identicalCalls) take(arrived time.Time) protocol.ChallengeFound {
+	i := slices.IndexFunc(c.records, func(r challengeRecord) bool { return arrived.Sub(r.answered) >= r.Soonest })
+	if i < 0 {
+		return protocol.ChallengeFound{}
+	}
+	r := c.records[i]
+	c.records = slices.Delete(c.records, i, i+1)
+	return protocol.ChallengeFound{Found: true, Challenge: r.Challenge, Absence: arrived.Sub(r.answered)}
+}

@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/recall"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/cellmap"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// atlasPatience bounds one attempt to read centres. Those read so far are kept.
+	atlasPatience = 10 * time.Second
+	// atlasSpread is little beside the seconds for which the last view stays servable.
+	atlasSpread = 100 * time.Millisecond
+	// adoptionsAtOnce bounds the collections whose views are being opened at one time.
+	adoptionsAtOnce = 64
+)
+
+// collection is what a gateway keeps for one collection.
+type collection struct {
+	g         *Gateway
+	logs      *shardclient.Follower
+	name      string
+	opened    time.Time
+	restarted bool                  // it replaces one that panicked
+	crashed   atomic.Pointer[crash] // nil unless its work has panicked
+	def       atomic.Pointer[catalog.Collection]
+	held      atomic.Pointer[[]*heldView] // replaced, never modified, and only under changing
+	lastKeyed atomic.Int64                // when it was last read by key
+	// supersededAt is when the logs were first seen to have a later epoch than def, or nil if they do not.
+	supersededAt atomic.Pointer[time.Time]
+	calibrator   recall.Calibrator
+	autoIDs      autoIDs
+	retries      admission.RetryQueue
+	catchUp      catchUp
+	// missedBarrier says that a change to a related collection has waited for these logs in vain, since they last answered.
+	missedBarrier atomic.Bool
+
+	changing  sync.Mutex
+	adopting  atomic.Bool           // a goroutine is opening a view
+	proxied   atomic.Bool           // its views are read through other nodes; see followByProxy
+	openError atomic.Pointer[error] // of the last attempt at that, or nil
+	backlog   backlogWatch          // Gateway.Run's own
+}
+
+// heldView is a view with what a gateway derives from it.
+type heldView struct {
+	*view.View
+	metric vector.Metric
+	schema *schema.Schema
+	atlas  *cellmap.Atlas
+	// usesStore says that reads of its vectors may have to wait for the object store.
+	usesStore bool
+	// regions holds every region. Those that are routed to are also in routed,
+	// in the atlas's order, and the others in strays.
+	regions, routed, strays []part
+	grown                   []atomic.Pointer[growing.Cells] // by shard; made ahead, or by the first search
+	searched                atomic.Bool                     // by cell
+	readers                 atomic.Int32
+	adopted                 int64        // when
+	replaced                atomic.Int64 // when the next was adopted, or 0
+	lease                   viewLease    // keepViews' own
+	givenUp                 atomic.Bool  // the mirrors or the query nodes no longer keep what it needs
+	outdated                atomic.Bool  // the gateway has for some time been unable to adopt a newer one
+	unserved                atomic.Bool  // the last test read of it failed
+	dispensable             atomic.Bool  // it is outdated, and another gateway is up to date
+}
+
+// views returns the views that a read may use, newest first.
+func (c *collection) views() []*heldView {
+	if held := c.held.Load(); held != nil {
+		return *held
+	}
+	return nil
+}
+
+func (c *collection) define(def *catalog.Collection) {
+	if c.def.Swap(def) != def {
+		c.logs.SetMembers(def.Shards)
+	}
+}
+
+// checkDefinition notes for how long the definition has been known to be out of date.
+func (c *collection) checkDefinition() {
+	if c.logs.Epoch() > c.def.Load().Epoch {
+		c.supersededAt.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		c.supersededAt.Store(nil)
+	}
+}
+
+// lacks reports whether v, which may be nil, has yet to be adopted.
+func (c *collection) lacks(v *view.View) bool {
+	held := c.views()
+	return v != nil && (len(held) == 0 || held[0].View != v || held[0].metric != c.def.Load().Metric)
+}
+
+// adopt makes v the view that reads try first. Calls must not overlap.
+func (c *collection) adopt(ctx context.Context, v *view.View) error {
+	if held := c.views(); len(held) > 0 && held[0].Reverted != v.Reverted {
+		// The frontier has fallen, perhaps below what the mirrors hold.
+		err := fmt.Errorf("view %d has been undone", v.Reverted-1)
+		c.scheduleRestart(err)
+		c.logs.Close()
+		return err
+	}
+	def := c.def.Load()
+	cells, err := c.openAtlas(ctx, v, def)
+	if err != nil {
+		return err
+	}
+	next, held := c.hold(v, def, cells), c.views()
+	if len(held) > 0 && held[0].searched.Load() {
+		next.fileAhead(held[0])
+	}
+	if len(held) > 0 {
+		held[0].replaced.Store(elapsed())
+	}
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	held = append([]*heldView{next}, c.views()...)
+	c.held.Store(&held)
+	return nil
+}
+
+func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.Atlas) *heldView {
+	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
+	h.usesStore = v.OutgrowsVectorCache(def.Schema.Dim)
+	var last []part
+	if held := c.views(); len(held) > 0 {
+		last = held[0].regions
+	}
+	h.regions = c.g.peers.parts(v.Regions, last)
+	if h.routed = h.regions; len(cells.Strays) > 0 {
+		h.routed = nil
+		for _, whole := range h.regions {
+			if _, stray := slices.BinarySearch(cells.Strays, whole.id); stray {
+				h.strays = append(h.strays, whole)
+			} else {
+				h.routed = append(h.routed, whole)
+			}
+		}
+	}
+	return h
+}
+
+// parts returns a part for the whole of each region. Most have the owners that they
+// had in last, an earlier result, and those are not looked up again.
+func (ps *peers) parts(regions []view.Region, last []part) []part {
+	parts, is := make([]part, len(regions)), func(p *peer, addr transport.Addr) bool { return p.addr == addr }
+	for i := range regions {
+		r := &regions[i]
+		for len(last) > 0 && last[0].id < r.ID {
+			last = last[1:]
+		}
+		if len(last) > 0 && slices.EqualFunc(last[0].owners, r.Owners, is) {
+			parts[i] = part{id: r.ID, owners: last[0].owners}
+		} else {
+			parts[i] = part{id: r.ID, owners: ps.resolve(r.Owners)}
+		}
+	}
+	return parts
+}
+
+// release lets go of the views that no read is using or could fall back on, and
+// of the changes that only they needed. A read that loses the race to pin one
+// finds its mask no longer intact, and starts again. Long reads may keep budget
+// bytes of changes, and it returns how many they do.
+func (c *collection) release(budget int) int {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	held, mirrors := slices.Clone(c.views()), c.logs.Mirrors()
+	if len(held) == 0 {
+		return 0
+	}
+	oldest := min(held[0].Oldest, c.oldestLocatable(held))
+	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.readers.Load() == 0 })
+	left, bytes := limitLongReads(held, oldest, mirrors, budget)
+	c.g.metrics.evictedViews.Add(float64(len(held) - len(left)))
+	clear(held[len(left):])
+
+	limit := c.replaceViews(left, oldest, mirrors)
+	c.autoIDs.beforeTrim(mirrors)
+	c.logs.Trim(min(limit, left[len(left)-1].Frontier))
+	return bytes
+}
+
+// replaceViews publishes the views that are still held, once the pins can do without those below
+// oldest. It returns how far the pins allow the mirrors to be trimmed.
+func (c *collection) replaceViews(held []*heldView, oldest view.Number, mirrors []*growing.Segment) hlc.Timestamp {
+	c.g.pins.mu.Lock()
+	defer c.g.pins.mu.Unlock()
+	limit := c.g.pins.beforeTrim(c, oldest, mirrors, time.Now())
+	c.held.Store(&held)
+	return limit
+}

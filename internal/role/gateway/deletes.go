@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+)
+
+// RecentDeletes is the deletes of a collection in (After, Through], as a gateway's mirrors hold them.
+type RecentDeletes struct {
+	After, Through hlc.Timestamp
+	// Changes are the writes that deleted any key or, from ChangesAfter, all the writes.
+	Changes []*growing.Change
+}
+
+// DeletesAfter returns every delete later than after that has been acknowledged so far. If the
+// mirrors no longer reach back that far, the result begins at a published view's frontier instead.
+func (g *Gateway) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	recent, err := g.ChangesAfter(ctx, id, after)
+	recent.Changes = slices.DeleteFunc(recent.Changes, func(change *growing.Change) bool { return len(change.Deletes) == 0 })
+	return recent, err
+}
+
+// ChangesAfter is DeletesAfter for every write, whether or not it deleted anything.
+func (g *Gateway) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	c, err := g.awaitCollection(ctx, id)
+	if err != nil {
+		return RecentDeletes{}, err
+	}
+	for {
+		at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+		if err != nil {
+			return RecentDeletes{}, g.explain(id, err)
+		}
+		deletes, held := changesIn(at, after)
+		if held {
+			return deletes, nil
+		}
+		deletes, held = changesIn(at, max(after, c.views()[0].Frontier))
+		if held {
+			return deletes, nil
+		}
+		g.State.Poll() // The logs were trimmed for a view that this gateway has yet to read.
+		if err := wait.Sleep(ctx, longestPause); err != nil {
+			return RecentDeletes{}, err
+		}
+	}
+}
+
+// changesIn returns the writes in a snapshot that are later than after, and whether it holds them all.
+func changesIn(at shardclient.Snapshot, after hlc.Timestamp) (RecentDeletes, bool) {
+	deletes := RecentDeletes{After: after, Through: at.Time}
+	if after >= at.Time {
+		return deletes, true
+	}
+	for _, mirror := range at.Shards {
+		changes, err := mirror.Changes(after, at.Time)
+		if err != nil {
+			return RecentDeletes{}, false
+		}
+		deletes.Changes = append(deletes.Changes, changes...)
+	}
+	return deletes, true
+}
+
+// KeepChanges has the mirrors keep some collections' changes from now until release is called,
+// as far as the memory for long reads allows. It passes over any that this gateway has not opened.
+func (g *Gateway) KeepChanges(ids ...catalog.ID) (release func()) {
+	var held []*heldView
+	for id, c := range *g.open.Load() {
+		if views := c.views(); len(views) > 0 && slices.Contains(ids, id) {
+			views[0].readers.Add(1)
+			held = append(held, views[0])
+		}
+	}
+	return func() {
+		for _, v := range held {
+			v.readers.Add(-1)
+		}
+	}
+}

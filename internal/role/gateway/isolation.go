@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+)
+
+// A gateway can hold a collection's views and follow its logs, and still fail every read for want of
+// another service. That service may be down or slow for every gateway, so this one becomes unready
+// only while another proves, by prompt reads of its own, that clients are better off there.
+
+// watchIsolation keeps g.readiness.isolatedChecks up to date until ctx ends. It sends nothing while all is well.
+func (g *Gateway) watchIsolation(ctx context.Context) {
+	for wait.Sleep(ctx, outageCheckEvery) == nil {
+		names := failingReads(ctx, g.unreachableCollections())
+		for _, c := range g.outdatedCollections() {
+			g.State.Poll() // so that it is ready again as soon as the store is back
+			names = append(names, c.name)
+		}
+		if len(askOtherGateways(ctx, g, protocol.KindProveRead, names)) > 0 {
+			g.readiness.isolatedChecks.Add(1)
+		} else {
+			g.readiness.isolatedChecks.Store(0)
+		}
+	}
+}
+
+// outdatedCollections returns those whose calls are being refused, because they have changed and the catalog cannot be read.
+func (g *Gateway) outdatedCollections() (outdated []*collection) {
+	if g.State.CatalogWait(time.Now()) < refreshPatience {
+		return nil
+	}
+	for _, c := range *g.open.Load() {
+		if g.superseded(c.def.Load()) {
+			outdated = append(outdated, c)
+		}
+	}
+	return outdated
+}
+
+// unreachableCollections returns those that have a region to none of whose owners this gateway has been able to connect for several seconds.
+func (g *Gateway) unreachableCollections() (cutOff []*collection) {
+	unreachable := g.Net.Unreachable()
+	if len(unreachable) == 0 {
+		return nil
+	}
+	reachable := func(p *peer) bool { return !slices.Contains(unreachable, p.addr) }
+	lost := func(region part) bool {
+		return len(region.owners) > 0 && !slices.ContainsFunc(region.owners, reachable)
+	}
+	for _, c := range *g.open.Load() {
+		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].regions, lost) {
+			cutOff = append(cutOff, c)
+		}
+	}
+	return cutOff
+}
+
+// failingReads names those of some collections that fail a test read. The reads also keep the gateway
+// dialling the query nodes once clients have turned away from it.
+func failingReads(ctx context.Context, collections []*collection) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
+	defer cancel()
+	errs := make([]error, len(collections))
+	var reads sync.WaitGroup
+	for i, c := range collections {
+		reads.Go(func() { errs[i] = c.testRead(ctx) })
+	}
+	reads.Wait()
+	for i, c := range collections {
+		if errs[i] != nil {
+			names = append(names, c.name)
+		}
+	}
+	return names
+}
+
+// serveProveRead handles protocol.KindProveRead. A gateway that has troubles of its own names
+// nothing, so that two cannot both become unready in favour of each other.
+func (g *Gateway) serveProveRead(ctx context.Context, names []string) ([]string, error) {
+	if !g.Ready() || len(g.outdatedCollections()) > 0 || len(g.unreachableCollections()) > 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
+	defer cancel()
+	if err := g.refresh(ctx); err != nil {
+		return nil, err
+	}
+	open := *g.open.Load()
+	for _, def := range g.State.Catalog().Collections {
+		if c := open[def.ID]; slices.Contains(names, def.Name) && c.available() && !g.superseded(def) {
+			return []string{def.Name}, c.testRead(ctx)
+		}
+	}
+	return nil, nil
+}

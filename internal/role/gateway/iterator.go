@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+)
+
+const (
+	// pinCallTimeout is how long a first page waits for the other gateways to pin its snapshot.
+	// One that misses it refuses the later pages.
+	pinCallTimeout = 250 * time.Millisecond
+	// pinAttempts is how many snapshots a first page tries, if some other gateway is past each.
+	pinAttempts = 3
+	// maxPinCalls bounds the calls from other gateways that are handled at once.
+	maxPinCalls = 256
+)
+
+// Page makes a Query one page of an iterator. Its requests must be scans or counts.
+type Page struct {
+	// Snapshot is zero for the first page, and for the others is the first page's Answer.Snapshot.
+	// They see the rows as of that snapshot, less those that have been deleted since.
+	Snapshot hlc.Timestamp
+}
+
+var errViewMovedOn = failure.NotServed.Errorf("this gateway holds no view that is as old as the snapshot")
+
+func errSnapshotGone(at hlc.Timestamp, why string) error {
+	return failure.Invalid.Errorf("the iterator's snapshot %v is no longer available (%s). A snapshot is kept for %v between "+
+		"pages and %v in all, and for less if memory is short or nodes restart; start a new iterator after the last key received",
+		at, why, pinIdleTimeout, maxPinAge)
+}
+
+// startPage returns a query that has a Page, with its snapshot chosen and pinned if it is the first.
+func (c *collection) startPage(ctx context.Context, q Query) (Query, error) {
+	var err error
+	q.pinned = q.Page.Snapshot
+	if q.pinned == 0 {
+		q.pinned, err = c.openIterator(ctx)
+	}
+	// A page needs a current lease like any other read, to know of every acknowledged delete.
+	q.Freshness = shardclient.Freshness{Level: shardclient.Session, Token: q.pinned}
+	return q, err
+}
+
+// openIterator takes a Strong snapshot, and pins it here and on the other gateways.
+func (c *collection) openIterator(ctx context.Context) (hlc.Timestamp, error) {
+	began := time.Now()
+	for attempt := 1; ; attempt++ {
+		at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+		if err != nil {
+			return 0, err
+		}
+		err = c.pin(at.Time)
+		if err == nil && (c.pinElsewhere(ctx, at.Time) || attempt >= pinAttempts) {
+			return at.Time, nil
+		}
+		if err != nil && time.Since(began) > readPatience {
+			return 0, giveUp(err)
+		}
+		err = wait.Sleep(ctx, min(time.Duration(attempt)*firstPause, longestPause))
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (c *collection) pin(at hlc.Timestamp) error {
+	c.g.pins.mu.Lock()
+	defer c.g.pins.mu.Unlock()
+	if c.g.pins.add(c, at, c.logs.Mirrors(), time.Now()) == nil {
+		return errViewMovedOn
+	}
+	return nil
+}
+
+// pinElsewhere has the other gateways pin a snapshot. It returns false if a seal overtook
+// the snapshot on one of them, in which case a newer snapshot will do better.
+func (c *collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
+	ctx, cancel := context.WithTimeout(ctx, pinCallTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var overtaken atomic.Bool
+	for _, addr := range c.g.otherGateways() {
+		calls.Go(func() {
+			_, err := protocol.Ask[struct{}](ctx, c.g.Net, addr, protocol.KindPinSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
+			if errors.Is(err, failure.NotServed) {
+				overtaken.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return !overtaken.Load()
+}
+
+func (g *Gateway) otherGateways() (addrs []transport.Addr) {
+	for _, m := range g.Meta.Members() {
+		if m.Serves(meta.GatewayRole) && m.Addr != g.Net.Self() {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
+
+// servePin handles protocol.KindPinSnapshot.
+func (g *Gateway) servePin(ctx context.Context, m protocol.SnapshotPin) (none struct{}, err error) {
+	c, err := g.collection(ctx, m.Collection)
+	if err != nil {
+		return none, err
+	}
+	return none, c.pin(m.Snapshot)
+}
+
+// renewPin records that a later page has been served, and now and then tells the other gateways.
+func (c *collection) renewPin(at hlc.Timestamp, finished bool) {
+	announce := c.g.pins.renew(c, at, finished, time.Now())
+	if announce {
+		c.g.tell(c.g.otherGateways(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
+	}
+}
+
+// serveRenewal handles protocol.KindRenewSnapshot.
+func (g *Gateway) serveRenewal(request transport.Request) {
+	var m protocol.SnapshotPin
+	if json.Unmarshal(request.Body, &m) != nil {
+		return
+	}
+	g.pins.renew((*g.open.Load())[m.Collection], m.Snapshot, m.Finished, time.Now())
+}
+
+// tell sends some nodes a message in JSON, which may be lost.
+func (g *Gateway) tell(addrs []transport.Addr, kind transport.Kind, message any) {
+	body, err := json.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	for _, addr := range addrs {
+		g.Net.Send(addr, transport.Fast, kind, body)
+	}
+}
+
+// answerPinned answers q at its pinned snapshot. The mirrors in current have every
+// delete that the answer must honour.
+func (c *collection) answerPinned(ctx context.Context, current shardclient.Snapshot, q Query) (Answer, error) {
+	v, shards := c.acquirePinned(q.pinned, current.Shards)
+	if v == nil {
+		return Answer{}, errSnapshotGone(q.pinned, "this gateway does not have it")
+	}
+	defer v.readers.Add(-1)
+	answer, err := c.answerFrom(ctx, v, shardclient.Snapshot{Time: q.pinned, Shards: shards}, q, nil)
+	if err == nil && q.Page.Snapshot != 0 {
+		c.renewPin(q.pinned, q.Requests[0].Mode == read.Scan && len(answer.Results[0].Hits) == 0)
+	}
+	return answer, err
+}
+
+// acquirePinned returns the view and the segments from which to read a snapshot, or nil. It counts
+// the caller among the view's readers. A snapshot that no seal has overtaken needs no earlier pin,
+// so an iterator over a collection that is not being written never expires.
+func (c *collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment) (*heldView, []*growing.Segment) {
+	t, now := &c.g.pins, time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.find(c, at)
+	if p == nil {
+		p = t.add(c, at, mirrors, now)
+	}
+	if p == nil {
+		return nil, nil
+	}
+	if p.segments != nil {
+		if !p.catchUp(mirrors) {
+			t.remove(p)
+			return nil, nil
+		}
+		mirrors = p.segments
+	}
+	p.used = now
+	p.view.readers.Add(1)
+	return p.view, mirrors
+}

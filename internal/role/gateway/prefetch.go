@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// Before a count can be answered, the gateway must have indexed every unsealed key, and each query node
+// that it asks must have looked them all up. Reads do that as they go, which is too late when a bulk
+// delete has added millions since the last one. So while many deletes are unsealed, the gateway
+// has the work done in the background, and a read is left with only the latest keys.
+
+const (
+	// prefetchAbove is the memory of 65,536 integer keys, which a read deals with in about 20 ms.
+	prefetchAbove = 2 << 20
+	// prefetchEvery is the pause between looks at the mirrors.
+	prefetchEvery = 50 * time.Millisecond
+	// prefetchTimeout ends one turn. A query node keeps what it has learnt by then.
+	prefetchTimeout = 500 * time.Millisecond
+)
+
+// keepPrefetchingMasks does that work until ctx ends. After each turn it waits as long again for each
+// other gateway, so that on average a query node is working for no more than one of them.
+func (g *Gateway) keepPrefetchingMasks(ctx context.Context) {
+	for wait.Sleep(ctx, prefetchEvery) == nil {
+		for _, c := range *g.open.Load() {
+			began := time.Now()
+			if c.prefetchMask(ctx) {
+				_ = wait.Sleep(ctx, max(prefetchEvery, time.Since(began))*time.Duration(len(g.otherGateways())))
+			}
+		}
+	}
+}
+
+// prefetchMask takes one turn if the collection has many unsealed deletes, and reports whether it did.
+func (c *collection) prefetchMask(ctx context.Context) bool {
+	defer c.recoverPanic("prefetching a mask", nil)
+	views, mirrors, deletes := c.views(), c.logs.Mirrors(), 0
+	for _, mirror := range mirrors {
+		deletes += mirror.DeleteMemory()
+	}
+	if deletes < prefetchAbove || len(views) == 0 || c.crashed.Load() != nil {
+		return false
+	}
+	v := views[0]
+	all := mask{shards: mirrors, frontier: v.Frontier, snapshot: hlc.Max}
+	hidden := all.exclusion(&c.g.shared)
+	defer hidden.release()
+
+	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	if len(hidden.changes) > 0 {
+		// A count of no regions has a node fetch the keys, and do nothing else. It goes to every
+		// owner, since any of them may be asked next. If it fails, that read does the work.
+		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: read.Request{Mode: read.Count, Masked: hidden.changes}})
+		for owner := range ownersOf(v.View) {
+			calls.Go(func() { _, _ = c.g.Net.Call(ctx, owner, transport.Bulk, protocol.KindReadSealed, body) })
+		}
+	}
+	for _, mirror := range mirrors {
+		mirror.IndexKeys()
+	}
+	return true
+}
+
+// ownersOf returns the query nodes that have any of a view's regions.
+func ownersOf(v *view.View) map[transport.Addr]bool {
+	nodes := map[transport.Addr]bool{}
+	for i := range v.Regions {
+		for _, owner := range v.Regions[i].Owners {
+			nodes[owner] = true
+		}
+	}
+	return nodes
+}

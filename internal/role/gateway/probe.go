@@ -1,0 +1,398 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/ivf"
+	"github.com/parcelbright/tidewater/internal/index/recall"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// quickCells is the most cells in a round that a node is expected to search within a hedge's delay.
+	quickCells = 4096
+	// A search that has enough rows sweeps if its next round would have sweepCellsPerRegion cells for
+	// each region, and under one cell in sweepOpenShare of its last lay in a region still incomplete.
+	sweepCellsPerRegion, sweepOpenShare = 2, 4
+	// unindexedTimeout is how long a node may take over a later round of a filter that few rows
+	// pass. If the field has no index yet, the node must test every row of the cells.
+	unindexedTimeout = 5 * time.Second
+	// evidenceHits is how many of the rows found are enough to describe them all.
+	evidenceHits = 32
+	// From preciseTarget up, the 1% or so of recall that quantisation loses is too much, and
+	// the query nodes rank by raw vectors.
+	preciseTarget = 0.98
+)
+
+// sealedAnswer is what the sealed side said to one ask.
+type sealedAnswer struct {
+	results []read.Result
+	// cells are those that the growing side should search. Nil means all.
+	cells []schema.Tag
+	// nprobe is how many cells were probed, and reprobed says that a larger first round might
+	// have saved a second. Both are for the calibrator.
+	nprobe   int
+	reprobed bool
+	// complete has the regions that were searched whole, as in prober.
+	complete []bool
+}
+
+// prober runs an approximate search of the sealed side. Each round probes the nearest cells
+// that no earlier round did, and package recall then says whether another is needed.
+//
+// Under a filter, a query node may search a whole region in place of the cells named, because
+// so few of its rows pass that this is cheaper. Later rounds leave such regions out.
+type prober struct {
+	*search
+	asking read.Request
+
+	hits      []read.Hit   // the best so far, in order; no more than were asked for
+	distances []float32    // to the centroids routed to so far, rising
+	cells     []schema.Tag // of those centroids
+	lastRing  []ivf.Probe
+
+	// searched has an entry for each of cells, which says whether a node has been asked for it. Most
+	// searches end after one round, so it is made only for a second, and then catches up with asked.
+	searched map[schema.Tag]bool
+	asked    []share
+
+	complete      []bool // the regions that have been searched whole, by position in the table
+	completeCells int    // how many cells they have
+	swept         bool   // every region has been offered to its node for that
+}
+
+// probeBuffer has room for the route of a usual search, which no answer refers to.
+type probeBuffer struct {
+	probes    [1024]ivf.Probe
+	distances [1024]float32
+}
+
+var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
+
+// probe searches until the stopping rule is satisfied, or no cell is left.
+func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer, error) {
+	request.LongRows = request.Metric == vector.IP
+	p := prober{search: s, asking: request}
+	table := s.view.atlas.Table
+	buffer := probeBuffers.Get().(*probeBuffer)
+	defer probeBuffers.Put(buffer)
+	p.distances = buffer.distances[:0]
+	ring := table.Route(request.Vector, s.nprobe, buffer.probes[:0])
+	if err := p.round(ctx, ring, append(s.view.parts(ring), s.view.strays...), !inBurst(len(ring), s.nprobe)); err != nil {
+		return sealedAnswer{}, err
+	}
+	// Each route includes the cells of the last, less those of the regions completed since.
+	for rounds, before := 1, 0; ; rounds++ {
+		growth := p.growth()
+		if growth == 1 {
+			return p.answer(p.cells, rounds), nil
+		}
+		more := int(float64(len(p.distances))*(growth-1)) + recall.MinNProbe
+		if p.shouldSweep(more) {
+			if err := p.sweep(ctx, more); err != nil {
+				return sealedAnswer{}, err
+			}
+		}
+		n := p.openCells() + more
+		// Routing finds nothing new if the distances to the remaining cells tie or overflow.
+		if 2*n >= table.Cells()-p.completeCells || len(p.distances) == before {
+			rest := p.remainingRegions()
+			err := p.round(ctx, nil, rest, false)
+			answer := p.answer(nil, rounds+1)
+			answer.nprobe += p.view.cellsIn(rest)
+			return answer, err
+		}
+		before = len(p.distances)
+		ring = table.RouteWide(request.Vector, n, p.complete, ring[:0])
+		if err := p.round(ctx, ring, p.withoutSearched(s.view.parts(ring)), true); err != nil {
+			return sealedAnswer{}, err
+		}
+	}
+}
+
+func (p *prober) answer(cells []schema.Tag, rounds int) sealedAnswer {
+	if p.swept {
+		// The search has reached regions far beyond its cells, so the growing side must not
+		// be limited by them.
+		cells = nil
+	}
+	return sealedAnswer{[]read.Result{{Hits: p.hits}}, cells, len(p.distances), rounds > 1 && !p.swept, p.complete}
+}
+
+// round asks for some parts, which are those of a ring of cells that no earlier round asked for.
+// If mayPrune is set, nodes that hold only a few unlikely cells can be left out.
+func (p *prober) round(ctx context.Context, ring []ivf.Probe, parts []part, mayPrune bool) error {
+	pace := p.pace()
+	if p.view.cellsIn(parts) > quickCells {
+		pace = slow
+	}
+	if len(p.distances) > 0 && p.asking.Filter != nil && len(p.hits) < p.asking.Limit {
+		pace.patience = max(pace.patience, unindexedTimeout)
+	}
+	if len(p.distances) > 0 {
+		p.g.metrics.rounds.Inc()
+	}
+	scatter := p.scatter(p.asking, pace)
+	// A filter may reject the rows of the likely cells, so then none is known to be unlikely.
+	scatter.thrifty = mayPrune && p.asking.Filter == nil
+	var results []read.Result
+	var err error
+	if wantsCeiling(&p.asking) {
+		results, err = scatter.askLikeliestFirst(ctx, p.asking, parts)
+	} else {
+		results, err = scatter.ask(ctx, parts)
+	}
+	if err != nil {
+		return err
+	}
+	p.asked = append(p.asked, scatter.shares...)
+	p.noteRing(ring)
+	for _, result := range results {
+		for _, id := range result.Complete {
+			p.noteComplete(view.RegionID(id))
+		}
+	}
+	p.merge(results)
+	return nil
+}
+
+// noteRing records the cells of a route that lie beyond those of the earlier ones, or that
+// those overlooked.
+func (p *prober) noteRing(ring []ivf.Probe) {
+	p.lastRing, p.cells = ring, slices.Grow(p.cells, len(ring))
+	for _, probe := range ring {
+		cell := p.view.atlas.Tag(probe)
+		if p.searched != nil {
+			if _, known := p.searched[cell]; known {
+				continue
+			}
+			p.searched[cell] = false
+		}
+		p.cells, p.distances = append(p.cells, cell), append(p.distances, probe.Distance)
+	}
+	if p.searched != nil {
+		slices.Sort(p.distances)
+	}
+}
+
+func (p *prober) noteComplete(id view.RegionID) {
+	position, cells := p.view.atlas.Locate(id)
+	if cells == 0 {
+		return
+	}
+	if p.complete == nil {
+		p.complete = make([]bool, len(p.view.routed))
+	}
+	if !p.complete[position] {
+		p.complete[position] = true
+		p.completeCells += cells
+	}
+}
+
+func (p *prober) isComplete(position int) bool { return p.complete != nil && p.complete[position] }
+
+// merge adds a round's rows to the best so far, as if one node had given them all.
+func (p *prober) merge(results []read.Result) {
+	if len(p.hits) == 0 && len(results) == 1 {
+		p.hits = results[0].Hits
+	} else {
+		p.hits = p.bestOf(results)
+	}
+	if limit := p.asking.Limit; len(p.hits) >= limit {
+		p.hits = p.hits[:limit]
+		p.asking.MaxDistance = read.Bound{Set: true, Distance: p.hits[limit-1].Distance}
+	}
+}
+
+// bestOf returns the best of the hits so far and those of a round.
+func (p *prober) bestOf(results []read.Result) []read.Hit {
+	// A region that is searched whole gives again the rows of its cells that were probed
+	// before. Within one round a repeat is a bug, and is left for the final merge to count.
+	earlier := make(map[schema.Key]bool, len(p.hits))
+	for _, hit := range p.hits {
+		earlier[hit.Key] = true
+	}
+	lists, total := append(make([][]read.Hit, 0, 16), p.hits), len(p.hits)
+	for _, result := range results {
+		lists, total = append(lists, result.Hits), total+len(result.Hits)
+	}
+	hits := make([]read.Hit, 0, min(total, p.asking.Limit))
+	for len(hits) < p.asking.Limit {
+		hit, from := takeNearest(lists)
+		if from < 0 {
+			break
+		}
+		if from == 0 || !earlier[hit.Key] {
+			hits = append(hits, hit)
+		}
+	}
+	return hits
+}
+
+// growth returns 1 if the search may stop, and otherwise by how much to multiply its cells.
+func (p *prober) growth() float64 {
+	if len(p.hits) < p.asking.Limit {
+		// Twice the cells that would give enough rows at the rate seen so far.
+		return min(2*float64(p.asking.Limit)/float64(len(p.hits)), recall.MaxGrowth)
+	}
+	if p.completeCells == p.view.atlas.Table.Cells() {
+		return recall.MaxGrowth // which finds nothing left to ask for, and ends the search as exhaustive
+	}
+	progress := p.progress()
+	return p.calibration.Growth(&progress)
+}
+
+// progress describes the search for the stopping rule.
+func (p *prober) progress() recall.Progress {
+	n := len(p.distances)
+	progress := recall.Progress{
+		Probed:   n,
+		Novel:    p.novel(),
+		Farthest: float64(p.distances[n-1]),
+		Slope:    float64(p.distances[n-1]-p.distances[n/4]) / math.Log(4),
+		Kth:      float64(p.hits[len(p.hits)-1].Distance),
+	}
+	nearest := p.distances[:min(n, recall.MinNProbe)]
+	for _, distance := range nearest {
+		progress.Nearest += float64(distance) / float64(len(nearest))
+	}
+	// The product of evidenceHits ranks fits in a float64, and saves a logarithm for each.
+	hits, ranks, residuals := 0.0, 1.0, 0.0
+	for i := 0; i < len(p.hits); i += (len(p.hits)-1)/evidenceHits + 1 {
+		if p.hits[i].Residual == 0 {
+			continue
+		}
+		nearer, _ := slices.BinarySearch(p.distances, p.hits[i].CentroidDistance)
+		hits++
+		ranks *= float64(min(nearer+1, n))
+		residuals += float64(p.hits[i].Residual)
+	}
+	if hits == 0 { // They all came from regions without usable codes, and say nothing about the cells.
+		progress.HitRank, progress.Spread = float64(n), math.Inf(1)
+		return progress
+	}
+	progress.HitRank = math.Pow(ranks, 1/hits)
+	progress.Spread = residuals / hits * gradient(&p.asking, progress.Farthest)
+	return progress
+}
+
+// gradient returns how fast the distance from the query changes as a point at some distance moves.
+func gradient(q *read.Request, distance float64) float64 {
+	switch q.Metric {
+	case vector.L2: // the square of the Euclidean distance
+		return 2 * math.Sqrt(distance)
+	case vector.Cosine: // half that square, between unit vectors
+		return math.Sqrt(2 * distance)
+	}
+	return math.Sqrt(float64(vector.Dot(q.Vector, q.Vector)))
+}
+
+// novel estimates the fraction of the next cells that lie outside the complete regions. It is
+// the fraction of the last ring's farther half that did, at the moment each cell was reached.
+func (p *prober) novel() float64 {
+	if p.complete == nil {
+		return 1
+	}
+	reached, half, novel := make([]bool, len(p.complete)), len(p.lastRing)/2, 1
+	for i, probe := range p.lastRing {
+		if i >= half && !(p.complete[probe.Region] && reached[probe.Region]) {
+			novel++
+		}
+		reached[probe.Region] = true
+	}
+	return float64(novel) / float64(len(p.lastRing)-half+1)
+}
+
+// openCells returns how many cells of the last route lie in regions that are not complete.
+func (p *prober) openCells() int {
+	if p.complete == nil {
+		return len(p.lastRing)
+	}
+	n := 0
+	for _, probe := range p.lastRing {
+		if !p.complete[probe.Region] {
+			n++
+		}
+	}
+	return n
+}
+
+// shouldSweep reports whether to offer every region to its node before routing to so many more
+// cells. When hardly any rows nearby pass, or the nodes have been searching most regions whole,
+// routing outward would reach most regions anyway, and would cost more than asking for them.
+func (p *prober) shouldSweep(more int) bool {
+	regions := len(p.view.routed)
+	switch {
+	case p.swept || p.asking.Filter == nil:
+		return false
+	case len(p.hits) < p.asking.Limit:
+		return more >= regions
+	}
+	return more >= sweepCellsPerRegion*regions && sweepOpenShare*p.openCells() < len(p.lastRing)
+}
+
+// sweep has the nodes search every region in which so few rows pass that it is cheap, compared
+// with the cells that the next round would otherwise probe.
+func (p *prober) sweep(ctx context.Context, cells int) error {
+	p.swept = true
+	parts, ring := p.remainingRegions(), p.lastRing
+	for i := range parts {
+		parts[i].ifCheap = uint32(1 + cells/len(parts))
+	}
+	err := p.round(ctx, nil, parts, false)
+	p.lastRing = ring
+	return err
+}
+
+// remainingRegions returns a part for the whole of each routed region that is not complete.
+func (p *prober) remainingRegions() []part {
+	var parts []part
+	for position, whole := range p.view.routed {
+		if !p.isComplete(position) {
+			parts = append(parts, whole)
+		}
+	}
+	return parts
+}
+
+// withoutSearched removes from parts the cells that a node has already been asked for. Those
+// that an earlier round left out, to save a visit or to spare a busy node, stay in.
+func (p *prober) withoutSearched(parts []part) []part {
+	if p.searched == nil {
+		p.searched = make(map[schema.Tag]bool, 2*len(p.cells))
+		for _, cell := range p.cells {
+			p.searched[cell] = false
+		}
+	}
+	for _, share := range p.asked {
+		for _, part := range share.parts {
+			for _, cell := range part.cells {
+				p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}] = true
+			}
+		}
+	}
+	p.asked = nil
+
+	kept := parts[:0]
+	for _, part := range parts {
+		named := len(part.cells)
+		part.cells = slices.DeleteFunc(part.cells, func(cell uint32) bool {
+			return p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}]
+		})
+		if len(part.cells) < named {
+			// Its worth included the cells that are done. Those that are new are of the last ranks.
+			part.worth = min(part.worth, float32(len(part.cells))*visitCost/recall.MinNProbe)
+		}
+		if len(part.cells) > 0 {
+			kept = append(kept, part)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,345 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/index/recall"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// Query is one call's questions, all answered at one snapshot.
+type Query struct {
+	Freshness shardclient.Freshness
+	Recall    float32 // 0 means the default
+	Requests  []read.Request
+	// Page, if it is set, takes the place of Freshness.
+	Page *Page
+
+	// Reserve, if set, is told how many bytes the results take so far, each time that
+	// they grow, and perhaps by several goroutines at once. An error ends the read.
+	Reserve func(total int64) error
+
+	patience time.Duration // the least with a silent node, which grows as attempts fail
+	located  []part        // the only regions that can have an answer, or nil if any may
+	pinned   hlc.Timestamp // the snapshot of a Page, once it is known
+}
+
+func (q Query) target() float64 { return cmp.Or(float64(q.Recall), recall.Default) }
+
+// Answer holds a result for each request of a Query.
+type Answer struct {
+	Results  []read.Result
+	Snapshot hlc.Timestamp
+	// Token is what a session must remember: Snapshot, or the time of a later
+	// delete that the answer honours.
+	Token hlc.Timestamp
+	// Epoch is the collection's, as of the snapshot or later. If the query was built from an
+	// older definition, the answer must be thrown away.
+	Epoch catalog.Epoch
+}
+
+const (
+	// readPatience is how long a read keeps starting again. It outlasts the
+	// replacement of a view that a node can no longer serve.
+	readPatience = 5 * time.Second
+	// The pause between attempts doubles. A new view is most often on its way already.
+	firstPause, longestPause = 5 * time.Millisecond, 100 * time.Millisecond
+	// requestsAtOnce bounds the share of the query nodes that one call can take.
+	requestsAtOnce = 8
+	// filterBytesAtOnce makes a call run fewer at once if the copies of its filter would take more memory than this.
+	filterBytesAtOnce = 32 << 20
+)
+
+var (
+	errNoView     = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
+	errViewTooOld = failure.NotServed.Errorf("the log has been trimmed past this gateway's view")
+)
+
+// Read answers q.
+func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return Answer{}, err
+	}
+	defer c.recoverPanic("a read", &err)
+	failpoint.Panic("gateway/read", c.name)
+	ctx, stop := withStoreDeadline(ctx)
+	defer func() {
+		if errors.Is(context.Cause(ctx), errStoreTooSlow) {
+			err = errStoreTooSlow
+		}
+		stop()
+	}()
+	if q.Page != nil {
+		q, err = c.startPage(ctx, q)
+		if err != nil {
+			return Answer{}, g.explain(id, err)
+		}
+	}
+	began, succeeded := time.Now(), func() {}
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		at, head, err := c.acquire(ctx, q)
+		if err != nil {
+			return Answer{}, g.explain(id, err)
+		}
+		answer, err := c.answer(ctx, at, q, head)
+		if err == nil && c.logs.Check(at) != nil {
+			// The read takes longer than its bound, as an exact search may. A snapshot
+			// from after it arrived satisfies any bound, however long it takes.
+			q.Freshness.Level = shardclient.Strong
+			continue
+		}
+		if err == nil {
+			succeeded()
+			g.metrics.snapshotAge.Observe(began.Sub(max(at.Time, answer.Snapshot).Time()).Seconds())
+			answer.Epoch = c.logs.Epoch()
+			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
+		}
+		retry := passing(err) && time.Since(began) <= readPatience
+		if retry {
+			g.State.Poll()
+			succeeded, retry = c.awaitRetry(ctx, pause, began.Add(readPatience))
+			if ctx.Err() != nil {
+				return Answer{}, ctx.Err()
+			}
+		}
+		if !retry {
+			return Answer{}, g.explain(id, q.failure(err, time.Since(began)))
+		}
+		// A node that is busy with a large answer is as silent as one that is gone.
+		spent := time.Since(began)
+		q.patience = min(2*spent, readPatience-spent)
+		g.metrics.restarts.Inc()
+	}
+}
+
+// awaitRetry waits until a read that has failed may be tried again, and reports false if its turn does not
+// come by the deadline. The caller calls succeeded if the attempt does. The first retry needs no turn,
+// because a change of view can fail every read that is under way, once.
+func (c *collection) awaitRetry(ctx context.Context, pause time.Duration, deadline time.Time) (succeeded func(), ok bool) {
+	if wait.Sleep(ctx, pause) != nil {
+		return nil, false
+	}
+	if pause == firstPause {
+		return func() {}, true
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	succeeded, err := c.retries.Acquire(ctx)
+	return succeeded, err == nil
+}
+
+// passing reports whether another view or a later try could do better.
+func passing(err error) bool {
+	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable)
+}
+
+// failure explains why a query's last attempt failed, after the query had run for some time.
+func (q Query) failure(err error, took time.Duration) error {
+	switch {
+	case !errors.Is(err, failure.NotServed):
+		return err
+	case q.Page != nil && q.Page.Snapshot != 0:
+		return errSnapshotGone(q.pinned, err.Error())
+	case took > readPatience+time.Second:
+		// Attempts that are refused at once end soon after readPatience, so this one was long.
+		return errViewLost(took, err)
+	}
+	return giveUp(err)
+}
+
+func giveUp(err error) error {
+	if errors.Is(err, failure.NotServed) {
+		return failure.Unavailable.Errorf("part of the collection is not loaded on any node that can be reached: %v", err)
+	}
+	return err
+}
+
+// answer tries the views that the gateway holds, newest first. A read by key first
+// tries just the regions that the directory names.
+func (c *collection) answer(ctx context.Context, at shardclient.Snapshot, q Query, head *headStart) (answer Answer, err error) {
+	if q.Page != nil {
+		return c.answerPinned(ctx, at, q)
+	}
+	if keys, limited := q.keys(); limited {
+		narrowed := q
+		var v *heldView
+		if v, narrowed.located = c.locate(ctx, keys); v != nil {
+			if answer, err = c.answerFrom(ctx, v, at, narrowed, nil); !passing(err) {
+				c.g.metrics.located.Inc()
+				return answer, err
+			}
+		}
+		c.g.metrics.unlocated.Inc()
+	}
+	views := c.views()
+	// A view is published during a few percent of all barriers. Searching again in the newer
+	// view would add a whole search to each of those queries, and so set the strong p99.
+	if head != nil && head.err == nil && head.view != views[0] && slices.Contains(views, head.view) {
+		answer, err = c.answerFrom(ctx, head.view, at, q, head)
+		if !passing(err) {
+			return answer, err
+		}
+		head = nil
+	}
+	var storeFailure error // says more than that the nodes have dropped an older view
+	triedNewer := false
+	for _, v := range views {
+		// The mirrors are trimmed past a view that was released during an earlier try. The newest
+		// view takes its turn, once, unless it has been tried or would wait for the store again.
+		if held := c.views(); !slices.Contains(held, v) {
+			if triedNewer || held[0] == views[0] || storeFailure != nil {
+				continue
+			}
+			v, triedNewer = held[0], true
+		}
+		answer, err = c.answerFrom(ctx, v, at, q, head)
+		if !passing(err) {
+			return answer, err
+		}
+		if isStoreFailure(err) {
+			storeFailure = err
+		}
+	}
+	return answer, cmp.Or(storeFailure, err)
+}
+
+func (c *collection) answerFrom(ctx context.Context, v *heldView, at shardclient.Snapshot, q Query, head *headStart) (Answer, error) {
+	v.readers.Add(1)
+	defer v.readers.Add(-1)
+	shared := newMask(v, at)
+	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
+	searches, target := make([]search, len(q.Requests)), q.target()
+	atOnce, filterBytes := filterCopies(v.View, q.Requests)
+	size := &resultSize{reserve: q.Reserve, filters: filterBytes}
+	if filterBytes > 0 {
+		if err := size.report(); err != nil {
+			return Answer{}, err
+		}
+	}
+	run := func(ctx context.Context, i int) (err error) {
+		s := &searches[i]
+		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
+		s.request.Batch = len(searches) > 1
+		if head != nil && head.view == v {
+			s.head = head
+		}
+		answer.Results[i], err = s.answerAbove(ctx, target)
+		size.replies.Add(-s.received)
+		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
+			return read.ErrTooLarge
+		}
+		if err != nil {
+			return err
+		}
+		return size.report()
+	}
+	if err := each(ctx, len(searches), atOnce, run); err != nil {
+		return Answer{}, err
+	}
+	for i := range searches {
+		answer.Token = max(answer.Token, searches[i].mask.token)
+	}
+	return answer, shared.intact()
+}
+
+// filterCopies returns how many of a call's requests may run at once, and the memory that their filter
+// then takes if it is large. It is encoded for each request, and copied for each query node that is asked.
+func filterCopies(v *view.View, requests []read.Request) (atOnce int, bytes int64) {
+	if len(requests) == 0 || !requests[0].Filter.Costly() {
+		return requestsAtOnce, 0
+	}
+	perRequest := int64(requests[0].Filter.Size()) * int64(1+len(ownersOf(v)))
+	atOnce = min(len(requests), requestsAtOnce, max(1, int(filterBytesAtOnce/perRequest)))
+	return atOnce, int64(atOnce) * perRequest
+}
+
+// resultSize adds up the memory that the searches of one Query hold.
+type resultSize struct {
+	reserve func(total int64) error // as in Query
+	filters int64                   // the encoded copies of a large filter
+	results atomic.Int64            // of the searches that have finished
+	replies atomic.Int64            // from query nodes, to those that have not
+}
+
+func (r *resultSize) report() error {
+	if r.reserve == nil {
+		return nil
+	}
+	return r.reserve(r.filters + r.results.Load() + r.replies.Load())
+}
+
+// receive accounts for replies that a search keeps while it waits for the other nodes.
+// Each node sends up to the whole limit, so together they can far exceed the result.
+func (s *search) receive(replies [][]byte) error {
+	const uncounted = 64 << 10
+	var bytes int64
+	for _, reply := range replies {
+		bytes += int64(len(reply))
+	}
+	if s.size == nil || bytes <= max(s.received, uncounted) {
+		return nil
+	}
+	s.size.replies.Add(bytes - s.received)
+	s.received = bytes
+	return s.size.report()
+}
+
+// answer runs the search for a recall. If the index turns out to be unable to rank the rows, it makes an exact search.
+func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
+	result, err := s.planAndRun(ctx, target)
+	if err != nil || !reachesTinyRows(&s.request, result.Hits) {
+		return result, err
+	}
+	s.request.Mode = read.Exact
+	result, err = s.planAndRun(ctx, target)
+	s.request.Mode = read.Nearest
+	return result, err
+}
+
+// planAndRun runs the search once it has a slot.
+func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, error) {
+	if s.head != nil { // it has been planned, and admitted
+		s.searchPlan = s.head.searchPlan
+		return s.run(ctx)
+	}
+	s.plan(target)
+	if s.pace() == quick {
+		if err := s.g.searches.Acquire(ctx); err != nil {
+			return read.Result{}, err
+		}
+		s.hasSlot = true
+		defer s.releaseSlot()
+	}
+	return s.run(ctx)
+}
+
+// each calls f for 0 to n-1, a few at once, and stops at the first error.
+func each(ctx context.Context, n, atOnce int, f func(context.Context, int) error) error {
+	if n == 1 {
+		return f(ctx, 0)
+	}
+	group, ctx := panics.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		group.Go(func() error { return f(ctx, i) })
+	}
+	cut := ctx.Err()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cut
+}

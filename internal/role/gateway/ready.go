@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// A load balancer goes by a gateway's readiness, so the gateway should be unready only if clients
+// are better off elsewhere. When a shard loses its majority, no gateway can read that collection. If
+// they all became unready, the other collections would be down too. A gateway that cannot read a
+// collection therefore asks the other gateways whether they can.
+
+const (
+	// settling is how long a new collection may take to elect its leaders, a matter of milliseconds
+	// as a rule, before it counts as unavailable. A new gateway gets as long to reach every collection.
+	settling = 10 * time.Second
+	// outageCheckEvery is the pause between checks, and also how long the other gateways get to answer.
+	outageCheckEvery = 250 * time.Millisecond
+	// outageChecks is how many checks in a row must agree. Gateways lose and regain a collection
+	// at slightly different moments, so a single check could blame whichever is the unluckiest.
+	outageChecks = 2
+	// maxAvailableCalls bounds the calls from other gateways that are handled at once.
+	maxAvailableCalls = 256
+)
+
+// readiness is what a gateway remembers of the collections that it cannot read.
+type readiness struct {
+	// started is set once the gateway has been able to read every collection, or has tried for settling.
+	started atomic.Bool
+	outages sync.Map // from catalog.ID to outage; only watchOutages writes it
+	// isolatedChecks counts the latest checks, in a row, at which watchIsolation found another gateway to be the better choice.
+	isolatedChecks atomic.Int64
+}
+
+// outage counts the latest checks, in a row, at which a collection was unavailable here, and at
+// which it was also available on another gateway.
+type outage struct{ checks, onlyHere int }
+
+func (r *readiness) outageOf(id catalog.ID) outage {
+	stored, _ := r.outages.Load(id)
+	o, _ := stored.(outage)
+	return o
+}
+
+// available reports whether a bounded read of the collection, which may be nil, could be answered.
+func (c *collection) available() bool {
+	return c != nil && len(c.views()) > 0 && !c.stuck() && c.logs.Ready()
+}
+
+// whyUnavailable names the reason for which available is false.
+func (c *collection) whyUnavailable() string {
+	if c == nil {
+		return "it has not read a view from the object store"
+	}
+	if len(c.views()) > 0 && !c.stuck() {
+		return "it does not hear from the leader of every shard"
+	}
+	if err := c.openError.Load(); err != nil {
+		return fmt.Sprintf("it cannot open the newest view: %v", *err)
+	}
+	return "it has not read the newest view from the object store"
+}
+
+// unavailable returns the collections that this gateway cannot read, and whether there is any that it can.
+// It leaves out those that are being created, dropped or restarted after a panic.
+func (g *Gateway) unavailable() (down []*catalog.Collection, someAvailable bool) {
+	open := *g.open.Load()
+	for _, def := range g.State.Catalog().Collections {
+		c := open[def.ID]
+		if c.available() {
+			someAvailable = true
+			continue
+		}
+		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
+		dropping := g.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
+		panicked := c != nil && (c.crashed.Load() != nil || c.justRestarted())
+		if !creating && !dropping && !panicked {
+			down = append(down, def)
+		}
+	}
+	return down, someAvailable
+}
+
+// Ready reports whether a load balancer should send clients to this gateway. It should if the gateway
+// can read every collection, or if it can read some and no other gateway is known to read the rest.
+func (g *Gateway) Ready() bool {
+	if g.readiness.isolatedChecks.Load() >= outageChecks {
+		return false
+	}
+	down, someAvailable := g.unavailable()
+	if len(down) == 0 {
+		return true
+	}
+	onlyHere := func(def *catalog.Collection) bool { return g.readiness.outageOf(def.ID).onlyHere >= outageChecks }
+	return someAvailable && g.readiness.started.Load() && !slices.ContainsFunc(down, onlyHere)
+}
+
+// outageProblems describes the collections that this gateway cannot read, whether or not it is ready.
+func (g *Gateway) outageProblems() (problems []protocol.Problem) {
+	down, _ := g.unavailable()
+	for _, def := range down {
+		o := g.readiness.outageOf(def.ID)
+		if o.checks < outageChecks {
+			continue
+		}
+		others := "no other gateway is known to be able to"
+		if o.onlyHere > 0 {
+			others = "another gateway can"
+		}
+		problems = append(problems, protocol.Problem{
+			Kind:   "collection_unavailable",
+			Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s; %s", def.Name, others, (*g.open.Load())[def.ID].whyUnavailable()),
+		})
+	}
+	return problems
+}
+
+// watchOutages keeps g.readiness up to date until ctx ends. It sends nothing while all is well.
+func (g *Gateway) watchOutages(ctx context.Context) {
+	began := time.Now()
+	for wait.Sleep(ctx, outageCheckEvery) == nil {
+		down, _ := g.unavailable()
+		if len(down) == 0 || time.Since(began) > settling {
+			g.readiness.started.Store(true)
+		}
+		ids := make([]catalog.ID, len(down))
+		for i, def := range down {
+			ids[i] = def.ID
+		}
+		g.readiness.record(ids, askOtherGateways(ctx, g, protocol.KindAvailable, ids))
+	}
+}
+
+// record counts one check, at which some collections were down here and some of those were available elsewhere.
+func (r *readiness) record(down, elsewhere []catalog.ID) {
+	for id := range r.outages.Range {
+		if !slices.Contains(down, id.(catalog.ID)) {
+			r.outages.Delete(id)
+		}
+	}
+	for _, id := range down {
+		last := r.outageOf(id)
+		next := outage{checks: last.checks + 1}
+		if slices.Contains(elsewhere, id) {
+			next.onlyHere = last.onlyHere + 1
+		}
+		r.outages.Store(id, next)
+	}
+}
+
+// askOtherGateways returns those of some collections that another gateway names in its answer to a kind of call.
+func askOtherGateways[ID catalog.ID | string](ctx context.Context, g *Gateway, kind transport.Kind, ids []ID) []ID {
+	if len(ids) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
+	defer cancel()
+	others := g.otherGateways()
+	replies := make([][]ID, len(others))
+	var calls sync.WaitGroup
+	for i, addr := range others {
+		// A gateway that does not answer is no better a choice than this one.
+		calls.Go(func() { replies[i], _ = protocol.Ask[[]ID](ctx, g.Net, addr, kind, ids) })
+	}
+	calls.Wait()
+	return slices.Concat(replies...)
+}
+
+// serveAvailable handles protocol.KindAvailable.
+func (g *Gateway) serveAvailable(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *g.open.Load()
+	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].available() }), nil
+}

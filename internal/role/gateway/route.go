@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/index/ivf"
+	"github.com/parcelbright/tidewater/internal/index/recall"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+)
+
+// exhaustiveCells is so few that searching them all costs no more than the call to a query node.
+const exhaustiveCells = 64
+
+// smallCollection is the most cells that a node searches whole in a few milliseconds.
+const smallCollection = 2048
+
+// searchPlan says how a search is to reach its recall. The zero value searches every region whole.
+type searchPlan struct {
+	nprobe      float64       // about how many cells the first round probes, or zero for all of them
+	calibration recall.Search // if nprobe is not zero
+	precise     bool          // the query nodes are to rank by raw vectors
+}
+
+// plan decides whether the search can be approximate, and if so the size of its first round.
+func (s *search) plan(target float64) {
+	s.searchPlan = searchPlan{}
+	q, cells := &s.request, s.view.atlas.Table.Cells()
+	if q.Mode != read.Nearest || byKey(q.Filter) || q.Metric != s.view.metric {
+		return
+	}
+	s.precise = target >= preciseTarget
+	if target < 1 && cells > exhaustiveCells {
+		kind := recall.Kind{Metric: q.Metric.String(), Filter: q.Filter.Shape(s.view.schema), Limit: q.Limit, Target: float32(target)}
+		s.calibration = s.calibrator.Begin(kind, cells)
+		s.nprobe = s.calibration.NProbe
+	}
+}
+
+// cellsIn returns about how many cells a query node must search for some parts.
+func (v *heldView) cellsIn(parts []part) (cells int) {
+	for i := range parts {
+		if p := &parts[i]; p.cells == nil && p.ifCheap == 0 {
+			_, whole := v.atlas.Locate(p.id)
+			cells += whole
+		} else {
+			cells += len(p.cells)
+		}
+	}
+	return cells
+}
+
+// tag returns the cell for each of rows, or nil if the view has none. It is worked
+// out once, here, and travels with the write to the other gateways and the indexer.
+// It is also nil if this gateway lacks some cells, since those who have them would believe its tags.
+func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
+	if v.atlas.Table.Cells() == 0 || v.LacksCells() || rows.Len() == 0 {
+		return nil
+	}
+	tags := make([]schema.Tag, rows.Len())
+	for i := range tags {
+		tags[i] = v.atlas.Tag(v.atlas.Table.Assign(rows.Row(i).Vector, rows.Keys[i].Hash()))
+	}
+	return tags
+}
+
+// LacksCells implements growing.PartialTagger. It holds while a region's centroids cannot be read, and the view does not mark it as damaged.
+func (v *heldView) LacksCells() bool { return len(v.atlas.Damaged) > 0 }
+
+// Retag implements growing.Tagger. A view has no cells when its collection is empty, or when
+// every region was clustered for another metric. No search of it probes a cell, so any tag will do.
+func (v *heldView) Retag(hint schema.Tag, vec []float32) schema.Tag {
+	_, found := v.atlas.Find(hint)
+	if found || v.atlas.Table.Cells() == 0 {
+		return hint
+	}
+	return v.atlas.Tag(v.atlas.Table.Nearest(vec))
+}
+
+// filed returns the rows of shard i's mirror, filed under this view's cells.
+func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
+	if !v.searched.Load() { // a store would have every search fight over the cache line
+		v.searched.Store(true)
+	}
+	cells := v.grown[i].Load()
+	if cells == nil || cells.Segment() != mirror {
+		old := cells
+		if cells = growing.NewCells(mirror, v.Frontier, v); !v.grown[i].CompareAndSwap(old, cells) {
+			return v.filed(i, mirror) // searches that race must share one, or each would file every row
+		}
+	}
+	return cells
+}
+
+// fileAhead files the growing rows that a search of the last view had to, before
+// any search can see this one. Rows whose regions were rewritten are routed again,
+// and every search would otherwise wait for that: up to half a second, each view.
+func (v *heldView) fileAhead(last *heldView) {
+	if v.atlas.Table.Cells() == 0 {
+		return
+	}
+	var shards panics.Group
+	for i := range v.grown {
+		if cells := last.grown[i].Load(); cells != nil {
+			file := func() error {
+				v.grown[i].Store(cells.Next(v.Frontier, v))
+				return nil
+			}
+			shards.Go(func() error { return cpu.Run(cpu.Handoff, file) })
+		}
+	}
+	_ = shards.Wait()
+}
+
+// parts groups probes by region.
+func (v *heldView) parts(probes []ivf.Probe) []part {
+	type group struct{ region, cells int32 }
+	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
+	var hints [1024]uint16 // where a region's group may be, plus one
+	for _, probe := range probes {
+		region := int32(probe.Region)
+		hint := &hints[uint(region)%uint(len(hints))]
+		i := int(*hint) - 1
+		if i >= 0 && groups[i].region != region {
+			i = slices.IndexFunc(groups, func(g group) bool { return g.region == region })
+		}
+		if i < 0 {
+			i, groups = len(groups), append(groups, group{region: region})
+		}
+		*hint = uint16(i%math.MaxUint16 + 1)
+		groups[i].cells++
+		which = append(which, int32(i))
+	}
+	parts, cells := make([]part, len(groups), len(groups)+len(v.strays)), make([]uint32, len(probes))
+	for i, g := range groups {
+		parts[i] = v.routed[g.region]
+		parts[i].cells, cells = cells[:0:g.cells], cells[g.cells:]
+	}
+	for i, probe := range probes {
+		p := &parts[which[i]]
+		p.cells, p.worth = append(p.cells, probe.Cell), p.worth+cellWorth(i, len(probes))
+	}
+	return parts
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/recall"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
+)
+
+func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
+	store := blob.NewMemory()
+	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
+	s.g.samples = make(chan sample, maxWaitingSamples)
+	for query := range uint64(100) {
+		s.keys(read.Request{Vector: shopData.Query(query), Limit: 10}, recall.Default)
+	}
+
+	frontier := s.view.Frontier
+	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxWaitingSamples)) {
+		search := search{
+			collection: s.collection, view: s.view, request: read.Request{Vector: shopData.Query(0), Limit: limit}, patience: slow.patience,
+			mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
+		}
+		_, err := search.answer(t.Context(), recall.Default)
+		must(t, err)
+	}
+
+	ctx, stop := context.WithCancel(t.Context())
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	defer stop()
+	sampler.Go(func() { s.g.takeSamples(ctx) })
+	waittest.Until(t, "both kinds to have estimates, and the view to be released", func() bool {
+		return len(s.calibrator.Estimates()) == 2 && s.view.readers.Load() == 0
+	})
+}
+
+// The gateway routes by centroids that are not those of the cells, so half of the rows lie where no route leads.
+func TestTheRecallMetricSeesRowsThatRoutingCannotReach(t *testing.T) {
+	store, misleading := blob.NewMemory(), blob.NewMemory()
+	v := writeShop(t, store)
+	for i, r := range v.Regions {
+		base, err := segment.OpenBase(t.Context(), store, r.File)
+		must(t, err)
+		if i%2 == 0 {
+			for j := range base.Centres {
+				base.Centres[j] += 100
+			}
+		}
+		must(t, segment.WriteBase(t.Context(), misleading, r.File, &segment.Region{Centres: base.Centres}))
+	}
+	serveShop(t, store, v, vector.L2)
+	// Each search has a gateway of its own, which has not yet learnt to probe more.
+	var truth, estimate float64
+	const searches = 30
+	for query := range uint64(searches) {
+		s := newGatewayFor(t, misleading, v, vector.L2)
+		request := read.Request{Vector: shopData.Query(query), Limit: 10}
+		got := s.keys(request, recall.Default)
+		request.Mode = read.Exact
+		want := s.keys(request, recall.Default)
+		truth += float64(len(slices.DeleteFunc(got, func(key int64) bool { return !slices.Contains(want, key) }))) / 10 / searches
+		estimate += s.calibrator.Estimates()[0].Recall / searches
+	}
+	if truth > 0.8 || math.Abs(truth-estimate) > 0.01 {
+		t.Errorf("the recall is %.3f, which should be poor, and is estimated at %.3f", truth, estimate)
+	}
+}

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+)
+
+// Popular queries ask five times the usual of a few nodes. One of several cores bears
+// that, and gains by the batching. One of a single core pays 220 to 370 µs for each
+// packet, and cannot. So gateways bound the packets that they send it, and make it
+// dearer to cover as its work grows. journal/thousand-nodes.md has the trials.
+
+const (
+	// packetGap is the time between packets, from all gateways together, that leaves a
+	// small node two thirds of its core. No call waits longer than longestGap for that.
+	// Both are half as long again for one with twice easyWork, which has little to spare.
+	packetGap, longestGap = 800 * time.Microsecond, 10 * time.Millisecond
+	// callWork is what a call costs a small node, counted in cells searched, and
+	// easyWork is how many of those a second double its price: about a third of a core.
+	callWork, easyWork = 150, 200_000
+	// A node's work is weighed this often, and each weighing counts for one part in
+	// weighings. At a few dozen calls a second, a shorter memory would be mostly noise.
+	weighEvery, weighings = 200 * time.Millisecond, 4
+	// So many calls in flight double the price of a large node, and of a small one.
+	longQueue, smallQueue = 128, 8
+	// localPrice is that of the query node in this process, which is asked without a message.
+	localPrice = 0.5
+)
+
+// price returns what it costs to ask p, as a multiple of an idle node. A little
+// chance spreads the reads among equals.
+func (p *peer) price() float64 {
+	queue := float64(p.inFlight.Load()) + rand.Float64()
+	if p.local {
+		return localPrice + queue/longQueue
+	}
+	if !p.small.Load() {
+		return 1 + queue/longQueue
+	}
+	strain := float64(p.workRate.Load()) / easyWork
+	return 1 + queue/smallQueue + strain*strain
+}
+
+// asked notes a call to p.
+func (p *peer) asked(parts []part) {
+	if p.inFlight.Add(1); p.small.Load() {
+		work := callWork
+		for i := range parts {
+			work += len(parts[i].cells)
+		}
+		p.work.Add(int64(work))
+	}
+}
+
+// spareSmallNodes keeps the prices of small nodes, and the spacing of their links, up to date.
+func (g *Gateway) spareSmallNodes(ctx context.Context, members func() []meta.Member) {
+	for last := time.Now(); wait.Sleep(ctx, weighEvery) == nil; {
+		now := time.Now()
+		g.weigh(members(), now.Sub(last))
+		last = now
+	}
+}
+
+// weigh takes in the work of a period. It supposes that the other gateways ask much the same.
+func (g *Gateway) weigh(members []meta.Member, period time.Duration) {
+	gateways := 0
+	for _, m := range members {
+		if m.Serves(meta.GatewayRole) {
+			gateways++
+		}
+	}
+	for _, m := range members {
+		if !m.Serves(meta.QueryRole) {
+			continue
+		}
+		p, small, gap := g.peers.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
+		if p.small.Store(small); small {
+			rate, old := int64(float64(gateways)*float64(p.work.Swap(0))/period.Seconds()), p.workRate.Load()
+			rate = old + (rate-old)/weighings
+			p.workRate.Store(rate)
+			if gap = min(time.Duration(gateways)*packetGap, longestGap); rate > 2*easyWork {
+				gap += gap / 2
+			}
+		}
+		if gap != p.gap {
+			p.gap = gap
+			g.Net.Space(m.Addr, transport.Fast, gap)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// coordinatorPatience outlasts the election of a new coordinator.
+	coordinatorPatience = 15 * time.Second
+	// upkeepPatience ends one call, so that a paused coordinator does not use up the rest.
+	upkeepPatience = 2 * time.Second
+)
+
+// Upkeep asks the coordinator to seal or compact, and reports how far it has got.
+func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorPatience)
+	defer cancel()
+	for {
+		state, err := g.askCoordinator(ctx, request)
+		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Closed(request.Collection) {
+			return state, err
+		}
+		if wait.Sleep(ctx, longestPause) != nil {
+			return state, failure.Unavailable.Errorf("the coordinator cannot be reached: %v", err)
+		}
+	}
+}
+
+func (g *Gateway) askCoordinator(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error) {
+	coordinator := g.Meta.Coordinator()
+	if coordinator == "" {
+		return protocol.UpkeepState{}, failure.Unavailable.Errorf("none has been elected")
+	}
+	ctx, cancel := context.WithTimeout(ctx, upkeepPatience)
+	defer cancel()
+	return protocol.Ask[protocol.UpkeepState](ctx, g.Net, coordinator, protocol.KindUpkeep, request)
+}
+
+// damageReportInterval is the pause between a gateway's reports of the same damage.
+const damageReportInterval = time.Second
+
+// keepReportingDamage has the coordinator replace the base files that the newest views' atlases
+// lack, until ctx ends. Meanwhile every search visits those regions whole.
+func (g *Gateway) keepReportingDamage(ctx context.Context) {
+	for wait.Sleep(ctx, damageReportInterval) == nil {
+		for id, c := range *g.open.Load() {
+			if held := c.views(); len(held) > 0 {
+				g.ReportDamage(ctx, id, held[0].atlas.Damaged)
+			}
+		}
+	}
+}
+
+// View returns the newest published view of a collection.
+func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
+	if _, err := g.collection(ctx, id); err != nil {
+		return nil, err
+	}
+	return g.State.Views(id).Latest(ctx)
+}
+
+// PendingRows returns how many rows were written or deleted above the frontier. If there are none,
+// it returns how many await compaction, so zero means that the index is in its final shape.
+// The two are not added, because under steady writes some compaction is always under way.
+func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	written, deleted, err := c.unsealedRows(ctx)
+	backlog := written + deleted
+	if backlog > 0 || err != nil {
+		return backlog, g.explain(id, err)
+	}
+	state, err := g.askCoordinator(ctx, protocol.Upkeep{Collection: id})
+	if err == nil {
+		return state.PendingRows, nil
+	}
+	// Clients describe an index when they connect, which must work without a coordinator.
+	// Any row that is not yet in a base file may be pending.
+	for _, r := range c.views()[0].Regions {
+		state.PendingRows += r.Added
+	}
+	return state.PendingRows, nil
+}
+
+// maxCountedBacklog is the most unsealed keys with which EstimateRows still counts. A count has every
+// query node look up every such key, which took 3.5 s of processor time at the full write rate.
+const maxCountedBacklog = 4096
+
+// EstimateRows returns how many rows a collection has, at a cost that a monitor can pay every few
+// seconds. It is exact unless many writes are unsealed. It then includes the rows that have been
+// deleted or replaced since their regions were last compacted.
+func (g *Gateway) EstimateRows(ctx context.Context, id catalog.ID) (int64, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	written, deleted, err := c.unsealedRows(ctx)
+	if err != nil {
+		return 0, g.explain(id, err)
+	}
+	if written+deleted > maxCountedBacklog {
+		return int64(written) + c.views()[0].StoredRows(), nil
+	}
+	answer, err := g.Read(ctx, id, Query{Requests: []read.Request{{Mode: read.Count}}})
+	if err != nil {
+		return 0, err
+	}
+	return answer.Results[0].Count, nil
+}
+
+// unsealedRows returns how many rows were written, and how many deleted, above the frontier.
+func (c *collection) unsealedRows(ctx context.Context) (written, deleted int, err error) {
+	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Eventually})
+	frontier := c.views()[0].Frontier
+	for _, shard := range at.Shards {
+		changes, _ := shard.Changes(frontier, max(frontier, at.Time)) // none if a newer view has sealed them
+		for _, change := range changes {
+			written, deleted = written+change.Rows.Len(), deleted+len(change.Deletes)
+		}
+	}
+	return written, deleted, err
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// Mutation is one call's write, which may span shards. Its rows must be valid.
+type Mutation struct {
+	Deletes []schema.Key
+	Rows    schema.Rows
+	// Confirm is for a delete by filter: see shardclient.Write.
+	Confirm bool
+	Retry   shardclient.Retry
+	// Restore marks a restore's own write, which an incomplete collection accepts.
+	Restore bool
+	// Repeats has the position of the last delete that a restore's own deletes repeat, if that is known.
+	Repeats []takedown.Position
+}
+
+// Write applies m and returns its timestamp, the highest if it spans shards.
+func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Timestamp, error) {
+	at, _, err := g.WriteIf(ctx, id, m, protocol.Condition{})
+	return at, err
+}
+
+// WriteIf is Write for only those keys of m that meet the condition. It also returns the others.
+func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (_ hlc.Timestamp, _ []schema.Key, err error) {
+	open := g.writableCollection
+	if m.Restore {
+		open = g.awaitCollection
+	}
+	c, err := open(ctx, id)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer c.recoverPanic("a write", &err)
+	failpoint.Panic("gateway/write", c.name)
+	if !m.Restore && c.def.Load().Metric != vector.Cosine { // A backup's rows were accepted once, and must not be lost.
+		for i := range m.Rows.Len() {
+			if err := schema.CheckMagnitude(m.Rows.Row(i).Vector); err != nil {
+				return 0, nil, failure.Invalid.Errorf("row %d: %w", i, err)
+			}
+		}
+	}
+	var positions []*takedown.Positions
+	if !m.Restore && len(m.Deletes)+m.Rows.Len() > 0 {
+		positions = c.relativePositions(ctx, len(m.Deletes) > 0)
+	} else if len(m.Deletes) > 0 {
+		positions = slices.Repeat([]*takedown.Positions{takedown.Replay(m.Repeats...)}, len(c.def.Load().Shards))
+	}
+	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
+	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
+	if m.Retry.CheckFirst && spansShards(parts) {
+		err = c.dryRun(ctx, parts, m.Retry)
+		if err != nil {
+			return 0, nil, g.explain(id, err)
+		}
+	}
+	for i := range parts {
+		parts[i].Tags = newest.tag(&parts[i].Rows)
+	}
+	at, skipped, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, Positions: positions, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
+	return at, skipped, g.explain(id, err)
+}
+
+// CheckInsert returns the error that the guard would give an insert of some keys, and writes nothing.
+func (g *Gateway) CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error {
+	c, err := g.writableCollection(ctx, id)
+	if err != nil {
+		return err
+	}
+	parts := make([]schema.Write, len(c.def.Load().Shards))
+	for _, key := range keys {
+		rows := &parts[key.Shard(len(parts))].Rows
+		rows.Keys = append(rows.Keys, key)
+	}
+	retry.DryRun, retry.Restored = true, c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
+	_, _, err = c.logs.Write(ctx, shardclient.Write{Parts: parts, Retry: retry})
+	return g.explain(id, err)
+}
+
+// conditionalKeyBytes ends one conditional delete. Those are not staged, so a leader judges and logs each in a single step.
+const conditionalKeyBytes = 1 << 20
+
+// ConditionalBatch returns how many of the keys the next conditional delete should take.
+func ConditionalBatch(keys []schema.Key) (n int) {
+	for bytes := 0; n < len(keys) && bytes < conditionalKeyBytes; n++ {
+		bytes += len(keys[n].Str)
+	}
+	return n
+}
+
+func spansShards(parts []schema.Write) bool {
+	written := 0
+	for i := range parts {
+		written += min(parts[i].Rows.Len()+len(parts[i].Deletes), 1)
+	}
+	return written > 1
+}
+
+// dryRunTimeout keeps a shard that has no leader from holding up the other shards' parts of a delete.
+const dryRunTimeout = 200 * time.Millisecond
+
+// dryRun returns an error if some shard says that its part would be superseded. Nothing depends
+// on a shard that does not answer, since each checks its part again when it comes to apply it.
+func (c *collection) dryRun(ctx context.Context, parts []schema.Write, retry shardclient.Retry) error {
+	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
+	defer cancel()
+	retry.DryRun = true
+	_, _, err := c.logs.Write(ctx, shardclient.Write{Parts: slices.Clone(parts), Retry: retry})
+	if errors.Is(err, shardclient.ErrSuperseded) {
+		return err
+	}
+	return nil
+}
+
+// split returns each shard's part of m.
+func split(m Mutation, shards int) []schema.Write {
+	if shards == 1 {
+		return []schema.Write{{Deletes: m.Deletes, Rows: m.Rows}}
+	}
+	writes := make([]schema.Write, shards)
+	for _, key := range m.Deletes {
+		w := &writes[key.Shard(shards)]
+		w.Deletes = append(w.Deletes, key)
+	}
+	for i, key := range m.Rows.Keys {
+		writes[key.Shard(shards)].Rows.Append(m.Rows.Row(i))
+	}
+	return writes
+}
+
+// Now returns a timestamp at or after every write acknowledged so far.
+func (g *Gateway) Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error) {
+	c, err := g.collection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+	return at.Time, g.explain(id, err)
+}

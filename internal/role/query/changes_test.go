@@ -1,0 +1,107 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+)
+
+// Bug 54: every count sent, and looked up, every unsealed key again.
+func TestNamedChangesAreFetchedOnceAndHideTheirRows(t *testing.T) {
+	h := start(t, 1, schema.Int64, vector.L2)
+	h.publish(h.seal(h.draft()))
+	w := h.seal(h.draft())
+	h.publish(w)
+
+	const changes = 40
+	var runs []protocol.KeyRun
+	for i := range changes {
+		run := protocol.KeyRun{Time: w.Frontier + hlc.Timestamp(1+i), Deleted: h.rand.IntN(2) == 0}
+		for range keySpace / changes {
+			run.Keys = append(run.Keys, h.key(h.rand.IntN(keySpace)))
+		}
+		runs = append(runs, run)
+	}
+	var pages atomic.Int64
+	h.node.Net.Serve(protocol.KindChangedKeys, 1, func(_ context.Context, body []byte) ([]byte, error) {
+		var ask protocol.AskChangedKeys
+		if err := codec.Unmarshal(body, &ask); err != nil || ask.Mirror != 7 {
+			return nil, failure.NotServed.Errorf("no such mirror")
+		}
+		pages.Add(1)
+		run := runs[ask.From.Through-w.Frontier]
+		return codec.Marshal(&protocol.ChangedKeys{Runs: []protocol.KeyRun{run}, Next: protocol.KeyPosition{Through: run.Time}}), nil
+	})
+
+	for i := range 200 {
+		masked := read.Changes{Mirror: 7, Snapshot: runs[h.rand.IntN(changes)].Time, Through: runs[h.rand.IntN(changes)].Time}
+		q := h.randomRequest(read.Mode(i) % (read.Count + 1))
+		q.Exclude = nil
+		listed := q
+		for _, run := range runs {
+			if run.Time <= masked.Through && (run.Deleted || run.Time <= masked.Snapshot) {
+				listed.Exclude = append(listed.Exclude, run.Keys...)
+			}
+		}
+		q.Masked = []read.Changes{masked}
+		for _, request := range []read.Request{q, listed} {
+			got, err := h.read(w, w.owned(), request)
+			h.must(err)
+			if err := compare(&listed, got, h.matching(w, w.owned(), &listed)); err != nil {
+				t.Fatalf("mode %d with %+v: %v", q.Mode, request.Masked, err)
+			}
+		}
+	}
+	if n := pages.Load(); n == 0 || n > changes {
+		t.Errorf("%d pages were fetched for %d changes", n, changes)
+	}
+
+	_, err := h.read(w, w.owned(), read.Request{Mode: read.Count, Masked: []read.Changes{{Mirror: 8, Through: w.Frontier + 1}}})
+	if !errors.Is(err, failure.Unavailable) {
+		t.Errorf("with changes that cannot be fetched: got %v", err)
+	}
+}
+
+// Bug 157: each view had a whole backlog fetched again, even a view that changed no row.
+func TestAViewWithTheSameRowsFetchesNoChangesAgain(t *testing.T) {
+	h := start(t, 1, schema.Int64, vector.L2)
+	h.publish(h.seal(h.draft()))
+	w := h.seal(h.draft())
+	h.publish(w)
+	run := protocol.KeyRun{Time: w.Frontier + 1<<40, Deleted: true}
+	for i := range keySpace / 2 {
+		run.Keys = append(run.Keys, h.key(i))
+	}
+	var pages atomic.Int64
+	h.node.Net.Serve(protocol.KindChangedKeys, 1, func(context.Context, []byte) ([]byte, error) {
+		pages.Add(1)
+		return codec.Marshal(&protocol.ChangedKeys{Runs: []protocol.KeyRun{run}, Next: protocol.KeyPosition{Through: run.Time}}), nil
+	})
+	count := func(wantPages int64) {
+		t.Helper()
+		masked := []read.Changes{{Mirror: 7, Snapshot: run.Time, Through: run.Time}}
+		got, err := h.read(w, w.owned(), read.Request{Mode: read.Count, Masked: masked})
+		h.must(err)
+		listed := read.Request{Mode: read.Count, Exclude: run.Keys}
+		h.must(compare(&listed, got, h.matching(w, w.owned(), &listed)))
+		if n := pages.Load(); n != wantPages {
+			t.Fatalf("%d pages have been fetched, want %d", n, wantPages)
+		}
+	}
+	count(1)
+	w = h.draft()
+	h.publish(w)
+	count(1)
+	w = h.seal(h.draft())
+	h.publish(w)
+	count(2)
+}

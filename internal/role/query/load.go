@@ -1,0 +1,197 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/role/query/sealed"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// maxLoads is how many batches of regions may be loading: enough that a seal's
+	// few rows need not wait for a move or a compaction.
+	maxLoads = 8
+	// loadPatience gives up on an object store that has stopped answering.
+	loadPatience = 5 * time.Minute
+	// catchUpRounds is how often a load turns to a newer view. Each round is shorter.
+	catchUpRounds = 4
+)
+
+// startLoad loads the wanted regions that are missing, or encoded for an earlier
+// metric, as one batch that shares a pass over the deltas. The caller holds f.mu.
+func (f *follower) startLoad(ctx context.Context, wanted map[string]view.Region) {
+	if f.loads == maxLoads {
+		return
+	}
+	var batch []view.Region
+	for file, r := range wanted {
+		if have := f.regions[file]; (have == nil || !have.Suits(f.metric)) && !f.loading[file] {
+			f.loading[file], batch = true, append(batch, r)
+		}
+	}
+	if len(batch) > 0 {
+		f.loads++
+		metric := f.metric
+		f.chores.Go(func() { f.load(ctx, batch, metric) })
+	}
+}
+
+// load runs beside the follower's goroutine, and hands it regions that are nearly
+// current, so that the regions already in service never wait for new ones.
+func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.Metric) {
+	defer f.recoverPanic("loading a region")
+	regions := make([]*sealed.Region, len(batch))
+	var group errgroup.Group
+	group.SetLimit(f.parallelism)
+	for i := range batch {
+		group.Go(func() (err error) {
+			defer f.recoverPanic("loading a region")
+			if regions[i], err = f.loadBase(ctx, &batch[i], metric); err == nil {
+				f.shelf.Index(regions[i])
+			}
+			f.noteDamage(err) // The group keeps only its first error.
+			return err
+		})
+	}
+	err := group.Wait()
+	regions = slices.DeleteFunc(regions, func(r *sealed.Region) bool { return r == nil })
+	f.catchUp(ctx, regions)
+	f.mu.Lock()
+	f.loaded = append(f.loaded, regions...)
+	f.mu.Unlock()
+	f.wake.Raise()
+	if err != nil && ctx.Err() == nil {
+		f.log.Warn("cannot load a region", "error", err)
+		f.countFailure("load", err)
+		_ = wait.Sleep(ctx, retryPause(f.loadFailures.Add(1)))
+	} else {
+		f.loadFailures.Store(0)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range batch {
+		delete(f.loading, r.File)
+	}
+	f.loads--
+	f.wake.Raise()
+}
+
+func (f *follower) countFailure(step string, err error) {
+	f.metrics.failures.WithLabelValues(step).Inc()
+	if step != "store" && !errors.Is(err, failure.NotFound) { // A region that was compacted on its way here is no fault.
+		f.loadFailure.Store(&storeFailure{err, time.Now()})
+	}
+	f.noteDamage(err)
+}
+
+func (f *follower) noteDamage(err error) {
+	for _, file := range segment.DamagedFiles(err) {
+		f.damagedFiles.Store(file, true)
+	}
+}
+
+// takeDamagedFiles returns the damaged files that the follower has met since the last call.
+func (f *follower) takeDamagedFiles() (files []string) {
+	for file := range f.damagedFiles.Range {
+		f.damagedFiles.Delete(file)
+		files = append(files, file.(string))
+	}
+	return files
+}
+
+// maxFailureText bounds an error that joins those of many deltas.
+const maxFailureText = 300
+
+// recentFailure says why the follower may lack part of a view, or returns "".
+func (f *follower) recentFailure() string {
+	last := f.loadFailure.Load()
+	if last == nil || time.Since(last.at) > 2*retryAfter<<maxRetryDoublings {
+		return ""
+	}
+	text, _, _ := strings.Cut(last.err.Error(), "\n")
+	return text[:min(len(text), maxFailureText)]
+}
+
+// catchUp ignores errors: the follower's goroutine will try again, and report them.
+func (f *follower) catchUp(ctx context.Context, regions []*sealed.Region) {
+	ctx, cancel := context.WithTimeout(ctx, loadPatience)
+	defer cancel()
+	defer f.recoverPanic("loading a region") // The caller must still hand over the regions, to be freed.
+	var reached *view.View
+	for range catchUpRounds {
+		f.mu.Lock()
+		published := f.published
+		f.mu.Unlock()
+		if published == reached {
+			return
+		}
+		_ = f.advance(ctx, regions, published, published)
+		reached = published
+	}
+}
+
+func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	failpoint.Panic("query/load", f.name)
+	if err := failpoint.Hit("query/load"); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadPatience)
+	defer cancel()
+	start := time.Now()
+	r, err := f.obtain(ctx, spec, metric)
+	if err == nil {
+		f.metrics.loadSeconds.Add(time.Since(start).Seconds())
+		f.metrics.loadedRows.Add(float64(spec.Rows))
+	}
+	return r, err
+}
+
+// obtain borrows a region or reads it from the store, whichever is cheaper. One that is
+// merely moving is borrowed if the coordinator has named lenders, and can wait for them:
+// were a thousand nodes to turn to the store, it would serve nobody. The exception is a loan
+// that lacks vectors which this node needs, since only the store has those.
+func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	f.mu.Lock()
+	published, moving := f.published, f.preloads[spec.File].moving != 0
+	f.mu.Unlock()
+	namesake := published.Region(spec.ID)
+	switch listed := namesake != nil && namesake.File == spec.File; {
+	case moving && !listed:
+		return nil, failure.NotFound.Errorf("region %d has been compacted", spec.ID)
+	case moving && len(spec.Owners) > 0:
+		r, err := f.borrow(ctx, *spec, published, metric)
+		if !errors.Is(err, sealed.ErrNeedsVectors) {
+			return r, err
+		}
+	case listed && published.WorthBorrowing(spec, f.dim):
+		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
+			return r, nil
+		}
+	}
+	return f.shelf.Load(ctx, spec, metric)
+}
+
+// adopt takes in the regions that have been loaded. The caller holds f.mu.
+func (f *follower) adopt(now time.Time) {
+	for _, r := range f.loaded {
+		if old := f.regions[r.File()]; old != nil {
+			f.discarded = append(f.discarded, old)
+		}
+		f.regions[r.File()] = r
+		if pre, ok := f.preloads[r.File()]; ok {
+			f.preloads[r.File()] = preload{pre.region, pre.moving, now.Add(preloadKeep)}
+		}
+	}
+	f.loaded = nil
+}

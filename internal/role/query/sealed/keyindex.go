@@ -1,0 +1,177 @@
+package sealed
+
+import (
+	"sync"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+)
+
+// slot numbers a region on its shelf, from 1. It is free again once the region is closed.
+type slot uint16
+
+// place is a slot and a row.
+type place uint64
+
+// An entry of the key index is 24 bits of hash, a slot and a row.
+const (
+	maxSlots  = 1 << 16
+	rowBits   = 24
+	maxRows   = 1 << rowBits
+	placeBits = 16 + rowBits
+	tagBits   = 64 - placeBits
+)
+
+func placeOf(s slot, row uint32) place { return place(s)<<rowBits | place(row) }
+
+func (p place) slot() slot { return slot(p >> rowBits) }
+
+func (p place) row() uint32 { return uint32(p % maxRows) }
+
+// keyIndex finds the rows that may have a key, in all of a shelf's regions at once,
+// so a changed key costs one probe however many regions there are. It lists dead
+// rows too, since an older view may show them. It holds no keys: the caller
+// compares them. It is many small tables, so that resizing one is quick.
+type keyIndex struct{ tables [256]keyTable }
+
+// keyTable is open-addressed with linear probing, and keeps enough of each hash to
+// resize without visiting a region.
+type keyTable struct {
+	mu      sync.Mutex // guards the fields below
+	entries []uint64   // zero is empty
+	used    int
+}
+
+// A table's load, in percent, stays between these bounds and is reset to the
+// middle one: about 11 bytes a row, and a miss reads two or three cache lines.
+const minLoad, freshLoad, maxLoad = 62, 74, 85
+
+// lock returns the key's table, locked, and its hash as an entry holds it.
+func (x *keyIndex) lock(key schema.Key) (t *keyTable, tag uint64) {
+	hash := key.SeededHash()
+	t = &x.tables[uint8(hash)]
+	t.mu.Lock()
+	return t, tagOf(hash)
+}
+
+func tagOf(hash uint64) uint64 { return hash >> 8 << placeBits }
+
+// keysAhead is how many keys' cache misses are made to overlap.
+const keysAhead = 32
+
+// expect starts to fetch the entries of up to keysAhead keys, which are about to be added
+// or removed.
+func (x *keyIndex) expect(n int, key func(i int) schema.Key) {
+	for i := range n {
+		t, tag := x.lock(key(i))
+		if run := t.entries[t.home(tag):]; len(run) > 0 {
+			kernel.Prefetch(run[:min(len(run), 9)]) // two cache lines
+		}
+		t.mu.Unlock()
+	}
+}
+
+func (x *keyIndex) add(key schema.Key, p place) {
+	t, tag := x.lock(key)
+	defer t.mu.Unlock()
+	if t.used++; 100*t.used > maxLoad*len(t.entries) {
+		t.resize()
+	}
+	t.put(tag | uint64(p))
+}
+
+// find appends to buf the places that may hold key.
+func (x *keyIndex) find(key schema.Key, buf []place) []place {
+	t, tag := x.lock(key)
+	defer t.mu.Unlock()
+	return t.find(tag, buf)
+}
+
+func (t *keyTable) find(tag uint64, buf []place) []place {
+	if t.used == 0 {
+		return buf
+	}
+	for i := t.home(tag); t.entries[i] != 0; i = t.next(i) {
+		if p := t.entries[i] ^ tag; p>>placeBits == 0 {
+			buf = append(buf, place(p))
+		}
+	}
+	return buf
+}
+
+func (x *keyIndex) remove(key schema.Key, p place) {
+	t, tag := x.lock(key)
+	defer t.mu.Unlock()
+	hole := t.home(tag)
+	for ; t.entries[hole] != tag|uint64(p); hole = t.next(hole) {
+		if t.entries[hole] == 0 {
+			panic("sealed: the key index has lost " + key.String())
+		}
+	}
+	for i := t.next(hole); t.entries[i] != 0; i = t.next(i) {
+		if t.distance(t.home(t.entries[i]), i) >= t.distance(hole, i) {
+			t.entries[hole], hole = t.entries[i], i
+		}
+	}
+	t.entries[hole] = 0
+	if t.used--; 100*t.used < minLoad*len(t.entries) && 8*len(t.entries) >= pageSize {
+		t.resize()
+	}
+}
+
+func (x *keyIndex) bytes() (n int64) {
+	for i := range x.tables {
+		t := &x.tables[i]
+		t.mu.Lock()
+		n += 8 * int64(len(t.entries))
+		t.mu.Unlock()
+	}
+	return n
+}
+
+func (x *keyIndex) clear() {
+	for i := range x.tables {
+		t := &x.tables[i]
+		t.mu.Lock()
+		release(t.entries)
+		t.entries, t.used = nil, 0
+		t.mu.Unlock()
+	}
+}
+
+func (t *keyTable) home(entry uint64) int {
+	return int(entry >> placeBits * uint64(len(t.entries)) >> tagBits)
+}
+
+func (t *keyTable) next(i int) int {
+	if i++; i < len(t.entries) {
+		return i
+	}
+	return 0
+}
+
+func (t *keyTable) distance(from, to int) int {
+	if to < from {
+		to += len(t.entries)
+	}
+	return to - from
+}
+
+func (t *keyTable) put(entry uint64) {
+	i := t.home(entry)
+	for t.entries[i] != 0 {
+		i = t.next(i)
+	}
+	t.entries[i] = entry
+}
+
+func (t *keyTable) resize() {
+	old := t.entries
+	t.entries = allocate[uint64](100*t.used/freshLoad + 8)
+	for _, entry := range old {
+		if entry != 0 {
+			t.put(entry)
+		}
+	}
+	release(old)
+}

@@ -1,0 +1,318 @@
+package sealed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/index/rabitq"
+)
+
+var (
+	// ErrSlow is how a quick Reader turns down a read that would hold it for long.
+	ErrSlow = errors.New("the read needs a patient reader")
+	// ErrBadDisk means that a read has just found a region Damaged: its local file, or in a loan its codes.
+	ErrBadDisk = errors.New("the local copy of a region is damaged")
+)
+
+// A quick Reader looks up, and fetches from disk, about a millisecond's worth.
+const (
+	quickKeys    = 4096
+	quickFetches = 256
+)
+
+// quickWork is the most work, as a filter.Meter counts it, that a quick Reader gives a filter.
+const quickWork = 1 << 23
+
+// Reader answers reads, one at a time, and reuses its memory. The zero value is a
+// quick one.
+type Reader struct {
+	// Patient says that the Reader takes reads of any length, and makes way for
+	// other goroutines as it goes.
+	Patient bool
+	// Interrupt, if set, is called by a Patient Reader between pieces of work. If it
+	// returns an error, the read ends with it.
+	Interrupt func() error
+	// WaitForStore, if set, is given each of a Patient Reader's fetches from the object store to run,
+	// so that the caller can lend the read's share of the processors to another meanwhile.
+	WaitForStore func(fetch func() error) error
+	// Deadline, if set, is when the client stops waiting. A fetch that would probably miss it is refused.
+	Deadline time.Time
+
+	ctx      context.Context // of the read in hand
+	meter    filter.Meter
+	shelf    *Shelf
+	snapshot *Snapshot
+	stored   storedVectors
+	q        *read.Request
+	pacer    pacer
+	sources  []*source // the first asked of them are the regions of the read in hand
+	asked    int
+	bySlot   []*source
+	parts    []*part // see open
+	top      read.Top
+	count    int64
+	fetches  int
+	complete []uint32 // see read.Result
+
+	searcher  rabitq.Searcher
+	scanned   []*source // in the order that the searcher was given them
+	original  rabitq.ReadOriginal
+	cells     []uint32 // 0, 1, 2 and so on
+	named     bitmap   // of cells
+	filtering filtering
+	readAhead readAheadQueue
+	places    []place
+	rows      []uint32
+	floats    []float32
+
+	exactSearch exactSearch
+	candidates  bitmap // of a Scan, in one region
+}
+
+// source is a region as one read sees it.
+type source struct {
+	*part
+	cells   []uint32 // to search; none means all
+	ifCheap uint32   // see protocol.RegionCells
+	codes   *codes   // pinned, if the read has needed them
+	visible bitmap   // the live rows, less those excluded
+	private bool     // visible is a copy
+	hidden  int      // how many live rows are excluded
+	shows   func(row uint32) bool
+	matches func(row uint32) bool // shows, and passes the filter
+	indexes
+}
+
+// Read answers m from a snapshot of the view that m names. The result is valid
+// until the next Read, and only while the snapshot is.
+func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
+	q := &m.Request
+	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
+	r.filtering.matches, r.complete = 0, r.complete[:0]
+	r.top.Reset(max(q.Limit, 1))
+	r.ctx, r.snapshot, r.stored = ctx, snap, storedVectors{}
+	if r.meter.Pause == nil {
+		r.meter.Pause = r.pause
+	}
+	r.meter.Reset()
+	if r.Patient {
+		r.pacer = r.shelf.host.newPacer()
+	} else {
+		r.shelf.host.noteSearch()
+	}
+	defer r.forget()
+	if err := r.open(snap, m.Regions); err != nil {
+		return read.Result{}, err
+	}
+	switch {
+	case r.q.Ranked() && len(q.Vector) != r.shelf.schema.Dim:
+		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
+	case q.Mode != read.Count && q.Limit == 0:
+		return read.Result{}, nil
+	case !r.Patient && (len(q.Exclude) > quickKeys || len(q.Masked) > 0 || q.Filter.Costly()):
+		return read.Result{}, ErrSlow
+	}
+	if err := cmp.Or(r.gather(), r.meter.Err()); err != nil {
+		return read.Result{}, err
+	}
+	if err := r.scoreRefined(); err != nil {
+		return read.Result{}, err
+	}
+	if err := r.scoreStored(); err != nil {
+		return read.Result{}, err
+	}
+	hits := r.top.Hits()
+	if err := r.fillVectors(hits); err != nil {
+		return read.Result{}, err
+	}
+	return read.Result{Hits: hits, Count: r.count, Complete: r.complete}, nil
+}
+
+// Fetches returns how many times the last Read went to the local disk.
+func (r *Reader) Fetches() int { return r.fetches }
+
+func (r *Reader) open(snap *Snapshot, regions []protocol.RegionCells) error {
+	r.parts = snap.lookUp(r.parts[:0], regions)
+	defer clear(r.parts)
+	for i, asked := range regions {
+		id, p := asked.ID, r.parts[i]
+		if !p.servable() {
+			return notLoaded(id)
+		}
+		if inSlot(r.bySlot, p.region.slot) != nil {
+			return failure.Invalid.Errorf("region %d is asked for twice", id)
+		}
+		if r.asked == len(r.sources) {
+			s := &source{}
+			s.shows = func(row uint32) bool { return s.visible.has(row) }
+			s.matches = func(row uint32) bool {
+				r.filtering.matches++
+				return s.visible.has(row) && r.passes(s, row)
+			}
+			r.sources = append(r.sources, s)
+		}
+		s := r.sources[r.asked]
+		s.part, s.cells, s.ifCheap, s.visible, s.private, s.hidden = p, asked.Cells, asked.IfCheap, p.live, false, 0
+		r.bySlot = setSlot(r.bySlot, p.region.slot, s)
+		r.asked++
+	}
+	return nil
+}
+
+func (r *Reader) forget() {
+	for _, s := range r.sources[:r.asked] {
+		if s.codes != nil {
+			s.codes.unpin()
+			s.forget()
+		}
+		r.bySlot[s.region.slot], s.part, s.visible, s.codes = nil, nil, nil, nil
+	}
+	r.asked, r.q, r.ctx = 0, nil, nil
+	r.readAhead.reset()
+	r.snapshot, r.stored = nil, storedVectors{count: r.stored.count}
+}
+
+// pause is the meter's Pause. It decides whether the read goes on.
+func (r *Reader) pause() error {
+	if r.Patient {
+		r.pacer.pause()
+	} else if r.meter.Work() > quickWork {
+		return ErrSlow
+	}
+	if err := r.ctx.Err(); err != nil || r.Interrupt == nil {
+		return err
+	}
+	return r.Interrupt()
+}
+
+// checkEvery lets a loop over keys or rows be interrupted, now and then.
+func (r *Reader) checkEvery(i int) error {
+	if i%quickKeys == quickKeys-1 {
+		return r.meter.Check()
+	}
+	return nil
+}
+
+func (r *Reader) step() {
+	if r.Patient {
+		r.pacer.step()
+	}
+}
+
+// gather takes the cheapest way to the answer.
+func (r *Reader) gather() error {
+	if err := r.exclude(); err != nil {
+		return err
+	}
+	if r.q.Mode == read.Count && r.q.Filter == nil {
+		r.countAll()
+		return nil
+	}
+	if keys, limited, _ := r.q.Filter.Keys(); limited {
+		return r.lookUp(keys)
+	}
+	if r.q.Mode == read.Nearest {
+		return r.nearest()
+	}
+	if r.q.Mode == read.Exact { // It uses no scalar index, so that it can serve as a check on them.
+		return r.exact()
+	}
+	if r.q.Mode == read.Scan {
+		return r.lowest()
+	}
+	return r.scanSifted()
+}
+
+// locate returns the visible row with that key, or a nil source.
+func (r *Reader) locate(key schema.Key) (*source, uint32) {
+	r.step()
+	r.places = r.shelf.keys.find(key, r.places[:0])
+	for _, p := range r.places {
+		if s := inSlot(r.bySlot, p.slot()); s != nil && s.visible.has(p.row()) && s.columns.key(p.row()) == key {
+			return s, p.row()
+		}
+	}
+	return nil, 0
+}
+
+func (r *Reader) countAll() {
+	for _, s := range r.sources[:r.asked] {
+		r.count += int64(s.count - s.hidden)
+	}
+}
+
+// exclude hides the rows that the request knows to be stale.
+func (r *Reader) exclude() error {
+	for keys := range slices.Chunk(r.q.Exclude, keysAhead) {
+		r.shelf.keys.expect(len(keys), func(i int) schema.Key { return keys[i] })
+		for _, key := range keys {
+			if s, row := r.locate(key); s != nil {
+				s.hide(row)
+			}
+		}
+	}
+	return r.excludeMasked()
+}
+
+// hide takes a visible row out of the read.
+func (s *source) hide(row uint32) {
+	if !s.private {
+		s.visible, s.private = slices.Clone(s.visible), true
+	}
+	s.visible.remove(row)
+	s.hidden++
+}
+
+func (r *Reader) passes(s *source, row uint32) bool {
+	r.step()
+	if r.q.Filter == nil {
+		return true
+	}
+	key, attrs := s.columns.row(row)
+	return r.meter.Match(r.q.Filter, key, attrs)
+}
+
+// offer takes a row that is visible and passes the filter, and a hit that has its distances.
+func (r *Reader) offer(s *source, row uint32, hit read.Hit) {
+	if r.q.Mode == read.Count {
+		r.count++
+	} else if r.top.Admits(hit.Distance) && r.q.Floor.Admits(hit.Distance) {
+		if r.q.WantAttrs {
+			hit.Key, hit.Attrs = s.columns.row(row)
+		} else {
+			hit.Key = s.columns.key(row)
+		}
+		r.top.Offer(hit)
+	}
+}
+
+func (r *Reader) fillVectors(hits []read.Hit) error {
+	if !r.q.WantVector {
+		return nil
+	}
+	for i := range hits {
+		r.expectVector(r.locate(hits[i].Key))
+	}
+	if !r.Patient && len(r.stored.expected) > 0 {
+		return ErrNeedsStore
+	}
+	for i := range hits {
+		if err := r.checkEvery(i); err != nil {
+			return err
+		}
+		vec, err := r.vector(r.locate(hits[i].Key))
+		if err != nil {
+			return err
+		}
+		hits[i].Vector = slices.Clone(vec)
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package sealed
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/rabitq"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// Region is a loaded base file, with the rows that deltas have added since. It is
+// known by its file, because rival views may give one ID to different regions.
+// One goroutine at a time may advance it, while any number read its snapshots.
+type Region struct {
+	shelf      *Shelf
+	slot       slot
+	file       string
+	copy       uint64 // random, and never zero: see protocol.Bookmark
+	normalized bool
+	metric     vector.Metric // of the codes
+	codes      atomic.Pointer[codes]
+	originals  *originals
+	probes     atomic.Uint64
+	damaged    atomic.Bool
+	buried     int // dead rows that its files have, and that it was lent without
+
+	columns        columns
+	ranked         ranksByOperand // the first rows, for the scalar indexes that Index has yet to finish
+	shed           int            // rows that have no codes any more
+	probesAtRepack uint64         // what probes was when the codes were last repacked
+	spent          []*codes       // replaced, but perhaps still being searched; oldest first
+	// settled is the newest version that every view to come descends from.
+	settled *version
+	// tentative are later versions, oldest first, for views that may never be published.
+	tentative []*version
+}
+
+// Load reads a region's base file, and encodes it for the collection's metric. The
+// region is then at its Base, and the caller must close it.
+func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
+	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
+	if err != nil {
+		return nil, err
+	}
+	dim := s.schema.Dim
+	if len(base.Centres)%dim != 0 {
+		return nil, &segment.DamageError{File: spec.File, Cause: fmt.Errorf("its centroids are not of dimension %d", dim)}
+	}
+	index := rabitq.New(encoding(spec.Normalized, metric), dim, base.Centres)
+	return s.load(ctx, spec, spec.Base, index, func(add addRows) error {
+		return base.Stream(ctx, func(b *segment.Block, first segment.Origin) error {
+			return add(newRows{Block: b, origins: first.Run(b)})
+		})
+	})
+}
+
+// addRows adds some rows to a region that is being loaded.
+type addRows func(newRows) error
+
+// load makes a region of an empty index, and of the rows that were live at a time.
+func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, index *rabitq.Index, rows func(addRows) error) (*Region, error) {
+	r, err := s.newRegion(spec, index)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if r.settled == nil { // The load has failed or panicked.
+			r.Close()
+		}
+	}()
+	a := appender{pacer: s.host.newPacer()}
+	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
+		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
+	}
+	err = rows(func(b newRows) error {
+		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
+		defer func() { <-s.host.loaders }()
+		defer a.ration(time.Now(), 4*(len(b.Vectors)+len(b.encoded)))
+		return a.append(ctx, r, b)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.settled = &version{through: at}
+	r.settled.show(0, r.columns)
+	s.steps.Add(1)
+	return r, nil
+}
+
+func (s *Shelf) newRegion(spec *view.Region, index *rabitq.Index) (*Region, error) {
+	slot, err := s.takeSlot()
+	if err != nil {
+		return nil, err
+	}
+	originals, err := createOriginals(s.host.newPath(), s.schema.Dim)
+	if err != nil {
+		s.returnSlot(slot)
+		return nil, err
+	}
+	r := &Region{
+		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: index.Metric(), originals: originals,
+		columns: newColumns(s.schema), copy: rand.Uint64() | 1,
+	}
+	r.codes.Store(&codes{Index: index})
+	return r, nil
+}
+
+// encoding returns the metric for a region's codes. That is the collection's own,
+// unless the cells were drawn for another: then searches are exact until compaction.
+func encoding(normalized bool, metric vector.Metric) vector.Metric {
+	switch {
+	case normalized:
+		return vector.Cosine
+	case metric == vector.Cosine:
+		return vector.L2
+	}
+	return metric
+}
+
+// Suits reports whether loading the region again for that metric would gain nothing.
+func (r *Region) Suits(metric vector.Metric) bool { return r.metric == encoding(r.normalized, metric) }
+
+// File returns the name of the region's base file.
+func (r *Region) File() string { return r.file }
+
+// Damaged reports whether a read has found the region's local file or codes bad. Such a
+// region refuses every read, and must be loaded afresh.
+func (r *Region) Damaged() bool { return r.damaged.Load() }
+
+func (r *Region) damage(err error) error {
+	r.damaged.Store(true)
+	return failure.NotServed.Errorf("%w: %w", ErrBadDisk, err)
+}
+
+// Bytes returns the memory that the region holds. It must not race with Advance.
+func (r *Region) Bytes() int64 {
+	c := r.codes.Load()
+	return c.Bytes() + c.scalarBytes + r.columns.bytes()
+}
+
+// Close frees the region at once, so no snapshot that has it may still be read.
+func (r *Region) Close() {
+	pacer := r.shelf.host.newUpkeepPacer()
+	for row := range r.columns.rows {
+		if row%keysAhead == 0 {
+			r.shelf.keys.expect(int(min(keysAhead, r.columns.rows-row)), func(i int) schema.Key { return r.columns.key(row + uint32(i)) })
+		}
+		r.shelf.keys.remove(r.columns.key(row), placeOf(r.slot, row))
+		pacer.step()
+	}
+	r.free()
+	r.shelf.returnSlot(r.slot)
+}
+
+func (r *Region) free() {
+	for _, c := range r.spent {
+		c.close()
+	}
+	r.codes.Load().close()
+	r.columns.free()
+	r.originals.remove()
+	r.shelf.addCached(-r.originals.cachedBytes)
+}

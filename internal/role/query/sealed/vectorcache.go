@@ -1,0 +1,83 @@
+package sealed
+
+import (
+	"math"
+
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// This file decides which float32 vectors a node keeps on its disk. It keeps all that it has room for, because a
+// read that needs any other fails while the object store is down. Beyond a collection's view.AssuredVectorBytes
+// they take only space that the disk can spare, and give it back when the disk fills.
+
+// NoLimit is the Host.VectorCache that leaves the disk as the only limit.
+const NoLimit = math.MaxInt64 / 4
+
+// SetOwned tells the shelf which regions the published view gives this node.
+func (s *Shelf) SetOwned(regions []view.Region) {
+	s.ownedBytes.Store(s.recordBytes((&view.View{Regions: regions}).StoredRows()))
+}
+
+// recordBytes returns how much of the cache some rows take.
+func (s *Shelf) recordBytes(rows int64) int64 { return 4 * rows * int64(s.schema.Dim+trailerLen) }
+
+// roomUnder returns how many more bytes the shelf may cache under a limit. If the owned regions fit,
+// a second copy of them does not count: a compaction's output is loaded while its input still serves.
+func (s *Shelf) roomUnder(limit int64) int64 {
+	if owned := s.ownedBytes.Load(); owned <= limit {
+		limit += owned
+	}
+	return limit - s.cachedBytes.Load()
+}
+
+// spareDisk returns the free space beyond twice what inserts must leave, so that caching vectors never makes the disk nearly full.
+func (h *Host) spareDisk() int64 {
+	space := h.MeasureDisk()
+	return space.ForInserts() - space.Reserve()
+}
+
+// hasRoom reports whether the shelf may cache some more bytes. The vectors of all collections together
+// leave a third of their size spare, for compaction and for the other roles that share the disk.
+func (s *Shelf) hasRoom(bytes int64) bool {
+	if bytes > s.roomUnder(s.host.VectorCache) {
+		return false
+	}
+	return bytes <= s.roomUnder(view.AssuredVectorBytes) || s.host.spareDisk()-bytes >= (s.host.cachedBytes.Load()+bytes)/3
+}
+
+// overflows reports whether the shelf should give up some of the vectors that it has cached.
+func (s *Shelf) overflows() bool {
+	return s.roomUnder(s.host.VectorCache) < 0 || s.roomUnder(view.AssuredVectorBytes) < 0 && s.host.spareDisk() < 0
+}
+
+func (s *Shelf) addCached(bytes int64) {
+	s.cachedBytes.Add(bytes)
+	s.host.cachedBytes.Add(bytes)
+}
+
+// HasAllVectors reports whether no read of the region needs the object store.
+func (r *Region) HasAllVectors() bool { return r.originals.firstRefined.Load() == math.MaxUint32 }
+
+// ToReload returns one of the regions that should be loaded afresh, or nil. Either it lacks vectors for which there
+// is room now, or it has vectors for which there is none. Nothing is given up while freeing is true, which says
+// that other regions are about to release their room. If watch is true, the answer depends on the disk's free
+// space, and the caller should ask again soon. It must not race with Advance.
+func (s *Shelf) ToReload(regions []*Region, freeing bool) (reload *Region, watch bool) {
+	var largest, smallestLacking *Region
+	for _, r := range regions {
+		if r.originals.cachedBytes > 0 && (largest == nil || r.originals.cachedBytes > largest.originals.cachedBytes) {
+			largest = r
+		}
+		if !r.HasAllVectors() && (smallestLacking == nil || r.columns.rows < smallestLacking.columns.rows) {
+			smallestLacking = r
+		}
+	}
+	watch = s.roomUnder(view.AssuredVectorBytes) < 0 || smallestLacking != nil && s.host.VectorCache > view.AssuredVectorBytes
+	if !freeing && s.overflows() {
+		return largest, watch
+	}
+	if smallestLacking != nil && s.hasRoom(s.recordBytes(int64(smallestLacking.columns.rows+uint32(smallestLacking.buried)))) {
+		return smallestLacking, watch
+	}
+	return nil, watch
+}

@@ -1,0 +1,157 @@
+package stream
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/role/stream/shard"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+const (
+	// maxCalls bounds the calls of each kind that are served at once.
+	maxCalls = 256
+	// catchUpWait is how long a call waits for a replica to reach its interval.
+	// A follower hears of an idle tick well within it.
+	catchUpWait = 400 * time.Millisecond
+)
+
+func (s *Server) runner(id catalog.ShardID) (*runner, error) {
+	if r := s.all()[id]; r != nil {
+		return r, nil
+	}
+	return nil, failure.NotServed.Errorf("%s has no replica of shard %d of collection %d", s.Name, id.Index, id.Collection)
+}
+
+// holding returns the replica's segment, if it serves and has reached t.
+func (r *runner) holding(t hlc.Timestamp) (*growing.Segment, error) {
+	last := r.report()
+	if !last.serving {
+		return nil, failure.NotServed.Errorf("shard %s on %s has not caught up", r.name, r.server.Name)
+	}
+	if _, newest := last.segment.Bounds(); newest < t {
+		return nil, failure.NotServed.Errorf("shard %s on %s has reached %v, not %v", r.name, r.server.Name, newest, t)
+	}
+	return last.segment, nil
+}
+
+// await is holding, after a short wait if need be.
+func (r *runner) await(ctx context.Context, t hlc.Timestamp) (*growing.Segment, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	for {
+		stepped := r.nextStep()
+		held, err := r.holding(t)
+		if err == nil || !r.report().serving {
+			return held, err
+		}
+		select {
+		case <-stepped:
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.Backlog, error) {
+	r, err := s.runner(ask.Shard)
+	if err != nil {
+		return protocol.Backlog{}, err
+	}
+	held, err := r.holding(ask.After)
+	if err != nil {
+		return protocol.Backlog{}, err
+	}
+	backlog, err := shard.Backlog(held, ask)
+	last := r.report()
+	backlog.Leader = last.leader
+	backlog.Crowded = shard.Crowded(held, r.maxBacklog()) || last.refusal != shard.NotRefusing
+	return backlog, err
+}
+
+func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, err error) {
+	r, err := s.runner(seal.Shard)
+	if err != nil {
+		return none, err
+	}
+	defer s.Panics.Recover(r.collection, "a seal", &err)
+	r.offer(1, func(replica *shard.Replica, _ shard.Now) { replica.TickTo(seal.Through) })
+	held, err := r.await(ctx, seal.Through)
+	if err != nil {
+		return none, err
+	}
+	changes, err := held.Changes(seal.After, seal.Through)
+	if err != nil {
+		return none, err
+	}
+	if err := failpoint.Hit("seal/before"); err != nil {
+		return none, err
+	}
+	var writes panics.Group
+	sealed := takedown.Interval{After: seal.After, Through: seal.Through}
+	repeated, add := hlc.Timestamp(r.lastSealThrough.Swap(uint64(seal.Through))) > seal.After, takedown.Record.AddSealed
+	if repeated {
+		add = takedown.Record.AddRemainder
+	}
+	def := s.State.Catalog().Get(r.id.Collection)
+	if def != nil && def.HasRelatives() {
+		writes.Go(func() error {
+			return add(takedown.NewWriteRecord(s.Store, uint64(def.ID)), ctx, r.id.Index, sealed, writtenKeys(changes))
+		})
+	}
+	writes.Go(func() error {
+		return add(takedown.NewRecord(s.Store, uint64(r.id.Collection)), blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
+	})
+	writes.Go(func() error { return r.recordLastWrites(ctx, seal, changes, repeated) })
+	writes.Go(func() error {
+		return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
+	})
+	if err := writes.Wait(); err != nil {
+		return none, err
+	}
+	return none, failpoint.Hit("seal/after")
+}
+
+// recordLastWrites adds a seal's changes to the record of last writes.
+func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, changes []*growing.Change, repeated bool) error {
+	err := r.lastWrites.AddSealed(ctx, seal.After, seal.Through, changes)
+	if repeated {
+		_ = r.lastWrites.RemoveEarlierAttempts(ctx, seal.After) // If this fails, the next attempt or merge removes them.
+	}
+	return err
+}
+
+func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
+	for _, c := range changes {
+		for _, key := range c.Rows.Keys {
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
+		}
+	}
+	return entries
+}
+
+// takedowns lists every delete, even one that a later insert hides from the seal file.
+func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
+	deletes := 0
+	for _, c := range changes {
+		deletes += len(c.Deletes)
+	}
+	entries = slices.Grow(entries, deletes)
+	for _, c := range changes {
+		for _, key := range c.Deletes {
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
+		}
+	}
+	return entries
+}

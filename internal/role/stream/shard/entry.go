@@ -1,0 +1,209 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/raftlog"
+	records "github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+const (
+	// format begins every entry and snapshot, since both outlive the program.
+	format = 1
+	// revokingFormat begins instead an entry that revokes leases. It lists them before
+	// its writes, so that they can be read without those.
+	revokingFormat = 2
+	// positionsFormat is revokingFormat followed by the positions of each write. It begins an entry in which some write has any.
+	positionsFormat = 3
+	// upgradeFormat has the layout of positionsFormat. It begins the entries that a leader proposes until one such has committed.
+	upgradeFormat = 4
+	// callsFormat begins a snapshot that lists the fingerprints of calls apart from the tombstones.
+	callsFormat = 2
+	// formerWritesFormat is callsFormat followed by the snapshot's formerWrites.
+	formerWritesFormat = 3
+)
+
+// earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
+// Until commit 624ed7e, entries and snapshots gained fields without a new version.
+const earlierLayout = "the log has versions 1 and 2 as builds before 624ed7e wrote them, and this program reads them " +
+	"only as 624ed7e and later builds write them; export the collection with the build that wrote it, and import it with this one"
+
+// CheckVersion reads the snapshot and the first and last entries of a log that has just been opened. A log of another
+// version can thus be refused before its replica applies anything, or writes to its files.
+func CheckVersion(log *raftlog.Replica) error {
+	if base := log.Base(); len(base.Data) > 0 {
+		r := codec.NewReader(base.Data)
+		new(memory).Decode(r)
+		if base.Data[0] == format {
+			r.Explain(earlierLayout)
+		}
+		if err := r.Finish(); err != nil {
+			return fmt.Errorf("its snapshot at index %d: %w", base.Index, err)
+		}
+	}
+	entries := slices.DeleteFunc(log.Unapplied(), func(e raftlog.Entry) bool { return len(e.Data) == 0 })
+	if len(entries) == 0 {
+		return nil
+	}
+	for _, e := range []raftlog.Entry{entries[0], entries[len(entries)-1]} {
+		if err := codec.Unmarshal(e.Data, new(entry)); err != nil {
+			return fmt.Errorf("its entry at index %d: %w", e.Index, err)
+		}
+	}
+	return nil
+}
+
+// entry is what a leader puts in the log in one round. With nothing but a time,
+// it is a tick.
+type entry struct {
+	time         hlc.Timestamp // after the last entry's, and at or after every write's
+	floor        hlc.Timestamp // if not zero, the log may lack sealed writes up to this time; see Force
+	wall         hlc.Timestamp // the leader's wall clock, by which clients' retry IDs expire
+	writes       []write
+	joined, left []protocol.Holder
+	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
+	chunk        chunk             // of a write that a later entry may apply
+	epoch        catalog.Epoch     // raises the log's, if it is higher
+	upgrades     bool              // no earlier build wrote this entry or any later one; see formerWrites
+}
+
+// write is a change, with what later attempts are checked against.
+type write struct {
+	growing.Change
+	id     [16]byte
+	expiry hlc.Timestamp
+	sent   hlc.Timestamp // see protocol.Attempt; in the write that ends a delete by filter, its protocol.GuardFlags.Began
+	// skipped lists the keys that failed the write's condition. The Change lacks them.
+	skipped      []schema.Key
+	clientExpiry bool   // see protocol.Attempt
+	fingerprint  uint64 // see protocol.Guard, and twinBit
+	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest, skipped rows included
+}
+
+// follows reports whether the entry's times rise from t.
+func (e *entry) follows(t hlc.Timestamp) bool {
+	last := t
+	for i := range e.writes {
+		if e.writes[i].Time <= last {
+			return false
+		}
+		last = e.writes[i].Time
+	}
+	return e.time > t && e.time >= last
+}
+
+// Encode implements codec.Encoder.
+func (e *entry) Encode(w *codec.Writer) {
+	hasPositions := e.upgrades || slices.ContainsFunc(e.writes, func(x write) bool { return x.Positions != nil })
+	switch {
+	case e.upgrades:
+		w.Byte(upgradeFormat)
+		encodeHolders(w, e.revoked)
+	case hasPositions:
+		w.Byte(positionsFormat)
+		encodeHolders(w, e.revoked)
+	case len(e.revoked) == 0:
+		w.Byte(format)
+	default:
+		w.Byte(revokingFormat)
+		encodeHolders(w, e.revoked)
+	}
+	w.Uint64(uint64(e.time))
+	w.Uint(uint64(e.floor))
+	w.Int(int64(e.time - e.wall))
+	w.Count(len(e.writes))
+	for i := range e.writes {
+		x := &e.writes[i]
+		w.Buf = append(w.Buf, x.id[:]...)
+		w.Uint64(uint64(x.expiry))
+		w.Uint(uint64(x.sent))
+		schema.EncodeKeys(w, x.skipped)
+		w.Bool(x.clientExpiry)
+		w.Uint(x.fingerprint)
+		w.Bool(x.staged)
+		if x.staged {
+			w.Uint64(uint64(x.Time))
+		} else {
+			x.Change.Encode(w)
+		}
+	}
+	encodeHolders(w, e.joined)
+	encodeHolders(w, e.left)
+	e.chunk.Encode(w)
+	w.Uint(uint64(e.epoch))
+	for i := 0; hasPositions && i < len(e.writes); i++ {
+		e.writes[i].Positions.Encode(w)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (e *entry) Decode(r *codec.Reader) {
+	version := e.decodeHead(r)
+	if r.Err() != nil {
+		return
+	}
+	defer r.Explain(earlierLayout)
+	e.floor = hlc.Timestamp(r.Uint())
+	e.wall = e.time - hlc.Timestamp(r.Int())
+	e.writes = make([]write, r.Count(34))
+	var decoder schema.WriteDecoder
+	for i := range e.writes {
+		x := &e.writes[i]
+		copy(x.id[:], r.Take(len(x.id)))
+		x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
+		x.skipped = schema.DecodeKeys(r)
+		x.clientExpiry, x.fingerprint, x.staged = r.Bool(), r.Uint(), r.Bool()
+		if x.staged {
+			x.Time = hlc.Timestamp(r.Uint64())
+		} else {
+			x.DecodeWith(r, &decoder)
+		}
+	}
+	e.joined, e.left = decodeHolders(r), decodeHolders(r)
+	e.chunk.Decode(r)
+	e.epoch = catalog.Epoch(r.Uint())
+	for i := 0; version >= positionsFormat && i < len(e.writes); i++ {
+		e.writes[i].Positions = records.DecodePositions(r)
+	}
+}
+
+// decodeHead reads the entry's revocations and its time, and returns its format.
+func (e *entry) decodeHead(r *codec.Reader) byte {
+	version := decodeFormat(r, upgradeFormat)
+	e.upgrades = version == upgradeFormat
+	if version >= revokingFormat {
+		e.revoked = decodeHolders(r)
+	}
+	e.time = hlc.Timestamp(r.Uint64())
+	return version
+}
+
+func decodeFormat(r *codec.Reader, newest byte) byte {
+	v := r.Byte()
+	if v < format || v > newest {
+		r.Fail(fmt.Sprintf("the log's entry has version %d, and this program reads only up to %d", v, newest))
+	}
+	return v
+}
+
+func encodeHolders(w *codec.Writer, holders []protocol.Holder) {
+	w.Count(len(holders))
+	for _, h := range holders {
+		w.Uint64(uint64(h))
+	}
+}
+
+func decodeHolders(r *codec.Reader) []protocol.Holder {
+	holders := make([]protocol.Holder, r.Count(8))
+	for i := range holders {
+		holders[i] = protocol.Holder(r.Uint64())
+	}
+	return holders
+}

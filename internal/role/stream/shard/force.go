@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+)
+
+// Inspect describes all that the replica holds. One that has just restarted has applied none of it.
+func (r *Replica) Inspect() protocol.Inspection {
+	in := protocol.Inspection{Log: r.Log.Report(), Certain: r.newest, Newest: r.newest}
+	for _, held := range r.Log.Unapplied() {
+		if len(held.Data) == 0 {
+			continue
+		}
+		var e entry
+		if held.Index <= in.Log.Commit {
+			e.decodeHead(codec.NewReader(held.Data))
+			in.Certain, in.Newest = e.time, e.time
+			continue
+		}
+		r.must(held.Index, codec.Unmarshal(held.Data, &e))
+		in.Newest = e.time
+		for i := range e.writes {
+			in.Unconfirmed = append(in.Unconfirmed, e.writes[i].Time)
+		}
+	}
+	return in
+}
+
+// Force makes this replica the shard's only member. The entry that repeats the lost deletes, and
+// moves the log's time past the lost writes, reaches the disk in the same write as that decision.
+func (r *Replica) Force(order *protocol.Force) error {
+	in := r.Inspect()
+	if in.Log.Leading || !in.Log.SameLog(order.Inspected) {
+		return failure.Unavailable.Errorf("the log on %s has changed since it was inspected", r.Self)
+	}
+	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed}
+	// Each delete keeps its positions, so that a restore still orders it before the later writes to related collections.
+	runs := slices.Concat([]protocol.DeleteRun{{}}, order.Runs, []protocol.DeleteRun{{First: len(order.Deletes)}})
+	for i, run := range runs[:len(runs)-1] {
+		if keys := order.Deletes[run.First:runs[i+1].First]; len(keys) > 0 {
+			if len(e.writes) > 0 {
+				e.time++
+			}
+			e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: keys}, Positions: run.Positions}})
+		}
+	}
+	_, err := r.Log.Force(order.LogEpoch, codec.Marshal(&e))
+	return err
+}

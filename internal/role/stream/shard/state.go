@@ -1,0 +1,239 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/raftlog"
+)
+
+// state is what every replica makes of the log.
+type state struct {
+	memory
+	segment *growing.Segment
+	// ids indexes retries, and gives each write's time. Every replica keeps it, so an election builds nothing.
+	ids map[[16]byte]hlc.Timestamp
+	// marks are the entries after which the log may be trimmed: all that it still holds,
+	// except those that leave a write staged, since a snapshot does not hold its chunks.
+	marks    []mark
+	unmarked int // bytes of the entries after the last mark
+	// staged has the chunks so far of the write that is being staged, or is nil. A Builder's memory is not
+	// zeroed first, so its pages are faulted in a chunk at a time, and not all in one step of the replica.
+	staged *strings.Builder
+	// stagedKeys takes the place of staged while that write is a delete.
+	stagedKeys []schema.Key
+	// loggedWall is the wall clock of the leader that proposed the last entry.
+	loggedWall hlc.Timestamp
+
+	// revocations are all those after recalled, by rising time. No snapshot has them: a
+	// replica that starts from one vouches only for later leases.
+	revocations []revocation
+	recalled    hlc.Timestamp
+}
+
+// mark is where an entry lies, in the log and in time.
+type mark struct {
+	index uint64
+	time  hlc.Timestamp
+	size  int
+}
+
+// memory is what the log knows besides its writes, and is what a Raft snapshot
+// holds.
+type memory struct {
+	newest hlc.Timestamp
+	// floor is set in a snapshot: there is no write in (floor, newest].
+	floor   hlc.Timestamp
+	holders []protocol.Holder
+	retries []retry // by rising time
+	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
+	forgottenExpiry hlc.Timestamp
+	recentWrites
+	gaps   gaps
+	epoch  catalog.Epoch
+	former formerWrites
+}
+
+// formerWrites describes the writes that an earlier build may have logged. Commit 624ed7e gave them other
+// fingerprints or none, so neither the table of calls nor the durable record recognises their retries.
+type formerWrites struct {
+	last  hlc.Timestamp // the time of that build's last entry, or zero
+	ended bool          // the log has an entry in upgradeFormat, so no more can follow
+}
+
+// note takes the next entry in the log.
+func (f *formerWrites) note(e *entry) {
+	f.ended = f.ended || e.upgrades
+	if !f.ended { // A tick counts too, since the retry of an insert with auto IDs may come to a shard that its first attempt did not.
+		f.last = max(f.last, e.time)
+	}
+}
+
+// retry says that the write with some ID has been applied.
+type retry struct {
+	id           [16]byte
+	time, expiry hlc.Timestamp
+	skipped      []schema.Key // see write.skipped
+	clientExpiry bool         // see protocol.Attempt
+}
+
+// deleteSent returns a time at or before the sending of the write's deletes, by
+// the log's clock and by the client's too. A client whose clock is slow can thus
+// always put back what it has just deleted.
+func (w *write) deleteSent() hlc.Timestamp {
+	if w.sent == 0 {
+		return w.Time
+	}
+	return min(w.Time, w.sent)
+}
+
+func (s *state) apply(committed raftlog.Entry) error {
+	if len(committed.Data) > 0 {
+		var e entry
+		// The log keeps the entry for as long as the segment keeps its rows, so they share the vectors.
+		if err := codec.UnmarshalInPlace(committed.Data, &e); err != nil {
+			return err
+		}
+		if !e.follows(s.newest) {
+			return fmt.Errorf("the entry at %v is out of order after %v", e.time, s.newest)
+		}
+		if err := s.unstage(&e); err != nil {
+			return err
+		}
+		s.applyEntry(&e)
+	}
+	s.unmarked += len(committed.Data)
+	if !s.Staging() {
+		s.marks = append(s.marks, mark{committed.Index, s.newest, s.unmarked})
+		s.unmarked = 0
+	}
+	return nil
+}
+
+func (s *state) applyEntry(e *entry) {
+	first := e.time
+	if len(e.writes) > 0 {
+		first = e.writes[0].Time
+	}
+	s.noteGap(first)
+	s.former.note(e)
+	if s.newest == 0 {
+		s.began = e.time
+	}
+	for i := range e.writes {
+		w := &e.writes[i]
+		w.Call = w.fingerprint &^ twinBit
+		s.segment.Append(&w.Change)
+		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
+		s.ids[w.id] = w.Time
+		s.recentWrites.record(w)
+	}
+	s.newest, s.loggedWall, s.epoch = e.time, e.wall, max(s.epoch, e.epoch)
+	s.segment.Advance(e.time)
+	if e.floor != 0 {
+		s.segment.Trim(e.floor)
+		s.recentWrites.forgetAll(e.time) // The log may lack deletes too.
+	}
+	for _, h := range e.revoked {
+		s.revocations = append(s.revocations, revocation{h, e.time})
+	}
+	for _, h := range e.joined {
+		if !slices.Contains(s.holders, h) {
+			s.holders = append(s.holders, h)
+		}
+	}
+	s.holders = slices.DeleteFunc(s.holders, func(h protocol.Holder) bool { return slices.Contains(e.left, h) })
+}
+
+// asOf returns the memory of the entry at t, an earlier time with no write in
+// (floor, t]. Its holders and former writes are today's: replaying the entries after t brings them
+// back to today's, and a replica leads only once it has.
+func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
+	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
+	cut := *m
+	cut.newest, cut.floor, cut.retries, cut.recentWrites = t, min(floor, t), m.retries[:retries], m.recentWrites.asOf(t)
+	cut.gaps = m.gaps.asOf(t)
+	return &cut
+}
+
+// after orders times for a search that finds the first one later than t.
+func after(time, t hlc.Timestamp) int {
+	if time > t {
+		return 1
+	}
+	return -1
+}
+
+func (s *state) restore(snapshot []byte) (err error) {
+	*s = state{}
+	if len(snapshot) > 0 {
+		err = codec.Unmarshal(snapshot, &s.memory)
+	}
+	s.ids = make(map[[16]byte]hlc.Timestamp, len(s.retries))
+	for _, x := range s.retries {
+		s.ids[x.id] = x.time
+	}
+	s.segment, s.recalled = growing.New(s.memory.floor), s.newest
+	s.segment.Advance(s.newest)
+	return err
+}
+
+// Encode implements codec.Encoder.
+func (m *memory) Encode(w *codec.Writer) {
+	w.Byte(formerWritesFormat)
+	w.Uint(uint64(m.epoch))
+	w.Uint64(uint64(m.newest))
+	w.Uint64(uint64(m.floor))
+	encodeHolders(w, m.holders)
+	w.Count(len(m.retries))
+	for _, x := range m.retries {
+		w.Buf = append(w.Buf, x.id[:]...)
+		w.Uint64(uint64(x.time))
+		w.Uint64(uint64(x.expiry))
+		schema.EncodeKeys(w, x.skipped)
+		w.Bool(x.clientExpiry)
+	}
+	w.Uint64(uint64(m.forgottenExpiry))
+	m.tombstones.Encode(w)
+	m.calls.Encode(w)
+	w.Uint64(uint64(m.began))
+	m.gaps.Encode(w)
+	w.Uint(uint64(m.former.last))
+	w.Bool(m.former.ended)
+}
+
+// Decode implements codec.Decoder.
+func (m *memory) Decode(r *codec.Reader) {
+	version := decodeFormat(r, formerWritesFormat)
+	m.epoch = catalog.Epoch(r.Uint())
+	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
+	m.retries = make([]retry, r.Count(32))
+	for i := range m.retries {
+		x := &m.retries[i]
+		copy(x.id[:], r.Take(len(x.id)))
+		x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
+		x.skipped, x.clientExpiry = schema.DecodeKeys(r), r.Bool()
+	}
+	m.forgottenExpiry = hlc.Timestamp(r.Uint64())
+	m.tombstones.Decode(r)
+	m.inserts.forgetAll(m.newest)
+	if version < callsFormat {
+		m.calls.forgetAll(m.newest)
+		return
+	}
+	m.calls.Decode(r)
+	m.began = hlc.Timestamp(r.Uint64())
+	m.gaps.Decode(r)
+	if version < formerWritesFormat {
+		m.former.ended = true // The builds that wrote this version had the present fingerprints.
+		return
+	}
+	m.former = formerWrites{hlc.Timestamp(r.Uint()), r.Bool()}
+}

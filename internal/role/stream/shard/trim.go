@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+)
+
+const (
+	// tidyEvery is the pause between searches for what can be forgotten.
+	tidyEvery = time.Second
+	// idleTrimEvery is how often a log with little in it is trimmed all the same.
+	idleTrimEvery = 30 * time.Second
+	// With less room than tightRoom, it is trimmed every tightTrimEvery. A file is removed only
+	// by the trim after the one that ends it, and the largest insert must not wait long for that.
+	tightRoom, tightTrimEvery = 128 << 20, 2 * time.Second
+	// largeSnapshot is the size from which making one shows in the latency of writes.
+	largeSnapshot = 1 << 20
+	// keptEntries are left untrimmed, so that a follower a moment behind needs no snapshot.
+	keptEntries = 16
+)
+
+// trimmed describes the last snapshot that this replica made.
+type trimmed struct {
+	at   time.Duration
+	size int
+}
+
+// worthFreeing returns how much log must go to pay for another snapshot. At full load
+// one is megabytes of retry IDs, and making it holds up the replica for 10 to 20 ms.
+func (t trimmed) worthFreeing() int {
+	if t.size > largeSnapshot {
+		return 10 * t.size
+	}
+	return max(2*t.size, 4<<10)
+}
+
+// SetFloor says that a published view holds every write at or below t. They need
+// no grace here: a gateway that still uses an older view has its own copy.
+func (r *Replica) SetFloor(t hlc.Timestamp) {
+	r.floor = max(r.floor, t)
+	r.segment.Trim(r.floor)
+}
+
+// tidy forgets what nobody can need again.
+func (r *Replica) tidy(now Now) {
+	if now.Elapsed < r.tidied+tidyEvery {
+		return
+	}
+	r.tidied = now.Elapsed
+	r.segment.Trim(r.floor) // A replica that was behind may have caught up.
+	r.forget()
+	r.forgetRevocations()
+	r.trimLog(now)
+}
+
+func (r *Replica) forget() {
+	if r.loggedWall != 0 && r.forgottenExpiry > r.loggedWall.Add(maxRetryLife) {
+		r.forgottenExpiry = 0 // See leader.expired.
+	}
+	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
+		expired := x.expiry < r.newest
+		if x.clientExpiry {
+			expired = x.expiry < r.loggedWall
+		}
+		if expired && x.clientExpiry {
+			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
+		}
+		if expired && r.ids[x.id] == x.time {
+			delete(r.ids, x.id)
+		}
+		return expired
+	})
+	r.recentWrites.expire(r.newest)
+}
+
+// trimLog drops the entries before the first write above the floor, once that
+// frees more than the snapshot costs.
+func (r *Replica) trimLog(now Now) {
+	floor, needed := r.firstNeeded()
+	n, freed, kept := 0, 0, keptEntries
+	if r.Log.Status().DiskError != nil {
+		kept = 0 // The disk may be full, and then no more entries will come to push these out.
+	}
+	for ; n < len(r.marks)-kept && r.marks[n].time < needed; n++ {
+		freed += r.marks[n].size
+	}
+	every := idleTrimEvery
+	if r.room < tightRoom {
+		every = tightTrimEvery
+	}
+	if n == 0 || freed < r.trimmed.worthFreeing() && now.Elapsed < r.trimmed.at+every {
+		return
+	}
+	last := r.marks[n-1]
+	snapshot := codec.Marshal(r.asOf(floor, last.time))
+	r.Observer.Trimming(last.index)
+	r.Log.Trim(last.index, snapshot)
+	r.marks, r.trimmed = slices.Delete(r.marks, 0, n), trimmed{now.Elapsed, len(snapshot)}
+}
+
+// firstNeeded returns the segment's floor and the time of its first write.
+func (r *Replica) firstNeeded() (floor, needed hlc.Timestamp) {
+	floor, newest := r.segment.Bounds()
+	if changes, _ := r.segment.Changes(floor, newest); len(changes) > 0 {
+		return floor, changes[0].Time
+	}
+	return floor, hlc.Max
+}

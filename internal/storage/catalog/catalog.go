@@ -1,0 +1,240 @@
+// Package catalog lists the collections: their schemas, and which stream nodes
+// hold their shards.
+//
+// Invariant: a catalog is immutable, and version n+1 is published by
+// put-if-absent in the object store by whoever has read version n.
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+)
+
+// ID identifies a collection. It is the version of the catalog that created the
+// collection, and so is never used again.
+type ID uint64
+
+// Epoch counts the changes to a collection that clients can observe. The shards' logs hold it
+// too, which is how a gateway learns that its copy of the catalog is out of date.
+type Epoch uint64
+
+// DropEpoch is the last epoch. A collection has it from the start of its drop until every
+// shard's log has committed it, and only then leaves the catalog.
+const DropEpoch Epoch = math.MaxUint64
+
+// Catalog is one version of the list. Version 0 is empty.
+type Catalog struct {
+	Version     uint64
+	Collections []*Collection // by rising ID
+	// Drained are the nodes that an operator wants to hold nothing.
+	Drained []transport.Addr
+	// FailedDisks are the stream nodes that last reported that they cannot write their logs.
+	FailedDisks []transport.Addr
+	// Drops are the latest calls to drop a collection, oldest first, whether or not there was one.
+	Drops []Drop
+	// ForgottenDrops is the low-water mark of Drops: it lists every drop after this version.
+	ForgottenDrops uint64
+	// NextAutoID is the lowest auto ID that no gateway has reserved, or 0 before the first reservation.
+	NextAutoID int64
+}
+
+// Collection is one collection's definition.
+type Collection struct {
+	ID     ID
+	Name   string
+	Schema schema.Schema
+	Epoch  Epoch `json:",omitempty"`
+	// ChangedIn is the version of the catalog that last raised Epoch, other than for a drop, or else zero.
+	ChangedIn uint64 `json:",omitempty"`
+	// FormerKeys has the other names that the key had in the collections of this name whose drops were listed when it was created.
+	FormerKeys []string `json:",omitempty"`
+	// Metric is L2 until the first index on the vector field sets it.
+	Metric vector.Metric
+	// Indexed names the fields whose scalar indexes are made before a filter needs them.
+	// That spares a field's first searches a scan: on a busy cluster of 11M rows, a filter that one row in 10,007
+	// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. None is named by default, since each
+	// takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
+	// journal/filter-layout.md.
+	Indexed []string `json:",omitempty"`
+	Shards  []Shard
+	// Notes holds what the public API must remember and repeat to clients, such
+	// as index names, and how far its auto IDs have got.
+	Notes map[string]string `json:",omitempty"`
+	// Origin is set if the collection was restored from a backup.
+	Origin *Origin `json:",omitempty"`
+	// Copied says that some collection in this cluster has this one as its root.
+	Copied bool `json:",omitempty"`
+}
+
+// Origin links a restored collection to the others that may hold the same rows.
+type Origin struct {
+	// Root is the collection that the rows were first written to, however many
+	// backups and restores ago.
+	Root GlobalID
+	// Parent is the collection whose backup was restored, and BackupTime is that backup's. Older programs set neither.
+	Parent     GlobalID      `json:",omitempty"`
+	BackupTime hlc.Timestamp `json:",omitempty"`
+	// Phase says how far the restore has got.
+	Phase RestorePhase `json:",omitempty"`
+	// Opened is the time in this collection's logs when the restore finished.
+	// Earlier deletes were replayed by the restore, and not sent by a client.
+	Opened hlc.Timestamp `json:",omitempty"`
+	// Replayed says, for each related collection, up to when its deletes are reflected here.
+	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	// Drops has the DroppedAt of each collection for which Replayed has hlc.Max. That entry holds only while that drop does.
+	Drops map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	// Follows says how far some related collections' logs had got before this one was created.
+	// It lists only those whose deletes until then are not all reflected here.
+	Follows map[ID]hlc.Timestamp `json:",omitempty"`
+	// Namesakes is what the restore found out about the earlier collections of this name.
+	// It is nil if an older program made the restore.
+	Namesakes *Namesakes `json:",omitempty"`
+	// CatchUp is set from the opening until the deletes that were made before it are known to have been applied.
+	CatchUp *CatchUp `json:",omitempty"`
+}
+
+// CatchUp is what any gateway needs in order to replay the deletes that a restored collection may lack as it opens.
+// The write that opens it can take any length of time, so only a replay that begins afterwards is sure to have them all.
+type CatchUp struct {
+	// Cluster, ID and Name are those of the collection that was backed up.
+	Cluster string
+	ID      ID
+	Name    string
+	// Positions says up to when each related collection's deletes had been applied before the opening.
+	Positions map[GlobalID]hlc.Timestamp
+	// No delete later than Until is replayed.
+	Until hlc.Timestamp
+}
+
+// Namesakes describes the collections that had a restored collection's name and root before it.
+// It outlasts their records of deletes, which a name that is restored every night would otherwise need for ever.
+type Namesakes struct {
+	// WithDeletes lists those whose records a later restore needs. Each of the others has no delete on
+	// record, and the operator has accepted any gap in that record.
+	WithDeletes []ID `json:",omitempty"`
+}
+
+// RestorePhase is a step in restoring a collection. The steps are loading, opening and done.
+//
+// A client that is told that a collection is still being restored may conclude that the deletes
+// acknowledged until then, in the original, will hold in the copy. The restore's last replay of
+// deletes therefore begins only when no client can be told so any more. If a call has waited too long
+// for the opening, its gateway returns the restore to loading before it gives that refusal.
+type RestorePhase string
+
+const (
+	// RestoreLoading means that gateways refuse every read and write but the restore's own.
+	RestoreLoading RestorePhase = "loading"
+	// RestoreOpening means that the last deletes are being replayed, and that clients' calls wait.
+	RestoreOpening RestorePhase = "opening"
+	// RestoreDone means that the collection is open. Reads still wait for its Origin.CatchUp, if it has one.
+	RestoreDone RestorePhase = ""
+)
+
+// GlobalID identifies a collection among those of all clusters.
+type GlobalID string
+
+// In returns the global ID of the collection that has this ID in a cluster.
+func (id ID) In(cluster string) GlobalID { return GlobalID(fmt.Sprintf("%s/%d", cluster, id)) }
+
+// Root returns the collection that c's rows were first written to, given the cluster that c is in.
+func (c *Collection) Root(cluster string) GlobalID {
+	if c.Origin != nil {
+		return c.Origin.Root
+	}
+	return c.ID.In(cluster)
+}
+
+// HasRelatives reports whether a restore links c to another collection, in which case its writes are recorded.
+func (c *Collection) HasRelatives() bool { return c.Copied || c.Origin != nil }
+
+// RestoredFromElsewhere reports whether c may have been restored from a backup of a cluster other than the one that it is in.
+func (c *Collection) RestoredFromElsewhere(cluster string) bool {
+	return c.Origin != nil && !strings.HasPrefix(string(c.Origin.Parent), cluster+"/")
+}
+
+// Restoring reports whether a restore into c is running, or was interrupted.
+func (c *Collection) Restoring() bool { return c.Origin != nil && c.Origin.Phase != RestoreDone }
+
+// CatchingUp reports whether c has been opened by a restore, and may still lack some deletes from before that.
+// It takes writes, which those deletes spare, but no reads.
+func (c *Collection) CatchingUp() bool { return c.Origin != nil && c.Origin.CatchUp != nil }
+
+// Shard says where one log lives.
+type Shard struct {
+	// Founders are the replicas with which the log began. They never change.
+	Founders []transport.Addr
+	// Members are the replicas that it should have now.
+	Members []transport.Addr
+}
+
+// ShardID identifies one shard of one collection.
+type ShardID struct {
+	Collection ID
+	Index      int
+}
+
+// LogName returns the name under which the shard's log keeps its records in the store.
+func (id ShardID) LogName() string { return fmt.Sprintf("%d/%d", id.Collection, id.Index) }
+
+// Folder returns where the collection's objects are kept in the store.
+func (id ID) Folder() string { return fmt.Sprintf("collections/%d/", id) }
+
+// ShardName returns the name by which operators know shard i.
+func (c *Collection) ShardName(i int) string { return fmt.Sprintf("%s/%d", c.Name, i) }
+
+// Dropping reports whether the collection's drop has begun. It cannot be undone.
+func (c *Collection) Dropping() bool { return c.Epoch == DropEpoch }
+
+// Named returns the collection with that name, or nil.
+func (c *Catalog) Named(name string) *Collection {
+	for _, collection := range c.Collections {
+		if collection.Name == name {
+			return collection
+		}
+	}
+	return nil
+}
+
+// Get returns the collection with that ID, or nil.
+func (c *Catalog) Get(id ID) *Collection {
+	for _, collection := range c.Collections {
+		if collection.ID == id {
+			return collection
+		}
+	}
+	return nil
+}
+
+// NameOf returns the name of the collection with that ID, or "" if there is none.
+func (c *Catalog) NameOf(id ID) string {
+	if def := c.Get(id); def != nil {
+		return def.Name
+	}
+	return ""
+}
+
+// Drains reports whether a node is among the Drained.
+func (c *Catalog) Drains(node transport.Addr) bool { return slices.Contains(c.Drained, node) }
+
+// DiskFailed reports whether a node is among the FailedDisks.
+func (c *Catalog) DiskFailed(node transport.Addr) bool { return slices.Contains(c.FailedDisks, node) }
+
+// Dropped reports whether the collection once existed and is now gone for good.
+// A collection that is merely newer than c has not been dropped.
+func (c *Catalog) Dropped(id ID) bool { return uint64(id) <= c.Version && c.Get(id) == nil }
+
+// Closed reports whether the collection has been dropped or is being dropped.
+func (c *Catalog) Closed(id ID) bool {
+	if def := c.Get(id); def != nil {
+		return def.Dropping()
+	}
+	return uint64(id) <= c.Version
+}

@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+// versionsAtOnce is how many catalogs History reads in parallel.
+const versionsAtOnce = 32
+
+// History lists every collection that a cluster has ever had. It reads each version of the
+// catalog once, when first asked. The zero value is ready to use, and is safe for concurrent use.
+type History struct {
+	mu      sync.Mutex // guards the fields below
+	version uint64     // the last that was read
+	last    map[ID]*Collection
+	skipped map[uint64]bool // the versions up to that one which are worth trying again
+}
+
+// Through returns the last definition, up to a version, of each collection, by rising ID. They
+// lack their schemas, and their notes but for Created and DroppedAt. A version that is lost or damaged may have created a collection
+// that no other mentions, which is returned with only its ID.
+func (h *History) Through(ctx context.Context, store blob.Store, version uint64) ([]*Collection, error) {
+	return h.read(ctx, store, version, false)
+}
+
+// Readable is Through, except that a version which cannot be read for any other reason also
+// counts as lost, until a later call can read it.
+func (h *History) Readable(ctx context.Context, store blob.Store, version uint64) ([]*Collection, error) {
+	return h.read(ctx, store, version, true)
+}
+
+func (h *History) read(ctx context.Context, store blob.Store, version uint64, skipUnreadable bool) ([]*Collection, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.last == nil {
+		h.last, h.skipped = map[ID]*Collection{}, map[uint64]bool{}
+	}
+	wanted := slices.Sorted(maps.Keys(h.skipped))
+	for n := h.version + 1; n <= version; n++ {
+		wanted = append(wanted, n)
+	}
+	records := NewLedger(store).records
+	for some := range slices.Chunk(wanted, versionsAtOnce) {
+		catalogs, failed := make([]*Catalog, len(some)), make([]bool, len(some))
+		var reads errgroup.Group
+		for i, n := range some {
+			reads.Go(func() error {
+				data, err := records.Get(ctx, n)
+				if errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrNotFound) {
+					return nil
+				}
+				if err == nil {
+					catalogs[i], err = decode(n, data)
+				}
+				failed[i] = err != nil
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil && (!skipUnreadable || ctx.Err() != nil) {
+			return nil, err
+		}
+		for i, n := range some {
+			h.add(n, catalogs[i])
+			delete(h.skipped, n)
+			if failed[i] {
+				h.skipped[n] = true
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(h.last), func(a, b *Collection) int { return cmp.Compare(a.ID, b.ID) }), nil
+}
+
+// add takes the next version of the catalog, or one that was skipped. It is nil if it is lost.
+func (h *History) add(version uint64, c *Catalog) {
+	next := version > h.version
+	h.version = max(h.version, version)
+	if c == nil {
+		if next {
+			h.last[ID(version)] = &Collection{ID: ID(version)}
+		}
+		return
+	}
+	if known := h.last[ID(version)]; known != nil && known.Name == "" {
+		delete(h.last, ID(version))
+	}
+	for _, def := range c.Collections {
+		if known := h.last[def.ID]; next || known == nil || known.Name == "" {
+			h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin, Notes: def.historyNotes()}
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package growing
+
+import (
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// Read answers q from the rows written in (after, through] and live at through.
+// The hits point into the segment's changes.
+func (s *Segment) Read(after, through hlc.Timestamp, q *read.Request) (read.Result, error) {
+	changes, err := s.Changes(after, through)
+	if err != nil {
+		return read.Result{}, err
+	}
+	r := s.newReading(through, q)
+	if keys, limited, _ := q.Filter.Keys(); limited {
+		r.lookUp(keys, after)
+	} else {
+		r.scan(s.liveRows(changes, after, through))
+	}
+	return r.finish(after)
+}
+
+// reading gathers the answer to one request.
+type reading struct {
+	segment  *Segment
+	snapshot hlc.Timestamp
+	q        *read.Request
+	top      read.Top
+	count    int64
+}
+
+func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
+	return reading{segment: s, snapshot: snapshot, q: q, top: read.NewTop(max(q.Limit, 1))}
+}
+
+// version returns the key's version at the snapshot, or none if the request hides a later delete of it.
+func (r *reading) version(key schema.Key) version {
+	h := r.segment.history()
+	defer h.mu.RUnlock()
+	v, takedown := h.at(key, r.snapshot)
+	if takedown != 0 && takedown <= r.q.DeletedThrough {
+		return version{}
+	}
+	return v
+}
+
+func (r *reading) lookUp(keys []schema.Key, after hlc.Timestamp) {
+	for _, key := range keys {
+		v := r.version(key)
+		if !v.after(after) || v.row < 0 {
+			continue
+		}
+		var distance float32
+		if r.q.Ranked() {
+			distance = r.q.Metric.Distance(r.q.Vector, v.change.Rows.Row(v.row).Vector)
+		}
+		r.offer(v.change, v.row, distance)
+	}
+}
+
+// checkRows is how many rows a scan reads before it lets its meter interrupt it.
+const checkRows = 4096
+
+func (r *reading) scan(rows liveRows) {
+	r.hideTakedowns(&rows)
+	if r.q.Mode == read.Count && r.q.Filter == nil {
+		r.count = rows.count()
+		return
+	}
+	distances, unchecked := make([]float32, 64), 0
+	for first, n := range rows.runs() {
+		unchecked += n
+		if unchecked >= checkRows {
+			if r.q.Meter.Check() != nil {
+				return
+			}
+			unchecked = 0
+		}
+		all := &first.change.Rows
+		if r.q.Ranked() {
+			dim := all.Dim()
+			r.q.Metric.Distances(distances[:n], r.q.Vector, all.Vectors[first.row*dim:][:n*dim])
+		}
+		for i, distance := range distances[:n] {
+			if !r.top.Admits(distance) || r.q.Mode == read.Scan && !r.top.AdmitsKey(all.Keys[first.row+i]) {
+				continue
+			}
+			if row := all.Row(first.row + i); r.wants(row, distance) {
+				r.take(row, distance)
+			}
+		}
+	}
+}
+
+// hideTakedowns removes the rows whose later deletes the request honours.
+func (r *reading) hideTakedowns(rows *liveRows) {
+	if r.q.DeletedThrough <= r.snapshot {
+		return
+	}
+	for n, i := range rows.replaced {
+		if n%checkRows == checkRows-1 && r.q.Meter.Check() != nil {
+			return
+		}
+		if v := rows.version(i); r.version(v.key()) != v {
+			rows.remove(i)
+		}
+	}
+}
+
+// offer takes row i of c if it is wanted, and live at the snapshot.
+func (r *reading) offer(c *Change, i int, distance float32) {
+	row := c.Rows.Row(i)
+	if r.wants(row, distance) && r.version(row.Key) == (version{c, i}) {
+		r.take(row, distance)
+	}
+}
+
+func (r *reading) wants(row schema.Row, distance float32) bool {
+	return r.q.Floor.Admits(distance) && r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs)
+}
+
+// take adds a row to the answer.
+func (r *reading) take(row schema.Row, distance float32) {
+	if r.q.Mode == read.Count {
+		r.count++
+		return
+	}
+	if !r.q.WantVector {
+		row.Vector = nil
+	}
+	if !r.q.WantAttrs {
+		row.Attrs = nil
+	}
+	r.top.Offer(read.Hit{Row: row, Distance: distance})
+}
+
+// finish returns the answer, unless the meter stopped the read, or a trim took part of
+// the interval meanwhile.
+func (r *reading) finish(after hlc.Timestamp) (read.Result, error) {
+	if err := r.q.Meter.Err(); err != nil {
+		return read.Result{}, err
+	}
+	if _, err := r.segment.Changes(after, r.snapshot); err != nil {
+		return read.Result{}, err
+	}
+	return read.Result{Hits: r.top.Hits(), Count: r.count}, nil
+}

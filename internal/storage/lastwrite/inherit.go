@@ -1,0 +1,211 @@
+package lastwrite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// A retry names its collection, and so can reach a later collection of that name. Each shard of that one
+// therefore begins by merging the earlier ones' deletes and calls into one inherited run. Once all its
+// shards have done so, the earlier records are removed.
+
+// namesake is the listing of one collection's record.
+type namesake struct {
+	id      catalog.ID
+	byShard [][]blob.Object
+}
+
+// listNamesakes returns the records of the collections that have had the shard's name, the latest first.
+func (s Shard) listNamesakes(ctx context.Context) ([]namesake, error) {
+	objects, err := s.Store.List(ctx, s.nameFolder())
+	return namesakesIn(s.nameFolder(), objects), err
+}
+
+// namesakesIn sorts the objects of a name's folder into records, the latest first.
+func namesakesIn(nameFolder string, objects []blob.Object) []namesake {
+	byID := map[catalog.ID]namesake{}
+	for _, object := range objects {
+		var id catalog.ID
+		var index, shards int
+		_, err := fmt.Sscanf(strings.TrimPrefix(object.Name, nameFolder), shardFolderFormat, &id, &index, &shards)
+		if err != nil || index < 0 || index >= shards {
+			continue
+		}
+		if byID[id].byShard == nil {
+			byID[id] = namesake{id, make([][]blob.Object, shards)}
+		}
+		if byShard := byID[id].byShard; len(byShard) == shards {
+			byShard[index] = append(byShard[index], object)
+		}
+	}
+	return slices.SortedFunc(maps.Values(byID), func(a, b namesake) int { return int(b.id) - int(a.id) })
+}
+
+// allInherited reports whether the collection's record makes those of the name's earlier collections needless.
+func (n namesake) allInherited() bool {
+	return !slices.ContainsFunc(n.byShard, func(objects []blob.Object) bool { return !hasInherited(objects) })
+}
+
+func hasInherited(objects []blob.Object) bool {
+	return slices.ContainsFunc(wholeRuns(objects), header.inherited)
+}
+
+// source is the record of one shard of an earlier collection.
+type source struct {
+	id      catalog.ShardID
+	path    string
+	objects []blob.Object
+}
+
+// sources returns what the shard has to inherit, which is nothing if it has already done so.
+func (s Shard) sources(ctx context.Context) (found []source, err error) {
+	namesakes, err := s.listNamesakes(ctx)
+	for _, n := range namesakes {
+		if n.id > s.ID.Collection {
+			continue
+		}
+		sufficient := true
+		for index, objects := range n.byShard {
+			if len(n.byShard) == s.Shards && index != s.ID.Index {
+				continue // With as many shards, a key or a call goes to the same one.
+			}
+			sufficient = sufficient && hasInherited(objects)
+			if n.id < s.ID.Collection {
+				path := s.nameFolder() + fmt.Sprintf(shardFolderFormat, n.id, index, len(n.byShard))
+				found = append(found, source{catalog.ShardID{Collection: n.id, Index: index}, path, objects})
+			}
+		}
+		if sufficient {
+			break
+		}
+	}
+	return found, err
+}
+
+// inherit stores the shard's inherited run, unless it has one or the name is new. It returns the run that it made, or nil.
+func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) {
+	if s.Migration != nil {
+		if err := s.Migration.migrate(ctx, s.Store, dir, func(name string) bool { return name == s.Name || name == unknownName }); err != nil {
+			return nil, err
+		}
+	}
+	var sources []source
+	for { // A listing can be trusted only if nothing was merged or removed meanwhile.
+		again, err := s.sources(ctx)
+		if err != nil || len(again) == 0 {
+			return nil, err
+		}
+		if slices.EqualFunc(sources, again, func(a, b source) bool { return slices.Equal(a.objects, b.objects) }) {
+			break
+		}
+		sources = again
+	}
+	var h header
+	var cursors []cursor
+	var size int64
+	var folders []*folder
+	inherited := newRun(0, 0, nil) // It has what has been merged so far.
+	closeSources := func() {
+		for _, f := range folders {
+			f.keepOnly(nil)
+		}
+	}
+	defer func() {
+		closeSources()
+		if failure != nil {
+			inherited.close()
+		}
+	}()
+	for i, source := range sources {
+		f := &folder{store: s.Store, path: source.path, dir: dir, owner: &source.id}
+		folders = append(folders, f)
+		c, err := f.load(ctx, source.objects, hlc.Max)
+		if err == nil {
+			err = f.recoverDeletes(ctx, c)
+		}
+		if err == nil {
+			c, err = f.load(ctx, source.objects, hlc.Max)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A record that does not reach the drop is lost up to now.
+		h.lost = max(h.lost, min(max(c.lost, c.inheritedLost), hlc.At(time.Now())))
+		lastDelete, err := lastDeleteIn(c.runs)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range c.runs {
+			cursors, size = append(cursors, s.markHarmlessCalls(r.cursor(), lastDelete)), size+r.size()
+		}
+		// Each source may have inherited the same record, so to hold them all would take the disk many times over.
+		if size < inherited.size() && i+1 < len(sources) {
+			continue
+		}
+		merged, err := merge(dir, h, append(cursors, inherited.cursor()), size+inherited.size())
+		if err != nil {
+			return nil, err
+		}
+		closeSources()
+		inherited.close()
+		inherited, cursors, size = merged, nil, 0
+	}
+	if err := s.lasting().put(ctx, inherited); err != nil {
+		return nil, err
+	}
+	return inherited, nil
+}
+
+func lastDeleteIn(runs []*run) (last hlc.Timestamp, err error) {
+	for _, r := range runs {
+		next := r.cursor()
+		e, err := next()
+		for ; err == nil && e.digest&callBit == 0; e, err = next() {
+			last = max(last, e.time)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+	}
+	return last, nil
+}
+
+// markHarmlessCalls sets harmlessBit in the calls that no delete followed, or clears it in all if their rows may have been restored.
+func (s Shard) markHarmlessCalls(next cursor, lastDelete hlc.Timestamp) cursor {
+	// An entry with the bit set can follow one that has just been given it, or precede one that has just lost it. So the order holds.
+	return func() (entry, error) {
+		e, err := next()
+		switch {
+		case e.digest&callBit == 0:
+		case s.Restored:
+			e.digest &^= harmlessBit
+		case e.time > lastDelete:
+			e.digest |= harmlessBit
+		}
+		return e, err
+	}
+}
+
+// removeInherited deletes the records of the earlier collections, if every shard of this one has inherited them.
+func (s Shard) removeInherited(ctx context.Context) error {
+	namesakes, err := s.listNamesakes(ctx)
+	own := slices.IndexFunc(namesakes, func(n namesake) bool { return n.id == s.ID.Collection })
+	if err != nil || own < 0 || !namesakes[own].allInherited() {
+		return err
+	}
+	var earlier []blob.Object
+	for _, n := range namesakes[own+1:] {
+		earlier = append(earlier, slices.Concat(n.byShard...)...)
+	}
+	return blob.DeleteAll(ctx, s.Store, earlier)
+}

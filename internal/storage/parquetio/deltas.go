@@ -1,0 +1,142 @@
+package parquetio
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+var (
+	errWideDeltas = errors.New("its 32-bit integers are delta-encoded in more than 32 bits, which Parquet does not allow; " +
+		"write the file again with the column as a 64-bit integer, or without delta encoding (in DuckDB, with parquet_version v1)")
+	errDamagedPage = errors.New("a page is damaged")
+)
+
+// checkDeltas returns an error if an INT32 column has a DELTA_BINARY_PACKED page whose deltas are wider
+// than 32 bits. DuckDB writes such pages, and the Parquet library decodes them to wrong numbers without an error.
+func checkDeltas(file *parquet.File) error {
+	for _, group := range file.Metadata().RowGroups {
+		for i := range group.Columns {
+			chunk := &group.Columns[i].MetaData
+			if chunk.Type != format.Int32 {
+				continue
+			}
+			err := checkChunk(file, chunk)
+			if err != nil {
+				return fmt.Errorf("column %q: %w", strings.Join(chunk.PathInSchema, "."), err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkChunk walks the pages of a column chunk itself, because the library shows only decoded ones.
+func checkChunk(file *parquet.File, chunk *format.ColumnMetaData) error {
+	start := chunk.DataPageOffset
+	if chunk.DictionaryPageOffset != 0 {
+		start = chunk.DictionaryPageOffset
+	}
+	leaf, _ := file.Schema().Lookup(chunk.PathInSchema...)
+	pages := bufio.NewReader(io.NewSectionReader(file, start, chunk.TotalCompressedSize))
+	headers := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(pages))
+	for {
+		_, err := pages.Peek(1)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		var header format.PageHeader
+		err = headers.Decode(&header)
+		if err != nil {
+			return err
+		}
+		page, err := io.ReadAll(io.LimitReader(pages, int64(header.CompressedPageSize)))
+		if err != nil {
+			return err
+		}
+		values, err := deltaValues(&header, page, chunk.Codec, leaf)
+		if err != nil {
+			return err
+		}
+		if hasWideDeltas(values) {
+			return errWideDeltas
+		}
+	}
+}
+
+// deltaValues returns a page's encoded values, decompressed and without the repetition and
+// definition levels that precede them. It returns nil unless they are DELTA_BINARY_PACKED.
+func deltaValues(header *format.PageHeader, page []byte, codec format.CompressionCodec, leaf parquet.LeafColumn) ([]byte, error) {
+	decompress := parquet.LookupCompressionCodec(codec).Decode
+	switch v1, v2 := &header.DataPageHeader.V, &header.DataPageHeaderV2.V; {
+	case header.Type == format.DataPage && v1.Encoding == format.DeltaBinaryPacked:
+		// The levels are compressed with the values, and each kind begins with its length.
+		page, err := decompress(nil, page)
+		if err != nil {
+			return nil, err
+		}
+		for _, maxLevel := range []int{leaf.MaxRepetitionLevel, leaf.MaxDefinitionLevel} {
+			if maxLevel == 0 {
+				continue
+			}
+			if len(page) < 4 || int(binary.LittleEndian.Uint32(page)) > len(page)-4 {
+				return nil, errDamagedPage
+			}
+			page = page[4+int(binary.LittleEndian.Uint32(page)):]
+		}
+		return page, nil
+	case header.Type == format.DataPageV2 && v2.Encoding == format.DeltaBinaryPacked:
+		levels := int(v2.RepetitionLevelsByteLength) + int(v2.DefinitionLevelsByteLength)
+		if levels < 0 || levels > len(page) {
+			return nil, errDamagedPage
+		}
+		if levels == len(page) || v2.IsCompressed.Valid && !v2.IsCompressed.V {
+			return page[levels:], nil
+		}
+		return decompress(nil, page[levels:])
+	}
+	return nil, nil
+}
+
+// hasWideDeltas reports whether a miniblock that holds values has a bit width over 32.
+// Values that are malformed in any other way are left for the library to refuse.
+func hasWideDeltas(values []byte) bool {
+	skip := func(n uint64) { values = values[min(n, uint64(len(values))):] }
+	varint := func() uint64 {
+		v, n := binary.Uvarint(values)
+		if n <= 0 {
+			values = nil
+			return 0
+		}
+		values = values[n:]
+		return v
+	}
+	blockSize, miniblocks, count := varint(), varint(), varint()
+	varint() // the first value, which has no delta
+	if miniblocks == 0 {
+		return false
+	}
+	perMiniblock := blockSize / miniblocks
+	for seen := uint64(1); seen < count && len(values) > 0; {
+		varint() // the block's least delta
+		widths := values[:min(miniblocks, uint64(len(values)))]
+		skip(miniblocks)
+		for _, width := range widths {
+			if seen >= count {
+				break // The widths of the unused miniblocks may be anything.
+			}
+			if width > 32 {
+				return true
+			}
+			skip(perMiniblock * uint64(width) / 8)
+			seen += perMiniblock
+		}
+	}
+	return false
+}

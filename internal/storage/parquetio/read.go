@@ -1,0 +1,117 @@
+package parquetio
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// batchBytes makes a write large enough to be quick, and small enough that it
+// holds up the other writes to its shard for only a few milliseconds.
+const batchBytes = 2 << 20
+
+// File is a Parquet file, written by any program.
+type File struct {
+	// Collection is the one that the file was exported from, or nil.
+	Collection *catalog.Collection
+	Rows       int64
+	file       *parquet.File
+}
+
+// Open reads a file's footer.
+func Open(r io.ReaderAt, size int64) (*File, error) {
+	file, err := parquet.OpenFile(r, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return nil, fmt.Errorf("not a readable Parquet file: %w", err)
+	}
+	f := &File{Rows: file.NumRows(), file: file}
+	if v, ours := file.Lookup(versionKey); !ours {
+		return f, nil
+	} else if v != version {
+		return nil, fmt.Errorf("the file has version %s, and this program reads only %s", v, version)
+	}
+	text, _ := file.Lookup(collectionKey)
+	return f, json.Unmarshal([]byte(text), &f.Collection)
+}
+
+// Keys passes to visit the key of each row of an exported file. It reads no other column.
+func (f *File) Keys(visit func(schema.Key)) error {
+	name := f.Collection.Schema.Key.Name
+	leaf, ok := f.file.Schema().Lookup(name)
+	if !ok {
+		return fmt.Errorf("the file has no column %q", name)
+	}
+	for _, group := range f.file.RowGroups() {
+		if err := readKeys(group.ColumnChunks()[leaf.ColumnIndex], visit); err != nil {
+			return fmt.Errorf("column %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) error {
+	reader := parquet.NewColumnChunkValueReader(chunk)
+	defer reader.Close()
+	buffer := make([]parquet.Value, 1024)
+	for {
+		n, err := reader.ReadValues(buffer)
+		for _, v := range buffer[:n] {
+			if v.Kind() == parquet.ByteArray {
+				visit(schema.Key{Str: string(v.ByteArray())})
+			} else {
+				visit(schema.Key{Int: v.Int64()})
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Read passes the rows after the first skip to visit, which owns them, in order
+// and a batch at a time. Columns are matched to the fields of s by name.
+func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error) error {
+	d, err := newDecoder(f.file.Schema(), s, f.Collection != nil)
+	if err != nil {
+		return err
+	}
+	err = checkDeltas(f.file)
+	if err != nil {
+		return err
+	}
+	reader := parquet.NewGenericReader[any](f.file)
+	defer reader.Close()
+	batch, size, buffer := &schema.Rows{}, 0, make([]parquet.Row, 64)
+	for number := int64(0); number < f.Rows; {
+		n, err := reader.ReadRows(buffer)
+		if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
+			return fmt.Errorf("after row %d: %w", number, err)
+		}
+		for _, values := range buffer[:n] {
+			if number++; number <= skip {
+				continue
+			}
+			row, err := d.decode(values)
+			if err != nil {
+				return fmt.Errorf("row %d: %w", number, err)
+			}
+			batch.Append(row)
+			if size += 16 + len(row.Key.Str) + 4*s.Dim + len(row.Attrs); size >= batchBytes || number == f.Rows {
+				if err := visit(batch); err != nil {
+					return err
+				}
+				batch, size = &schema.Rows{}, 0
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+// Package parquetio turns rows into Parquet files, and Parquet files into rows.
+//
+// Invariant: what is written reads back bit for bit, and a row that is read is
+// one that the public API would have accepted.
+package parquetio
+
+import (
+	"encoding/json"
+	"io"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// The keys of a file's metadata. A file from elsewhere has neither.
+const (
+	versionKey    = "tidewater.version"
+	collectionKey = "tidewater.collection"
+	version       = "1"
+)
+
+var nodes = map[schema.Type]parquet.Node{
+	schema.Bool: parquet.Leaf(parquet.BooleanType),
+	schema.Int8: parquet.Int(8), schema.Int16: parquet.Int(16), schema.Int32: parquet.Int(32), schema.Int64: parquet.Int(64),
+	schema.Float: parquet.Leaf(parquet.FloatType), schema.Double: parquet.Leaf(parquet.DoubleType),
+	schema.String: parquet.String(), schema.JSON: parquet.JSON(),
+}
+
+// Writer writes one file, with a column for each of a collection's fields.
+type Writer struct {
+	file   *parquet.GenericWriter[any]
+	schema *schema.Schema
+}
+
+// NewWriter begins a file, which carries the collection's definition.
+func NewWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
+	s := &def.Schema
+	group := parquet.Group{s.Vector: parquet.List(nodes[schema.Float])}
+	for _, f := range append([]schema.Field{s.Key}, s.Attrs...) {
+		node := parquet.Compressed(nodes[f.Type], &parquet.Zstd)
+		if group[f.Name] = node; f.Nullable {
+			group[f.Name] = parquet.Optional(node)
+		}
+	}
+	text, err := json.Marshal(def)
+	return &Writer{schema: s, file: parquet.NewGenericWriter[any](out, parquet.NewSchema(def.Name, group),
+		parquet.KeyValueMetadata(versionKey, version), parquet.KeyValueMetadata(collectionKey, string(text)))}, err
+}
+
+// Write adds the rows as one row group.
+func (w *Writer) Write(rows *schema.Rows) error {
+	var values parquet.Row
+	fields := w.file.Schema().Fields()
+	for i := range rows.Len() {
+		values = values[:0]
+		for column, f := range fields {
+			values = w.appendField(values, column, f, rows.Row(i))
+		}
+		if _, err := w.file.WriteRows([]parquet.Row{values}); err != nil {
+			return err
+		}
+	}
+	return w.file.Flush()
+}
+
+func (w *Writer) appendField(values parquet.Row, column int, f parquet.Field, row schema.Row) parquet.Row {
+	v := schema.Value{Type: w.schema.Key.Type, Int: row.Key.Int, Bytes: []byte(row.Key.Str)}
+	switch f.Name() {
+	case w.schema.Vector:
+		values = slices.Grow(values, len(row.Vector))
+		for i, x := range row.Vector {
+			values = append(values, parquet.FloatValue(x).Level(min(i, 1), 1, column))
+		}
+		return values
+	case w.schema.Key.Name:
+	default:
+		v = schema.Attr(row.Attrs, w.schema.Attr(f.Name()))
+	}
+	depth := 0
+	if f.Optional() && !v.Null() {
+		depth = 1
+	}
+	return append(values, valueOf(v, f.Type().Kind()).Level(0, depth, column))
+}
+
+func valueOf(v schema.Value, kind parquet.Kind) parquet.Value {
+	if v.Null() {
+		return parquet.NullValue()
+	}
+	switch kind {
+	case parquet.Boolean:
+		return parquet.BooleanValue(v.Int != 0)
+	case parquet.Int32:
+		return parquet.Int32Value(int32(v.Int))
+	case parquet.Int64:
+		return parquet.Int64Value(v.Int)
+	case parquet.Float:
+		return parquet.FloatValue(float32(v.Float))
+	case parquet.Double:
+		return parquet.DoubleValue(v.Float)
+	}
+	return parquet.ByteArrayValue(v.Bytes)
+}
+
+// Close finishes the file.
+func (w *Writer) Close() error { return w.file.Close() }

@@ -1,0 +1,93 @@
+package segment
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// Section is the rows that a delta adds to one region. They are live at the end
+// of the delta's interval.
+type Section struct {
+	Region view.RegionID
+	Block
+}
+
+const (
+	// changedLabel marks a part that lists keys. A section's label is its region.
+	changedLabel = math.MaxUint32
+	// changedPerPart makes about 2 MiB once decoded.
+	changedPerPart = 1 << 16
+)
+
+// WriteDelta stores a delta file: every key changed in its interval, and at most
+// one section for each region. Sections are stored in the order given, and
+// neighbours are read in one request, so put those with the same owners together.
+func WriteDelta(ctx context.Context, store blob.Store, name string, changed []Changed, sections []Section) error {
+	sections = slices.DeleteFunc(slices.Clone(sections), func(s Section) bool { return s.Len() == 0 })
+	size := changedSize * len(changed)
+	for i := range sections {
+		size += sections[i].encodedSize()
+	}
+	lists := max(1, (len(changed)+changedPerPart-1)/changedPerPart)
+	b := newBuilder(deltaFile, lists+len(sections), size)
+	for i := range lists {
+		list := changed[i*changedPerPart : min(len(changed), (i+1)*changedPerPart)]
+		b.add(changedLabel, func(w *codec.Writer) { encodeChanged(w, list) })
+	}
+	for _, s := range sections {
+		b.add(uint32(s.Region), func(w *codec.Writer) { s.encode(w, s.byCell()) })
+	}
+	return b.put(reserveIfFewRows(ctx, size-changedSize*len(changed)), store, name)
+}
+
+// Share is what one delta holds for some regions.
+type Share struct {
+	Changed  [][]Changed
+	Sections []Section
+}
+
+// ReadShare reads a delta's changed keys, and the sections that want approves.
+func ReadShare(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*Share, error) {
+	d, err := readDelta(ctx, store, name, want)
+	if err != nil {
+		return nil, err
+	}
+	s := &Share{Sections: d.sections}
+	for _, list := range d.lists {
+		s.Changed = append(s.Changed, decodeChanged(list))
+		if err := d.file.finish(list); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// rawShare is a Share whose lists of keys have been verified, but not yet decoded.
+type rawShare struct {
+	file     *file
+	lists    []*codec.Reader
+	sections []Section
+}
+
+func readDelta(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*rawShare, error) {
+	f, err := open(ctx, store, name, deltaFile)
+	if err != nil {
+		return nil, err
+	}
+	s := &rawShare{file: f}
+	parts := slices.DeleteFunc(f.parts, func(p part) bool { return p.label != changedLabel && !want(view.RegionID(p.label)) })
+	err = f.read(ctx, parts, func(p part, r *codec.Reader) error {
+		if p.label == changedLabel {
+			s.lists = append(s.lists, r)
+			return nil
+		}
+		s.sections = append(s.sections, Section{view.RegionID(p.label), *decodeBlock(r)})
+		return f.finish(r)
+	})
+	return s, err
+}

@@ -1,0 +1,291 @@
+package takedown
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+const (
+	// Retention bounds the record, at 17 bytes a delete. Each backup takes a copy,
+	// so it need only exceed the time between two backups.
+	Retention = 7 * 24 * time.Hour
+
+	root = "takedowns/"
+	// nameFormat lists the fields of a file, in order.
+	nameFormat = "%d-%d-%d-%d-%t-%x"
+	// readsAtOnce hides the store's latency, since there is a small file for each seal.
+	readsAtOnce = 32
+	// A collection has a folder for each hour. An interval of up to hoursListedSingly is
+	// read by listing just its own folders, since a week has some 300,000 files for each shard.
+	hoursListedSingly = 24
+	// remainderTimeout keeps the listing of a large record from holding up a seal.
+	remainderTimeout = 2 * time.Second
+)
+
+// Record is the deletes of one collection, in the object store.
+type Record struct {
+	store  blob.Store
+	folder string
+}
+
+// NewRecord returns the record of the collection with that ID.
+func NewRecord(store blob.Store, collection uint64) Record {
+	return Record{store, fmt.Sprintf("%s%d/", root, collection)}
+}
+
+// NewWriteRecord returns the record of the keys that were written, and not deleted, in the collection with
+// that ID. It shows whether a row is newer than a takedown in a related collection.
+func NewWriteRecord(store blob.Store, collection uint64) Record {
+	return Record{store, fmt.Sprintf("%s%d-writes/", root, collection)}
+}
+
+// file is what an object's name says of it. A file holds either a sealed interval of a
+// shard, or its tail: everything from some time until its collection was dropped.
+type file struct {
+	shard int
+	// Interval ends, for a tail, at the time of writing. That end serves only for expiry.
+	Interval
+	count    int
+	tail     bool
+	checksum uint64 // of the other fields and the contents
+
+	object string
+}
+
+func parseFile(object string) (f file, ok bool) {
+	_, err := fmt.Sscanf(path.Base(object), nameFormat, &f.shard, &f.After, &f.Through, &f.count, &f.tail, &f.checksum)
+	f.object = object
+	return f, err == nil
+}
+
+func (f file) name() string {
+	return fmt.Sprintf(nameFormat, f.shard, uint64(f.After), uint64(f.Through), f.count, f.tail, f.checksum)
+}
+
+func (f file) sum(data []byte) uint64 {
+	f.checksum = xxhash.Sum64(data)
+	return xxhash.Sum64String(f.name())
+}
+
+func hourOf(t hlc.Timestamp) int64 { return t.Time().Unix() / 3600 }
+
+func (r Record) hourFolder(hour int64) string { return fmt.Sprintf("%s%d/", r.folder, hour) }
+
+// AddSealed stores every delete that a shard committed in an interval. It may be
+// repeated, and intervals may overlap.
+func (r Record) AddSealed(ctx context.Context, shard int, sealed Interval, entries []Entry) error {
+	return r.add(ctx, file{shard: shard, Interval: sealed}, entries)
+}
+
+// AddRemainder is AddSealed for a seal that has been tried before. It stores only what the earlier attempts did not.
+// Each reaches further than the last, so their copies of the same entries would otherwise fill the store for a week.
+func (r Record) AddRemainder(ctx context.Context, shard int, sealed Interval, entries []Entry) error {
+	listing, cancel := context.WithTimeout(ctx, remainderTimeout)
+	defer cancel()
+	files, _ := r.list(listing, sealed) // Without a listing, the whole interval is stored.
+	var stored []Interval
+	for _, f := range files {
+		// A file that ends later may lie in a folder which a scan up to this seal does not list.
+		if f.shard == shard && !f.tail && f.Through <= sealed.Through {
+			stored = append(stored, f.Interval)
+		}
+	}
+	missing := sealed.Without(stored)
+	if len(missing) == 0 {
+		return nil
+	}
+	sealed.After = missing[0].After
+	rest := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Time <= sealed.After })
+	return r.AddSealed(ctx, shard, sealed, rest)
+}
+
+// AddTail stores every delete later than after in a shard whose log has committed a drop.
+func (r Record) AddTail(ctx context.Context, shard int, after hlc.Timestamp, entries []Entry) error {
+	written := Interval{after, max(after+1, hlc.At(time.Now()))}
+	return r.add(ctx, file{shard: shard, Interval: written, tail: true}, entries)
+}
+
+func (r Record) add(ctx context.Context, f file, entries []Entry) error {
+	data := Marshal(entries)
+	f.count = len(entries)
+	f.checksum = f.sum(data)
+	err := r.store.Put(ctx, r.hourFolder(hourOf(f.Through))+f.name(), data)
+	if errors.Is(err, blob.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// DiscardAfter deletes the files of one shard that reach beyond a time, which must be no earlier than the newest view's frontier.
+// They are from seals that were never published, and the next seal records again whatever the log has kept.
+func (r Record) DiscardAfter(ctx context.Context, shard int, t hlc.Timestamp) error {
+	files, err := r.list(ctx, Interval{t, hlc.At(max(t, hlc.At(time.Now())).Time().Add(time.Hour))})
+	if err != nil {
+		return err
+	}
+	var objects []blob.Object
+	for _, f := range files {
+		if f.shard == shard {
+			objects = append(objects, blob.Object{Name: f.object})
+		}
+	}
+	return blob.DeleteAll(ctx, r.store, objects)
+}
+
+// Scan passes to visit, in batches, the deletes later than wanted.After. Some may come twice.
+// It returns the parts of wanted in which some shard's deletes are missing or unreadable.
+//
+// The interval must end at the frontier of a published view or, for a dropped collection,
+// at hlc.Max.
+func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
+	files, err := r.list(ctx, wanted)
+	if err != nil {
+		return nil, err
+	}
+	covered := map[int][]Interval{} // by shard
+	for some := range slices.Chunk(files, readsAtOnce) {
+		batches, good := make([][]Entry, len(some)), make([]bool, len(some))
+		var reads errgroup.Group
+		for i, f := range some {
+			reads.Go(func() error {
+				batches[i], good[i], _ = r.read(ctx, f) // A file that cannot be read is a gap.
+				return ctx.Err()
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		for i, f := range some {
+			if f.tail {
+				f.Through = hlc.Max
+			}
+			if good[i] {
+				covered[f.shard] = append(covered[f.shard], f.Interval)
+			}
+		}
+		entries := slices.DeleteFunc(slices.Concat(batches...), func(e Entry) bool { return e.Time <= wanted.After })
+		if len(entries) == 0 {
+			continue
+		}
+		if err := visit(entries); err != nil {
+			return nil, err
+		}
+	}
+	for shard := range shards {
+		gaps = append(gaps, wanted.Without(covered[shard])...)
+	}
+	// Taking the complement twice merges the gaps that several shards share.
+	return wanted.Without(wanted.Without(gaps)), nil
+}
+
+// ScanShard passes to visit, in batches, all that is left of one shard's deletes in an interval. Some may come twice.
+// Unlike Scan it fails if the store does, so whatever it leaves out has expired, or is lost or damaged.
+// It returns the parts of wanted in which that may be so, oldest first.
+func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit func([]Entry) error) (gaps []Interval, err error) {
+	// The file that has the interval's end may reach beyond it, and be in a later hour's folder.
+	files, err := r.list(ctx, Interval{wanted.After, hlc.Max})
+	if err != nil {
+		return nil, err
+	}
+	files = slices.DeleteFunc(files, func(f file) bool { return f.shard != shard || f.After >= wanted.Through })
+	var covered []Interval
+	for some := range slices.Chunk(files, readsAtOnce) {
+		batches, good := make([][]Entry, len(some)), make([]bool, len(some))
+		var reads errgroup.Group
+		for i, f := range some {
+			reads.Go(func() (err error) {
+				batches[i], good[i], err = r.read(ctx, f)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		for i, f := range some {
+			if good[i] {
+				covered = append(covered, f.Interval)
+			}
+		}
+		outside := func(e Entry) bool { return e.Time <= wanted.After || e.Time > wanted.Through }
+		if err := visit(slices.DeleteFunc(slices.Concat(batches...), outside)); err != nil {
+			return nil, err
+		}
+	}
+	return wanted.Without(covered), nil
+}
+
+// ShardsWithDeletes returns one more than the index of the last shard that has a delete on record, or zero if none has.
+func (r Record) ShardsWithDeletes(ctx context.Context) (shards int, err error) {
+	files, err := r.list(ctx, Interval{Through: hlc.Max})
+	for _, f := range files {
+		if f.count > 0 {
+			shards = max(shards, f.shard+1)
+		}
+	}
+	return shards, err
+}
+
+// list returns the files that may hold deletes in an interval.
+func (r Record) list(ctx context.Context, wanted Interval) (files []file, err error) {
+	folders := []string{r.folder}
+	first, last := hourOf(wanted.After), hourOf(wanted.Through)
+	if last-first < hoursListedSingly {
+		folders = nil
+		for hour := first; hour <= last; hour++ {
+			folders = append(folders, r.hourFolder(hour))
+		}
+	}
+	for _, folder := range folders {
+		objects, err := r.store.List(ctx, folder)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range objects {
+			f, ok := parseFile(object.Name)
+			if ok && (f.Through > wanted.After || f.tail) {
+				files = append(files, f)
+			}
+		}
+	}
+	return files, nil
+}
+
+// read returns a file's entries, and whether it is intact. The name alone proves that a file is empty.
+// An error means that the store did not say.
+func (r Record) read(ctx context.Context, f file) ([]Entry, bool, error) {
+	if f.count == 0 {
+		return nil, f.checksum == f.sum(Marshal(nil)), nil
+	}
+	data, err := r.store.Get(ctx, f.object)
+	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return nil, false, err
+	}
+	if err != nil || f.checksum != f.sum(data) {
+		return nil, false, nil
+	}
+	entries, err := Unmarshal(data)
+	return entries, err == nil, nil
+}
+
+// Prune deletes the files of all collections that have outlived Retention by an hour,
+// which allows for clocks.
+func Prune(ctx context.Context, store blob.Store, now time.Time) error {
+	objects, err := store.List(ctx, root)
+	if err != nil {
+		return err
+	}
+	return blob.DeleteAll(ctx, store, slices.DeleteFunc(objects, func(object blob.Object) bool {
+		f, ok := parseFile(object.Name)
+		return !ok || f.Through >= hlc.At(now.Add(-Retention-time.Hour))
+	}))
+}

@@ -1,0 +1,92 @@
+// Package takedown keeps a record of which keys were deleted, and when, so that
+// restoring an older backup does not bring them back. It holds digests, since the
+// keys themselves must be erased, and it outlives a drop of the collection.
+//
+// Invariant: every interval of a shard's log is in a file of the record, even if it
+// has no deletes, before a view that has it is published, or its dropped collection leaves
+// the catalog. A reader therefore sees a lost, damaged or expired file as a gap.
+package takedown
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+const (
+	version = 1
+	// positionsVersion begins instead a file in which some entry has Positions.
+	positionsVersion = 2
+)
+
+// Digest stands for a key.
+type Digest [16]byte
+
+// DigestOf returns a key's digest.
+func DigestOf(key schema.Key) Digest {
+	var room [64]byte
+	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(room[:0], uint64(key.Int)), key.Str...))
+	return Digest(sum[:])
+}
+
+// Entry says that a key was deleted or, in a record of writes, written.
+type Entry struct {
+	Key  Digest
+	Time hlc.Timestamp
+	// Positions are those of the change. They are nil if it had none, or an older program made it.
+	Positions *Positions
+}
+
+// Marshal returns the entries as a file: a version, the entries, and a checksum.
+func Marshal(entries []Entry) []byte {
+	w, last := codec.Writer{Buf: append(make([]byte, 0, 16+18*len(entries)), version)}, hlc.Timestamp(0)
+	if slices.ContainsFunc(entries, func(e Entry) bool { return e.Positions != nil }) {
+		w.Buf[0] = positionsVersion
+	}
+	var positions *Positions // The entries of one change share theirs, so they are written once.
+	w.Count(len(entries))
+	for _, e := range entries {
+		w.Buf = append(w.Buf, e.Key[:]...)
+		w.Int(int64(e.Time - last))
+		last = e.Time
+		if w.Buf[0] != positionsVersion {
+			continue
+		}
+		w.Bool(e.Positions != positions)
+		if e.Positions != positions {
+			positions = e.Positions
+			positions.Encode(&w)
+		}
+	}
+	w.Uint32(crc32.ChecksumIEEE(w.Buf))
+	return w.Buf
+}
+
+// Unmarshal reads what Marshal wrote.
+func Unmarshal(data []byte) ([]Entry, error) {
+	r, last := codec.NewReader(data), hlc.Timestamp(0)
+	v := r.Byte()
+	if r.Err() == nil && v != version && v != positionsVersion {
+		return nil, fmt.Errorf("the record of takedowns has version %d, and this program reads only up to %d", v, positionsVersion)
+	}
+	var positions *Positions
+	entries := make([]Entry, r.Count(len(Digest{})+1))
+	for i := range entries {
+		copy(entries[i].Key[:], r.Take(len(Digest{})))
+		last += hlc.Timestamp(r.Int())
+		if v == positionsVersion && r.Bool() {
+			positions = DecodePositions(r)
+		}
+		entries[i].Time, entries[i].Positions = last, positions
+	}
+	if sum := crc32.ChecksumIEEE(data[:len(data)-r.Len()]); r.Uint32() != sum {
+		r.Fail("the record of takedowns fails its checksum")
+	}
+	return entries, r.Finish()
+}
