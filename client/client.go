@@ -81,7 +81,7 @@ func Dial(gateways ...string) (*Client, error) { return DialTLS(nil, "", gateway
 //
 // TLS and a token keep calls private and let a secured cluster serve them; no gain was measured. Dial leaves them off
 // because a cluster has neither by default. Use DialTLS whenever the nodes run with --security. No journal entry
-// discusses this function; journal/review-of-security.md covers the server's side.
+// discusses this function; journal/reviews/review-of-security.md covers the server's side.
 func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("tidewater: no gateway was given")

@@ -37,7 +37,7 @@ type Options struct {
 	Fields       []string      // what to return beside the key; "*" for everything
 	// Exact gains the true nearest rows, where the default aims for a recall of at least 0.95. It is off because it is
 	// slow: its median was about 0.7 s at 10M rows under load, when the p99 of other searches was under 20 ms. Set it
-	// when no row may be missed, or to measure recall. See journal/exact-search.md.
+	// when no row may be missed, or to measure recall. See journal/search/exact-search.md.
 	Exact  bool    // makes a search compare with every row
 	Recall float64 // that a search aims for; at least 0.95 if zero
 	Range  *Range  // limits the scores that a search returns

@@ -47,7 +47,7 @@ parser.add_argument("--windows", type=int, default=5, help="find: the most windo
 parser.add_argument("--window", type=int, default=60, help="find: seconds in a window")
 parser.add_argument("--warm", type=int, default=45, help="find: seconds of load before a copy's first window")
 # --profiles shows what limits the rate on each node; neither its gain nor its overhead was measured. It is off because
-# it profiles the very windows that are judged. Give it to learn why a rate misses. journal/one-machine.md quotes such
+# it profiles the very windows that are judged. Give it to learn why a rate misses. journal/performance/one-machine.md quotes such
 # profiles, without naming the flag.
 parser.add_argument("--profiles", type=Path, help="find: a folder for CPU profiles of every node in each window")
 args, bench_flags = parser.parse_known_args()

@@ -2,7 +2,7 @@
 
 Usage: milvus-server.py DIR PORT [SETTING=VALUE ...]
 
-Writes the server's process ID to DIR/pid once it is ready. journal/peers.md
+Writes the server's process ID to DIR/pid once it is ready. journal/performance/peers.md
 gives the reason for each setting.
 """
 

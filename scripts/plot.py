@@ -54,7 +54,7 @@ def plot_size():
 
 
 def plot_full_load():
-    summary = FOLDER.parent.parent / "journal" / "full-load" / "third-30-minutes.txt"
+    summary = FOLDER.parent.parent / "journal" / "performance" / "full-load" / "third-30-minutes.txt"
     rows = [line.split() for line in summary.read_text().split("\n\n")[0].splitlines()[2:]]
     minutes = [(i + 1) / 6 for i in range(len(rows))]
     figure, panels = pyplot.subplots(3, sharex=True, figsize=(11, 6.5))

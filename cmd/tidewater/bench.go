@@ -99,26 +99,26 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.StringVar(&o.metric, "metric", "L2", "L2, IP or COSINE")
 	// --hard tests recall on data whose categories overlap more: at 1M rows, a recall of 0.95 took 133 of 4,096 k-means
 	// lists, against 60. It is off because the standard data already meets the aim of being as hard as SIFT. Turn it on
-	// to see whether a change to the index holds on harder data. See journal/benchmark.md.
+	// to see whether a change to the index holds on harder data. See journal/performance/benchmark.md.
 	flags.BoolVar(&catalogue.Hard, "hard", false, "use harder synthetic data")
 	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped; for a marketplace, a folder from scripts/embed-listings.py")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
 	// --state lets a later run reuse the collection, even after a crash. Starting with 100M rows takes a second or two;
 	// the time saved over loading again was not measured. It is off because a reused collection has grown and aged, so
-	// runs do not start alike. Give it when the load is long. See journal/benchmark.md.
+	// runs do not start alike. Give it when the load is long. See journal/performance/benchmark.md.
 	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
 	// --replace saves dropping a large collection, or one whose state file is missing, by hand; no gain was measured.
 	// It is off because a second benchmark once dropped the collection of one that was running. Give it when you mean
-	// to load afresh. journal/benchmark.md explains the guard, without naming the flag.
+	// to load afresh. journal/performance/benchmark.md explains the guard, without naming the flag.
 	flags.BoolVar(&o.config.Replace, "replace", false, "drop a collection of the same name even if it is large, or its state is missing")
 	flags.IntVar(&o.config.Loaders, "loaders", 0, "calls that each part has in flight while loading (default 32)")
 	// --max-wait starts a run without waiting for the server to go quiet; the time saved was not measured. It is off
 	// because leftover indexing is then charged to the run. Give it to keep a collection under churn between windows
-	// (docs/performance.md). journal/steady-state.md uses it, but no entry discusses it.
+	// (docs/performance.md). journal/performance/steady-state.md uses it, but no entry discusses it.
 	flags.DurationVar(&o.config.MaxWait, "max-wait", 0, "the longest wait for indexing after the load, and again for quiet (default: none)")
 	// --skip-compaction measures the collection as loading left it, and saves a full rewrite; the time saved was not
 	// measured. It is off so that a run starts fully compacted, though that hides compaction at first
-	// (journal/baseline.md). Turn it on for large loads, or to measure loading alone, as in journal/load-memory.md.
+	// (journal/performance/baseline.md). Turn it on for large loads, or to measure loading alone, as in journal/handoff/load-memory.md.
 	flags.BoolVar(&o.config.SkipCompaction, "skip-compaction", false, "do not ask for a full compaction after loading")
 	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
 	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
@@ -127,19 +127,19 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
 	// --search finds the highest passing rate without trials by hand; no gain was measured. It is off because it runs
 	// many windows, each on a collection that the last has grown. Use it when the limit is unknown, and confirm the
-	// result with a fresh run. See journal/benchmark.md.
+	// result with a fresh run. See journal/performance/benchmark.md.
 	flags.BoolVar(&o.search, "search", false, "find the highest rate that passes, starting from --rate")
 	// --sweep tries several rates for one load; the time saved was not measured. It is off because each rate inherits
 	// the rows that the last added. Use it to plot latency against load, or to reach compactions that a fresh
-	// collection hides. See journal/baseline.md.
+	// collection hides. See journal/performance/baseline.md.
 	flags.Float64SliceVar(&o.sweep, "sweep", nil, "run at each of these `rates` in turn, on the same collection")
 	// --soak can show leaks and rare compactions, which a one-minute window cannot; that gain was not measured. It is
 	// off because it replaces the catalogue three times, which took 375 s for just 600,000 rows at 2,000 queries/s
-	// (journal/cheaper-compaction.md). Turn it on after a change to memory use or compaction. See journal/benchmark.md.
+	// (journal/handoff/cheaper-compaction.md). Turn it on after a change to memory use or compaction. See journal/performance/benchmark.md.
 	flags.BoolVar(&o.load.Soak, "soak", false, "delete as much as is inserted, by default until the catalogue is replaced three times")
 	// --filter shows the rate and recall of filtered searches; no gain was measured. It is off because the standard
 	// workload has no attributes or filters. Give it after a change to filters or scalar indexes. See
-	// journal/filter-layout.md for that work, and docs/performance.md for the commands.
+	// journal/search/filter-layout.md for that work, and docs/performance.md for the commands.
 	flags.StringSliceVar(&o.filters, "filter", nil,
 		"give the rows attributes, and run with each `kind:share` of filter in turn (price, own, other or opposite), or none")
 	flags.IntVar(&o.load.K, "k", 10, "rows a query asks for")
@@ -149,19 +149,19 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.IntVar(&o.load.RecallSamples, "recall-samples", 1000, "queries to score by brute force (in a marketplace, of each kind), or 0 for none")
 	// --audit finds lost writes, which otherwise only dent recall; neither its gain nor its cost was measured. It is
 	// off unless given a number of keys, and adds a count and those reads after the run. Give it for any run with
-	// faults. See journal/benchmark.md.
+	// faults. See journal/performance/benchmark.md.
 	flags.IntVar(&o.load.Audit, "audit", 0, "afterwards count the rows, and read back about this many written `keys`")
 	// --full-reads checks and times exact searches and limited queries under load; no gain was measured. It is off
 	// because they are not in the standard workload, and in one build raised the bounded p99 from 8.8 to 18.8 ms. Give
-	// it after a change to either kind of read. See journal/exact-search.md.
+	// it after a change to either kind of read. See journal/search/exact-search.md.
 	flags.DurationVar(&o.load.FullReads, "full-reads", 0, "also send an exact search and a query(limit=10) once in every such `period`, and check and time them")
 	// --failover keeps calls from failing with their gateway: on one machine a killed gateway moved 12 calls and a
 	// paused one 113, and none failed. It is off because Milvus would apply a repeated write twice. Turn it on when
-	// gateways of Tidewater will fail during the run. See journal/benchmark.md.
+	// gateways of Tidewater will fail during the run. See journal/performance/benchmark.md.
 	flags.BoolVar(&o.config.Failover, "failover", false, "move a call to another gateway if its own dies, as the Go client does")
 	// --waive lets a run pass without the named conditions; no gain was measured. It is off because a pass should mean
 	// that all were met. Give it for a condition that the run cannot judge, such as compaction in a short window, and
-	// say so with the result, as journal/one-machine.md does.
+	// say so with the result, as journal/performance/one-machine.md does.
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
 	// --json gives a report that programs can read; no gain was measured. It is off because the table is easier for a
 	// person. Turn it on in scripts, such as scripts/compare.sh. No journal entry discusses it.

@@ -62,7 +62,7 @@ func checkCommand() *cobra.Command {
 	f.StringVar(&seat.Meet, "meet", "", "the `host:port` where part 0 listens for the others")
 	// --save keeps the history, so that --load can check it again; no gain was measured. It is off because the verdict
 	// needs no file. Give it for a run that would be hard to repeat. No journal entry discusses the flag;
-	// journal/benchmark.md describes the checker.
+	// journal/performance/benchmark.md describes the checker.
 	f.StringVar(&save, "save", "", "write the history to this file, as gzipped JSON")
 	f.StringVar(&load, "load", "", "check a saved history instead of a cluster")
 	return cmd

@@ -38,7 +38,7 @@ func forceCommand() *cobra.Command {
 	// --accept-data-loss brings back a shard whose missing replicas may hold writes that no survivor has; no gain was
 	// measured. It is off because those acknowledged writes are then lost, and deleted rows can return. Give it only
 	// after reading what a run without it reports, and when the missing nodes are stopped for good. See
-	// journal/force-recover.md.
+	// journal/log/force-recover.md.
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead even where acknowledged writes may be lost")
 	operate(cmd, func(node admin.Client, shards []string) error {
 		recoveries, err := node.Recover(cmd.Context(), *acceptLoss, shards...)

@@ -26,7 +26,7 @@ func nodeCommand() *cobra.Command {
 	// --zone keeps the copies of the same data in different zones. When one zone was lost in tests on one machine,
 	// strong reads through the others paused for at most 0.71 s and deletes for 1.33 s. It is off because only the
 	// operator knows which nodes fail together. Set it on every node of a cluster that spans racks or zones. See
-	// journal/zones.md.
+	// journal/cluster/zones.md.
 	f.StringVar(&c.Zone, "zone", "", "this node's failure domain, such as a rack; copies of the same data are kept in different ones")
 	f.StringVar(&c.Addr, "addr", "127.0.0.1:7530", "where other nodes reach this one; status and metrics take the next port, and etcd the two after")
 	f.StringVar(&c.Bind, "bind", "", "the host to listen on (default: that of --addr)")
@@ -35,14 +35,14 @@ func nodeCommand() *cobra.Command {
 	f.StringSliceVar(&c.Meta, "meta", nil, "the --addr of every meta node")
 	// --etcd lets an operator use an etcd that they already run; no gain was measured. It is off because the meta nodes
 	// run their own, so nothing else need be installed. Give it if you would rather run etcd yourself. See
-	// journal/metadata.md.
+	// journal/cluster/metadata.md.
 	f.StringSliceVar(&c.Etcd, "etcd", nil, "an external etcd, in place of the one in the meta nodes")
 	f.StringVar(&c.API, "api", "127.0.0.1:19530", "where a gateway serves clients")
 	f.IntVar(&c.LogReplicas, "log-replicas", 0, "copies of each log in collections that this gateway creates (default: 3, or 1 with no --meta)")
 	f.IntVar(&c.Cores, "cores", 0, "how many cores to use, where nodes share a machine (default: all)")
 	// --security encrypts traffic and turns strangers away. That gain was not measured, but TLS changed the CPU per
 	// query by -3 to +2% on a noisy host (docs/performance.md). It is off because it needs certificates and tokens to
-	// be made first. Turn it on for any node that listens beyond loopback. See journal/review-of-security.md.
+	// be made first. Turn it on for any node that listens beyond loopback. See journal/reviews/review-of-security.md.
 	f.StringVar(&c.Security, "security", "", "a folder made by 'tidewater certs': turns on TLS and tokens")
 	// --insecure lets a node serve other machines without certificates or tokens. It is off because anybody who reaches
 	// the node can then read, write and drop. Use it only on a network that you trust, and not for speed: no gain was

@@ -11,7 +11,7 @@ const (
 	// timerSlack is how late the kernel may end a node's sleeps. Go's monitor thread
 	// naps for 20 µs at a time in any process that often goes idle, and with the usual
 	// slack of 50 µs those naps took a tenth of a cluster's CPU. Go's own timers
-	// already round up to a millisecond. See journal/steady-state.md.
+	// already round up to a millisecond. See journal/performance/steady-state.md.
 	timerSlack = 500 * time.Microsecond
 	// restarted is in the environment of a process that has been through init once.
 	restarted = "TIDEWATER_RESTARTED"

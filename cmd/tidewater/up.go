@@ -40,7 +40,7 @@ func upCommand() *cobra.Command {
 	f.StringVar(&o.Store, "store", "", "the object store (default: DIR/store)")
 	// --security gives every node TLS and tokens. That gain was not measured, but TLS changed the CPU per query by -3
 	// to +2% on a noisy host (docs/performance.md). It is off because it needs certificates to be made first, and this
-	// cluster is on loopback. Turn it on to try clients against a secured cluster. See journal/review-of-security.md.
+	// cluster is on loopback. Turn it on to try clients against a secured cluster. See journal/reviews/review-of-security.md.
 	f.StringVar(&o.Security, "security", "", "a folder made by 'tidewater certs': turns on TLS and tokens")
 	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 2, or as many as DIR has)")
 	f.IntVar(&o.Stream, "stream", 0, "stream nodes (default 3, likewise)")
@@ -49,7 +49,7 @@ func upCommand() *cobra.Command {
 	f.IntVar(&o.Meta, "meta", 0, "meta nodes (default 3, likewise)")
 	// --zones lets one machine show how copies are placed across zones. It is off because the nodes still share that
 	// machine, so they are no safer, and no gain was measured. Turn it on to rehearse the loss of a zone. See
-	// journal/zones.md.
+	// journal/cluster/zones.md.
 	f.IntVar(&o.Zones, "zones", 0, "deal each role's nodes round this many zones (default none, or as many as DIR has)")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd

@@ -16,7 +16,7 @@ import (
 
 // The Go runtime collects only when the heap grows, or every two minutes, and
 // returns free pages slowly. So a node that has finished a burst of work, such as
-// a bulk load, would keep gigabytes of garbage. journal/memory.md has the figures.
+// a bulk load, would keep gigabytes of garbage. journal/search/memory.md has the figures.
 const (
 	heapCheckEvery = time.Second
 	// A heap that has gone uncollected for firstLull is collected. The wait doubles

@@ -88,7 +88,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	n.panics = panics.NewMonitor(n.log, n.metrics)
 	// TIDEWATER_EXIT_ON_PANIC=1 makes every panic end the process, so that recovery cannot hide a bug; no gain was
 	// measured. It is off because one collection's bug once crashed every gateway at once, for all collections. Turn it
-	// on in tests, or if you would rather have a node exit than recover. See journal/panics.md.
+	// on in tests, or if you would rather have a node exit than recover. See journal/handoff/panics.md.
 	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
 	switch lock, err := lockFolder(ctx, c.Dir); {
 	case errors.Is(err, errLocked):

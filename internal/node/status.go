@@ -82,7 +82,7 @@ func rateLimited(perSecond int, next http.Handler) http.Handler {
 // watches a thousand nodes needs few.
 func (n *node) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	// The parameter "only" makes the reply smaller; the saving was not measured. It is off because an ordinary scrape
-	// wants every metric. Give it when polling very many nodes, as the benchmark does. See journal/benchmark.md.
+	// wants every metric. Give it when polling very many nodes, as the benchmark does. See journal/performance/benchmark.md.
 	only := r.URL.Query().Get("only")
 	promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		families, err := n.metrics.Gather()

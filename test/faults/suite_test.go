@@ -21,13 +21,13 @@ import (
 var (
 	// -suite checks the promises on real processes under faults; no gain was measured. It is off so that a plain go
 	// test does not start its clusters, which need cores to themselves. Give it, through make faults, after any change
-	// to the log, views, deletes or compaction. See journal/fault-suite.md.
+	// to the log, views, deletes or compaction. See journal/testing/fault-suite.md.
 	suite  = flag.String("suite", "", `"full", "quick" (the part that CI runs) or "race" (the storms, with the race detector)`)
 	binary = flag.String("binary", "", "the tidewater program (default: built from this tree)")
 	seed   = flag.Uint64("seed", 0, "of every random choice (default: a fresh one)")
 	// -tls runs each scenario on a secured cluster, and ends it by trying a gateway with no token; no gain was
 	// measured. It is off as it is in a node, and the journal gives no other reason. Turn it on for a closing check, or
-	// after a change to security or the transport. journal/fault-suite.md lists such runs.
+	// after a change to security or the transport. journal/testing/fault-suite.md lists such runs.
 	secure   = flag.Bool("tls", false, "run with TLS and tokens")
 	keep     = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
 	clusters = flag.Int("clusters", max(1, runtime.NumCPU()/4), "how many run side by side; one keeps about three cores busy")
@@ -98,7 +98,7 @@ func TestFaults(t *testing.T) {
 		}
 	}
 	running.Wait()
-	// A neighbouring cluster's load can break the limits on latency even with no fault. See journal/slow-nodes.md.
+	// A neighbouring cluster's load can break the limits on latency even with no fault. See journal/log/slow-nodes.md.
 	for _, s := range scenarios() {
 		if s.in(*suite) && s.alone {
 			t.Run(s.name, func(t *testing.T) { perform(t, s, totals) })

@@ -28,13 +28,13 @@ import (
 var (
 	// -duration runs the fuzzer, which caught four of six planted bugs within 5 s. It is off because the fuzzer has no
 	// end of its own, and needs a real cluster. Give it, through make fuzz, after a change to the API; CI's minute may
-	// miss a bug that an hour should find. See journal/api-fuzzer.md.
+	// miss a bug that an hour should find. See journal/testing/api-fuzzer.md.
 	duration = flag.Duration("duration", 0, "how long to fuzz; the fuzzer is skipped without it")
 	seed     = flag.Uint64("seed", 0, "chooses the calls, though not their timing (default: a new one)")
 	workers  = flag.Int("workers", 4, "how many collections are in use at once")
 	binary   = flag.String("binary", "", "the program to test (default: build this tree's)")
 	// -without lets the fuzzer get past a known failure; no gain was measured. It is off because an action that is left
-	// out goes unchecked. Give it to look for a second bug, or to narrow one down. journal/api-fuzzer.md has such runs.
+	// out goes unchecked. Give it to look for a second bug, or to narrow one down. journal/testing/api-fuzzer.md has such runs.
 	without = flag.String("without", "", "actions to leave out, separated by commas")
 	keep    = flag.String("keep", os.TempDir(), "where a failed round leaves its folder")
 )

@@ -30,7 +30,7 @@ var (
 	rows = flag.Int64("rows", 1_000_000, "keys are drawn from 0 up to this")
 	// -absent measures gets that find nothing, which the key directory cut from 24.3 calls to query nodes to 0.03; no
 	// gain was measured for the flag itself. It is off so that a run measures gets of loaded keys. Turn it on after a
-	// change to the directory. See journal/get-by-id.md.
+	// change to the directory. See journal/search/get-by-id.md.
 	absent   = flag.Bool("absent", false, "draw keys that were never written")
 	keys     = flag.Int("keys", 1, "in each get")
 	rate     = flag.Int("rate", 500, "gets a second")

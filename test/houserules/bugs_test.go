@@ -17,14 +17,14 @@ var restElsewhere = regexp.MustCompile(`\nState: partly fixed.*bug \d+`)
 func TestEveryBugIsAccountedFor(t *testing.T) {
 	_, knownIssues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
 	knownIssues, _, _ = strings.Cut(knownIssues, "\n## ")
-	index := read(t, "journal/bugs.md")
-	names, err := fs.Glob(repository, "journal/bug-[0-9][0-9][0-9]-*.md")
+	index := read(t, "journal/bugs/README.md")
+	names, err := fs.Glob(repository, "journal/bugs/bug-[0-9][0-9][0-9]-*.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	hasFile := map[string]bool{}
 	for _, name := range names {
-		bug, _ := strconv.Atoi(name[len("journal/bug-"):][:3])
+		bug, _ := strconv.Atoi(name[len("journal/bugs/bug-"):][:3])
 		hasFile[strconv.Itoa(bug)] = true
 		// A bug that is partly fixed is closed if the rest has a number of its own.
 		open, fixed := regression.IsOpen(bug), strings.Contains(read(t, name), "\nState: fixed")
@@ -39,12 +39,12 @@ func TestEveryBugIsAccountedFor(t *testing.T) {
 		}
 		row := regexp.MustCompile(fmt.Sprintf(`(?m)^\| \[%d\].* \| ([a-z ]+) \|$`, bug)).FindStringSubmatch(index)
 		if row == nil || (row[1] == "fixed") != fixed {
-			t.Errorf("journal/bugs.md lacks bug %d, or has the wrong state", bug)
+			t.Errorf("journal/bugs/README.md lacks bug %d, or has the wrong state", bug)
 		}
 	}
 	for _, bug := range regexp.MustCompile(`(?m)^\d+$`).FindAllString(read(t, "test/regression/open-bugs.txt"), -1) {
 		if !hasFile[bug] {
-			t.Errorf("bug %s has no file in journal/", bug)
+			t.Errorf("bug %s has no file in journal/bugs/", bug)
 		}
 	}
 }

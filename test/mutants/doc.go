@@ -7,5 +7,5 @@
 //	go test ./test/mutants -plant -v -run Caught/6 those of promise 6
 //
 // When a bug no longer fits the code, plant the same mistake in the new code.
-// When one survives, strengthen the checks, and tell it in journal/planted-bugs.md.
+// When one survives, strengthen the checks, and tell it in journal/testing/planted-bugs.md.
 package mutants

@@ -17,7 +17,7 @@ import (
 
 // -plant shows that the checks can fail: at aa893e9 they caught 78 of 79 planted bugs, and the survivor led to a new
 // scenario. It is off because that run took 35 minutes on six cores. Turn it on, through make mutants, after a change
-// to a checker or a scenario. See journal/planted-bugs.md.
+// to a checker or a scenario. See journal/testing/planted-bugs.md.
 var plant = flag.Bool("plant", false, "run the fault suite and the simulator against each bug; each keeps three cores busy")
 
 const (

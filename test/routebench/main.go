@@ -34,7 +34,7 @@ var (
 	copies  = flag.Int("copies", 6, "copies of the table, used in turn so that no cache holds it")
 	efforts = flag.String("efforts", "300,450", "efforts to try")
 	// -cpuprofile shows where routing's time goes; neither its gain nor its overhead was measured. It is off because
-	// the timings need no profile. Give it before tuning the router. journal/routing-table.md describes this program,
+	// the timings need no profile. Give it before tuning the router. journal/search/routing-table.md describes this program,
 	// but not the flag.
 	profile = flag.String("cpuprofile", "", "write a profile here")
 )

@@ -148,7 +148,7 @@ test('paging by key reads every row while others are inserted', async t => {
   assert.deepEqual(keys, [10, 20, 21, 22, 23, 40]);
 });
 
-// The proof in journal/bug-162 rests on this. If a later SDK fails it, that bug may have a fix.
+// The proof in journal/bugs/bug-162 rests on this. If a later SDK fails it, that bug may have a fix.
 test('an iterator that predates an insert sends what a later one with a limit does', async t => {
   const c = await create(t, 'node_histories', { dimension: 2 });
   const options = { ...c, filter: 'id > 0', batchSize: 2, output_fields: ['id'] };

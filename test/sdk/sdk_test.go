@@ -27,7 +27,7 @@ const (
 
 // -vectordbbench shows that VectorDBBench runs unmodified; it has found no bug in the server, and no other gain was
 // measured. It is off because the tool takes 1.3 GB to install. Give it, through make vectordbbench, after a change to
-// the Milvus API. See journal/rest-and-clients.md.
+// the Milvus API. See journal/api/rest-and-clients.md.
 var vectorDBBench = flag.String("vectordbbench", "", "the Python that has VectorDBBench; without it, that test is skipped")
 
 func TestStockClients(t *testing.T) {

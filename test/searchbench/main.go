@@ -34,7 +34,7 @@ var (
 	dim  = flag.Int("dim", 128, "dimensions")
 	// -hard shows costs that the standard data hides: at 1M rows, a recall of 0.95 took 133 of 4,096 k-means lists,
 	// against 60. It is off because the standard data is what the benchmark uses. Turn it on before settling a constant
-	// that trades recall for speed. See journal/benchmark.md, and journal/wide-searches.md for a use.
+	// that trades recall for speed. See journal/performance/benchmark.md, and journal/search/wide-searches.md for a use.
 	hard        = flag.Bool("hard", false, "use the harder catalogue")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
@@ -43,7 +43,7 @@ var (
 	regionRows  = flag.Int("region", 40_000, "mean rows a region")
 	efforts     = flag.String("efforts", "50,100,150,200", "efforts to try")
 	// -cpuprofile shows where a search's time goes; neither its gain nor its overhead was measured. It is off because
-	// the timings need no profile. Give it before tuning the scan. journal/short-codes.md quotes such a profile,
+	// the timings need no profile. Give it before tuning the scan. journal/search/short-codes.md quotes such a profile,
 	// without naming the flag.
 	profile = flag.String("cpuprofile", "", "write a profile of the searches here")
 )

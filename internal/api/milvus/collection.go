@@ -198,7 +198,7 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 			c.indexes[name] = x
 			// An index of type FLAT makes every search exact. It is not the default because an exact search took about
 			// 0.7 s at 10M rows under load; FLAT itself was not measured. Choose it only if no search of the collection
-			// may miss a row. journal/exact-search.md covers the search, but does not name this type.
+			// may miss a row. journal/search/exact-search.md covers the search, but does not name this type.
 			c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
 		}
 	}

@@ -108,17 +108,17 @@ func (o *options) set(p param) (err error) {
 		o.metric = p.value
 	// An exact search gains the true nearest rows, where the default aims for a recall of at least 0.95. It is off
 	// because it is slow: its median was about 0.7 s at 10M rows under load, when the p99 of other searches was under
-	// 20 ms. Ask for it when no row may be missed, or to measure recall. See journal/exact-search.md.
+	// 20 ms. Ask for it when no row may be missed, or to measure recall. See journal/search/exact-search.md.
 	case "exact":
 		o.exact, err = p.boolean()
 	// This can spare a Session read the barrier of a Strong one: in one large run their medians were 8 and 20 ms
-	// (journal/full-load.md). It is off because stock clients do not send back their reads' snapshots, which could then
-	// go backward. Send it only with the highest session token seen, as the Go client does. See journal/api.md.
+	// (journal/performance/full-load.md). It is off because stock clients do not send back their reads' snapshots, which could then
+	// go backward. Send it only with the highest session token seen, as the Go client does. See journal/api/api.md.
 	case "tracks_reads":
 		o.tracksReads, err = p.boolean()
 	// This keeps one snapshot for all the pages of a query; no gain was measured. It is off because every gateway must
 	// then hold that snapshot, and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree
-	// with each other. See journal/pinned-snapshots.md.
+	// with each other. See journal/api/pinned-snapshots.md.
 	case "iterator":
 		o.iterator, err = p.boolean()
 	case "collection_id":

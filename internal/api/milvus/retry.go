@@ -30,7 +30,7 @@ import (
 //     a moment to hang up.
 //  3. The write is then tried under what is certain of its age.
 //
-// journal/what-clients-send.md has the evidence that each client gives.
+// journal/api/what-clients-send.md has the evidence that each client gives.
 const (
 	// unknownAge is the age that is assumed for a call that nothing dates. It matters only for
 	// a gap in a shard's durable record: whatever that record holds counts at any age.
@@ -452,8 +452,8 @@ func errResent(reason string) error {
 // retryIDOf reads the idempotency key that a client may give a write.
 //
 // With one, a write applies at most once. If it says when it was made, a pymilvus write is also spared the challenge,
-// which takes it from about 20 ms to 130 (journal/bug-032-identical-retries.md). It is optional because only the caller
-// knows which attempts are one call. Send one with any write that names its keys and may be resent. See journal/api.md.
+// which takes it from about 20 ms to 130 (journal/bugs/bug-032-identical-retries.md). It is optional because only the caller
+// knows which attempts are one call. Send one with any write that names its keys and may be resent. See journal/api/api.md.
 func retryIDOf(ctx context.Context) (retry shardclient.Retry, err error) {
 	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
 	// This is the only metadata that pymilvus lets a call set.

@@ -10,7 +10,7 @@ const appendStep = 16 << 10
 // Go cannot preempt a goroutine while it copies memory. A loop that copies into new pages spends
 // nearly all its time there, in page faults, so preemption signals keep missing it. Until the loop
 // ends the runtime can neither stop the world nor finish a collection, and other goroutines wait
-// for both. A seal stalled its log for up to 150 ms in this way (journal/log-stalls.md).
+// for both. A seal stalled its log for up to 150 ms in this way (journal/log/log-stalls.md).
 // Append copies in short steps, and can be preempted before each one.
 func Append[T byte | float32](dst, src []T) []T {
 	if len(src) > cap(dst)-len(dst) {

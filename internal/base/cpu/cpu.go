@@ -10,7 +10,7 @@
 //     level 1 go first between searches.
 //  3. Long jobs go through [Run], which hands them to the kernel's scheduler at a lower priority.
 //
-// No level can starve a lower one completely. journal/priorities.md has the measurements.
+// No level can starve a lower one completely. journal/cluster/priorities.md has the measurements.
 //
 // Invariant: a job that has lost priority never reduces the processors that other goroutines have.
 package cpu

@@ -8,7 +8,7 @@ import (
 )
 
 // writeBackStep bounds what a log's sync can find ahead of it in the disk's queue: two steps for
-// each file being written. journal/log-stalls.md compares it with other sizes.
+// each file being written. journal/log/log-stalls.md compares it with other sizes.
 const writeBackStep = 1 << 20
 
 // WriteBack sends the changed pages between two offsets of a file to the disk, a step at a time.

@@ -106,7 +106,7 @@ func Set(name, spec string) (err error) {
 func Register(mux *http.ServeMux) {
 	// TIDEWATER_FAILPOINTS=1 lets a test cause a fault at an exact moment; no gain was measured. It is off because
 	// whoever may call this route can stop the node or fail its work. Turn it on only in test clusters. No journal
-	// entry discusses the switch; journal/fault-suite.md describes the tests that use it.
+	// entry discusses the switch; journal/testing/fault-suite.md describes the tests that use it.
 	if os.Getenv("TIDEWATER_FAILPOINTS") != "1" {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 
 // A client that inserts as fast as it can takes every idle core, on every role, and fills the backlog
 // so that other clients' inserts are refused too. While a gateway is serving reads, it therefore holds
-// bulk inserts to a steady rate. journal/load-memory.md has the trials.
+// bulk inserts to a steady rate. journal/handoff/load-memory.md has the trials.
 const (
 	// An insert of bulkRows or more is a bulk insert. Smaller ones never wait.
 	bulkRows = 100

@@ -91,7 +91,7 @@ const (
 )
 
 // SlowQueues are a query node's queues for the reads that are too long for its workers.
-// journal/costly-reads.md explains the classes.
+// journal/api/costly-reads.md explains the classes.
 type SlowQueues struct {
 	// A read begins in Slow and moves to Long after LongAfter. So however many long reads there
 	// are, a scan or an exact search of modest size has slots that they cannot take.

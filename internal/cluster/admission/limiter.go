@@ -10,7 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 )
 
-// journal/overload.md has the trials behind these.
+// journal/cluster/overload.md has the trials behind these.
 const (
 	// A gateway is crowded when more than longRunQueue goroutines wait for each
 	// processor. At the highest rate that met the latency target the median was one.

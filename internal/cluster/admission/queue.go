@@ -159,7 +159,7 @@ func (s *queueState) answer(e *list.Element, err error) {
 var ErrTooManySearches = failure.Overloaded.Errorf("this gateway has more searches waiting than the cluster can answer; retry later")
 
 // searchPolicy has enough slots to fill a gateway's links, and few enough that the query nodes
-// clear them all well inside the latency target. journal/overload.md has the trials.
+// clear them all well inside the latency target. journal/cluster/overload.md has the trials.
 var searchPolicy = queuePolicy{
 	name: "searches", slots: 192, maxWaiting: 4096,
 	timeout: time.Second, lifoAfter: 50 * time.Millisecond, refusal: ErrTooManySearches,

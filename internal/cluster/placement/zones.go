@@ -7,7 +7,7 @@ import (
 
 // A region is confined if all its copies are in one zone. Placement never confines a region in
 // order to level the load or to gather neighbours, and it moves a copy of any that is confined.
-// See journal/zones.md.
+// See journal/cluster/zones.md.
 
 // maxZoneOverload is the most that the nodes of small zones are given, as a multiple of what
 // they would hold without zones. With no limit, one node whose zone was misspelt, or the first

@@ -28,7 +28,7 @@ type Field struct {
 	MaxLength int `json:",omitempty"` // of a String, in bytes
 	// Nullable lets a row have no value for the field; no gain was measured. It is off unless the client's schema asks
 	// for it, since the schema is the client's to choose. Set it for optional fields. No journal entry discusses the
-	// choice; journal/bug-018-null-json-field.md shows how filters treat a null.
+	// choice; journal/bugs/bug-018-null-json-field.md shows how filters treat a null.
 	Nullable bool `json:",omitempty"`
 }
 
@@ -37,7 +37,7 @@ type Schema struct {
 	Key Field // Int64 or String
 	// AutoID spares clients from making unique keys; no gain was measured. It is off unless the client's schema asks
 	// for it, and an insert with auto IDs cannot have a retry ID. Set it only for rows that have no key of their own.
-	// See journal/api.md.
+	// See journal/api/api.md.
 	AutoID bool // the gateway chooses the keys
 	Vector string
 	Dim    int
@@ -47,7 +47,7 @@ type Schema struct {
 	// holds whatever fields the schema does not name.
 	// Rows can then have new fields without a new schema; that gain was not measured. It is off unless the client's
 	// schema asks for it, as the Go client's and REST's quick setup do. A filter matches such a field in about 270 ns,
-	// and a key in 43. Set it when the fields are not all known in advance. See journal/api.md.
+	// and a key in 43. Set it when the fields are not all known in advance. See journal/api/api.md.
 	Dynamic bool
 }
 

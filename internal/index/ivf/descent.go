@@ -9,7 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
-// These were measured on ten million rows; see journal/routing-table.md.
+// These were measured on ten million rows; see journal/search/routing-table.md.
 const (
 	// A new row's cell is sought among the signs of about homeBreadth centres,
 	// of which the best homeReranks or more are reranked. Each region costs a
@@ -19,7 +19,7 @@ const (
 	maxHomeRegions = 32
 	// A query scans routeBreadth more centroids for each unit of effort. With fewer, it overlooks
 	// near cells in outlying regions, and must probe many far cells to make up for them.
-	// See journal/fewer-cells.md.
+	// See journal/search/fewer-cells.md.
 	routeBreadth = 60
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.

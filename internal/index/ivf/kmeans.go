@@ -9,7 +9,7 @@ import (
 )
 
 // nearbyCentroids is about how many centroids a row is compared with once it has a cluster:
-// those nearest to its cluster's own. See journal/cheaper-compaction.md.
+// those nearest to its cluster's own. See journal/handoff/cheaper-compaction.md.
 const nearbyCentroids = 48
 
 // kmeans is the state of Lloyd's algorithm over some rows of a matrix. Rows are

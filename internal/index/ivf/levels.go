@@ -13,7 +13,7 @@ import (
 // Finding the regions near a vector is then the same work as finding the cells near it, one level
 // up. The upper table may have a level above it in turn.
 //
-// The constants were measured on 7,000 and 86,000 regions; see journal/routing-levels.md.
+// The constants were measured on 7,000 and 86,000 regions; see journal/search/routing-levels.md.
 const (
 	// maxFlatBytes is the most that a table's region centroids may weigh, at a byte for each
 	// dimension, before they are grouped. Below it, scoring them all is as quick.

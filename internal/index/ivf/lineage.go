@@ -26,7 +26,7 @@ import (
 // far as the same margin that it allows in the ordinary way.
 //
 // This depends on nothing but the regions of one view, so it holds whatever the order of compactions,
-// and for growing rows as for sealed ones. See journal/bug-041-new-market.md.
+// and for growing rows as for sealed ones. See journal/bugs/bug-041-new-market.md.
 
 // Lineage relates a region's centroids to those of earlier regions. The zero value is safe for any
 // region: it says that the rows were compared with no other region's centroids.

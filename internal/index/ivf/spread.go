@@ -5,7 +5,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
-// These were measured on a table of 1.2 million cells; see journal/routing-table.md.
+// These were measured on a table of 1.2 million cells; see journal/search/routing-table.md.
 const (
 	// spreadBreadth is the fewest centres worth opening in rings. A ring of a
 	// narrower search would yield too few cells to judge by.

@@ -6,7 +6,7 @@ import (
 )
 
 // vicinityCells is more than a query probes, since a cell's rows lie about as far
-// from its centre as a query's neighbours do. See journal/steady-state.md.
+// from its centre as a query's neighbours do. See journal/performance/steady-state.md.
 const vicinityCells = 256
 
 // vicinityBreadth is how many centroids are scanned to find those cells.

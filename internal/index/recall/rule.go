@@ -14,7 +14,7 @@
 //
 // Invariant: uncertainty costs time, not recall. A class with few samples probes more cells.
 //
-// journal/stopping-rule.md and journal/fewer-cells.md have the measurements behind every constant here.
+// journal/search/stopping-rule.md and journal/search/fewer-cells.md have the measurements behind every constant here.
 package recall
 
 import "math"

@@ -29,7 +29,7 @@ type Config struct {
 	// Workloads are clients to run beside the usual ones.
 	// They check more kinds of call, and found four bugs in retries. None runs by default, so that the older scenarios
 	// keep their load, timing and seeds. Name those whose calls a scenario is about. See
-	// journal/fault-suite-workloads.md.
+	// journal/testing/fault-suite-workloads.md.
 	Workloads []Workload
 	// Command runs the tidewater program against the cluster. Only Backups needs it.
 	Command func(ctx context.Context, args ...string) error
@@ -40,15 +40,15 @@ type Config struct {
 	// TightBounds gives the shoppers' bounded reads bounds of a few milliseconds, which a healthy gateway's snapshot often exceeds.
 	// With it, a planted bug that ignored tight bounds was caught in three runs of three; another scenario caught it in
 	// one. It is off so that the other scenarios are unchanged. Set it to test the bound itself. See
-	// journal/planted-bugs.md.
+	// journal/testing/planted-bugs.md.
 	TightBounds bool
 	// Quiet puts one unhurried seller in place of the usual clients, so that a machine can keep dozens of collections busy.
 	// The processor time saved was not measured. It is off because one seller checks far less than the usual clients.
-	// Set it for the extra collections of a scenario that needs many. See journal/fault-suite-on-s3.md.
+	// Set it for the extra collections of a scenario that needs many. See journal/testing/fault-suite-on-s3.md.
 	Quiet bool
 	// Heavy gives the rows a text field, and adds clients that write tens of megabytes a second to it.
 	// That reaches faults that few bytes would hide; the gain was not measured alone. It is off because it is a heavy
-	// load, 24 MiB a second. Set it to test backlogs and a failing store. See journal/fault-suite-on-s3.md.
+	// load, 24 MiB a second. Set it to test backlogs and a failing store. See journal/testing/fault-suite-on-s3.md.
 	Heavy bool
 }
 

@@ -9,7 +9,7 @@ import (
 
 // The recipe: a point from one of many overlapping Gaussians in a few latent
 // dimensions, bent by a random ReLU layer, projected, and blurred with noise.
-// journal/benchmark.md measures how hard the result is to search.
+// journal/performance/benchmark.md measures how hard the result is to search.
 const (
 	categories   = 2000
 	categorySkew = 0.7 // a category's weight is its rank to the minus this

@@ -43,7 +43,7 @@ const (
 	NodeKeyFile = "node-key.pem"
 	// The optional public certificate spares clients a copy of ca.pem; no gain was measured. It is absent by default
 	// because a public authority must issue it. Add it when clients connect by a public name. See
-	// journal/bug-084-public-certificate.md.
+	// journal/bugs/bug-084-public-certificate.md.
 	apiFile    = "api.pem" // if present, what clients are shown if they ask for one of its names
 	apiKeyFile = "api-key.pem"
 	tokensFile = "tokens"

@@ -25,7 +25,7 @@ type Caller struct {
 //
 // Either one turns on TLS, so that the commands can reach a secured cluster; no gain was measured. They are unset by
 // default because a cluster without --security has no TLS. Set both when the nodes run with it. No journal entry
-// discusses them; journal/review-of-security.md covers the server's side.
+// discusses them; journal/reviews/review-of-security.md covers the server's side.
 func CallerFromEnv() (c Caller, err error) {
 	if c.Token = os.Getenv("TIDEWATER_TOKEN"); c.Token != "" {
 		c.TLS = &tls.Config{}

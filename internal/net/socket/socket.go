@@ -3,7 +3,7 @@
 // The net package tells Go's scheduler about each system call, in case it blocks. That wakes the
 // runtime's monitor thread if the process was idle, and the monitor may then hand the caller's
 // processor to another thread. A small transfer on a non-blocking socket never blocks, so this
-// package makes the call directly. journal/batching.md has the measurements.
+// package makes the call directly. journal/cluster/batching.md has the measurements.
 //
 // The monitor also preempts goroutines. It may now sleep until the process's next timer or
 // ordinary system call, so connections that start long computations should not use this package.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// flushEvery is how often a busy node sends its calls and replies. journal/batching.md has the measurements.
+	// flushEvery is how often a busy node sends its calls and replies. journal/cluster/batching.md has the measurements.
 	flushEvery = 4 * time.Millisecond
 	// A node is busy for one pulse tick if, in the last, busyFrames calls or replies were queued behind
 	// another on their connection. A lone caller in a loop never causes that, however fast it goes.

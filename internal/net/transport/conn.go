@@ -19,7 +19,7 @@ import (
 const (
 	// linger is the least time between two small writes. An idle connection
 	// sends at once; a busy one pays for a system call and two wake-ups per
-	// batch, not per message. journal/transport.md has the measurements.
+	// batch, not per message. journal/cluster/transport.md has the measurements.
 	linger = time.Millisecond
 	// maxLingers is how many times as long a connection waits when each wait gathers several
 	// messages, as the heartbeats of many idle shards do. A lone caller in a loop never pays

@@ -15,7 +15,7 @@ import (
 //
 // Pings have a connection of their own, and only one is outstanding at a time. A lost packet
 // therefore always costs a retransmission timeout of 200 ms, however busy the other lanes are,
-// and a stall of any length counts once. journal/slow-nodes.md has the measurements.
+// and a stall of any length counts once. journal/log/slow-nodes.md has the measurements.
 
 const (
 	// pingInterval is the usual pause between an answer and the next ping.

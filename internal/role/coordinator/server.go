@@ -74,7 +74,7 @@ func New(node cluster.Node, embeddedEtcd bool) *Server {
 func (s *Server) Run(ctx context.Context) error {
 	// TIDEWATER_SEAL gives a small collection many seals and regions, such as 300 to 360 regions for 2M rows at
 	// "10000,2s"; the test time saved was not measured. It is unset because frequent seals make views costly. Set it
-	// only in tests and experiments. journal/get-by-id.md uses it, but no entry discusses it.
+	// only in tests and experiments. journal/search/get-by-id.md uses it, but no entry discusses it.
 	policy, err := planner.ParsePolicy(os.Getenv("TIDEWATER_SEAL"))
 	if err != nil {
 		return fmt.Errorf("TIDEWATER_SEAL: %w", err)

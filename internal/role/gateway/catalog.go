@@ -22,7 +22,7 @@ const (
 	// maxShards is far more than the write rate of any cluster calls for.
 	maxShards = 64
 	// Even an idle shard has heartbeats, ticks and leases. They take about 0.3% of a core for each replica, and
-	// 0.08% on every gateway (journal/shared-machines.md). These limits keep that to about 40% of a node.
+	// 0.08% on every gateway (journal/cluster/shared-machines.md). These limits keep that to about 40% of a node.
 	maxReplicasPerCore, maxFollowedPerCore = 128, 512
 	// refreshPatience is how long a change of catalog waits for any one node or read.
 	refreshPatience = time.Second

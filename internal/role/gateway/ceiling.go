@@ -14,7 +14,7 @@ import (
 // vectors are wide. So a search whose rows are costly first asks only the node with the likeliest
 // cells. The distance of that node's last row then goes to the other nodes as a ceiling, and they
 // do little more than scan. This takes a second round trip, but no more messages, and the answer
-// is the same. journal/wide-searches.md has the measurements.
+// is the same. journal/search/wide-searches.md has the measurements.
 
 // ceilingFrom is the limit, times the vector.Breadth, from which the saving outweighs the round trip.
 const ceilingFrom = 64

@@ -40,13 +40,13 @@ import (
 var (
 	// -cost.dir gives the cost of every filter in about three minutes, where a whole cluster takes many. It is off
 	// because the test builds 10M rows, and measures speed. Give it after a change to filtered search. See
-	// journal/filter-layout.md.
+	// journal/search/filter-layout.md.
 	costDir    = flag.String("cost.dir", "", "run TestCostOfFilters, and keep its regions and true answers in this directory")
 	costRows   = flag.Int("cost.rows", 10_000_000, "rows")
 	costDim    = flag.Int("cost.dim", 128, "dimensions")
 	costMetric = flag.Int("cost.metric", int(vector.L2), "the metric, as a vector.Metric")
 	// -cost.profile shows where each filter's time goes; neither its gain nor its overhead was measured. It is off
-	// because the timings need no profile. Turn it on to find out why a filter is slow. journal/filter-layout.md quotes
+	// because the timings need no profile. Turn it on to find out why a filter is slow. journal/search/filter-layout.md quotes
 	// such profiles, without naming the flag.
 	costProfile = flag.Bool("cost.profile", false, "write a CPU profile for each filter to the directory")
 	costFilters = flag.String("cost.filters", "none price:0.5 price:0.1 price:0.03 price:0.01 price:0.001 own:0.5 own:0.1 own:0.01 "+

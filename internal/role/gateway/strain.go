@@ -13,7 +13,7 @@ import (
 // Popular queries ask five times the usual of a few nodes. One of several cores bears
 // that, and gains by the batching. One of a single core pays 220 to 370 µs for each
 // packet, and cannot. So gateways bound the packets that they send it, and make it
-// dearer to cover as its work grows. journal/thousand-nodes.md has the trials.
+// dearer to cover as its work grows. journal/cluster/thousand-nodes.md has the trials.
 
 const (
 	// packetGap is the time between packets, from all gateways together, that leaves a

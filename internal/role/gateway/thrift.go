@@ -9,7 +9,7 @@ import (
 // A search's last cells are scattered over many nodes, and a call to a node costs as
 // much as dozens of cells. So a node that has only a few unlikely cells is left out.
 // The recall that this loses shows in the samples, which raise nprobe to make it
-// up from the nodes that are asked anyway. journal/full-load.md has the trials.
+// up from the nodes that are asked anyway. journal/performance/full-load.md has the trials.
 
 const (
 	// visitCost is the processor time of a call, at both ends, counted in cells searched.

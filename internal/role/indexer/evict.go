@@ -29,7 +29,7 @@ const (
 )
 
 // evict takes out of a region the rows that have a nearer cell next door, and
-// those of its thin and outlying cells. See journal/deletes-and-compaction.md.
+// those of its thin and outlying cells. See journal/handoff/deletes-and-compaction.md.
 func evict(job protocol.Job, region *segment.Region, neighbours *cellmap.Atlas, evicted *segment.Block) {
 	centre := func(cell uint32) []float32 { return region.Centres[int(cell)*job.Dim:][:job.Dim] }
 	sizes, point := cellSizes(region, job.Dim), make([]float32, job.Dim)

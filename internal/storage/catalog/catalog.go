@@ -61,7 +61,7 @@ type Collection struct {
 	// That spares a field's first searches a scan: on a busy cluster of 11M rows, a filter that one row in 10,007
 	// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. None is named by default, since each
 	// takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
-	// journal/filter-layout.md.
+	// journal/search/filter-layout.md.
 	Indexed []string `json:",omitempty"`
 	Shards  []Shard
 	// Notes holds what the public API must remember and repeat to clients, such

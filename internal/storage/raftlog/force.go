@@ -13,7 +13,7 @@ import (
 
 // This file is for an operator whose shard is waiting for replicas that will never return.
 // The caller collects a Report from every replica that it can reach, and PlanRecovery chooses
-// between ResumeWithout, which discards nothing, and Force. journal/force-recover.md has the argument.
+// between ResumeWithout, which discards nothing, and Force. journal/log/force-recover.md has the argument.
 
 // Report is what one replica says about its log.
 type Report struct {

@@ -16,7 +16,7 @@ import (
 // every other voter has answered a fresh nonce. Any vote that it gave is then at
 // or below the highest term reported, which it takes as spent. Any entry that it
 // acknowledged is in the best log reported, the floor, and it supports no
-// candidate below that. journal/old-disks.md has the argument.
+// candidate below that. journal/log/old-disks.md has the argument.
 //
 // A replica never gives up its identity on its own say. It offers a new one, and
 // drops its log when it hears of a committed roster that does without it.

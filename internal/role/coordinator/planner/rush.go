@@ -7,7 +7,7 @@ import (
 )
 
 // Nobody declares a bulk load. The planner infers one from cuts that queue, and until
-// they stop it trades memory and the quality of cells for speed. See journal/bulk-load.md.
+// they stop it trades memory and the quality of cells for speed. See journal/handoff/bulk-load.md.
 const (
 	// maxRerouted bounds the bytes that regions gain while they are being compacted.
 	// Seal jobs must hold them all, and route them a second time.

@@ -10,7 +10,7 @@ import (
 // Regions that were written together, as after a load or a manual compaction, fill together. Left to
 // their thresholds, none would be rewritten for a long time and then all would. So inserts earn credit
 // for rewriting, every compaction spends it, and what is left over goes to the region nearest to being
-// due. Once the regions are out of step, those that are due use it all. See journal/load-memory.md.
+// due. Once the regions are out of step, those that are due use it all. See journal/handoff/load-memory.md.
 const (
 	// creditPerRow is just under what growth costs in any case: 1/ln(1.9) rows rewritten for each added.
 	creditPerRow = 1.5

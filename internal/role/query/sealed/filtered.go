@@ -11,7 +11,7 @@ import (
 // A filtered search has two ways to search a region. It can probe the cells that the read names,
 // and test their rows by marks. Or it can scan the lists that hold the rows which pass a test,
 // and that searches the whole region. Costs are counted in entries of lists; the measurements
-// behind them are in journal/filter-layout.md.
+// behind them are in journal/search/filter-layout.md.
 const (
 	// cellCost is the cost of probing a cell. It is set above the true figure, because a search
 	// that goes on for another round has no more to do in a region whose lists it has scanned.

@@ -14,7 +14,7 @@ import (
 const (
 	// roundEvery is the pause between commits under load. Each costs three syncs
 	// and a dozen messages, and a strong query waits for one or two of them.
-	// journal/snapshots-and-ticks.md has the measurements.
+	// journal/log/snapshots-and-ticks.md has the measurements.
 	roundEvery = 10 * time.Millisecond
 	// idleTickEvery keeps an idle shard's snapshots near the wall clock. Idle
 	// ticks bear whole multiples of it, so that shards agree on T by themselves

@@ -14,7 +14,7 @@ import (
 // A lease is long, so that it outlasts a leader. Lest a gateway that stalls hold up deletes
 // for all of it, the leader revokes its lease in the log, and waits only for the notice. The
 // gateway need not be told: it must keep showing that it is unrevoked, by a grant or by
-// the word of a majority. journal/takedown-leases.md has the argument.
+// the word of a majority. journal/log/takedown-leases.md has the argument.
 
 const (
 	// noticeWait is the notice as the leader counts it, with the same allowance as leaseWait.

@@ -15,7 +15,7 @@ import (
 // everybody else: the other voters and the gateways. The link between the two is left out, since
 // its delay could be the fault of either. Any other slow node then adds the same to both figures,
 // and so does a cluster that is slow all over. A leader hands over to a follower whose figure is far
-// better than its own. Safety depends on none of this. journal/slow-nodes.md has the measurements.
+// better than its own. Safety depends on none of this. journal/log/slow-nodes.md has the measurements.
 
 const (
 	// A figure is far worse than another if it exceeds slowFactor times that, plus slowMargin. The

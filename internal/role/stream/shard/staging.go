@@ -15,7 +15,7 @@ import (
 // A large insert is staged: its encoding goes into the log in chunks, one in each entry, beside
 // whatever else those entries hold. A last entry gives it a timestamp, and only then does it
 // apply, so it is as atomic as any other write. No entry, message or sync is therefore large,
-// and deletes and ticks commit while it is on its way. See journal/large-inserts.md.
+// and deletes and ticks commit while it is on its way. See journal/log/large-inserts.md.
 
 // A large delete is staged too. Its cost is in decoding its keys, so its chunks hold whole keys,
 // which replicas decode as they come, and only maxUncommittedKeyChunks are on their way at once.

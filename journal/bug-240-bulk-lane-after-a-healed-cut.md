@@ -1,31 +1,0 @@
-# Bug 240: counts wait for over a second if a query node is lost just after another's cut has healed
-
-State: open
-
-Found by: an independent tester who checked recorded histories against the promises.
-
-## How it showed
-
-It first showed in the promise check's `back-to-back` 274267. To repeat it, one query node's outgoing packets were dropped for 2 s, and another query node was killed 0.2 s after the first said that it was ready.
-In five of seven tries, bounded counts and queries with a limit then waited 1.17 to 1.27 s, while searches took 0.02 s. With a gap of 3 s, or with no cut, they took 0.01 s.
-That breaks P54 of [the promises](../docs/promises.md), and is what remains of [bug 183](bug-183-read-is-hedged-only-once.md). Every answer was right.
-
-## Cause
-
-This is likely, and not proved. Counts and scans use the Bulk lane, whose connection is [given up](../internal/net/transport/conn.go) after 4 s of silence, against 1.5 s for the others.
-So after a cut of 2 s the Fast lane has a new connection, while the Bulk lane keeps one on which TCP is still backing off. New reads queue on it, and no other owner is left to hedge to.
-The waits ended 3.3 to 3.4 s after the cut began, which fits TCP's fourth retransmission.
-
-## Fix
-
-There is none yet, and none has been tried. A node could close a silent Bulk connection once its Fast one to that peer has been remade. But the Bulk lane waits longer on purpose: it also carries
-index jobs and transfers of regions, which a break throws away, and which now survive such a cut. A fix without that cost would send new calls over a second connection while the old one drains,
-or give reads a lane of their own. Either changes the protocol between nodes.
-
-## Tests
-
-`TestTheBulkLaneRecoversFromACutWithTheFastLane` is expected to fail. It shows the likely cause, with sockets that stall in place of dropped packets. No regression test plays the whole scenario.
-
-## Cost
-
-None.

@@ -1,27 +1,0 @@
-# Bug 258: a gateway without the object store refuses a new collection's calls, and says that it is ready
-
-State: open
-
-Found by: an independent tester of the fixes of bugs 230 to 237.
-
-## How it showed
-
-One gateway's mount of the object store went away, and a collection with a new name was created through another. The first failed all 74 searches of it, since it could not read the catalog,
-and said that it was ready throughout. That breaks P66 of [the promises](../docs/promises.md). No answer was wrong, and it still served the older collections.
-
-## Cause
-
-The fix of [bug 233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) [asks the other gateways](../internal/role/gateway/isolation.go) only about collections that this one has open. It never asks about a name that its catalog lacks.
-
-## Fix
-
-None was attempted. The gateway would have to ask the others for names that it does not know, which changes a message, or keep the names that its clients were refused.
-Until then, mend or stop the gateway that reports the store's error.
-
-## Tests
-
-`test_gateway_that_cannot_learn_of_a_new_collection_is_not_ready`, which is expected to fail.
-
-## Cost
-
-None.

@@ -1,305 +1,0 @@
-# Known bugs
-
-An independent review of 624ed7e reproduced bugs 1 to 121. Later numbers were found while those were being fixed, and by [independent testers](testers.md). Each has a file that says
-who found it, how it showed, what caused it, how it was fixed, which tests show it and what the fix cost. `make regression ONLY=N` runs its tests on a real cluster.
-
-## Saved data is lost, or a takedown undone
-
-| # | What happens | State |
-|---|---|---|
-| [1](bug-001-folder-and-store-of-different-clusters.md) | A start on an empty or foreign store deleted the logs | fixed |
-| [2](bug-002-store-empty-for-a-while.md) | Views were written to a store that was empty for a while | fixed |
-| [3](bug-003-backup-lacks-rows.md) | A backup or an export succeeded and lacked rows | fixed |
-| [4](bug-004-upload-without-a-checksum.md) | One flipped bit in a merged delta lost its rows | fixed |
-| [5](bug-005-old-disk-and-replaced-replica.md) | An old disk and a replaced replica elected a leader | fixed |
-| [6](bug-006-second-force-recover.md) | A second force-recover said that nothing was lost, and lost writes | fixed |
-| [7](bug-007-force-recover-without-etcd.md) | Force-recover refused, or forgot takedowns, when etcd had no majority | fixed |
-| [8](bug-008-restore-erases-new-writes.md) | A restore erased rows that were written to the copy after it opened | fixed |
-| [9](bug-009-restored-namesake.md) | A rollback undid a takedown made in a namesake that was itself restored | fixed |
-| [10](bug-010-killed-restore-opens.md) | A killed restore opened with a deleted row | fixed |
-| [11](bug-011-gap-in-an-earlier-namesake.md) | A gap in an earlier namesake's record went unreported | fixed |
-| [12](bug-012-row-written-after-its-takedown.md) | A restore left out a row that was written anew after its takedown | fixed |
-| [13](bug-013-newest-backup-after-a-clock-jump.md) | After a clock jump, restore took an older backup for the newest | fixed |
-| [14](bug-014-auto-ids-overwrite-rows.md) | Auto IDs overwrote rows that were upserted with their keys | fixed |
-| [15](bug-015-restored-collection-repeats-auto-ids.md) | A restored collection gave out IDs again | fixed |
-| [16](bug-016-minus-before-a-power.md) | `-10**6` was read as plus a million | fixed |
-| [17](bug-017-power-of-integers.md) | A power of integers was a float, so a delete hit the wrong large keys | fixed |
-| [18](bug-018-null-json-field.md) | A negated comparison passed a null JSON field | fixed |
-| [19](bug-019-rest-list-rounds-a-key.md) | A REST list with a large integer and a float deleted the wrong key | fixed |
-| [20](bug-020-import-mangles-columns.md) | Import mangled UUID, binary and float16 columns | fixed |
-| [95](bug-095-missing-ledger-record.md) | A missing record was taken for the end of its ledger | fixed |
-| [96](bug-096-stray-404.md) | A drop behind a proxy that answered 404 was acknowledged and dropped nothing | fixed |
-| [97](bug-097-retry-id-used-twice.md) | A second write with the same retry ID was acknowledged and not applied | fixed |
-| [98](bug-098-damaged-upload-of-a-backup-or-record.md) | A backup, a record of takedowns or a view could be damaged on its way to the store | fixed |
-| [99](bug-099-manifest-has-no-checksum.md) | A flipped bit in a manifest made a restore undo a takedown | fixed |
-| [100](bug-100-two-exports-to-one-file.md) | Two exports to one path left a file that could not be read | fixed |
-| [101](bug-101-suspended-gateway.md) | A gateway that woke from a suspend served a deleted row | fixed |
-| [102](bug-102-division-of-a-json-number.md) | `price / 100 < 0.5` deleted rows priced 75 | fixed |
-| [103](bug-103-large-numbers-rounded.md) | Integers were rounded beside a Float field, and under `% 1e3` | fixed |
-| [104](bug-104-json-member-twice.md) | Filters saw the first of two JSON members with one name, and reads the last | fixed |
-| [105](bug-105-half-an-emoji.md) | Two REST keys that ended in half an emoji became one | fixed |
-| [106](bug-106-nil-pointer-as-zero.md) | The Go client stored a nil pointer as 0 | fixed |
-| [121](bug-121-field-named-like-a-literal.md) | A field could be named `False`, and a delete by it removed every row | fixed |
-
-## A resent or late call undoes a later one
-
-| # | What happens | State |
-|---|---|---|
-| [21](bug-021-resent-upsert.md) | A resent upsert overwrote a later one | fixed |
-| [22](bug-022-stale-first-attempt.md) | A stuck first attempt overwrote the next upsert | fixed |
-| [23](bug-023-abandoned-delete.md) | Deletes that timed out at a paused gateway erased newer rows | fixed |
-| [24](bug-024-forgotten-delete.md) | A resent delete applied twice after a bulk delete | fixed |
-| [25](bug-025-resent-delete-race.md) | A resent delete erased a row inserted while it was being judged | fixed |
-| [26](bug-026-retries-behind-a-proxy.md) | Behind an HTTP/2 proxy, resent calls undid later ones | fixed |
-| [27](bug-027-overtaken-first-attempt.md) | A first attempt arrived after its own retry and a takedown | fixed |
-| [28](bug-028-slow-link.md) | A slow link was taken for a slow clock | fixed |
-| [29](bug-029-rest-insert-in-a-balancer.md) | A REST insert that waited in a load balancer undid a takedown | fixed |
-| [30](bug-030-retry-across-a-change-of-the-clocks.md) | A retry got through when the log's clocks were set back or corrected | fixed |
-| [31](bug-031-expired-retry-id.md) | An expired retry ID applied again after a start with a slow clock | fixed |
-| [32](bug-032-identical-retries.md) | Two threads' identical retries passed each other's test | fixed |
-| [33](bug-033-slow-retry.md) | A retry after five minutes undid a takedown | fixed |
-| [34](bug-034-retry-across-a-restore.md) | A retry undid a takedown across a drop and a restore | fixed |
-| [35](bug-035-resent-drop-after-many-drops.md) | A resent drop destroyed a new collection after 256 other drops | fixed |
-| [36](bug-036-resent-drop-with-a-wrong-clock.md) | A resent drop destroyed a new collection when a gateway's clock was fast | fixed |
-| [37](bug-037-applied-but-refused.md) | A write that had applied was reported as refused | fixed |
-| [38](bug-038-two-node-index-drops.md) | Two Node `dropIndex` calls at once both succeeded, and one index stayed | fixed |
-| [39](bug-039-async-takedown.md) | A repeated takedown by the asynchronous pymilvus client failed | fixed |
-| [40](bug-040-held-request-without-a-send-time.md) | A proxy holds an insert that has no send time | shown impossible |
-| [107](bug-107-clock-behind-after-a-pause.md) | A shard's timestamps stayed 4 s behind after a pause of its majority | fixed |
-
-## Wrong answers from searches
-
-| # | What happens | State |
-|---|---|---|
-| [41](bug-041-new-market.md) | The rows of a new category were not found, and the recall metric did not show it | fixed |
-| [42](bug-042-near-duplicates.md) | Near-duplicates were ranked by quantisation noise | fixed |
-| [43](bug-043-long-rows.md) | Recall was low under IP when a few rows were much longer than the rest | fixed |
-| [44](bug-044-large-burst.md) | Rows in a very large burst were not found by their own vectors | fixed |
-| [45](bug-045-vector-hash.md) | A vector made to share another's hash was returned and scored in its place | fixed |
-| [46](bug-046-old-snapshot-after-an-outage.md) | Bounded queries reported an old snapshot after an outage | fixed |
-| [108](bug-108-distant-clumps.md) | Rows in tight, distant clumps were not found by their own vectors | fixed |
-| [109](bug-109-tiny-rows.md) | Rows with a norm of 1e-25 were accepted, and searches did not find them | fixed |
-
-## Crashes, hangs and outages, from one fault or none
-
-| # | What happens | State |
-|---|---|---|
-| [47](bug-047-many-collections.md) | Most collections never saw another view on a store with ordinary latency | fixed |
-| [48](bug-048-lagging-query-node.md) | One query node that lagged stopped all inserts | fixed |
-| [49](bug-049-leader-without-store.md) | A leader that could not read the store never trimmed its log | fixed |
-| [50](bug-050-memory-without-store.md) | A gateway or follower with no store kept every write in memory | fixed |
-| [51](bug-051-unfit-coordinator.md) | A coordinator that could not do its job kept office | fixed |
-| [52](bug-052-cut-off-coordinator.md) | Without zones, a coordinator that was cut off took its peers' regions | fixed |
-| [53](bug-053-mask-memory.md) | A large takedown under searches took a gateway to 15 GB | fixed |
-| [54](bug-054-count-behind-a-bulk-delete.md) | Counts took 3 to 7 s behind a bulk delete | fixed |
-| [55](bug-055-flood-of-large-deletes.md) | Large deletes had no backpressure: 3 GB on each stream node in 45 s | fixed |
-| [56](bug-056-long-store-outage.md) | Searches failed five minutes into an outage of the store | fixed |
-| [57](bug-057-silent-store-endpoint.md) | One silent S3 endpoint stopped sealing, and one stalled reply hung a starting node | fixed |
-| [58](bug-058-full-disk-ends-a-meta-node.md) | A full disk ends any process that has the meta role, with all its other roles | fixed |
-| [59](bug-059-log-file-with-a-bad-sector.md) | A log file that gave an I/O error was never mended | fixed |
-| [60](bug-060-deletes-fill-the-log-disks.md) | Deletes that filled the log disks wedged the shard for good | fixed |
-| [61](bug-061-every-replica-gone.md) | Force-recover could not bring back a shard whose machines were all gone | fixed |
-| [62](bug-062-folder-under-a-new-address.md) | A folder that was restarted under a new address never rejoined | fixed |
-| [63](bug-063-stray-meta-node.md) | A meta node never rejoined after a stray node had used the store | fixed |
-| [64](bug-064-damage-found-by-a-gateway.md) | Damage that a gateway or an index node finds first is never mended, and stops reads or seals | fixed |
-| [65](bug-065-short-or-missing-file.md) | A short or missing file is not mended, though an owner has its rows | fixed |
-| [66](bug-066-rolling-restart.md) | The documented rolling restart stopped searches | fixed |
-| [67](bug-067-election-after-many-retry-ids.md) | Millions of retry IDs caused election storms | fixed |
-| [68](bug-068-identical-vectors.md) | Compacting identical vectors takes quadratic time, and stopped inserts for 30 s | fixed |
-| [69](bug-069-many-empty-collections.md) | On two cores, about 30 empty collections of 64 shards blocked deletes and drops | fixed |
-| [70](bug-070-replica-whose-peers-have-moved.md) | A replica whose peers had moved kept its old log for good | fixed |
-| [110](bug-110-slow-index-node.md) | One slow index node stopped all inserts | fixed |
-| [111](bug-111-two-damaged-files.md) | Two damaged files block each other's mending, and sealing stops | fixed |
-| [112](bug-112-full-store.md) | A full store never drains, though every row has been deleted | fixed |
-| [113](bug-113-cloned-folder.md) | A stream node on a copy of another's folder never caught up | fixed |
-| [114](bug-114-long-keys.md) | Deletes of very long keys unseated leaders, and a delete by filter of rows with 8 KB keys failed | fixed |
-| [115](bug-115-every-query-node-down.md) | With every query node down, searches that retry get inserts refused | fixed |
-| [116](bug-116-store-rolled-back.md) | On a store that was rolled back, inserts were acknowledged though no read worked | fixed |
-
-## One caller can stop the others, or do what it may not
-
-| # | What happens | State |
-|---|---|---|
-| [71](bug-071-unread-replies.md) | A stranger who read no replies took a gateway to 4.4 GB | fixed |
-| [72](bug-072-etcd-peer-port.md) | A brief flood disabled etcd's peer port for good | fixed |
-| [73](bug-073-costly-remainders.md) | A read token stopped sealing with `1e308 % tiny` | fixed |
-| [74](bug-074-nested-key-lists.md) | Nested key lists ran for 94 s after their caller left | fixed |
-| [75](bug-075-repeated-template.md) | A search of 79 KB that repeated a template took 2 GB | fixed |
-| [76](bug-076-dynamic-field-grows.md) | A dynamic field full of `<` grew sixfold after it was charged | fixed |
-| [77](bug-077-flush-states.md) | About a hundred GetFlushState calls shut out new clients and drops | fixed |
-| [78](bug-078-slow-readers.md) | Slow readers used up the reserve for small results | fixed |
-| [79](bug-079-reply-for-nobody.md) | A reply was built for 10 s after its caller had left | fixed |
-| [80](bug-080-read-token-compacts.md) | A read token could start a compaction | fixed |
-| [81](bug-081-chosen-keys.md) | 7 MB of chosen keys stopped sealing | fixed |
-| [82](bug-082-deep-json.md) | One row of deep JSON failed every REST read that included it | fixed |
-| [83](bug-083-renewed-certificate.md) | Renewing a certificate dropped its host names | fixed |
-| [84](bug-084-public-certificate.md) | Adding api.pem broke the operators' commands | fixed |
-
-## Other broken promises
-
-| # | What happens | State |
-|---|---|---|
-| [85](bug-085-large-collection-without-the-store.md) | Beyond 512 MiB, gets, exact searches and near-duplicate searches failed while the store was down | fixed |
-| [86](bug-086-vector-cache-does-not-refill.md) | A collection that fitted the vector cache needed the store after a compaction | fixed |
-| [87](bug-087-get-with-a-slow-store.md) | A get with a 60 s timeout failed if the store took 3 s | fixed |
-| [88](bug-088-slow-query-node.md) | Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s | fixed |
-| [89](bug-089-lossy-leader.md) | A lossy leader keeps its lead under large inserts | fixed |
-| [90](bug-090-seventeenth-gateway.md) | A slow gateway beyond the sixteenth holds up deletes | fixed |
-| [91](bug-091-brief-zone-partition.md) | After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100 | fixed |
-| [92](bug-092-delete-that-matches-nothing.md) | A delete that matched nothing kept deleted bytes in the logs | fixed |
-| [93](bug-093-backup-to-the-root-of-a-disk.md) | Backup and restore failed at the root of a disk | fixed |
-| [94](bug-094-redefinitions.md) | A search that was overtaken by many index changes failed | fixed |
-| [117](bug-117-undeletable-file-stops-erasure.md) | One file that could not be deleted stopped the erasure of others | fixed |
-| [118](bug-118-bad-manifest-blocks-restore.md) | One bad manifest blocked the restore of a good backup | fixed |
-| [119](bug-119-hold-expires-by-another-clock.md) | An iterator failed when the coordinator's clock was a minute ahead | fixed |
-| [120](bug-120-entry-of-an-earlier-build.md) | A log of an earlier build caused panics, and no error about its version | fixed |
-
-## Found since the review
-
-| # | What happens | State |
-|---|---|---|
-| [122](bug-122-auto-ids-without-the-store.md) | Inserts with auto IDs are refused while the object store is down | fixed |
-| [123](bug-123-long-outage-of-meta-nodes.md) | Counts, queries and deletes by filter timed out after minutes without the meta nodes | fixed |
-| [124](bug-124-retry-into-a-new-collection.md) | A resent insert brings a row into a collection that was created anew | fixed |
-| [125](bug-125-delayed-offer.md) | A delayed offer of a new identity cost a sound voter its log | fixed |
-| [126](bug-126-record-of-writes-expires.md) | A restore left out a rewritten row once the record of its write had expired | fixed |
-| [127](bug-127-twins-that-never-applied.md) | A thread's retry passes for a new call if its identical twin does not return in time | shown impossible |
-| [128](bug-128-async-takedown-behind-a-proxy.md) | A repeated asynchronous takedown fails behind a proxy that replaces the user agent | shown impossible |
-| [129](bug-129-paused-majority-after-a-force.md) | A paused majority woke after force-recover, and lost a takedown | fixed |
-| [130](bug-130-reads-without-a-coordinator.md) | Reads stay refused after force-recover when etcd's majority is gone too | fixed |
-| [131](bug-131-majority-cut-off-from-everything.md) | A majority that is cut off from everything goes on after force-recover | partly fixed |
-| [132](bug-132-node-insert-held-up-twice.md) | A Node insert undid a takedown after two requests were held up equally | fixed |
-| [133](bug-133-resent-delete-that-matched-nothing.md) | A resent delete by filter that had matched nothing erased a later insert | fixed |
-| [134](bug-134-flood-from-a-stranger.md) | A stranger's flood stalled a gateway for 8 s | fixed |
-| [135](bug-135-flood-with-a-token.md) | A read token's flood of calls stalled a gateway for seconds | fixed |
-| [136](bug-136-tiny-rows-already-stored.md) | Under IP, tiny rows that are already stored are not found | fixed |
-| [137](bug-137-honest-calls-fail-the-challenge.md) | New pymilvus writes fail the challenge, even for fresh keys | fixed |
-| [138](bug-138-retry-older-than-assumed.md) | A retry that is older than the guard assumes undoes a takedown | fixed |
-| [139](bug-139-backups-with-one-name.md) | A backup of an idle collection failed if it followed another closely | fixed |
-| [140](bug-140-stalled-opening.md) | A copy whose opening was stalled shows a deleted row until the next replay | fixed |
-| [141](bug-141-write-just-after-a-takedown.md) | A restore leaves out a row that was written just after a namesake's takedown | partly fixed |
-| [142](bug-142-damaged-write-to-a-folder.md) | A write to a folder store succeeds although a bit has flipped | fixed |
-| [143](bug-143-brief-rollback-of-the-store.md) | Rows are lost if the store is rolled back only while their seal is uploaded | fixed |
-| [144](bug-144-auto-ids-without-query-nodes.md) | A gateway's first insert with auto IDs needs the query nodes | fixed |
-| [145](bug-145-every-gateway-without-the-store.md) | Reads stopped after 1 GiB or five and a half minutes of writes when every gateway lacked the store | fixed |
-| [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | partly fixed |
-| [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |
-| [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |
-| [149](bug-149-order-of-write-and-takedown-unrecorded.md) | A restore leaves out a relisted row if its order after the takedown could not be recorded | partly fixed |
-| [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | fixed |
-| [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | fixed |
-| [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | fixed |
-| [153](bug-153-resets-from-many-connections.md) | Calls that were reset from 900 connections delayed an honest client for seconds | fixed |
-| [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | shown impossible |
-| [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
-| [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | tried and failed |
-| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | partly fixed |
-| [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
-| [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
-| [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
-| [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | fixed |
-| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | shown impossible |
-| [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
-| [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
-| [165](bug-165-damaged-copy-of-the-last-writes.md) | A damaged local copy of the record of last writes forgot takedowns | fixed |
-| [166](bug-166-failed-merge-stops-later-merges.md) | One merge that could not finish stopped all merges of the record of last writes | fixed |
-| [167](bug-167-failed-seals-repeat-their-takedowns.md) | Failed seals store the same takedowns again at every attempt | fixed |
-| [168](bug-168-damage-found-during-a-compaction.md) | Rows are missed if they are sealed while a region is compacted and found damaged | fixed |
-| [169](bug-169-write-during-a-drop.md) | A write that raced a drop was refused as unavailable, and not as not found | fixed |
-| [170](bug-170-scalar-indexes-hold-up-seals.md) | One search's scalar indexes held up a collection's seals | fixed |
-| [171](bug-171-handshakes-from-strangers.md) | Strangers' TLS handshakes, and their chunked bodies, stalled a node | fixed |
-| [172](bug-172-idle-strangers-between-nodes.md) | Idle strangers kept nodes from connecting to each other | fixed |
-| [173](bug-173-metrics-delayed-takedowns.md) | A read token's requests for metrics delayed takedowns | fixed |
-| [174](bug-174-one-token-shut-out-another.md) | A flood with one token had another's calls refused, and its connections closed | fixed |
-| [175](bug-175-failed-etcd-members-leaked.md) | A recurring fatal error of etcd leaked without a bound | fixed |
-| [176](bug-176-searches-beside-a-backfill.md) | A paced backfill can still push searches and small writes past their limits | open |
-| [177](bug-177-restore-after-a-forced-recovery.md) | A restore gave no warning of the deletes that force-recover had given up | fixed |
-| [178](bug-178-other-errors-of-a-log-file.md) | A log file that gave an error other than an I/O error was never mended | fixed |
-| [179](bug-179-inheriting-holds-every-copy.md) | A new collection held every earlier shard's record of last writes at once | fixed |
-| [180](bug-180-damaged-merge-replaces-its-inputs.md) | A merged run that the local disk had damaged replaced its good inputs | fixed |
-| [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | shown impossible |
-| [182](bug-182-unreadable-logs-were-replaced.md) | Log files that were only unreadable were replaced, although they held the only copies of writes | fixed |
-| [183](bug-183-read-is-hedged-only-once.md) | A read waits for a silent owner although the other owner has come back | fixed |
-| [184](bug-184-failover-on-slow-disks.md) | A failover takes over 1.5 s while every disk is slow | partly fixed |
-| [185](bug-185-force-recover-trusts-an-old-lease.md) | Force-recover leaves etcd without a majority while the node's lease has yet to run out | fixed |
-| [186](bug-186-new-collection-taken-for-a-lost-one.md) | After a rollback of the store, a new collection with a lost one's ID and name was taken for it | fixed |
-| [187](bug-187-tags-from-a-gateway-that-lacks-cells.md) | A gateway that could not read a region's centroids put rows where searches might not look | fixed |
-| [188](bug-188-revert-to-a-damaged-file.md) | Undoing a view can give up the only sound copy of a damaged file | fixed |
-| [189](bug-189-folder-that-cannot-be-listed.md) | A replica whose folder could not be listed was never replaced | fixed |
-| [190](bug-190-reads-of-a-busy-store-share-one-queue.md) | One caller's reads of a saturated store can shut out another's | open |
-| [191](bug-191-lost-write-overruled-a-takedown.md) | A write that force-recover had given up overruled a takedown in a restore | fixed |
-| [192](bug-192-forgotten-copy-removed-live-rows.md) | A copy that a rollback had lost removed live rows from every later backup | fixed |
-| [193](bug-193-vectors-on-a-disk-that-fills-at-once.md) | A query node whose disk fills at once cannot give up its spare vectors | open |
-| [194](bug-194-drop-with-replicas-that-panic.md) | A collection whose log replicas panic at every start cannot be dropped | open |
-| [195](bug-195-quick-retry-of-a-delete-by-filter.md) | A delete by filter misses a retry that ends within 200 ms | partly fixed |
-| [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | tried and failed |
-| [197](bug-197-read-falls-back-on-a-released-view.md) | A slow read fell back on a view that its gateway had released, and was refused | fixed |
-| [198](bug-198-no-service-on-saturated-cores.md) | With very small seals on saturated cores, sealing falls behind the writes and every call slows | open |
-| [199](bug-199-node-strong-search.md) | A Node search that named Strong by its enum was served at the collection's level | fixed |
-| [200](bug-200-node-get-of-no-keys.md) | A Node get of no keys returned every row | fixed |
-| [207](bug-207-retry-that-overtakes-a-delete-by-filter.md) | A retry that overtakes a delete by filter does not protect a row that was written meanwhile | tried and failed |
-| [202](bug-202-retry-id-dropped-the-send-time.md) | A retry ID switched off the check of a write's send time | fixed |
-| [203](bug-203-retry-restarted-by-a-new-schema.md) | A retry into a collection that was created anew became a new call, and undid a takedown | fixed |
-| [204](bug-204-own-client-sent-no-time.md) | The Go client's DeleteWhere and Drop had no send time | fixed |
-| [205](bug-205-calls-older-than-65-seconds.md) | A Node retry or a dated REST insert that was over 65 s old undid a later write | fixed |
-| [206](bug-206-retry-id-of-a-lost-attempt.md) | A pymilvus retry with a retry ID undid a takedown if its first attempt had been lost | fixed |
-| [208](bug-208-stuck-attempt-of-a-failed-call.md) | A stuck attempt of a Node call, or of one with a retry ID, replaced a write made after the call had failed | fixed |
-| [214](bug-214-delete-by-filter-held-before-its-scan.md) | A delete by filter that was held before its scan erased a row listed after its retry | fixed |
-| [219](bug-219-customized-read-had-no-bound.md) | A Customized read with no timestamp had no bound on its staleness | fixed |
-| [201](bug-201-takedown-after-an-undone-drop.md) | A restore undid a takedown made in a collection whose drop a rollback had undone | fixed |
-| [220](bug-220-send-time-after-clocks-are-set-back.md) | After the clocks were set back, a held REST insert with a right send time undid a takedown | fixed |
-| [221](bug-221-send-time-against-slow-clocks.md) | A REST insert's delay is underestimated while the gateway's and the log's clocks are both slow | partly fixed |
-| [209](bug-209-late-batch-of-an-import.md) | A late batch of an import undid a takedown | fixed |
-| [210](bug-210-retry-id-across-an-upgrade.md) | A write with a retry ID applied twice across the upgrade from 624ed7e | fixed |
-| [235](bug-235-retry-id-across-a-recovery.md) | A write with a retry ID applied twice across a restore, a new collection or a forced recovery | fixed |
-| [211](bug-211-import-of-wide-deltas.md) | Import stored wrong numbers from a 32-bit column that DuckDB had delta-encoded | fixed |
-| [212](bug-212-bad-folder-stops-other-repairs.md) | One bad folder stopped the repair of its node's other shards | fixed |
-| [213](bug-213-iterator-after-a-paused-gateway.md) | An iterator fails after its gateway has been paused or cut off for a few seconds | open |
-| [215](bug-215-import-overwrote-auto-ids.md) | An import overwrote rows that were inserted with auto IDs while it ran | fixed |
-| [216](bug-216-failback-lost-a-row-silently.md) | A restore from another cluster left out live rows, and said that they were deleted since | fixed |
-| [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignores the takedowns of its original in another cluster | open |
-| [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | open |
-| [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | open |
-| [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | open |
-| [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
-| [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
-| [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
-| [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | open |
-| [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | partly fixed |
-| [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | partly fixed |
-| [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |
-| [255](bug-255-drain-without-word-from-the-leader.md) | A drain stalled while the coordinator could not reach the shard's leader | fixed |
-| [256](bug-256-successor-without-the-store.md) | A spare that lacks the object store is chosen as a successor, and never joins | open |
-| [257](bug-257-stream-node-cut-off-from-its-leader-is-ready.md) | A stream node that is cut off from its leader alone, or in one direction, says that it is ready | open |
-| [258](bug-258-gateway-that-lacks-a-new-collection-is-ready.md) | A gateway without the object store refuses a new collection's calls, and says that it is ready | open |
-| [245](bug-245-second-import-overwrote-auto-ids.md) | A second import overwrote rows that had been inserted with auto IDs since the first | fixed |
-| [241](bug-241-prompt-retry-across-an-upgrade.md) | A pymilvus delete that was resent across the upgrade from 624ed7e erased a later listing | fixed |
-| [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |
-| [243](bug-243-needed-log-without-the-stream-role.md) | A log that may still be needed keeps deleted rows on a node without the stream role | open |
-| [222](bug-222-takedown-of-a-key-with-a-backslash.md) | A takedown of a live key with a backslash was confirmed and removed nothing | fixed |
-| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | open |
-| [224](bug-224-iterator-after-a-key-with-a-backslash.md) | An iterator repeated or skipped rows after a key with a backslash | fixed |
-| [225](bug-225-node-template-truncates-fractions.md) | The Node SDK truncates the fractions in a template's list that begins with an integer | shown impossible |
-| [226](bug-226-takedown-by-a-former-name-of-the-key.md) | A takedown by a cached name of the key was confirmed and removed nothing | partly fixed |
-| [227](bug-227-async-delete-gave-no-outcome.md) | A failed delete of AsyncMilvusClient gave no outcome | fixed |
-| [228](bug-228-resent-create-or-load.md) | A resent create or load undid a later drop or release | fixed |
-| [229](bug-229-resent-create-index.md) | A create_index that pymilvus resends undoes a later drop_index | open |
-| [236](bug-236-former-key-that-is-now-a-field.md) | A takedown by a cached name of the key can act on a field of that name | tried and failed |
-| [249](bug-249-equally-late-node-retries.md) | The second of two Node retries that were equally late, by over 65 s, undid a takedown | fixed |
-| [250](bug-250-own-client-on-a-slow-link.md) | An insert by the Go client undid a takedown once its link had been slow for 2 s | fixed |
-| [251](bug-251-stuck-node-attempt-answers-a-challenge.md) | One stuck attempt of a failed Node call can pass for the answer to another's challenge | partly fixed |
-| [252](bug-252-slow-clock-was-challenged.md) | A client with a slow clock had its new calls challenged, and some failed | fixed |
-| [259](bug-259-node-restart-at-another-gateway.md) | A Node insert that restarts for a new schema, at another gateway, can undo a takedown | partly fixed |
-| [260](bug-260-delete-by-filter-stopped-by-another.md) | A new delete by filter gives up half done when another caller's identical delete ends | open |
-| [244](bug-244-older-foreign-backup-removed-live-rows.md) | An older backup from another cluster removed live rows from every later restore | fixed |
-| [246](bug-246-lost-write-overrules-a-takedown.md) | A write that a rollback lost overrules a takedown in a restore | partly fixed |
-| [247](bug-247-backup-made-during-an-undone-rollback.md) | A restore undoes a takedown after machines are rolled back and then forward | partly fixed |
-| [248](bug-248-lost-copy-after-a-second-rollback.md) | A lost test copy's old deletes remove live rows after a second rollback | open |
-| [253](bug-253-lost-copy-in-another-cluster.md) | A copy that a rollback had lost removed live rows from a restore in another cluster | partly fixed |
-| [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | open |
-| [261](bug-261-load-refused-beside-a-create-index.md) | A new load was refused if a create_index ran beside it | fixed |
-| [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | open |
-| [263](bug-263-escaped-cursor-was-refused.md) | A correctly escaped page of a plain gRPC client's iterator was refused | fixed |
-| [264](bug-264-undone-backup-loses-a-relisting.md) | After a rollback of whole machines, a restore can leave out a row that was listed again | open |
-| [265](bug-265-async-takedown-after-a-clock-step.md) | After a client's clock is set back, its takedowns with a retry ID and `_async=True` can fail | open |
-| [266](bug-266-lost-copy-and-a-restored-collection.md) | A copy that a rollback had lost removes live rows from a restored collection's backup, in another cluster | open |

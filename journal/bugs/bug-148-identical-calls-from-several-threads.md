@@ -1,0 +1,49 @@
+# Bug 148: identical honest calls from several threads of one pymilvus client fail
+
+State: partly fixed
+
+Found by: the regression tests.
+
+## How it showed
+
+Six threads of one client listed and took down one row while two more kept the interpreter busy. 39 of 224 calls failed, five of them takedowns.
+Takedowns fail that way at 624ed7e too.
+
+Four threads that switched one row between the same two prices, with no busy threads but on cores that other work shared, had 4 upserts fail directly and 6 through a proxy.
+Those workloads were part of `test_ordinary_work_with_threads_of_one_client`, which had passed on idle cores. They are now a test of their own, with the same load and assertion.
+
+## Cause
+
+The gateway gives each attempt the record of one challenged call, and nothing says whose record that is. A first attempt can take the record of a slow thread,
+which then seems to have lost an attempt. This was first filed under [bug 137](bug-137-honest-calls-fail-the-challenge.md), but the shard need not have forgotten anything.
+
+A second cause needed two shards. One applied its part of a call, and the other had a conflict. If the first part's keys changed during the challenge, the call failed as a repeat of itself.
+
+## Fix
+
+Identical calls are judged together, as [bug 32](bug-032-identical-retries.md) describes. The gateway needs only the sum of their failures, so it does not matter which attempt is whose.
+An attempt that applies at once takes no call's place.
+
+A call that passes within 200 ms sends its parts under the ID that they had at first, so a shard that has applied one says so.
+
+Two cases are left.
+
+- Three identical inserts that start one after another need a third round, and any takedown of their keys during it stops them, as it stops every insert that is over 200 ms old.
+  They look like several retries, of which the first would now sleep for 270 ms. Letting them pass sooner could undo a takedown, which is worse.
+- A thread that is over 110 ms late can be overtaken by an identical call, and is then exactly like that call's retry. It fails unless another identical call joins it.
+
+## Tests
+
+`test_three_identical_relistings_beside_a_takedown` is expected to fail. So is `test_ordinary_work_with_identical_calls_at_once`, which now usually passes: by our estimate,
+its random calls meet the first case in one run of twenty. A run six times as long had no failure.
+
+These must pass: `test_identical_calls_from_threads_that_are_short_of_processor_time`, `test_ordinary_work_with_identical_updates_at_once`, `TestIdenticalNewCallsAllPass`,
+`TestAnAttemptThatAppliesAtOnceTakesNoCallsPlace` and `TestAPromptCallFinishesItsPartialWriteUnderTheSameName`.
+
+## Cost
+
+See bug 32. Identical calls also wait for the slowest of them, and for up to 4 s if one of their callers has left. A call that another joins within its first 120 ms counts its 200 ms from then.
+
+## Review
+
+See [the review](../reviews/review-of-identical-calls.md).

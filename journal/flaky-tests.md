@@ -1,42 +1,0 @@
-# Tests that failed now and then
-
-CI runs once, on a small machine, so a test that fails one time in fifty refuses good work. Each such
-failure is treated as a report of a bug until it is shown to be the test's own.
-
-## A healthy cluster that said it was not
-
-The Node SDK's `checkHealth` came back false once, while other clients' tests were creating and dropping
-collections. The guess was that a new collection had no leader yet. It was wrong: the call waits 3 s for
-one, and the whole test took 0.5 s. The check lists the collections and then runs a barrier on each, and
-one had been *dropped* in between.
-
-Three clients that created and dropped collections for 10 s showed that, and something worse beside it.
-`/status` did have the guessed fault, and on every gateway at once, so a load balancer would have had none left.
-
-| | Polls | `checkHealth` false | `/status` unready |
-|---|--:|--:|--:|
-| Before | 1,297 | 22 | 292 |
-| After | 1,443 | 0 | 0 |
-
-A dropped collection now counts for neither. One made since the gateway started gets 10 s to come up. Not
-counting it until it had first been read would be simpler, but a gateway that could reach no stream node
-would then stay ready for ever in a new cluster.
-
-## Looking for the next one
-
-Tests were run again and again on two cores of a busy machine, with and without the race detector. That found nothing,
-so two kinds of stress were added by hand.
-
-- **Freezing** a test and its processes for up to 0.6 s, about once a second, as a crowded virtual machine does. One test
-  of the benchmark then missed its planted bug, in one run of six. A run of 1.5 s gave it only two to five chances, and a
-  stall leaves writes in doubt, which excuses a wrong answer. Those runs are now four times as long.
-- **Delaying** all that one gateway hears by 120 ms, to expose a stock client's test that counts on a Bounded read
-  being fresh. None does.
-
-Reading found more than running did, though none of these was seen to fail. Six packages' tests chose a free port and
-listened on it later, or again after a restart: most in the range of outgoing connections, and etcd's in that of the
-clusters which other packages start. All now [claim](../internal/net/ports/ports.go) ports as clusters do. The console's test
-would have failed if the browser's helpers were still writing to its profile as that was removed.
-
-What is left is the fault suite itself. It holds real processes to promise 9's times, so a machine that stalls for
-a second during a failover fails it. Its log says when that happened.

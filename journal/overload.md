@@ -1,110 +1,0 @@
-# Past saturation, and the cost of waking up
-
-## Overload
-
-The first overloaded run did not shed load; it collapsed. Every queue was bounded, which we had
-thought enough. But a search was decoded, routed and sent before it met a full queue, and the query
-node then dropped it for having waited half a second. All the work was done and almost none of it
-counted: 3,000 queries/s offered, 167 answered.
-
-A gateway now lets 192 searches out at once, and the rest wait before they have cost anything. A
-queue that has stood for 50 ms is served newest first, so that those answered are still fast, and a
-search is refused, retryably, after a second. We preferred waiting to refusing at once because a
-20 ms hiccup would otherwise fail a few hundred queries that could have met their deadline.
-
-On six cores of an AMD EPYC virtual machine, 13,000 queries/s offered for 15 s, one run each:
-
-| Rows | Answered a second | CPU a query | The same cluster at 6,000/s | Deletes failed |
-|---|---|---|---|---|
-| 2.5M | 8,114 | 0.72 ms | 0.63 ms | 0 |
-| 4.5M | 10,324 | 0.57 ms | 0.58 ms | 0 |
-
-The writes that go with 13,000 queries/s were all taken, at a p99 of 0.5 to 0.8 s.
-
-## All roles on the same cores
-
-The gate was not enough. Under `tidewater up` the rate answered still halved past saturation, and at three times the knee it fell to nothing.
-
-All figures here are from four cores of a Xeon virtual machine, with the generator on four others. Each run starts from the same copy of 1M rows: 5 s at 3,000 queries/s,
-a burst of 14 or 20 s of which the first 4 are left out, and 3,000 again. The generator was patched to change rate and to log every call, since its report ranks a refusal as a timeout.
-Latencies are of the calls answered. The machine was shared (load average 7 to 300), and the knee moved between 7,000 and 9,000 from one run to the next, so trust only large differences.
-
-### Where the time went
-
-A gateway offered 8,000 queries/s, half of 16,000, spent 11% of its time on searching. A quarter went on collecting garbage, much of it scanning the stacks of
-waiting calls, 15% on inserts and most of the rest on gRPC. The gate stands behind decoding and behind the wait for a snapshot, so up to 16,000 calls got that far. Go has one
-queue for them and for the goroutines that read feeds, barriers and replies. So leases lapsed, bounded queries joined the wait for a barrier, and in the end
-the gateway declared healthy stream nodes silent and said that the shard had no leader.
-
-Revocations, hedges and detours were symptoms. At 14,000 there were 54 to 69 revocations in 10 s, and 6 or 7 once the queue was short, with no change to leases. Hedges fell from 500 a second
-to 220. The backlog does make searches dearer (growing rows took 21% of a gateway), but only because inserts were taken at any rate.
-
-### What we tried
-
-At 16,000 offered, one run each:
-
-| Design | Answered a second | p99, ms | |
-|---|---|---|---|
-| The gate alone | 411 | 4,881 | Most writes timed out |
-| Fixed limits at the door: 128 searches, 64 inserts | 8,601 | 131 | |
-| 64 and 32 | 7,635 | 87 | A fixed limit would refuse bounded queries whenever strong ones wait for an election |
-| A limit on searches that follows the run queue; inserts never refused | 2,701 | 193 | The writes of 16,000 queries/s nearly fill the cores by themselves |
-| The same, and half as many inserts in flight | 8,184 | 44 | Not kept: inserts in flight follow the disk, so a slow sync would have them refused |
-| The same, and 0.3 inserts for each search let in | 6,895 | 49 | Kept, counted in rows |
-| That, with 384 gRPC workers in place of 128 | 7,620 | 46 | Within the noise; not kept |
-
-The [valve](../internal/cluster/admission/limiter.go) watches how many goroutines are runnable. At the knee the median was 2, for two processors, and under overload with 64 searches inside, about 30. We also logged how late a
-timer fired, which told the two apart as well, but would blame a noisy neighbour on the clients. Calls that wait for another node are not runnable, so an election or a stalled link does not close it. Arriving
-calls take the readings, and only when many reads are inside, so an idle gateway pays nothing.
-
-Two wrong guesses. With 8 runnable goroutines a processor and a ceiling of 4,096, it refused 2% at 7,000 queries/s, in hiccups that would have passed; with 16 and 16,384, none. And mild overload
-was the harder case: each lull let the limit double its way to the ceiling, and the queue then built for half a second. At 9,800 the p99 was 219 and 289 ms. Raising the limit three times more slowly
-gave 66 and 88, and dropping straight to the reads inside, for 2 s after a refusal, 70 and 62. We kept the second, which does nothing until something has been refused.
-
-A refusal is encoded once, since building and encoding it seemed to take about 6% of a gateway at 21,000. gRPC could refuse sooner still, before it makes a stream, but only with an error of its own in place of
-the `Status` that stock clients retry. We did not try that.
-
-### The result
-
-[docs/performance.md](../docs/performance.md#latency-against-load) has the table: about 8,100 answered of 14,000 and 6,800 of 21,000, where it was 3,300 and 100. A refusal takes 6 to 12 ms, where it took most of a second. Deletes had a p99
-of 100 to 137 ms, and none failed. After the burst, at most 32 calls were late, where at 21,000 the old code had not recovered 3 s later. At 7,000 nothing was refused (at 9,100, 4% in one run of three), and the cluster used 3.2 to 3.5 cores with or without it.
-
-- **Searches alone tripled,** with writes held at those of 7,000: 11,804 answered at a p99 of 49 ms and no insert refused, against 10,985 at 967 ms.
-- **14,000 for a minute,** with compaction running: 7,037 answered, p99 91 ms, recall 0.957, backlog level.
-- **At 6,000,** a leader paused for 3 s and a gateway for 0.5 s each caused no refusal. A leader paused at 14,000: 7,785 answered, and no delete failed.
-- **`tidewater check` beside such a run** found every promise held, with 4,302 of its 14,904 calls refused. Around the election the benchmark's bounded queries dipped to a quarter of
-  their rate for 0.1 s, and one gateway answered none of the checker's for 0.58 s.
-
-### What is left
-
-With the gateways on three cores and everything else on one, the query nodes are the limit, and the valve seldom closes. The gate holds the rate, but 30 to 55% of the answers are late and the p99 is 1.1 s.
-We had it wait only 20 ms once any search had waited in vain (6d11f4c). The p99 fell to 150 to 260 ms, but in four pairs of runs 11 to 24% fewer were answered, and no more within 80 ms, so it was removed.
-A limit at the gate that follows latency, in place of 192, is what we would try next.
-
-Inserts alone are not refused here, however many; the shards' backlog bounds them. A gateway with a machine of its own was not overloaded in these trials.
-
-## Waking up
-
-With searches down to a few hundred microseconds, futexes and system calls led the gateway's
-profile, at 21%. Same machines, 6,000 queries/s, one 15 s run each, in this order on a catalogue
-that grew by 200,000 rows a run (which works against the later rows):
-
-| Setting | CPU a query, 1.5M to 2.1M rows | 3.5M to 4.1M rows | Bounded p50 |
-|---|---|---|---|
-| Six threads a process, links linger 1 ms | 0.774 ms | 0.721 ms | 3 ms |
-| Links linger 3 ms | 0.731 | 0.625 | 6 ms |
-| Two threads a process | 0.680 | 0.636 | 3 ms |
-| Both | 0.631 | 0.581 | 6 ms |
-
-We took both. `tidewater up` now shares the machine's cores out by role. A link lingers longer only
-while each wait gathers several messages, so that a lone client in a loop does not pay for it.
-
-## Hedging
-
-A call that is 20 ms late is repeated to the other copies, but only one call in twenty may be, or
-hedges would double the load just when every node is busy. That budget alone would be wrong for a
-paused node, all of whose calls need repeating. The two cases are told apart by silence: a busy node
-is still answering somebody.
-
-The other copies of one node's regions lie on several nodes, so a hedge is a small query of its own.
-Its answers are used all together or not at all, which keeps a count exact.
