@@ -9,11 +9,15 @@ PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
 # The test cache cannot see the program that those build, so it is turned off.
 GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
 
-.PHONY: build test race regression faults fuzz promises mutants vectordbbench lint tools clean
+.PHONY: build check test race regression faults fuzz promises mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
 	CGO_ENABLED=0 go build -o bin/tidewater ./cmd/tidewater
+
+check: ## the inner loop: static checks and the short tests, of which those that no change touches are cached
+	go vet ./...
+	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
 test: tools ## every Go test, with real stock clients and a real S3 server
 	$(GO_TEST) $(PACKAGES)

@@ -44,7 +44,11 @@ func TestBugsFitAndCompile(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.String(), func(t *testing.T) {
 			t.Parallel()
-			args := []string{"build", "-overlay", b.overlay(t)}
+			overlay := b.overlay(t) // It fails if the bug's text no longer matches the source.
+			if testing.Short() {
+				return
+			}
+			args := []string{"build", "-overlay", overlay}
 			for _, e := range b.edits {
 				args = append(args, "./internal/"+filepath.Dir(e.file))
 			}
