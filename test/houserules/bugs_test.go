@@ -13,10 +13,9 @@ import (
 
 var restElsewhere = regexp.MustCompile(`\nState: partly fixed.*bug \d+`)
 
-// The journal, its index, the README and the list of tests that may fail must agree about which bugs are open.
+// The journal, its index, the known issues and the list of tests that may fail must agree about which bugs are open.
 func TestEveryBugIsAccountedFor(t *testing.T) {
-	_, knownIssues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
-	knownIssues, _, _ = strings.Cut(knownIssues, "\n## ")
+	knownIssues := read(t, "docs/known-issues.md")
 	index := read(t, "journal/bugs/README.md")
 	names, err := fs.Glob(repository, "journal/bugs/bug-[0-9][0-9][0-9]-*.md")
 	if err != nil {
@@ -35,7 +34,7 @@ func TestEveryBugIsAccountedFor(t *testing.T) {
 			t.Errorf("%s does not say who found the bug", name)
 		}
 		if open != strings.Contains(knownIssues, fmt.Sprintf("(%d)", bug)) {
-			t.Errorf("the README's known issues must name bug %d just while it is open", bug)
+			t.Errorf("docs/known-issues.md must name bug %d just while it is open", bug)
 		}
 		row := regexp.MustCompile(fmt.Sprintf(`(?m)^\| \[%d\].* \| ([a-z ]+) \|$`, bug)).FindStringSubmatch(index)
 		if row == nil || (row[1] == "fixed") != fixed {
