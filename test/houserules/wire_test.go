@@ -2,61 +2,123 @@ package houserules
 
 import (
 	"fmt"
-	"hash/crc32"
+	"go/importer"
+	"go/token"
+	"go/types"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	reads "github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/base/golden"
+	_ "github.com/parcelbright/tidewater/internal/cluster/protocol" // so that the test cache sees its changes
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
-// messages are the bodies that nodes send one another.
-var messages = []any{
-	protocol.Raft{}, protocol.Request{}, protocol.Reply{}, protocol.Feed{},
-	protocol.AskInspection{}, protocol.Inspection{}, protocol.Resume{}, protocol.Force{}, protocol.AskMirror{}, protocol.Mirror{},
-	protocol.ReadSealed{}, reads.Result{}, protocol.AskPage{}, protocol.Page{}, protocol.AskParcel{}, protocol.AskRange{},
-	protocol.AskKeys{}, protocol.Keys{}, protocol.Locate{}, protocol.Located{}, protocol.AskNews{}, protocol.News{},
-	protocol.AskBacklog{}, protocol.Backlog{}, protocol.Seal{}, protocol.Prepare{}, protocol.Prepared{},
-	protocol.SealJob{}, protocol.Sealed{}, protocol.CompactJob{}, protocol.Compacted{}, protocol.MergeJob{},
-	protocol.Abridged[protocol.MergeJob, *protocol.MergeJob]{},
-	protocol.Upkeep{}, protocol.UpkeepState{}, protocol.Standings{}, protocol.HandOver{}, protocol.AskVouch{}, protocol.Vouch{},
-	protocol.Fence{}, protocol.RecordDrop{}, protocol.SnapshotPin{}, protocol.KeepViews{}, protocol.AskChangedKeys{}, protocol.ChangedKeys{},
-	protocol.ReadStore{}, protocol.StoreData{},
-	protocol.AskChallenge{}, protocol.ChallengeFound{},
-}
+const internalPath = "github.com/parcelbright/tidewater/internal/"
 
-// shapes has a digest of the messages' fields at each version of the protocol.
-var shapes = map[int]uint32{2: 0xcdff3d2a, 3: 0xcf8acd1e, 4: 0x4eec1c27, 5: 0x5a909690, 6: 0xd782da4a, 7: 0xd782da4a, 8: 0x606fedfc, 9: 0xcb3b81f3, 10: 0x564872a4, 11: 0x34d83fb4, 12: 0x274d4dfd, 13: 0xa6336a95, 14: 0xfb16cc1e, 15: 0xda137066, 16: 0xf090c7e0, 17: 0xec3e3d55, 18: 0xe1537a79, 19: 0xa97412a5, 20: 0x33428183, 21: 0xd4fae600, 22: 0xafc6c9be, 23: 0xdff444e0, 24: 0x33f0870a, 25: 0x6ec168b1, 26: 0xe1706268, 27: 0x462205c8, 28: 0xe8f7b18c, 29: 0x38ef5921, 30: 0xfb780347, 31: 0xc4a3e654, 32: 0x5c9506dc}
-
-// A node ignores a JSON field that it does not know, and misreads a binary one. Either
-// can lose rows, so nodes whose messages differ must refuse each other.
-func TestTheProtocolsVersionRisesWithItsMessages(t *testing.T) {
-	shape := fmt.Sprint(int(failure.Unknown)) // the last of the codes
-	for _, m := range messages {
-		shape += shapeOf(reflect.TypeOf(m))
-	}
-	if sum := crc32.ChecksumIEEE([]byte(shape)); sum != shapes[transport.Version] {
-		t.Errorf("the messages are not those of version %d: raise transport.Version, and list it in shapes with %#08x", transport.Version, sum)
-	}
-}
-
-// shapeOf describes a type by its exported fields, all the way down.
-func shapeOf(t reflect.Type) string {
-	shape := t.Kind().String()
-	switch t.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return shape + " of " + shapeOf(t.Elem())
-	case reflect.Struct:
-		for i := range t.NumField() {
-			if field := t.Field(i); field.IsExported() {
-				shape += fmt.Sprintf("(%s %s)", field.Name, shapeOf(field.Type))
+// A node ignores a JSON field that it does not know, and misreads a binary one. Either can lose rows, so every
+// change to a message must be deliberate. testdata/wire.golden has a line for each kind of message, each
+// failure code, each struct that package protocol exports, and each struct that those contain.
+func TestMessagesMatchTheGoldenFile(t *testing.T) {
+	w := wire{}
+	kinds := map[string]string{} // by number
+	for _, path := range []string{"cluster/protocol", "base/failure"} {
+		scope := loadPackage(t, path).Scope()
+		for _, name := range scope.Names() {
+			if !token.IsExported(name) {
+				continue
+			}
+			switch object := scope.Lookup(name).(type) {
+			case *types.TypeName:
+				w.describe(object.Type())
+			case *types.Var:
+				if strings.Contains(shortName(object.Type()), "protocol.Method[") {
+					w[name] = "method " + name + " " + w.describe(object.Type())
+				}
+			case *types.Const:
+				typ, number := shortName(object.Type()), object.Val().String()
+				if typ == "transport.Kind" {
+					if other := kinds[number]; other != "" {
+						t.Errorf("%s and %s are both %s", other, name, number)
+					}
+					kinds[number] = name
+				}
+				if typ == "transport.Kind" || strings.HasPrefix(typ, "failure.") {
+					w[name] = fmt.Sprintf("%s %s = %s", typ, name, number)
+				}
 			}
 		}
 	}
-	return shape
+	w.describe(loadPackage(t, "data/read").Scope().Lookup("Result").Type())
+	golden.Lines(t, "testdata/wire.golden", slices.Collect(maps.Values(w)))
+}
+
+// loadPackage returns what a package under internal/ exports.
+func loadPackage(t *testing.T, path string) *types.Package {
+	t.Helper()
+	pkg, err := importer.ForCompiler(token.NewFileSet(), "gc", func(path string) (io.ReadCloser, error) {
+		file, err := exec.Command("go", "list", "-export", "-f", "{{.Export}}", path).Output()
+		if err != nil {
+			return nil, err
+		}
+		return os.Open(strings.TrimSpace(string(file)))
+	}).Import(internalPath + path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pkg
+}
+
+func shortName(t types.Type) string { return types.TypeString(t, (*types.Package).Name) }
+
+// wire has the golden file's lines, by the name of what each describes.
+type wire map[string]string
+
+// describe returns how a field of type t is shown, and adds a line for each struct that t names.
+func (w wire) describe(t types.Type) string {
+	switch t := types.Unalias(t).(type) {
+	case *types.Pointer:
+		return "*" + w.describe(t.Elem())
+	case *types.Slice:
+		return "[]" + w.describe(t.Elem())
+	case *types.Array:
+		return fmt.Sprintf("[%d]%s", t.Len(), w.describe(t.Elem()))
+	case *types.Map:
+		return fmt.Sprintf("map[%s]%s", w.describe(t.Key()), w.describe(t.Elem()))
+	case *types.Struct:
+		var fields []string
+		for i := range t.NumFields() {
+			field := t.Field(i)
+			if !field.Exported() && !field.Embedded() {
+				continue
+			}
+			name := field.Name()
+			if sent, _, _ := strings.Cut(reflect.StructTag(t.Tag(i)).Get("json"), ","); sent != "" && sent != "-" {
+				name = sent
+			}
+			fields = append(fields, name+" "+w.describe(field.Type()))
+		}
+		return "{" + strings.Join(fields, "; ") + "}"
+	case *types.Named:
+		if _, ok := t.Underlying().(*types.Struct); !ok {
+			return w.describe(t.Underlying())
+		}
+		name := t.Obj().Pkg().Name() + "." + t.Obj().Name()
+		if _, seen := w[name]; !seen && strings.HasPrefix(t.Obj().Pkg().Path(), internalPath) {
+			w[name] = "" // A type may contain itself.
+			w[name] = name + " " + w.describe(t.Origin().Underlying())
+		}
+		for argument := range t.TypeArgs().Types() {
+			name += "[" + w.describe(argument) + "]"
+		}
+		return name
+	}
+	return shortName(t)
 }
 
 func TestTheGuideGivesTheCurrentMessageVersion(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 const (
 	// Version covers the frames and every message in them. It is the kind of a
 	// hello frame, whose header must never change.
-	Version = 32
+	Version = 33
 
 	// connectLimit is under the kernel's one second between SYNs: after a
 	// partition heals, a fresh attempt gets through before an old one would.
