@@ -47,70 +47,70 @@ type Catalog struct {
 
 // Collection is one collection's definition.
 type Collection struct {
-	ID     ID
-	Name   string
-	Schema schema.Schema
-	Epoch  Epoch `json:",omitempty"`
+	ID     ID            `json:"ID"`
+	Name   string        `json:"Name"`
+	Schema schema.Schema `json:"Schema"`
+	Epoch  Epoch         `json:"Epoch,omitempty"`
 	// ChangedIn is the version of the catalog that last raised Epoch, other than for a drop, or else zero.
-	ChangedIn uint64 `json:",omitempty"`
+	ChangedIn uint64 `json:"ChangedIn,omitempty"`
 	// FormerKeys has the other names that the key had in the collections of this name whose drops were listed when it was created.
-	FormerKeys []string `json:",omitempty"`
+	FormerKeys []string `json:"FormerKeys,omitempty"`
 	// Metric is L2 until the first index on the vector field sets it.
-	Metric vector.Metric
+	Metric vector.Metric `json:"Metric"`
 	// Indexed names the fields whose scalar indexes are made before a filter needs them.
 	// That spares a field's first searches a scan: on a busy cluster of 11M rows, a filter that one row in 10,007
 	// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. None is named by default, since each
 	// takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
 	// journal/search/filter-layout.md.
-	Indexed []string `json:",omitempty"`
-	Shards  []Shard
+	Indexed []string `json:"Indexed,omitempty"`
+	Shards  []Shard  `json:"Shards"`
 	// Notes holds what the public API must remember and repeat to clients, such
 	// as index names, and how far its auto IDs have got.
-	Notes map[string]string `json:",omitempty"`
+	Notes map[string]string `json:"Notes,omitempty"`
 	// Origin is set if the collection was restored from a backup.
-	Origin *Origin `json:",omitempty"`
+	Origin *Origin `json:"Origin,omitempty"`
 	// Copied says that some collection in this cluster has this one as its root.
-	Copied bool `json:",omitempty"`
+	Copied bool `json:"Copied,omitempty"`
 }
 
 // Origin links a restored collection to the others that may hold the same rows.
 type Origin struct {
 	// Root is the collection that the rows were first written to, however many
 	// backups and restores ago.
-	Root GlobalID
+	Root GlobalID `json:"Root"`
 	// Parent is the collection whose backup was restored, and BackupTime is that backup's. Older programs set neither.
-	Parent     GlobalID      `json:",omitempty"`
-	BackupTime hlc.Timestamp `json:",omitempty"`
+	Parent     GlobalID      `json:"Parent,omitempty"`
+	BackupTime hlc.Timestamp `json:"BackupTime,omitempty"`
 	// Phase says how far the restore has got.
-	Phase RestorePhase `json:",omitempty"`
+	Phase RestorePhase `json:"Phase,omitempty"`
 	// Opened is the time in this collection's logs when the restore finished.
 	// Earlier deletes were replayed by the restore, and not sent by a client.
-	Opened hlc.Timestamp `json:",omitempty"`
+	Opened hlc.Timestamp `json:"Opened,omitempty"`
 	// Replayed says, for each related collection, up to when its deletes are reflected here.
-	Replayed map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	Replayed map[GlobalID]hlc.Timestamp `json:"Replayed,omitempty"`
 	// Drops has the DroppedAt of each collection for which Replayed has hlc.Max. That entry holds only while that drop does.
-	Drops map[GlobalID]hlc.Timestamp `json:",omitempty"`
+	Drops map[GlobalID]hlc.Timestamp `json:"Drops,omitempty"`
 	// Follows says how far some related collections' logs had got before this one was created.
 	// It lists only those whose deletes until then are not all reflected here.
-	Follows map[ID]hlc.Timestamp `json:",omitempty"`
+	Follows map[ID]hlc.Timestamp `json:"Follows,omitempty"`
 	// Namesakes is what the restore found out about the earlier collections of this name.
 	// It is nil if an older program made the restore.
-	Namesakes *Namesakes `json:",omitempty"`
+	Namesakes *Namesakes `json:"Namesakes,omitempty"`
 	// CatchUp is set from the opening until the deletes that were made before it are known to have been applied.
-	CatchUp *CatchUp `json:",omitempty"`
+	CatchUp *CatchUp `json:"CatchUp,omitempty"`
 }
 
 // CatchUp is what any gateway needs in order to replay the deletes that a restored collection may lack as it opens.
 // The write that opens it can take any length of time, so only a replay that begins afterwards is sure to have them all.
 type CatchUp struct {
 	// Cluster, ID and Name are those of the collection that was backed up.
-	Cluster string
-	ID      ID
-	Name    string
+	Cluster string `json:"Cluster"`
+	ID      ID     `json:"ID"`
+	Name    string `json:"Name"`
 	// Positions says up to when each related collection's deletes had been applied before the opening.
-	Positions map[GlobalID]hlc.Timestamp
+	Positions map[GlobalID]hlc.Timestamp `json:"Positions"`
 	// No delete later than Until is replayed.
-	Until hlc.Timestamp
+	Until hlc.Timestamp `json:"Until"`
 }
 
 // Namesakes describes the collections that had a restored collection's name and root before it.
@@ -118,7 +118,7 @@ type CatchUp struct {
 type Namesakes struct {
 	// WithDeletes lists those whose records a later restore needs. Each of the others has no delete on
 	// record, and the operator has accepted any gap in that record.
-	WithDeletes []ID `json:",omitempty"`
+	WithDeletes []ID `json:"WithDeletes,omitempty"`
 }
 
 // RestorePhase is a step in restoring a collection. The steps are loading, opening and done.
@@ -170,9 +170,9 @@ func (c *Collection) CatchingUp() bool { return c.Origin != nil && c.Origin.Catc
 // Shard says where one log lives.
 type Shard struct {
 	// Founders are the replicas with which the log began. They never change.
-	Founders []transport.Addr
+	Founders []transport.Addr `json:"Founders"`
 	// Members are the replicas that it should have now.
-	Members []transport.Addr
+	Members []transport.Addr `json:"Members"`
 }
 
 // ShardID identifies one shard of one collection.

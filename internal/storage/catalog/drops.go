@@ -7,10 +7,10 @@ const maxDrops = 256
 
 // Drop records that something was dropped, so that a repetition of the call can be recognised.
 type Drop struct {
-	Name    string `json:",omitempty"`
-	Version uint64 `json:",omitempty"` // of the catalog that recorded it
-	Call    uint64 `json:",omitempty"` // an idempotency key, if the client gave one
-	Key     string `json:",omitempty"` // the name of the collection's key, if there was a collection
+	Name    string `json:"Name,omitempty"`
+	Version uint64 `json:"Version,omitempty"` // of the catalog that recorded it
+	Call    uint64 `json:"Call,omitempty"`    // an idempotency key, if the client gave one
+	Key     string `json:"Key,omitempty"`     // the name of the collection's key, if there was a collection
 }
 
 // RecordDrop adds a call to the Drops of a catalog that is being edited. If there are too many, it forgets the oldest.

@@ -16,16 +16,16 @@ import (
 const format = 1
 
 type record struct {
-	Format int
+	Format int `json:"Format"`
 	// Nonce keeps two rivals that make the same edit from both thinking they won.
-	Nonce       uint64
-	Collections []*Collection
-	Drained     []transport.Addr `json:",omitempty"`
-	FailedDisks []transport.Addr `json:",omitempty"`
-	Drops       []Drop           `json:",omitempty"`
-	NextAutoID  int64            `json:",omitempty"`
+	Nonce       uint64           `json:"Nonce"`
+	Collections []*Collection    `json:"Collections"`
+	Drained     []transport.Addr `json:"Drained,omitempty"`
+	FailedDisks []transport.Addr `json:"FailedDisks,omitempty"`
+	Drops       []Drop           `json:"Drops,omitempty"`
+	NextAutoID  int64            `json:"NextAutoID,omitempty"`
 
-	ForgottenDrops uint64 `json:",omitempty"`
+	ForgottenDrops uint64 `json:"ForgottenDrops,omitempty"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
