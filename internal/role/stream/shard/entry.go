@@ -14,20 +14,31 @@ import (
 	records "github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
+// The first byte of an entry gives its format. Only entryFormat is written. It gains
+// fields through extensions, so there should be no need for another.
 const (
-	// format begins every entry and snapshot, since both outlive the program.
-	format = 1
-	// revokingFormat begins instead an entry that revokes leases. It lists them before
-	// its writes, so that they can be read without those.
-	revokingFormat = 2
-	// positionsFormat is revokingFormat followed by the positions of each write. It begins an entry in which some write has any.
-	positionsFormat = 3
-	// upgradeFormat has the layout of positionsFormat. It begins the entries that a leader proposes until one such has committed.
-	upgradeFormat = 4
-	// callsFormat begins a snapshot that lists the fingerprints of calls apart from the tombstones.
-	callsFormat = 2
-	// formerWritesFormat is callsFormat followed by the snapshot's formerWrites.
-	formerWritesFormat = 3
+	firstFormat     = 1 // of entries and of snapshots
+	revokingFormat  = 2 // adds the revoked leases, ahead of the writes so that they can be read without those
+	positionsFormat = 3 // adds the positions of each write, at the end
+	upgradeFormat   = 4 // is positionsFormat, and sets entry.upgrades
+	entryFormat     = 5 // is revokingFormat, with extensions after each write and at the end
+)
+
+// The first byte of a snapshot gives its format. Only snapshotFormat is written.
+const (
+	callsFormat        = 2 // lists the fingerprints of calls apart from the tombstones
+	formerWritesFormat = 3 // adds formerWrites
+	snapshotFormat     = 4 // adds extensions
+)
+
+// The extensions of an entry. Replicas must agree, so any that changes what is applied is codec.Required.
+const (
+	entryUpgrades = codec.Tag(1)
+)
+
+// The extensions of a write.
+const (
+	writePositions = codec.Tag(1)
 )
 
 // earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
@@ -41,7 +52,7 @@ func CheckVersion(log *raftlog.Replica) error {
 	if base := log.Base(); len(base.Data) > 0 {
 		r := codec.NewReader(base.Data)
 		new(memory).Decode(r)
-		if base.Data[0] == format {
+		if base.Data[0] == firstFormat {
 			r.Explain(earlierLayout)
 		}
 		if err := r.Finish(); err != nil {
@@ -101,46 +112,23 @@ func (e *entry) follows(t hlc.Timestamp) bool {
 
 // Encode implements codec.Encoder.
 func (e *entry) Encode(w *codec.Writer) {
-	hasPositions := e.upgrades || slices.ContainsFunc(e.writes, func(x write) bool { return x.Positions != nil })
-	switch {
-	case e.upgrades:
-		w.Byte(upgradeFormat)
-		encodeHolders(w, e.revoked)
-	case hasPositions:
-		w.Byte(positionsFormat)
-		encodeHolders(w, e.revoked)
-	case len(e.revoked) == 0:
-		w.Byte(format)
-	default:
-		w.Byte(revokingFormat)
-		encodeHolders(w, e.revoked)
-	}
+	w.Byte(entryFormat)
+	encodeHolders(w, e.revoked)
 	w.Uint64(uint64(e.time))
 	w.Uint(uint64(e.floor))
 	w.Int(int64(e.time - e.wall))
 	w.Count(len(e.writes))
 	for i := range e.writes {
-		x := &e.writes[i]
-		w.Buf = append(w.Buf, x.id[:]...)
-		w.Uint64(uint64(x.expiry))
-		w.Uint(uint64(x.sent))
-		schema.EncodeKeys(w, x.skipped)
-		w.Bool(x.clientExpiry)
-		w.Uint(x.fingerprint)
-		w.Bool(x.staged)
-		if x.staged {
-			w.Uint64(uint64(x.Time))
-		} else {
-			x.Change.Encode(w)
-		}
+		e.writes[i].encode(w)
 	}
 	encodeHolders(w, e.joined)
 	encodeHolders(w, e.left)
 	e.chunk.Encode(w)
 	w.Uint(uint64(e.epoch))
-	for i := 0; hasPositions && i < len(e.writes); i++ {
-		e.writes[i].Positions.Encode(w)
+	if e.upgrades {
+		w.Extension(entryUpgrades, func() {})
 	}
+	w.EndExtensions()
 }
 
 // Decode implements codec.Decoder.
@@ -149,34 +137,82 @@ func (e *entry) Decode(r *codec.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	defer r.Explain(earlierLayout)
+	if version <= revokingFormat {
+		defer r.Explain(earlierLayout)
+	}
 	e.floor = hlc.Timestamp(r.Uint())
 	e.wall = e.time - hlc.Timestamp(r.Int())
 	e.writes = make([]write, r.Count(34))
 	var decoder schema.WriteDecoder
 	for i := range e.writes {
-		x := &e.writes[i]
-		copy(x.id[:], r.Take(len(x.id)))
-		x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
-		x.skipped = schema.DecodeKeys(r)
-		x.clientExpiry, x.fingerprint, x.staged = r.Bool(), r.Uint(), r.Bool()
-		if x.staged {
-			x.Time = hlc.Timestamp(r.Uint64())
-		} else {
-			x.DecodeWith(r, &decoder)
-		}
+		e.writes[i].decode(r, version, &decoder)
 	}
 	e.joined, e.left = decodeHolders(r), decodeHolders(r)
 	e.chunk.Decode(r)
 	e.epoch = catalog.Epoch(r.Uint())
-	for i := 0; version >= positionsFormat && i < len(e.writes); i++ {
-		e.writes[i].Positions = records.DecodePositions(r)
+	if version < entryFormat {
+		for i := 0; version >= positionsFormat && i < len(e.writes); i++ {
+			e.writes[i].Positions = records.DecodePositions(r)
+		}
+		return
 	}
+	r.Extensions(func(tag codec.Tag) bool {
+		switch tag {
+		case entryUpgrades:
+			e.upgrades = true
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (x *write) encode(w *codec.Writer) {
+	w.Buf = append(w.Buf, x.id[:]...)
+	w.Uint64(uint64(x.expiry))
+	w.Uint(uint64(x.sent))
+	schema.EncodeKeys(w, x.skipped)
+	w.Bool(x.clientExpiry)
+	w.Uint(x.fingerprint)
+	w.Bool(x.staged)
+	if x.staged {
+		w.Uint64(uint64(x.Time))
+	} else {
+		x.Change.Encode(w)
+	}
+	if x.Positions != nil {
+		w.Extension(writePositions, func() { x.Positions.Encode(w) })
+	}
+	w.EndExtensions()
+}
+
+func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecoder) {
+	copy(x.id[:], r.Take(len(x.id)))
+	x.expiry, x.sent = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint())
+	x.skipped = schema.DecodeKeys(r)
+	x.clientExpiry, x.fingerprint, x.staged = r.Bool(), r.Uint(), r.Bool()
+	if x.staged {
+		x.Time = hlc.Timestamp(r.Uint64())
+	} else {
+		x.DecodeWith(r, decoder)
+	}
+	if version < entryFormat {
+		return
+	}
+	r.Extensions(func(tag codec.Tag) bool {
+		switch tag {
+		case writePositions:
+			x.Positions = records.DecodePositions(r)
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 // decodeHead reads the entry's revocations and its time, and returns its format.
 func (e *entry) decodeHead(r *codec.Reader) byte {
-	version := decodeFormat(r, upgradeFormat)
+	version := decodeFormat(r, entryFormat)
 	e.upgrades = version == upgradeFormat
 	if version >= revokingFormat {
 		e.revoked = decodeHolders(r)
@@ -187,7 +223,7 @@ func (e *entry) decodeHead(r *codec.Reader) byte {
 
 func decodeFormat(r *codec.Reader, newest byte) byte {
 	v := r.Byte()
-	if v < format || v > newest {
+	if v < firstFormat || v > newest {
 		r.Fail(fmt.Sprintf("the log's entry has version %d, and this program reads only up to %d", v, newest))
 	}
 	return v

@@ -15,7 +15,7 @@ import (
 )
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {
-	for next, v := range map[byte]codec.Decoder{upgradeFormat + 1: &entry{}, formerWritesFormat + 1: &memory{}} {
+	for next, v := range map[byte]codec.Decoder{entryFormat + 1: &entry{}, snapshotFormat + 1: &memory{}} {
 		if err := codec.Unmarshal([]byte{next}, v); err == nil || !strings.Contains(err.Error(), fmt.Sprint("has version ", next)) {
 			t.Errorf("%T: %v", v, err)
 		}
@@ -25,14 +25,14 @@ func TestAnUnknownVersionIsRefused(t *testing.T) {
 // Logs outlive the program, so a change to these bytes needs a new version.
 func TestLayoutOfAnEntryChangesOnlyWithItsVersion(t *testing.T) {
 	e := entry{time: 9, floor: 1, wall: 8, writes: []write{{sent: 7}}, joined: []protocol.Holder{3}, epoch: 4}
-	const want = "0109000000000000000102010000000000000000000000000000000000000000000000000700000000000000000000000000000000010300000000000000000004"
+	const want = "0500090000000000000001020100000000000000000000000000000000000000000000000007000000000000000000000000000000000001030000000000000000000400"
 	if got := hex.EncodeToString(codec.Marshal(&e)); got != want {
 		t.Errorf("an entry is written as %s, and was %s", got, want)
 	}
 }
 
 func TestLogOfAnEarlierBuildIsRefusedWhenOpened(t *testing.T) {
-	earlierTick := []byte{format, 9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+	earlierTick := []byte{firstFormat, 9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
 	for _, c := range []struct {
 		data    []byte
 		refused bool

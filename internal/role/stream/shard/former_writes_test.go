@@ -16,7 +16,7 @@ func shardWithFormerWrites(t *testing.T, writes ...schema.Write) *recordedShard 
 	s := newRecordedShard(t, nil)
 	s.fs, s.store = raftlog.NewMemFS(), blob.NewMemory()
 	s.restart()
-	s.former.ended = true // This leader therefore proposes no entry in upgradeFormat.
+	s.former.ended = true // This leader therefore proposes no entry that upgrades.
 	s.wait(time.Second)
 	for _, w := range writes {
 		s.try(w, protocol.Guard{Fingerprint: uint64(1000 * len(w.Deletes))})

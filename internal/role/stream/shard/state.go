@@ -65,7 +65,7 @@ type memory struct {
 // fingerprints or none, so neither the table of calls nor the durable record recognises their retries.
 type formerWrites struct {
 	last  hlc.Timestamp // the time of that build's last entry, or zero
-	ended bool          // the log has an entry in upgradeFormat, so no more can follow
+	ended bool          // the log has an entry that upgrades, so no more can follow
 }
 
 // note takes the next entry in the log.
@@ -87,11 +87,11 @@ type retry struct {
 // deleteSent returns a time at or before the sending of the write's deletes, by
 // the log's clock and by the client's too. A client whose clock is slow can thus
 // always put back what it has just deleted.
-func (w *write) deleteSent() hlc.Timestamp {
-	if w.sent == 0 {
-		return w.Time
+func (x *write) deleteSent() hlc.Timestamp {
+	if x.sent == 0 {
+		return x.Time
 	}
-	return min(w.Time, w.sent)
+	return min(x.Time, x.sent)
 }
 
 func (s *state) apply(committed raftlog.Entry) error {
@@ -187,7 +187,7 @@ func (s *state) restore(snapshot []byte) (err error) {
 
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
-	w.Byte(formerWritesFormat)
+	w.Byte(snapshotFormat)
 	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))
 	w.Uint64(uint64(m.floor))
@@ -207,11 +207,12 @@ func (m *memory) Encode(w *codec.Writer) {
 	m.gaps.Encode(w)
 	w.Uint(uint64(m.former.last))
 	w.Bool(m.former.ended)
+	w.EndExtensions()
 }
 
 // Decode implements codec.Decoder.
 func (m *memory) Decode(r *codec.Reader) {
-	version := decodeFormat(r, formerWritesFormat)
+	version := decodeFormat(r, snapshotFormat)
 	m.epoch = catalog.Epoch(r.Uint())
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
 	m.retries = make([]retry, r.Count(32))
@@ -236,4 +237,7 @@ func (m *memory) Decode(r *codec.Reader) {
 		return
 	}
 	m.former = formerWrites{hlc.Timestamp(r.Uint()), r.Bool()}
+	if version >= snapshotFormat {
+		r.Extensions(nil)
+	}
 }
