@@ -1,0 +1,216 @@
+package ban
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+// Folder is where a store keeps every ledger.
+const Folder = "bans/"
+
+// A ledger cannot be recomputed, so each of its files is stored under both of these suffixes.
+var copySuffixes = [...]string{".a", ".b"}
+
+// maxListings bounds the times that one operation starts again because files were merged under it.
+const maxListings = 20
+
+// Ledger is the sealed records of every collection that has had one name. It does not depend on a collection's
+// ID or shard count, so it outlives a drop. It may be in a cluster's store or in a place for backups.
+//
+// It is the union of the files in its folder. A file is named by its contents, and is deleted only once a file that
+// includes it has been stored. Any number of processes may therefore add, merge and read at once.
+type Ledger struct {
+	store  blob.Store
+	folder string
+}
+
+// NewLedger returns the ledger of a collection's name.
+func NewLedger(store blob.Store, collection string) Ledger {
+	return Ledger{store, Folder + collection + "/"}
+}
+
+// Names returns the names that have a ledger in a store, in order.
+func Names(ctx context.Context, store blob.Store) ([]string, error) {
+	objects, err := store.List(ctx, Folder)
+	var names []string
+	for _, object := range objects {
+		name, rest, _ := strings.Cut(strings.TrimPrefix(object.Name, Folder), "/")
+		if _, ok := parseName(rest); ok {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+// Add stores records. It may reorder them.
+func (l Ledger) Add(ctx context.Context, records []Record) error {
+	_, err := l.add(ctx, records)
+	return err
+}
+
+// add returns the name of the file that it stored.
+func (l Ledger) add(ctx context.Context, records []Record) (string, error) {
+	if len(records) == 0 {
+		return "", nil
+	}
+	name, data := encodeFile(normalize(records))
+	var puts errgroup.Group
+	for _, suffix := range copySuffixes {
+		puts.Go(func() error {
+			err := l.store.Put(ctx, l.folder+name+suffix, data)
+			if errors.Is(err, blob.ErrExists) {
+				return nil
+			}
+			return err
+		})
+	}
+	return name, puts.Wait()
+}
+
+// list returns the files that overlap a range. A listing is not atomic, so it may miss both the inputs and the output
+// of a merge that runs meanwhile. The next one has the output, and counts if no file has gone between the two.
+func (l Ledger) list(ctx context.Context, within Range) ([]file, error) {
+	last, err := l.listOnce(ctx, within)
+	if err != nil {
+		return nil, err
+	}
+	for range maxListings {
+		files, err := l.listOnce(ctx, within)
+		gone := func(old file) bool {
+			_, found := slices.BinarySearchFunc(files, old, func(a, b file) int { return strings.Compare(a.name, b.name) })
+			return !found
+		}
+		if err != nil || !slices.ContainsFunc(last, gone) {
+			return files, err
+		}
+		last = files
+	}
+	return nil, fmt.Errorf("the files in %s keep changing", l.folder)
+}
+
+func (l Ledger) listOnce(ctx context.Context, within Range) (files []file, err error) {
+	objects, err := l.store.List(ctx, l.folder)
+	if err != nil {
+		return nil, fmt.Errorf("listing %s: %w", l.folder, err)
+	}
+	for _, object := range objects {
+		name, suffix := strings.TrimPrefix(object.Name, l.folder), path.Ext(object.Name)
+		f, ok := parseName(strings.TrimSuffix(name, suffix))
+		if !ok || !slices.Contains(copySuffixes[:], suffix) || !f.overlaps(within) {
+			continue
+		}
+		if len(files) == 0 || files[len(files)-1].name != f.name {
+			files = append(files, f)
+		}
+		last := &files[len(files)-1]
+		last.copies, last.size = last.copies+1, max(last.size, object.Size)
+	}
+	return files, nil
+}
+
+// Empty reports whether the ledger is sure to have no record in a range.
+func (l Ledger) Empty(ctx context.Context, within Range) (bool, error) {
+	files, err := l.list(ctx, within)
+	return err == nil && len(files) == 0, err
+}
+
+// eachFile visits files that between them hold every record in a range that was stored before the call.
+// If visit finds that a file has gone, the file that it was merged into is visited.
+func (l Ledger) eachFile(ctx context.Context, within Range, visit func(file) error) error {
+	visited := map[string]bool{}
+	var missing error
+	for range maxListings {
+		files, err := l.list(ctx, within)
+		if err != nil {
+			return err
+		}
+		missing = nil
+		for _, f := range files { // Small files come first, and they are the ones that are soon merged.
+			if visited[f.name] {
+				continue
+			}
+			switch err := visit(f); {
+			case err == nil:
+				visited[f.name] = true
+			case errors.Is(err, errGone):
+				missing = err
+			default:
+				return err
+			}
+		}
+		if missing == nil {
+			break
+		}
+	}
+	return missing
+}
+
+var errGone = errors.New("a file of bans was listed, and is not there")
+
+// fromEitherCopy calls read with the name of each copy of a file in turn, until one call succeeds.
+func (l Ledger) fromEitherCopy(f file, read func(object string) error) error {
+	var problems []error
+	for _, suffix := range copySuffixes {
+		object := l.folder + f.name + suffix
+		err := read(object)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, blob.ErrNotFound) {
+			problems = append(problems, fmt.Errorf("%s: %w", object, err))
+		}
+	}
+	if problems == nil {
+		return fmt.Errorf("%w: %s", errGone, l.folder+f.name)
+	}
+	return errors.Join(problems...)
+}
+
+// read returns all of a file's records. If it meets a damaged copy and then a good one, it tries to replace the first.
+func (l Ledger) read(ctx context.Context, f file) (records []Record, err error) {
+	var damaged string
+	err = l.fromEitherCopy(f, func(object string) error {
+		data, err := l.store.Get(ctx, object)
+		if err != nil {
+			return err
+		}
+		records, err = decodeFile(data)
+		if err != nil {
+			damaged = object
+		} else if damaged != "" && l.store.Delete(ctx, damaged) == nil {
+			_ = l.store.Put(ctx, damaged, data) // If this fails, Compact finds the copy missing.
+		}
+		return err
+	})
+	return records, err
+}
+
+// Each visits every record in a range, a file at a time and in no order. Some may be visited twice.
+func (l Ledger) Each(ctx context.Context, within Range, visit func([]Record) error) error {
+	return l.eachFile(ctx, within, func(f file) error {
+		records, err := l.read(ctx, f)
+		if err != nil {
+			return err
+		}
+		return visit(slices.DeleteFunc(records, func(r Record) bool { return !within.contains(r.Key.Hash) }))
+	})
+}
+
+// Load returns the set of the records in a range.
+func (l Ledger) Load(ctx context.Context, within Range) (*Set, error) {
+	set := new(Set)
+	err := l.Each(ctx, within, func(records []Record) error {
+		set.Add(records...)
+		return nil
+	})
+	return set, err
+}
