@@ -230,7 +230,8 @@ func (p *Planner) loadOutputs(c *compaction) {
 		r := &c.outputs[i]
 		before := p.view.Region(c.input.ID).Owners
 		r.Owners = before
-		r.Owners = layout.Place(p.placeable(*r, max(copies, wanted/len(c.outputs))))
+		each := max(copies, wanted/len(c.outputs))
+		r.Owners = p.completeOwners(layout.Place(p.placeable(*r, each)), before, each)
 		if len(before) == 1 && slices.ContainsFunc(r.Owners, p.lacksRoom) && slices.Contains(p.healthy(), before[0]) {
 			r.Owners = before // A region that is waiting for room does not gain its second copy this way either.
 		}

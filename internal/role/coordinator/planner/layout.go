@@ -38,14 +38,8 @@ func (p *Planner) settle() {
 	if !m.stale || m.settling || !p.hosts.settled || p.losses.mass || len(p.view.Regions) == 0 || !p.due(m.notBefore) {
 		return
 	}
-	var standing []transport.Addr // a node in doubt keeps its place
-	for _, h := range p.hosts.all {
-		if !h.down {
-			standing = append(standing, h.addr)
-		}
-	}
 	regions := p.view.Regions
-	work := &Settle{nodes: p.sized(p.eligible(standing)), regions: p.placeables(regions)}
+	work := &Settle{nodes: p.sized(p.eligible(p.standing())), regions: p.placeables(regions)}
 	m.settling, m.stale, m.notBefore = true, p.loading(), p.now.Add(reviewEvery)
 	m.hurry = p.large() && !p.searched()
 	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
@@ -107,7 +101,8 @@ func (p *Planner) placeable(r view.Region, copies int) placement.Region {
 }
 
 // findOwners drops owners that are down, and places the regions that then have
-// none. A region with one left waits for a move to give it another.
+// none. A published region with one left waits for a move to give it another. A new one gets all
+// its owners here, since nodes may have come or gone since a compaction's outputs were placed.
 func (p *Planner) findOwners(next *view.View) {
 	var homeless []*view.Region
 	for i := range next.Regions {
@@ -115,12 +110,14 @@ func (p *Planner) findOwners(next *view.View) {
 		if r.Owners = p.survivors(r); len(r.Owners) == 0 {
 			homeless = append(homeless, r)
 			delete(p.moving.wanted, r.ID)
+		} else if r.ID > p.view.LastRegion {
+			r.Owners = p.completeOwners(r.Owners, nil, copies)
 		}
 	}
 	if len(homeless) > 0 {
 		layout := p.layout(next.Regions)
 		for _, r := range homeless {
-			r.Owners = layout.Place(p.placeable(*r, copies))
+			r.Owners = p.completeOwners(layout.Place(p.placeable(*r, copies)), nil, copies)
 		}
 	}
 }
