@@ -58,7 +58,7 @@ type identity struct {
 	Addr    string
 	// Catalog is the highest version of the catalog that the node has seen.
 	Catalog uint64
-	// Nonce is that version's random number, or 0. Only a stream node records it.
+	// Nonce is that version's random number, or 0. Only a node that has logs, or may be given some, records it.
 	Nonce uint64 `json:",omitempty"`
 }
 

@@ -43,6 +43,7 @@ type node struct {
 	metrics   *prometheus.Registry
 	panics    *panics.Monitor
 	listeners listeners
+	retiring  bool                  // see keepStreamRole
 	parts     atomic.Pointer[parts] // nil until the node has started
 }
 
@@ -98,6 +99,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	default:
 		defer lock.Close()
 	}
+	n.keepStreamRole()
 	status, err := c.listen(statusPort)
 	if err != nil {
 		return err
@@ -138,7 +140,7 @@ func (n *node) run(ctx context.Context) error {
 		defer p.etcd.Close()
 	}
 	p.meta = meta.Join(ctx, n.etcdEndpoints(), n.etcdTLS(), meta.Member{
-		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Zone: n.Zone, Cores: cpu.Cores(),
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Zone: n.Zone, Cores: cpu.Cores(), Retiring: n.retiring,
 		StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
 	}, n.log)
 	defer p.meta.Close()

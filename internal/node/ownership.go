@@ -195,7 +195,8 @@ func (n *node) checkHistory(ctx context.Context, store blob.Store, saved *identi
 
 // writeIdentity completes id, and makes it the folder's.
 func (n *node) writeIdentity(ctx context.Context, store blob.Store, id identity) (err error) {
-	if n.has(meta.StreamRole) {
+	// The nonce protects logs. It costs a read of the store at each change of the catalog, which other nodes are spared.
+	if n.has(meta.StreamRole) || n.hasLogs() {
 		if id.Nonce, err = catalog.NewLedger(store).Nonce(ctx, id.Catalog); err != nil {
 			return err
 		}
@@ -210,13 +211,15 @@ func (n *node) keepIdentity(ctx context.Context, p *parts, saved *identity) {
 	p.state.Subscribe(func(context.Context) { changed.Raise() })
 	ticker := time.NewTicker(ownershipCheckEvery)
 	defer ticker.Stop()
+	// An earlier release left the nonce out while a node had logs but not the stream role.
+	lacksNonce := saved != nil && saved.Nonce == 0 && n.hasLogs()
 	for warned := false; ; {
 		c := p.state.Catalog()
 		current := identity{Cluster: p.network.Cluster(), Addr: n.Addr, Catalog: c.Version}
-		outdated := saved != nil && (saved.Addr != current.Addr || saved.Catalog != current.Catalog)
+		outdated := saved != nil && (lacksNonce || saved.Addr != current.Addr || saved.Catalog != current.Catalog)
 		if outdated || saved == nil && n.takesPart(ctx, p, c) {
 			if err := n.writeIdentity(ctx, p.store, current); err == nil {
-				saved, warned = &current, false
+				saved, warned, lacksNonce = &current, false, false
 			} else if !warned {
 				warned = true
 				n.log.Warn("cannot record which cluster this folder belongs to, and will keep trying", "error", err)

@@ -75,6 +75,11 @@ func TestAFolderStartsOnlyWithItsOwnStoreAndAddress(t *testing.T) {
 		n := &node{Config: Config{Dir: dir, Roles: AllRoles}}
 		must(t, n.writeIdentity(t.Context(), own, identity{Cluster: "ours", Addr: "a:10", Catalog: 2}))
 	}
+	seenWithoutTheRole := func(t *testing.T, dir string) {
+		log(t, dir)
+		n := &node{Config: Config{Dir: dir, Roles: []string{meta.QueryRole}}}
+		must(t, n.writeIdentity(t.Context(), own, identity{Cluster: "ours", Addr: "a:10", Catalog: 2}))
+	}
 	nameless := newStore(t, "ours", "a:10", ours)
 	must(t, nameless.Delete(t.Context(), blob.ClusterIDObject))
 
@@ -94,6 +99,7 @@ func TestAFolderStartsOnlyWithItsOwnStoreAndAddress(t *testing.T) {
 		{"an old catalog", identified(log), newStore(t, "ours", "a:10", ours), "a:10", "rolled back"},
 		{"the catalog that it has seen", seenOwn, own, "a:10", ""},
 		{"another history of the catalog", seenOwn, newStore(t, "ours", "a:10", ours, nil, nil), "a:10", "rolled back and then used"},
+		{"another history, and logs kept without the stream role", seenWithoutTheRole, newStore(t, "ours", "a:10", ours, nil, nil), "a:10", "rolled back and then used"},
 		{"a store that has lost its ID", fresh, nameless, "a:10", "Put it back"},
 		{"logs under a new address", identified(log), own, "d:10", "start it with --addr a:10"},
 		{"a new address without logs", identified(etcd), own, "d:10", ""},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
@@ -30,14 +31,19 @@ type problemReporter interface {
 	Problems() []protocol.Problem
 }
 
+// keepStreamRole gives the node the stream role if it lacks it but has logs. See meta.Member.Retiring.
+func (n *node) keepStreamRole() {
+	if !n.has(meta.StreamRole) && n.hasLogs() {
+		n.log.Warn("this node lacks the stream role but has logs, so it runs them until other nodes have taken them over")
+		n.Roles, n.retiring = append(slices.Clone(n.Roles), meta.StreamRole), true
+	}
+}
+
 func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 	for _, name := range AllRoles {
 		env.Dir, env.Log = n.roleDir(name), n.log.With("role", name)
 		if !n.has(name) {
-			switch {
-			case name == meta.StreamRole && n.hasLogs():
-				p.roles = append(p.roles, stream.NewLeftovers(env, env.Net.Self()))
-			case name == meta.QueryRole:
+			if name == meta.QueryRole {
 				p.roles = append(p.roles, query.NewLeftovers(env))
 			}
 			continue
@@ -48,6 +54,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 
 		case meta.StreamRole:
 			server := stream.New(env)
+			server.Retiring = n.retiring
 			p.roles, p.stream = append(p.roles, server), server
 			operator.Replicas = server.Replicas
 

@@ -275,7 +275,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [245](bug-245-second-import-overwrote-auto-ids.md) | A second import overwrote rows that had been inserted with auto IDs since the first | fixed |
 | [241](bug-241-prompt-retry-across-an-upgrade.md) | A pymilvus delete that was resent across the upgrade from 624ed7e erased a later listing | fixed |
 | [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |
-| [243](bug-243-needed-log-without-the-stream-role.md) | A log that may still be needed keeps deleted rows on a node without the stream role | open |
+| [243](bug-243-needed-log-without-the-stream-role.md) | A log that may still be needed keeps deleted rows on a node without the stream role | fixed |
 | [222](bug-222-takedown-of-a-key-with-a-backslash.md) | A takedown of a live key with a backslash was confirmed and removed nothing | fixed |
 | [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | open |
 | [224](bug-224-iterator-after-a-key-with-a-backslash.md) | An iterator repeated or skipped rows after a key with a backslash | fixed |
@@ -303,3 +303,5 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [264](bug-264-undone-backup-loses-a-relisting.md) | After a rollback of whole machines, a restore can leave out a row that was listed again | open |
 | [265](bug-265-async-takedown-after-a-clock-step.md) | After a client's clock is set back, its takedowns with a retry ID and `_async=True` can fail | open |
 | [266](bug-266-lost-copy-and-a-restored-collection.md) | A copy that a rollback had lost removes live rows from a restored collection's backup, in another cluster | open |
+| [271](bug-271-kept-log-and-a-rolled-back-store.md) | A node without the stream role accepted a rolled-back store, and deleted a log with acknowledged rows | fixed |
+| [274](bug-274-compaction-leaves-one-copy.md) | A compaction during a brief fault replaced two copies of a region with one | fixed |

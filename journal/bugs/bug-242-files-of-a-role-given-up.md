@@ -17,7 +17,7 @@ Only the stream role trims or discards logs, and only the query role empties its
 
 A node without the query role [removes that folder](../../internal/role/query/leftovers.go), which has only copies.
 
-A node that has logs but not the stream role [checks them](../../internal/role/stream/leftovers.go) every 5 s. It removes a log if its collection has been dropped, or if both of these hold:
+A node that has logs but not the stream role checked them every 5 s, until the fix of [bug 243](bug-243-needed-log-without-the-stream-role.md) replaced that. It removes a log if its collection has been dropped, or if both of these hold:
 
 - The catalog no longer places the shard on this node.
 - The store's record of the shard's members is of the log's own epoch, is later than the members that the log knows, and lacks this node. A running replica drops its log on the same evidence.

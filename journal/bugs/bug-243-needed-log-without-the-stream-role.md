@@ -1,13 +1,13 @@
-# Bug 243: a log that may still be needed keeps deleted rows on a node without the stream role
+# Bug 243: a log that may still be needed kept deleted rows on a node without the stream role
 
-State: open
+State: fixed
 
-Found by: an independent tester of the operators' commands. This is what remains of [bug 242](bug-242-files-of-a-role-given-up.md).
+Found by: an independent tester of the operators' commands. This is what remained of [bug 242](bug-242-files-of-a-role-given-up.md).
 
 ## How it showed
 
-One of only three stream nodes is restarted without that role. No node can take its place, so its log is kept, with the bytes of rows that are deleted later.
-So is a log whose shard has been forced into a new epoch, and one that is damaged or never became a member's.
+One of only three stream nodes was restarted without that role. No node could take its place, so its log was kept, with the bytes of rows that were deleted later.
+So was a log whose shard had been forced into a new epoch, one that was damaged, and one whose replica had joined since its last checkpoint.
 
 ## Cause
 
@@ -15,18 +15,19 @@ Only a running replica trims a log, and nothing proves that such a log can be de
 
 ## Fix
 
-None has been tried. The node would have to run a replica although its operator took that role away. It reports `logs_left_behind`, and `tidewater status` exits with 1.
-Give it the role again, and drain it before taking the role away.
+| Option | Outcome |
+|---|---|
+| Refuse to start until the node has been drained | The bytes stay on the disk, and the node's other roles are lost too. A drain is refused when there is no spare. |
+| Teach the sweeper of bug 242 more cases | It cannot trim a log that is still needed, and it repeats the replica's own rules for leaving. |
+| **Keep the role while there are logs** | Chosen. |
+
+A node that has logs runs them whatever `--roles` says, and registers as *retiring*. The coordinator moves its replicas away as it does a drained node's, and gives it no others.
+It still lists the stream role, so that `force-recover`, drops and the leaders' survey all consult it. The sweeper is gone.
 
 ## Tests
 
-`test_log_that_no_node_can_replace_loses_a_deleted_row` is expected to fail.
+`test_log_that_no_node_can_replace_loses_a_deleted_row`, `TestARetiringNodeLosesItsReplicasAndGainsNone`, and those of bug 242.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent tester of bug 242's fix found two more logs that are kept, although they are not needed: that of a replica which had joined since its last checkpoint, and that of a survivor of a forced recovery.
-The node reports both. By reading, it goes by the checkpoint's members, and should go by the log's committed ones. That was not changed, since it decides which files are deleted and there was no time to have it attacked. Neither case has a test.
+Such a node does a stream node's work until it has been replaced, and reports `logs_left_behind` meanwhile. It lists the role until its next start.

@@ -50,7 +50,7 @@ func checkRoom(c *catalog.Catalog, node meta.Member, members []meta.Member) erro
 	listed, staying := map[string]int{}, map[string]int{}
 	for _, m := range members {
 		for _, role := range m.Roles {
-			if listed[role]++; m.Alive && !c.Drains(m.Addr) && (role != meta.StreamRole || !c.DiskFailed(m.Addr)) {
+			if listed[role]++; m.Alive && !c.Drains(m.Addr) && (role != meta.StreamRole || !c.DiskFailed(m.Addr) && !m.Retiring) {
 				staying[role]++
 			}
 		}

@@ -51,6 +51,15 @@ type Member struct {
 	StatusURL   string         `json:"status_url"`
 	Incarnation uint64         `json:"incarnation"` // differs at each start; Join sets it
 	Alive       bool           `json:"alive"`
+	// Retiring says that the node was started without the stream role, and has kept it only because its folder
+	// holds logs. They may have the only copy of a write, and only a running replica erases deleted rows from them.
+	// Its replicas move to other nodes, as a drained node's do.
+	Retiring bool `json:"retiring,omitempty"`
+}
+
+// IsRetiring reports whether the member at addr is giving up the stream role.
+func IsRetiring(members []Member, addr transport.Addr) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.Retiring && m.Addr == addr })
 }
 
 // Has reports whether the member has a role.

@@ -170,7 +170,8 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 			return failure.Unavailable.Errorf("a log has %d replicas (see --log-replicas), but %d stream nodes have joined and %d are alive with a working disk",
 				g.logReplicas, len(alive)+len(dead), len(alive))
 		}
-		if staying := slices.DeleteFunc(slices.Clone(alive), c.Drains); len(staying) >= g.logReplicas {
+		leaving := func(node transport.Addr) bool { return c.Drains(node) || meta.IsRetiring(members, node) }
+		if staying := slices.DeleteFunc(slices.Clone(alive), leaving); len(staying) >= g.logReplicas {
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0

@@ -33,6 +33,8 @@ import (
 // Server is the stream role of one node.
 type Server struct {
 	cluster.Node
+	Retiring bool // see meta.Member.Retiring; set before Run
+
 	metrics *metrics
 	disk    diskHealth
 	origin  time.Time // of elapsed time
@@ -298,7 +300,7 @@ func awaitsRemoval(members []raftlog.Member, self transport.Addr, wanted int) bo
 
 // Problems lists what is wrong with this node's replicas.
 func (s *Server) Problems() []protocol.Problem {
-	return slices.Concat(s.diskProblems(), s.rollbackProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems())
+	return slices.Concat(s.diskProblems(), s.rollbackProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems(), s.retiringProblems())
 }
 
 // maxClockOffset is several times the skew that a shard's replicas tolerate among themselves.

@@ -14,8 +14,6 @@ type Provenance struct {
 	Owner transport.Addr
 	// Members are those of the last committed roster that it knows.
 	Members []Member
-
-	known roster
 }
 
 // ReadProvenance reads a folder that no Replica has open. It returns nil if the log is empty or damaged.
@@ -31,14 +29,7 @@ func ReadProvenance(fs FS) (*Provenance, error) {
 		return nil, fmt.Errorf("reading a log: %w", err)
 	}
 	owner, _ := s.identity.known.byID(s.identity.id)
-	return &Provenance{Owner: owner.Addr, Members: s.identity.known.members, known: s.identity.known}, nil
-}
-
-// RemovedBy reports whether a record shows that the log's replica has been removed, so that it would drop the log if it ran.
-// A record of a later epoch does not, since that epoch's only copy may have been lost.
-func (p *Provenance) RemovedBy(rec Record) bool {
-	_, listed := rec.roster().byAddr(p.Owner)
-	return p.Owner != "" && !listed && rec.Epoch == p.known.epoch && rec.roster().supersedes(p.known)
+	return &Provenance{Owner: owner.Addr, Members: s.identity.known.members}, nil
 }
 
 // Contradicts reports whether the log cannot be that of a shard with these founders,

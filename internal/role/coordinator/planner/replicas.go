@@ -163,14 +163,16 @@ type Replacement struct {
 func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Member) (due []Replacement, again bool) {
 	live := r.liveNodes(now, c, members)
 	load, zones := r.survey(now, c, live), meta.Zones(members)
+	retiring := slices.DeleteFunc(slices.Clone(members), func(m meta.Member) bool { return !m.Retiring })
+	emptying := func(m transport.Addr) bool { return c.Drains(m) || meta.IsRetiring(retiring, m) }
 	for _, collection := range c.Collections {
 		for i, shard := range collection.Shards {
 			id := catalog.ShardID{Collection: collection.ID, Index: i}
 			failing := r.votingOnFailedDisks(id, c, members)
 			voting := slices.Concat(live, failing)
 			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(voting, m) })
-			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) || c.Drains(m) })
-			leaving := slices.Concat(dead, slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return !c.Drains(m) }))
+			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) || emptying(m) })
+			leaving := slices.Concat(dead, slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return !emptying(m) }))
 			failing = slices.DeleteFunc(failing, func(m transport.Addr) bool { return !slices.Contains(shard.Members, m) })
 			// Without a majority the log cannot change its members, and needs the dead back.
 			// After a forced recovery its voters are fewer than the catalog's members.
@@ -209,7 +211,7 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 		r.settledLive, r.settledAt = live, now
 	}
 	if now.Sub(r.settledAt) >= calmFor {
-		due, r.settledAt = r.evenOut(c, live, zones, load), now
+		due, r.settledAt = evenOut(c, slices.DeleteFunc(r.trusted(live), emptying), zones, load), now
 	}
 	return due, again
 }
@@ -286,8 +288,7 @@ func (r *Replicas) settled(c *catalog.Catalog, live []transport.Addr) bool {
 // is any. Each lowers the sum of the squares of the nodes' counts, so the moves come to an end. One
 // collection may carry most of the load, so the move that most evens out a collection comes first.
 // No move puts more of a shard's replicas in one zone.
-func (r *Replicas) evenOut(c *catalog.Catalog, live []transport.Addr, zones zone.Map, load map[transport.Addr]int) (best []Replacement) {
-	takers := slices.DeleteFunc(r.trusted(live), c.Drains)
+func evenOut(c *catalog.Catalog, takers []transport.Addr, zones zone.Map, load map[transport.Addr]int) (best []Replacement) {
 	var bestGain [2]int
 	for _, collection := range c.Collections {
 		holds := map[transport.Addr]int{}

@@ -270,3 +270,16 @@ func TestANodeThatOnlyTheCoordinatorReachesLosesItsReplicas(t *testing.T) {
 		t.Errorf("after its links were mended, it has %d replicas", r.holds("c"))
 	}
 }
+
+func TestARetiringNodeLosesItsReplicasAndGainsNone(t *testing.T) {
+	placed := []transport.Addr{"a", "b", "c"}
+	c := &catalog.Catalog{Collections: []*catalog.Collection{{ID: 1, Shards: []catalog.Shard{{Members: placed}}}}}
+	shard := catalog.ShardID{Collection: 1}
+	replicas := Replicas{voters: map[catalog.ShardID][]transport.Addr{shard: placed}}
+	members := streamNodes("a", "b", "c", "d", "e")
+	members[2].Retiring, members[3].Retiring = true, true
+	due, _ := replicas.Review(time.Unix(1e9, 0), c, members)
+	if want := []Replacement{{shard, "c", "e"}}; !slices.Equal(due, want) {
+		t.Errorf("got %v, want %v", due, want)
+	}
+}
