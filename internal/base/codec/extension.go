@@ -15,12 +15,16 @@ import (
 //	)
 //
 // An extension is encoded as its tag in one byte, its length in four, and its body.
-// A zero byte ends the list, and is all that a value with no extensions pays.
+// Extensions at the very end of the input, such as a whole message's, cost nothing when there
+// are none: see TrailingExtensions. Any other list ends with a zero byte: see Extensions.
 type Tag uint8
 
-// Required marks an extension that a reader must not skip, because it changes what the rest means.
+// Required marks an extension that a reader must not skip, because it changes what the rest means, or
+// because the reader may store the value again and so would erase it.
 // Write one only when every reader knows it: see docs/reference/formats.md.
 const Required Tag = 0x80
+
+const extensionHeader = 5
 
 // ErrTooNew means that the input is sound, but needs a newer release to be read in full.
 var ErrTooNew = errors.New("written by a newer release")
@@ -55,23 +59,37 @@ func (r *Reader) Extensions(decode func(Tag) bool) (skipped bool) {
 
 func (r *Reader) someExtensions(decode func(Tag) bool) (skipped bool) {
 	for tag := Tag(r.Byte()); tag != 0; tag = Tag(r.Byte()) {
-		body := r.Take(int(r.Uint32()))
-		if r.err != nil {
-			break
-		}
-		rest := r.buf
-		r.buf = body
-		switch {
-		case decode != nil && decode(tag):
-			_ = r.Finish() // r keeps the error
-		case tag&Required != 0:
-			r.FailTooNew(fmt.Sprintf("it requires extension %d", tag&^Required))
-		default:
-			skipped = true
-		}
-		if r.err != nil {
-			break
-		}
+		skipped = r.extension(tag, decode) || skipped
+	}
+	return skipped
+}
+
+// TrailingExtensions is Extensions for a list that runs to the end of the input, and so was written
+// without EndExtensions. Unmarshal calls it, so every message can gain extensions without having planned to.
+func (r *Reader) TrailingExtensions(decode func(Tag) bool) (skipped bool) {
+	for len(r.buf) >= extensionHeader && r.buf[0] != 0 {
+		skipped = r.extension(Tag(r.Byte()), decode) || skipped
+	}
+	return skipped
+}
+
+// extension reads what follows one tag.
+func (r *Reader) extension(tag Tag, decode func(Tag) bool) (skipped bool) {
+	body := r.Take(int(r.Uint32()))
+	if r.err != nil {
+		return false
+	}
+	rest := r.buf
+	r.buf = body
+	switch {
+	case decode != nil && decode(tag):
+		_ = r.Finish() // r keeps the error
+	case tag&Required != 0:
+		r.FailTooNew(fmt.Sprintf("it requires extension %d", tag&^Required))
+	default:
+		skipped = true
+	}
+	if r.err == nil {
 		r.buf = rest
 	}
 	return skipped

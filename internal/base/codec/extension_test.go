@@ -127,3 +127,19 @@ func BenchmarkExtensions(b *testing.B) {
 		})
 	}
 }
+
+func TestAnyMessageCanGainTrailingExtensions(t *testing.T) {
+	for tag, want := range map[Tag]error{tagHint: nil, tagLimit: ErrTooNew} {
+		w := Writer{Buf: Marshal(&oldMessage{id: 1, last: 2})}
+		w.Extension(tag, func() { w.Uint(7) })
+		var m oldMessage
+		if err := Unmarshal(w.Buf, &m); !errors.Is(err, want) || m.last != 2 {
+			t.Errorf("extension %#x: %+v, %v", tag, m, err)
+		}
+		for _, damaged := range [][]byte{w.Buf[:len(w.Buf)-1], append(Marshal(&m), 0), append(Marshal(&m), "some text"...)} {
+			if err := Unmarshal(damaged, &m); !errors.Is(err, ErrMalformed) {
+				t.Errorf("%v: %v", damaged, err)
+			}
+		}
+	}
+}

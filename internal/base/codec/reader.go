@@ -23,9 +23,11 @@ type Reader struct {
 type Decoder interface{ Decode(*Reader) }
 
 // Unmarshal decodes all of b into v, which may keep references into b.
+// Whatever v leaves unread must be extensions that are not Required.
 func Unmarshal(b []byte, v Decoder) error {
 	r := NewReader(b)
 	v.Decode(r)
+	r.TrailingExtensions(nil)
 	return r.Finish()
 }
 
@@ -34,6 +36,7 @@ func Unmarshal(b []byte, v Decoder) error {
 func UnmarshalInPlace(b []byte, v Decoder) error {
 	r := &Reader{buf: b, inPlace: true}
 	v.Decode(r)
+	r.TrailingExtensions(nil)
 	return r.Finish()
 }
 
