@@ -295,9 +295,14 @@ func VerifyDelta(ctx context.Context, store blob.Store, name string) error {
 	return verify(ctx, store, name, deltaFile)
 }
 
-// finish reports whether a part decoded cleanly.
+// finish reports whether a part decoded cleanly. Any part may end with extensions. One that needs a
+// newer release is not damage, or the coordinator would replace a sound file.
 func (f *file) finish(r *codec.Reader) error {
-	if err := r.Finish(); err != nil {
+	r.TrailingExtensions(nil)
+	switch err := r.Finish(); {
+	case errors.Is(err, codec.ErrTooNew):
+		return fmt.Errorf("%s: %w", f.name, err)
+	case err != nil:
 		return f.damaged("%v", err)
 	}
 	return nil

@@ -99,6 +99,7 @@ func Unpack(parcel []byte, delta view.Delta) (*Share, error) {
 	for r.Err() == nil && r.Len() > 0 {
 		id, section := view.RegionID(r.Uint32()), codec.NewReader(r.Bytes())
 		s.Sections = append(s.Sections, Section{id, *decodeBlock(section)})
+		section.TrailingExtensions(nil)
 		if err := section.Finish(); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,8 @@ import (
 // Diff is what turns one particular view into another. From one view to the next
 // a few regions come and go, and nearly all gain rows, so it spends a byte on each
 // region and spells out only those that are otherwise new. A whole view is its Diff
-// from view 0. Diffs are stored, so a change of layout needs a new formatVersion.
+// from view 0. Diffs are stored. A view gains a field through an extension at the end, and a region through
+// a flag. Each view is made from the last, so one with an unknown extension or flag is not read at all.
 type Diff []byte
 
 // Since returns the Diff from old to v. They may be any two views, or drafts.
@@ -29,9 +31,7 @@ func (v *View) Since(old *View) Diff {
 	}
 	writeList(&w, old.Regions, v.Regions)
 	writeList(&w, old.Deltas, v.Deltas)
-	if v.Reverted != 0 {
-		w.Uint(uint64(v.Reverted))
-	}
+	w.Uint(uint64(v.Reverted))
 	return w.Buf
 }
 
@@ -47,13 +47,16 @@ func (d Diff) Apply(old *View) (*View, error) {
 		Oldest: Number(r.Uint()), Floor: hlc.Timestamp(r.Uint()), Cutoff: Number(r.Uint()), LastRegion: RegionID(r.Uint()),
 		Regions: readList(r, old.Regions), Deltas: readList(r, old.Deltas),
 	}
-	if r.Len() > 0 {
+	if r.Len() > 0 { // Before version 6, zero was left out.
 		v.Reverted = Number(r.Uint())
-		if v.Reverted == 0 {
-			r.Fail("a byte is left over")
-		}
 	}
-	if err := r.Finish(); err != nil {
+	if r.TrailingExtensions(nil) {
+		r.FailTooNew("the view has an unknown extension")
+	}
+	switch err := r.Finish(); {
+	case errors.Is(err, codec.ErrTooNew):
+		return nil, err
+	case err != nil:
 		return nil, fmt.Errorf("%w: a difference from view %d: %w", ErrInvalid, old.Number, err)
 	}
 	return v, nil
@@ -157,6 +160,7 @@ func (r *Region) grewFrom(o *Region) (growth, bool) {
 const (
 	normalizedFlag = 1 << iota
 	damagedFlag
+	firstUnknownFlag
 )
 
 func (r *Region) flags() (flags byte) {
@@ -191,6 +195,9 @@ func (r *Region) decode(in *codec.Reader) {
 		Added: int(in.Int()), AddedBytes: int(in.Int()),
 	}
 	flags := in.Byte()
+	if flags >= firstUnknownFlag {
+		in.FailTooNew("a region has an unknown flag")
+	}
 	r.Normalized, r.Damaged = flags&normalizedFlag != 0, flags&damagedFlag != 0
 	r.Sketch = append([]byte(nil), in.Bytes()...)
 	for range in.Count(1) {

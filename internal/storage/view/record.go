@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 )
@@ -18,27 +18,21 @@ import (
 //	step:  the Diff from the view before
 //	whole: the Diff from view 0
 const (
-	formatVersion = 3 // the first was JSON, and is still read
-	// damagedVersion takes its place in a view with a damaged region, whose flags older programs would misread.
-	damagedVersion = 4
-	// revertedVersion takes the place of both once a view has been undone, which older programs would not notice.
-	revertedVersion = 5
-	headBytes       = 9
+	// Version 1 was JSON, and is still read. Version 4 added the flag of a damaged region, 5 added
+	// View.Reverted, and 6 added extensions.
+	firstBinaryVersion = 3
+	formatVersion      = 6
+	headBytes          = 9
 	// maxStep keeps a damaged length from being believed. A longer step saves nothing.
 	maxStep = 16 << 20
 )
 
+func isBinaryVersion(v int) bool { return v >= firstBinaryVersion && v <= formatVersion }
+
 func encodeRecord(prev, next *View) []byte {
 	step := next.Since(prev)
 	var w codec.Writer
-	switch {
-	case next.Reverted != 0:
-		w.Byte(revertedVersion)
-	case slices.ContainsFunc(next.Regions, func(r Region) bool { return r.Damaged }):
-		w.Byte(damagedVersion)
-	default:
-		w.Byte(formatVersion)
-	}
+	w.Byte(formatVersion)
 	w.Uint32(uint32(len(step)))
 	w.Uint32(crc32.ChecksumIEEE(step))
 	return append(append(w.Buf, step...), next.Since(&View{})...)
@@ -51,7 +45,7 @@ func (l *Ledger) readStep(ctx context.Context, prev *View) (*View, error) {
 		return nil, err
 	}
 	length := binary.LittleEndian.Uint32(head[1:])
-	if head[0] < formatVersion || head[0] > revertedVersion || length > maxStep {
+	if !isBinaryVersion(int(head[0])) || length > maxStep {
 		return nil, prev.invalid("the next record has no step")
 	}
 	step := make(Diff, length)
@@ -71,10 +65,12 @@ func (l *Ledger) decode(n Number, data []byte) (*View, error) {
 	}
 	v, version, err := decodeRecord(data)
 	switch {
+	case errors.Is(err, codec.ErrTooNew):
+		return nil, fmt.Errorf("view %d of collection %d: %w", n, l.collection, err)
 	case err != nil:
 		return nil, fmt.Errorf("%w: view %d of collection %d: %w", ErrInvalid, n, l.collection, err)
-	case version != 1 && (version < formatVersion || version > revertedVersion):
-		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1, and %d to %d", n, l.collection, version, formatVersion, revertedVersion)
+	case version != 1 && !isBinaryVersion(version):
+		return nil, fmt.Errorf("view %d of collection %d has version %d, and this program reads only 1, and %d to %d", n, l.collection, version, firstBinaryVersion, formatVersion)
 	case v == nil || v.Number != n || v.Collection != l.collection:
 		return nil, fmt.Errorf("%w: the record is not view %d of collection %d", ErrInvalid, n, l.collection)
 	}
@@ -86,15 +82,16 @@ func (l *Ledger) decode(n Number, data []byte) (*View, error) {
 
 func decodeRecord(data []byte) (v *View, version int, err error) {
 	r := codec.NewReader(data)
-	switch version = int(r.Byte()); version {
-	case '{':
+	version = int(r.Byte())
+	switch {
+	case version == '{':
 		var old struct {
 			Version int
 			View    *View
 		}
 		err = json.Unmarshal(data, &old)
 		return old.View, old.Version, err
-	case formatVersion, damagedVersion, revertedVersion:
+	case isBinaryVersion(version):
 		r.Take(int(r.Uint32()) + crc32.Size)
 		v, err = Diff(r.Take(r.Len())).Apply(&View{})
 	}
