@@ -5,8 +5,11 @@
     apt-cache dumpavail | sed -n 's/^Description: //p' | scripts/embed-listings.py - listings
     tidewater bench --cluster DIR --workload marketplace --file listings --rows 40000 --rate 100
 
-The model is WordLlama's of 256 dimensions. Its weights are inside the package, so nothing
-is downloaded. Some lines are held out of the listings: half become queries as they are, and
+The default model is WordLlama's of 256 dimensions. Its weights are inside the package, so nothing
+is downloaded. With sentence-transformers installed, --model names one of its models instead, such
+as sentence-transformers/all-mpnet-base-v2, which has 768 dimensions.
+
+Some lines are held out of the listings: half become queries as they are, and
 half give one to three of their words to a keyword query. Every vector has unit length.
 """
 import argparse
@@ -14,6 +17,7 @@ import importlib.util
 import pathlib
 import random
 import re
+from collections.abc import Callable
 
 import numpy as np
 from safetensors.numpy import load_file
@@ -38,6 +42,20 @@ def load_model():
     return embed
 
 
+def load_transformer(name: str, dtype: str) -> Callable[[list[str]], np.ndarray]:
+    """Returns a function that embeds some texts with a sentence-transformers model."""
+    import torch
+    from sentence_transformers import SentenceTransformer
+
+    model = SentenceTransformer(name).to(getattr(torch, dtype))
+
+    def embed(texts: list[str]) -> np.ndarray:
+        vectors = model.encode(texts, batch_size=128, convert_to_tensor=True).float().cpu().numpy()
+        return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
+
+    return embed
+
+
 def keywords(line, rng):
     """Returns one to three words of a line. It prefers long words, as most short ones say little."""
     words = re.findall(r"[^\W\d_]{4,}", line.lower()) or line.split()
@@ -56,6 +74,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("text", type=argparse.FileType(encoding="utf-8", errors="replace"), help="the listings, or - for standard input")
     parser.add_argument("folder", type=pathlib.Path, help="where to write the vectors")
+    parser.add_argument("--model", help="a sentence-transformers model, by name or folder")
+    parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32", help="the precision at which --model runs")
     args = parser.parse_args()
 
     lines = sorted({line.strip() for line in args.text} - {""})
@@ -65,7 +85,7 @@ def main():
     rng.shuffle(lines)
     held_out, listings = lines[:HELD_OUT], lines[HELD_OUT:]
 
-    embed = load_model()
+    embed = load_transformer(args.model, args.dtype) if args.model else load_model()
     args.folder.mkdir(parents=True, exist_ok=True)
     write_fvecs(args.folder / "listings.fvecs", listings, embed)
     write_fvecs(args.folder / "similar.fvecs", held_out[::2], embed)
