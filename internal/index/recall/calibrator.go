@@ -30,7 +30,8 @@ const (
 	// else's sample of queries also finds the target met. A rare class uses less than a common
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
 	// keywords among whole listings, falls mostly in the rare classes. A class whose
-	// centroids are about equally near counts as rare for the same reason.
+	// centroids are about equally near counts as rare for the same reason. So does one that the
+	// rule misjudges, since its recall swings with its penalty.
 	commonBudget, rareBudget = 0.85, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
@@ -156,17 +157,17 @@ func (s *Search) enter(key classKey) {
 	if s.firstClass == nil {
 		s.firstClass = s.class
 	}
-	commonness := min(1, s.class.searches/(k.searches+youngKind)/commonShare)
-	if key.flat() {
+	commonness := min(1, s.class.searches/(k.searches+youngKind)/commonShare) * s.class.recovery()
+	if key.flat() || s.class.misjudged() {
 		commonness = 0
 	}
 	s.budget = (1 - float64(k.Target)) * (rareBudget + (commonBudget-rareBudget)*commonness)
 	prior := max(priorCorrection, unlikeKind*k.pooled.correction(priorCorrection))
 	penalty := s.class.penalty()
-	if s.class.samples < keptOnChange {
+	if s.class.samples < youngClass {
 		penalty = max(penalty, k.pooled.penalty())
 	}
-	s.allowed = s.budget / (s.class.correction(prior) * penalty)
+	s.allowed = s.budget / min(s.class.correction(prior)*penalty, s.class.maxFactor())
 }
 
 // Finish counts a search that probed so many cells in all, and reports whether it should be
@@ -179,7 +180,9 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
-	return s.class.sampleDue(now)
+	// A change often affects all the classes of a kind, and shows first in their pooled samples.
+	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())
+	return float64(s.class.unsampled) >= gap || now-s.class.sampledAt >= sampleAtLeastEvery
 }
 
 // adjustFirstRound tracks a quantile of the cells that searches need, by stochastic approximation.
@@ -215,11 +218,12 @@ func (k *kind) count(c *class, probed int) {
 	}
 }
 
-// HasFewSamples reports whether too little is known yet about the search's kind to estimate its recall.
-func (s *Search) HasFewSamples() bool {
+// SampleIsUrgent reports whether the search's recall is in doubt, because its kind is new or its
+// class may just have become harder.
+func (s *Search) SampleIsUrgent() bool {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
-	return s.kind.sampled < fewSamples
+	return s.kind.sampled < fewSamples || s.class.suspect() || s.class.recovery() < 1 && s.class.samples < fewSamples
 }
 
 // BeginSample notes that the search is being sampled, so that its class is not due again at once.
@@ -227,6 +231,7 @@ func (s *Search) BeginSample(now time.Duration) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
 	s.class.unsampled, s.class.sampledAt = 0, now
+	s.kind.pooled.sampledAt = now
 	s.kind.sampled++
 }
 
@@ -240,8 +245,8 @@ func (s *Search) AddSample(missed float64) {
 	if s.kind.sufficed >= oversizedAfter {
 		allowed = min(allowed, trustedOvershoot*s.predicted)
 	}
-	s.class.add(missed, allowed, s.budget)
-	s.kind.pooled.add(missed, allowed, s.budget)
+	s.class.addSample(missed, allowed, s.budget)
+	s.kind.pooled.addSample(missed, allowed, s.budget)
 }
 
 // Estimate describes the recent searches of one kind.

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // traffic imitates searches whose real misses are some multiple of the rule's prediction.
@@ -16,6 +14,10 @@ type traffic struct {
 	random *rand.Rand
 	now    time.Duration
 	lost   float64 // the fraction of the neighbours that is missed however many cells are probed
+
+	samples     int
+	sampleTakes time.Duration // of the gateway's one sampler
+	samplerFree time.Duration // when it will have finished those that wait
 }
 
 func newTraffic() *traffic { return &traffic{random: rand.New(rand.NewPCG(1, 2))} }
@@ -40,11 +42,18 @@ func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64
 		}
 	}
 	tr.now += time.Millisecond
-	if s.Finish(p.Probed, rounds > 1, tr.now) {
+	if s.Finish(p.Probed, rounds > 1, tr.now) && tr.samplerHasRoom(&s) {
+		tr.samples, tr.samplerFree = tr.samples+1, max(tr.samplerFree, tr.now)+tr.sampleTakes
 		s.BeginSample(tr.now)
 		s.AddSample(missed)
 	}
 	return missed, float64(p.Probed)
+}
+
+// samplerHasRoom imitates the gateway's queue, in which one ordinary sample may wait, or four urgent ones.
+func (tr *traffic) samplerHasRoom(s *Search) bool {
+	backlog := tr.samplerFree - tr.now
+	return backlog <= tr.sampleTakes || backlog <= 4*tr.sampleTakes && s.SampleIsUrgent()
 }
 
 func (tr *traffic) run(searches int, kind Kind, depth, bias float64) (recall, cells float64) {
@@ -125,7 +134,7 @@ func TestRecallHoldsWhileAClassBecomesHarder(t *testing.T) {
 	tr := newTraffic()
 	tr.run(500_000, usual, 0.3, 0.5)
 	if got, _ := tr.run(20_000, usual, 0.3, 4); got < Default {
-		regression.Fatalf(t, 196, "the 20,000 searches after the change had a recall of %.3f", got)
+		t.Errorf("the 20,000 searches after the change had a recall of %.3f", got)
 	}
 }
 

@@ -22,11 +22,19 @@ const (
 	// reported follows a shorter window, so that it shows a change sooner.
 	correctionWindow = 1024
 	reportWindow     = 128
-	// When the searches of a class become harder, all but about keptOnChange samples are
-	// forgotten. That happens once the recent ones have missed more than twice their budget by
-	// changeMisses times the size of a typical miss.
-	changeMisses = 8
-	keptOnChange = 24
+	// A class with under youngClass samples also takes the penalty of its kind as a whole.
+	// One with over settledClass has found its correction.
+	youngClass, settledClass = 24, 128
+
+	// After a change, a class keeps the samples taken since, and the weight of keptOnChange older ones.
+	keptOnChange = 4
+	// After a change for the worse, its budget starts as that of a rare class, and is back to normal
+	// at recoverySamples, some 30,000 searches later. That makes up for the misses before the alarm.
+	recoverySamples = 320
+	// Meanwhile its correction and penalty together may at first only double, or reach misjudged, and
+	// then double once in each maxFactorDoubling. More cells do not cure every miss, and without
+	// this limit a brief fault, such as cells shed under overload, would multiply the load a hundredfold.
+	maxFactorDoubling = 10 * time.Second
 
 	// A correction above misjudged is more than any class of the data behind the rule needed.
 	// From there on, each typical miss beyond the budget multiplies the penalty by e to the power
@@ -48,15 +56,14 @@ const (
 type class struct {
 	searches float64 // recent ones, as kind.searches counts them
 
-	// These are sums over the samples, in which the older ones count for less.
-	samples float64
-	allowed float64 // the predicted misses at which each sampled search was allowed to stop
-	missed  float64 // the fraction of the true neighbours that it did miss
-	squares float64 // of those fractions
-
+	evidence             // in which the older samples count for less
 	recentMissed float64 // the mean of the last reportWindow samples or so
-	excess       float64 // the CUSUM statistic that detects a change
 	overrun      float64 // the misses beyond the budget, in typical misses; see penalty
+
+	harder, easier cusum
+	// These are set when a settled class becomes harder.
+	hardenedAt     time.Duration
+	firstMaxFactor float64 // see maxFactor
 
 	unsampled int           // searches since the last sample began
 	sampledAt time.Duration // when it did
@@ -69,6 +76,8 @@ func (c *class) correction(prior float64) float64 {
 	return min(max(ratio, minCorrection), maxCorrection)
 }
 
+func (c *class) misjudged() bool { return c.correction(priorCorrection) > misjudged }
+
 // penalty returns a further factor for a class that the rule misjudges. The correction grows
 // only in proportion to the misses, but the prediction is an exponential and can be wrong by
 // orders of magnitude. The penalty grows until the class keeps to its budget.
@@ -79,44 +88,74 @@ func (c *class) penalty() float64 {
 	return math.Exp(penaltyRate * c.overrun)
 }
 
-func (c *class) sampleDue(now time.Duration) bool {
-	gap := min(c.samples*c.samples/sampleRamp, maxSampleGap)
-	return float64(c.unsampled) >= gap || now-c.sampledAt >= sampleAtLeastEvery
-}
-
-// add takes a sample of a search that could afford to miss the fraction budget.
-func (c *class) add(missed, allowed, budget float64) {
-	c.scale(1 - 1.0/correctionWindow)
-	c.samples++
-	c.allowed += allowed
-	c.missed += missed
-	c.squares += missed * missed
-	c.recentMissed += (missed - c.recentMissed) / min(c.samples, reportWindow)
-
-	c.addOverrun(missed - budget)
-	c.excess = max(0, c.excess+missed-2*budget)
-	if c.samples > 2*keptOnChange && c.excess*c.missed > changeMisses*c.squares {
-		c.scale(keptOnChange / c.samples)
-		c.missed += c.excess
-		c.excess = 0
+// recovery goes from 0, when the class has just become harder, to 1.
+func (c *class) recovery() float64 {
+	if c.firstMaxFactor == 0 {
+		return 1
 	}
+	share := min(1, c.samples/recoverySamples)
+	return share * share * share // in proportion to the searches; see sampleRamp
 }
 
-func (c *class) addOverrun(overBudget float64) {
+// maxFactor returns the most that the correction times the penalty may be.
+func (c *class) maxFactor() float64 {
+	if c.firstMaxFactor == 0 {
+		return math.Inf(1)
+	}
+	return c.firstMaxFactor * math.Exp2(float64(c.sampledAt-c.hardenedAt)/float64(maxFactorDoubling))
+}
+
+// suspect reports whether the last samples suggest that the class has become harder.
+func (c *class) suspect() bool { return c.harder.score > suspectScore }
+
+// sampleGap returns how many searches should pass between samples.
+func (c *class) sampleGap() float64 {
+	gap := min(c.samples*c.samples/sampleRamp, maxSampleGap)
+	if c.suspect() {
+		gap /= math.Exp(suspicionRate * (c.harder.score - suspectScore))
+	}
+	return gap
+}
+
+// addSample takes a sample of a search that could afford to miss the fraction budget.
+func (c *class) addSample(missed, allowed, budget float64) {
+	sample, before := evidence{1, allowed, missed, missed * missed}, c.evidence
+	c.evidence = sample
+	c.evidence.add(before, 1-1.0/correctionWindow)
+	c.recentMissed += (missed - c.recentMissed) / min(c.samples, reportWindow)
 	if c.squares == 0 {
 		return
 	}
-	typical := c.squares / c.missed
-	// One miss proves nothing, though with a limit of 1 it can raise a young class's correction this far.
-	if c.overrun > 0 || c.missed > 1.5*typical && c.correction(priorCorrection) > misjudged {
-		c.overrun = min(max(0, c.overrun+overBudget/typical), maxOverrun)
+	c.addOverrun(missed - budget)
+
+	c.harder.add(sample, budget, harderRatio, c.typicalMiss())
+	c.easier.add(sample, allowed*c.missed/max(c.allowed, math.SmallestNonzeroFloat64), easierRatio, c.typicalMiss())
+	switch {
+	case c.samples < 2*youngClass: // There is little to forget.
+	case c.harder.score > harderThreshold:
+		if c.samples > settledClass && c.firstMaxFactor == 0 {
+			c.hardenedAt, c.firstMaxFactor = c.sampledAt, max(misjudged, 2*c.correction(priorCorrection)*c.penalty())
+		}
+		c.restartFrom(c.harder.since)
+	// A class that restarts leans on the prior, so a low correction would only rise.
+	case c.easier.score > easierThreshold && c.correction(priorCorrection) > unlikeKind*priorCorrection:
+		c.restartFrom(c.easier.since)
+	case c.samples >= recoverySamples:
+		c.firstMaxFactor = 0
 	}
 }
 
-// scale changes the weight of the samples so far.
-func (c *class) scale(factor float64) {
-	c.samples *= factor
-	c.allowed *= factor
-	c.missed *= factor
-	c.squares *= factor
+// restartFrom forgets nearly all but some recent samples. The class is then sampled as often as a new one.
+func (c *class) restartFrom(recent evidence) {
+	recent.add(c.evidence, min(1, keptOnChange/c.samples))
+	c.evidence, c.harder, c.easier = recent, cusum{}, cusum{}
+}
+
+func (c *class) addOverrun(overBudget float64) {
+	// One miss proves nothing, though with a limit of 1 it can raise a young class's correction this far.
+	if c.overrun > 0 || c.missed > 1.5*c.typicalMiss() && c.misjudged() {
+		c.overrun = min(max(0, c.overrun+overBudget/c.typicalMiss()), maxOverrun)
+		// A penalty that the limit holds back must not build up behind it.
+		c.overrun = min(c.overrun, max(0, math.Log(c.maxFactor()/c.correction(priorCorrection))/penaltyRate))
+	}
 }

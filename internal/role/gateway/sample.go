@@ -40,10 +40,9 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	if !due {
 		return
 	}
-	// The common kinds can keep the sampler busy, so the rest of the queue is kept for kinds
-	// that have few samples.
+	// The common kinds can keep the sampler busy, so the rest of the queue is kept for urgent samples.
 	waiting := len(s.g.samples)
-	if waiting == cap(s.g.samples) || waiting > 0 && !s.calibration.HasFewSamples() {
+	if waiting == cap(s.g.samples) || waiting > 0 && !s.calibration.SampleIsUrgent() {
 		return
 	}
 	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request}

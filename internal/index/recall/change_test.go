@@ -1,0 +1,50 @@
+package recall
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// meanOverSeeds returns the mean of a figure over eight runs of the model.
+func meanOverSeeds(figure func(tr *traffic) float64) (mean float64) {
+	const seeds = 8
+	for seed := range uint64(seeds) {
+		mean += figure(&traffic{random: rand.New(rand.NewPCG(seed, 0))}) / seeds
+	}
+	return mean
+}
+
+func TestTwiceTheMissesAreNoticedThoughSamplesAreScarce(t *testing.T) {
+	got := meanOverSeeds(func(tr *traffic) float64 {
+		tr.sampleTakes = 200 * time.Millisecond
+		tr.run(300_000, usual, 0.3, 1)
+		recall, _ := tr.run(60_000, usual, 0.3, 2)
+		return recall
+	})
+	if got < Default {
+		t.Errorf("the 60,000 searches after the change had a recall of %.3f", got)
+	}
+}
+
+func TestMissesThatMoreCellsCannotCureRaiseNProbeSlowly(t *testing.T) {
+	tr := newTraffic()
+	_, before := tr.run(100_000, usual, 0.3, 1)
+	tr.lost = 0.3
+	if _, during := tr.run(20_000, usual, 0.3, 1); during > 8*before {
+		t.Errorf("searches probed %.0f cells before the loss, and %.0f during its 20 s", before, during)
+	}
+}
+
+func TestASteadyClassIsSeldomSampled(t *testing.T) {
+	const searches = 300_000
+	samples := meanOverSeeds(func(tr *traffic) float64 {
+		tr.run(200_000, usual, 0.3, 1)
+		tr.samples = 0
+		tr.run(searches, usual, 0.3, 1)
+		return float64(tr.samples)
+	})
+	if samples > 1.5*searches/maxSampleGap {
+		t.Errorf("one search in %.0f was sampled", searches/samples)
+	}
+}
