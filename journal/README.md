@@ -88,6 +88,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Costly reads: cancellation, a meter and classes](api/costly-reads.md)
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)
 - [Conditional writes, and delete by filter](api/conditional-writes.md)
+- [A delete by a misspelt field](api/misspelt-fields.md)
 - [Long reads and iterators keep their snapshots](api/pinned-snapshots.md)
 
 ## How fast it is

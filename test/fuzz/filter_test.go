@@ -19,6 +19,7 @@ type filter struct {
 	templates object
 	test      func(row object) truth
 	usesKey   bool
+	operands  []operand
 }
 
 func (f filter) passes(row object) bool { return f.test == nil || f.test(row) == yes }
@@ -73,12 +74,13 @@ type filterBuilder struct {
 	*caller
 	templates object
 	usesKey   bool
+	operands  []operand
 }
 
 func (c *caller) buildFilter(draw func(*filterBuilder) condition) filter {
 	b := &filterBuilder{caller: c, templates: object{}}
 	root := draw(b)
-	return filter{root.text, b.templates, root.test, b.usesKey}
+	return filter{root.text, b.templates, root.test, b.usesKey, b.operands}
 }
 
 func (c *caller) randomFilter() filter {
@@ -142,6 +144,7 @@ func (b *filterBuilder) operand() operand {
 		o.text += fmt.Sprintf("[%s]", encodeJSON(step))
 		o.value = func(row object) any { return child(parent(row), step) }
 	}
+	b.operands = append(b.operands, o)
 	return o
 }
 

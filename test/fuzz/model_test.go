@@ -154,6 +154,7 @@ func (m *model) explain(o *outcome, needsLoad bool, check func(*outcome, setting
 		case s.dropped && codeOf(o.err) == codeUnknown && !needsLoad && o.sent < s.call.ended:
 			// A write that races a drop may have been applied on some shards.
 		case !s.dropped && !needsLoad && isDelayed(o.err):
+		case !s.dropped && !needsLoad && absentFields(o.err) != nil: // checkAbsent judges it.
 		case want != 0 && codeOf(o.err) != want:
 			err = fmt.Errorf("the call should have failed with code %d", want)
 		case want == 0 && o.err != nil:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -203,13 +204,40 @@ func (c *caller) deleteWhere(f filter) {
 func (c *caller) delete(f filter, kind writeKind, apply func(o *outcome, deleted int) error) {
 	var result *milvuspb.MutationResult
 	var reply data[struct{ DeleteCount int }]
-	c.write(call{
+	m := c.model
+	o := c.write(call{
 		text: fmt.Sprint("delete ", f), route: "entities/delete", body: object{"filter": f.text, "exprParams": f.templates}, reply: &reply,
 		grpc: func(ctx context.Context, api stub) (_ any, err error) {
 			result, err = api.Delete(ctx, &milvuspb.DeleteRequest{CollectionName: c.model.name, Expr: f.text, ExprTemplateValues: toTemplates(f.templates)})
 			return result, err
 		},
 	}, kind, func(o *outcome) error { return apply(o, reply.Data.DeleteCount+int(result.GetDeleteCnt())) })
+	m.expect(func() error { return m.checkAbsent(o, f) })
+}
+
+// absentFields returns the fields for which a delete was refused because no row has them.
+func absentFields(err error) []string {
+	_, names, found := strings.Cut(fmt.Sprint(err), "no row has the field ")
+	if !found {
+		return nil
+	}
+	names, _, _ = strings.Cut(names, ", and the delete")
+	return strings.Split(names, " or ")
+}
+
+// checkAbsent checks that each field which a refused delete names is in its filter, and may indeed have been in no row.
+func (m *model) checkAbsent(o *outcome, f filter) error {
+	for _, name := range absentFields(o.err) {
+		i := slices.IndexFunc(f.operands, func(o operand) bool { return o.text == name })
+		if i < 0 {
+			return fmt.Errorf("%v\nthe filter has no field %s", o, name)
+		}
+		has := filter{test: f.operands[i].where("", func(v any) bool { return v != nil }).test}
+		if o.ended < m.doubtful && m.checkRowCount(strong(o), has, 0) != nil {
+			return fmt.Errorf("%v\nsome row has the field %s", o, name)
+		}
+	}
+	return nil
 }
 
 // empty deletes every row, but for any that the background caller adds meanwhile.

@@ -98,6 +98,9 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	}
 	err := d.checkAge(ctx, retry)
 	if err == nil {
+		err = d.checkSpelling(ctx)
+	}
+	if err == nil {
 		err = d.deletePages(ctx)
 	}
 	if errors.Is(err, shardclient.ErrSuperseded) && !retry.Late && s.noneMatch(ctx, c, which) {
