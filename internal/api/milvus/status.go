@@ -14,9 +14,10 @@ import (
 // success is shared by replies, and never changed.
 var success = &commonpb.Status{}
 
-// answered is the Status of a read.
+// answered is the Status of a read. pymilvus up to 2.6.2 takes any extra_info to hold
+// "report_value", the call's cost on a metered service, and fails the read without it.
 func answered(token hlc.Timestamp) *commonpb.Status {
-	return &commonpb.Status{ExtraInfo: map[string]string{"session_token": strconv.FormatUint(uint64(token), 10)}}
+	return &commonpb.Status{ExtraInfo: map[string]string{"session_token": strconv.FormatUint(uint64(token), 10), "report_value": "0"}}
 }
 
 // milvusCode is Milvus's number for an error, and the older one that some
