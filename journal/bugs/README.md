@@ -304,4 +304,8 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [265](bug-265-async-takedown-after-a-clock-step.md) | After a client's clock is set back, its takedowns with a retry ID and `_async=True` can fail | open |
 | [266](bug-266-lost-copy-and-a-restored-collection.md) | A copy that a rollback had lost removes live rows from a restored collection's backup, in another cluster | open |
 | [271](bug-271-kept-log-and-a-rolled-back-store.md) | A node without the stream role accepted a rolled-back store, and deleted a log with acknowledged rows | fixed |
+| [272](bug-272-pasted-keys-of-unlisted-sdks.md) | A takedown of a key with a backslash missed its row in any SDK but three | fixed |
+| [273](bug-273-vectors-of-uneven-length.md) | An SDK joins vectors of wrong lengths, and they are stored shifted | shown impossible |
 | [274](bug-274-compaction-leaves-one-copy.md) | A compaction during a brief fault replaced two copies of a region with one | fixed |
+| [275](bug-275-delete-by-a-misspelt-field.md) | A delete by a misspelt dynamic field removed every row | fixed |
+| [276](bug-276-older-pymilvus-could-not-read.md) | pymilvus up to 2.6.2 failed every query | fixed |

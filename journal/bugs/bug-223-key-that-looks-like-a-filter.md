@@ -40,3 +40,8 @@ None.
 
 An independent tester found that the argument holds only if the key that the caller meant is not live. A live one could be detected, at least in collections that have stored a key with a quote. That has not been tried.
 The tester also found that Node's `delete({ids: []})` sends `id in [""]`, and so removes a row whose key is the empty string.
+
+## A partial closure that was not taken
+
+A later review proposed that new collections refuse keys with quotes or backslashes. Those are honest keys: file paths, titles such as `men's coat`, and JSON lists used as compound keys, which even contain `","`.
+They work with templates today, and a restore or an import of such rows makes a new collection. The rule would also leave the worse case as it is, in which the id was never stored.

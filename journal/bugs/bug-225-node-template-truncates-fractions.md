@@ -33,3 +33,8 @@ The caller can avoid it by writing the list into the filter with `JSON.stringify
 ## Cost
 
 None.
+
+## A partial closure that was not taken
+
+A later review proposed refusing Node's lists of integers for declared float fields. That refuses history A, a list of whole prices, which JavaScript has no way to write as floats.
+Refusing only when some row has a price such as 9.99 is narrower, but in a real catalogue there nearly always is one.

@@ -26,3 +26,8 @@ Restart the pymilvus processes after changing a key's name, or name the key in a
 ## Cost
 
 None.
+
+## A partial closure that was not taken
+
+A later review proposed always refusing a bare `id in [...]` when `id` is a former key. That is the ordinary takedown by a field named `id`, which bug 226's test requires to work.
+The part that can be checked was widened instead: the refusal when a value is a live key now covers every gRPC caller, since any SDK may cache a schema.

@@ -15,7 +15,7 @@ That fix took every iterator's page for one of a stock SDK, and bug 222's did th
 
 ## Fix
 
-Both now apply only to pymilvus and the Go and Node SDKs, and a drop is reported as such.
+Both now apply only to pymilvus and the Go and Node SDKs, and a drop is reported as such. That list caused [bug 272](bug-272-pasted-keys-of-unlisted-sdks.md), whose fix replaces it.
 
 ## Tests
 

@@ -80,6 +80,20 @@ def test_node_template_of_an_integer_and_a_fraction(up):
     assert ids(client) in ([3], [1, 2, 3]), f"a delete of the prices 5 and 9.99 left the keys {ids(client)}"
 
 
+@bug(273)
+@pytest.mark.parametrize("sdk", ["node", "pymilvus"])
+def test_vectors_of_uneven_length(up, sdk):
+    """The lengths add up to the right total."""
+    rows = [{"id": key, "vector": [float(key)] * length} for key, length in enumerate([3, 4, 5, 4])]
+    create(client := (k := up()).client())
+    assert not attempt(k.rest, "entities/insert", {"collectionName": "c", "data": rows}) and not ids(client), "set-up: REST takes them too"
+    if sdk == "node":
+        node(k, "return await a.insert({collection_name, data: %s}).then(r => r.status, e => e.message)" % json.dumps(rows))
+    else:
+        attempt(client.insert, "c", rows)
+    assert not ids(client), "the batch was stored, with its vectors shifted"
+
+
 def with_a_stale_schema(up):
     """A client that has cached "id" as the name of the key, and a function that lists the live keys."""
     create(moderator := (k := up()).client())

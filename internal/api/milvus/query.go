@@ -48,7 +48,7 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	q := gateway.Query{Freshness: freshness, Page: page}
-	if err := c.checkCursor(ctx, r.Expr, page != nil); err != nil {
+	if err := s.checkCursor(ctx, c, r.Expr, page != nil, o.limit != unset); err != nil {
 		return nil, err
 	}
 	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
@@ -59,8 +59,8 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	if !slices.ContainsFunc(r.OutputFields, isCount) {
-		if r.Expr == "" && o.limit == unset && (mayBeNodeCall(ctx) || sdkOf(ctx) == pythonSDK) {
-			return nil, invalid("give some ids, a filter or a limit: this SDK sends an empty list of ids as a query for every row")
+		if r.Expr == "" && o.limit == unset && mayOmitEmptyIDs(ctx) {
+			return nil, invalid("give some ids, a filter or a limit: an SDK may send an empty list of ids as a query for every row")
 		}
 		return s.scan(ctx, c, q, read.Request{Filter: which}, r.OutputFields, o)
 	}

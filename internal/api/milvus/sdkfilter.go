@@ -17,9 +17,20 @@ import (
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
-// The stock SDKs turn a list of ids, or an iterator's last key, into a filter by pasting text together. They do
-// not escape strings, and pymilvus takes the key's name from a cache. Such a filter may not say what its caller
-// asked, and it looks like one that was written by hand. The checks here refuse it where the two readings differ.
+// SDKs turn a list of ids, or an iterator's last key, into a filter by pasting text together. They do not escape
+// strings, and some take the key's name from a cache. Such a filter may not say what its caller asked, and it looks
+// like one that was written by hand. The checks here refuse it where the two readings differ. They apply to every
+// gRPC caller, and knowing which SDK it is can only exempt it from one.
+
+// usesSDK reports whether a call shows any sign of an SDK. They all call Connect, and send back its identifier.
+// The Node SDK carries on if that fails, but always names the database.
+func usesSDK(ctx context.Context) bool {
+	_, isGRPC := grpc.Method(ctx)
+	return isGRPC && (header(ctx, "identifier") != "" || header(ctx, "client-request-unixmsec") != "" && header(ctx, "dbname") != "")
+}
+
+// mayOmitEmptyIDs reports whether a query with no filter may stand for an empty list of ids. The Go SDK writes "id in []".
+func mayOmitEmptyIDs(ctx context.Context) bool { return usesSDK(ctx) && sdkOf(ctx) != goSDK }
 
 // checkIDs refuses a filter that may have been made from a list of ids, if one of those is live and the filter would miss it.
 // It reads the collection only if the filter has an escape or names a former key, so other takedowns need no query node.
@@ -28,11 +39,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 	if _, isGRPC := grpc.Method(ctx); !found || !isGRPC || !strings.HasSuffix(list, "]") {
 		return nil
 	}
-	python := isPython(ctx)
-	if !python && !mayBeNodeSDK(ctx) && sdkOf(ctx) != goSDK {
-		return nil
-	}
-	renamed := python && slices.Contains(c.FormerKeys, name)
+	renamed := slices.Contains(c.FormerKeys, name)
 	if !renamed && (name != c.key.Name || !strings.Contains(list, `\`)) {
 		return nil
 	}
@@ -40,7 +47,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		return err
 	}
 	quote := `"`
-	if python {
+	if isPython(ctx) || strings.HasPrefix(list, `'`) {
 		quote = `'`
 	}
 	listed, _, _ := which.Keys()
@@ -54,23 +61,31 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 	if len(missed) == 0 {
 		return nil
 	}
-	meant, err := filter.Parse(c.key.Name+" in {ids}", &c.Schema, map[string]filter.Template{"ids": {Values: missed, List: true}})
-	if err != nil {
-		return err
-	}
-	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: freshness, Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: meant}}})
 	advice := "give the ids in a template, as in \"" + c.key.Name + " in {ids}\", or put a filter that was written by hand in parentheses"
+	live, err := s.anyLive(ctx, c, missed, freshness, advice)
 	switch {
-	case failure.CodeOf(err) == failure.Overloaded, errors.Is(err, shardclient.ErrDropped), errors.Is(err, gateway.ErrDropped):
+	case !live:
 		return err
-	case err != nil:
-		return failure.Unavailable.Errorf("the filter can be read in two ways, and the rows that would tell which is meant cannot be read (%v); %s", err, advice)
-	case len(answer.Results[0].Hits) == 0:
-		return nil
 	case renamed:
-		return invalid("%s was the key of an earlier collection named %q, and pymilvus keeps that name for lists of ids until its process restarts; %s", name, c.Name, advice)
+		return invalid("%s was the key of an earlier collection named %q, and an SDK may keep that name for lists of ids until its process restarts; %s", name, c.Name, advice)
 	}
 	return invalid("the SDK does not escape a list of ids, and a backslash in this one is part of a live key but would be read as an escape; %s", advice)
+}
+
+// anyLive reports whether a row has one of the keys that a filter may have meant. If that cannot be told, its error ends with the advice.
+func (s *server) anyLive(ctx context.Context, c *collection, keys []schema.Value, freshness shardclient.Freshness, advice string) (bool, error) {
+	meant, err := filter.Parse(c.key.Name+" in {ids}", &c.Schema, map[string]filter.Template{"ids": {Values: keys, List: true}})
+	if err != nil {
+		return false, err
+	}
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: freshness, Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: meant}}})
+	switch {
+	case failure.CodeOf(err) == failure.Overloaded, errors.Is(err, shardclient.ErrDropped), errors.Is(err, gateway.ErrDropped):
+		return false, err
+	case err != nil:
+		return false, failure.Unavailable.Errorf("the filter can be read in two ways, and the rows that would tell which is meant cannot be read (%v); %s", err, advice)
+	}
+	return len(answer.Results[0].Hits) > 0, nil
 }
 
 // pastedIDs returns the ids from which an SDK would have made the inside of a list, or nil if none would have.
@@ -95,31 +110,50 @@ func (c *collection) pastedIDs(list, quote string) (ids []schema.Value) {
 	return ids
 }
 
-// checkCursor refuses what may be a page of an SDK's query iterator, if the last key that it returned would be read
-// as another. The key may have been deleted since, so no read could show that the filter was written by hand.
-func (c *collection) checkCursor(ctx context.Context, source string, isPage bool) error {
+// checkCursor refuses what may be a page of an SDK's query iterator, if the last key that it returned would be read as
+// another. isPage says that the query is marked as a page, which those of Node and of early pymilvus 2.4 are not.
+//
+// The key may have been deleted since, so no read can show that the filter was escaped. An SDK's page is therefore always
+// refused. Any other query of that form was probably written by hand, and is refused only if the pasted key is live.
+func (s *server) checkCursor(ctx context.Context, c *collection, source string, isPage, limited bool) error {
 	if _, isGRPC := grpc.Method(ctx); !isGRPC || !strings.Contains(source, `\`) {
 		return nil
 	}
-	var quote string
-	switch {
-	case isPage && (isPython(ctx) || sdkOf(ctx) == goSDK):
-		quote = `"`
-	case mayBeNodeSDK(ctx):
-		quote = `'`
-	default:
-		return nil
-	}
-	start := c.key.Name + " > " + quote
-	cursor, found := strings.CutPrefix(source, start)
-	if i := strings.LastIndex(source, ") and "+start); isPage && !isPython(ctx) && i >= 0 && source[0] == '(' {
-		cursor, found = source[i+len(") and ")+len(start):], true // The Go SDK puts it last.
-	}
-	cursor, _, _ = strings.Cut(cursor, quote)
+	cursor, quote := pastedCursor(source, c.key.Name)
 	// The parser keeps the backslashes of these two escapes, which belong to patterns.
-	if !found || strings.Count(cursor, `\`) == strings.Count(cursor, `\%`)+strings.Count(cursor, `\_`) {
+	if strings.Count(cursor, `\`) == strings.Count(cursor, `\%`)+strings.Count(cursor, `\_`) {
 		return nil
 	}
-	return invalid("the SDK's iterator does not escape its last key, %.80q, so it cannot go on; page with a limit and the filter "+
-		"\"%s > {last}\" instead, or put a filter that was written by hand in parentheses", cursor, c.key.Name)
+	advice := "page with a limit and the filter \"" + c.key.Name + " > {last}\" instead, or put a filter that was written by hand in parentheses"
+	refusal := invalid("the SDK's iterator does not escape its last key, %.80q, so it cannot go on; %s", cursor, advice)
+	if isPage && usesSDK(ctx) || quote == `'` && mayBeNodeSDK(ctx) {
+		return refusal
+	}
+	if !limited || c.key.Type != schema.String {
+		return nil
+	}
+	live, err := s.anyLive(ctx, c, []schema.Value{stringValue(cursor)}, shardclient.Freshness{Level: shardclient.Strong}, advice)
+	if live {
+		return refusal
+	}
+	return err
+}
+
+// pastedCursor returns the key that an iterator would have pasted into a filter, and the quote round it, or nothing if the
+// filter has no such form. SDKs put `key > "last"` by itself, or before or after their caller's filter.
+func pastedCursor(source, key string) (cursor, quote string) {
+	for _, quote := range []string{`"`, `'`} {
+		start := key + " > " + quote
+		rest, found := strings.CutPrefix(source, start)
+		if i := strings.LastIndex(source, " and "+start); i >= 0 && strings.HasSuffix(source, quote) {
+			rest, found = source[i+len(" and ")+len(start):], true
+		}
+		if !found {
+			continue
+		}
+		rest, _, _ = strings.Cut(rest, quote+" and ")
+		rest, _, _ = strings.Cut(rest, quote+" && ")
+		return strings.TrimSuffix(rest, quote), quote
+	}
+	return "", ""
 }

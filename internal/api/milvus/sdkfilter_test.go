@@ -1,9 +1,17 @@
 package milvus
 
 import (
+	"context"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 )
 
 // queryStream makes a context that of a gRPC call.
@@ -12,11 +20,9 @@ type queryStream struct{ grpc.ServerTransportStream }
 func (queryStream) Method() string { return "/Query" }
 
 func TestUnescapedCursor(t *testing.T) {
-	c := &collection{key: &field{}}
-	c.key.Name = "id"
-	_, s := newStub(t)
+	_, s, c := withStringKeys(t)
 	plain := grpc.NewContextWithServerTransportStream(t.Context(), queryStream{})
-	if err := c.checkCursor(plain, `id > "a\\b"`, true); err != nil {
+	if err := s.checkCursor(plain, c, `id > "a\\b"`, true, true); err != nil {
 		t.Errorf("a page from a client that is no stock SDK: %v", err)
 	}
 	ctx := grpc.NewContextWithServerTransportStream(sdkCall(t, s, goSDK)(0), queryStream{})
@@ -28,13 +34,80 @@ func TestUnescapedCursor(t *testing.T) {
 		`id > "a" and (title == "a\n")`:  false,
 		`(id > "a\\b")`:                  false,
 		`id > "a\%"`:                     false,
+		`id > "a\b" and ( price > 1 )`:   true,
+		`((price > 1) and id > "a\\b")`:  false,
 		`title > "a\b"`:                  false,
 	} {
-		if err := c.checkCursor(ctx, source, true); (err != nil) != refused {
+		if err := s.checkCursor(ctx, c, source, true, true); (err != nil) != refused {
 			t.Errorf("a page with the filter %s: %v", source, err)
 		}
-		if err := c.checkCursor(ctx, source, false); err != nil {
+		if err := s.checkCursor(ctx, c, source, false, true); err != nil {
 			t.Errorf("a query with the filter %s: %v", source, err)
+		}
+	}
+}
+
+// withStringKeys returns a stub that also has the collection "named".
+func withStringKeys(t *testing.T) (*stub, *server, *collection) {
+	g, s := newStub(t)
+	_, err := s.createCollection(t.Context(), validCreate("named", func(c *schemapb.CollectionSchema) {
+		c.Fields[0].DataType, c.Fields[0].TypeParams = schemapb.DataType_VarChar, pairs("max_length", "20")
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := s.collection(t.Context(), "named")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g, s, c
+}
+
+// callers returns the headers of SDKs, one of which nobody has heard of, and of clients that use none.
+func callers(t *testing.T, api milvuspb.MilvusServiceClient) map[string]context.Context {
+	all := map[string]context.Context{
+		"plain":                  t.Context(),
+		"plain with a send time": metadata.AppendToOutgoingContext(t.Context(), "client-request-unixmsec", strconv.FormatInt(time.Now().UnixMilli(), 10)),
+	}
+	for _, name := range []string{"Java", "Golang", "Fortran"} {
+		connected, err := api.Connect(t.Context(), &milvuspb.ConnectRequest{ClientInfo: &commonpb.ClientInfo{SdkType: name}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		all[name] = metadata.AppendToOutgoingContext(t.Context(), "identifier", strconv.FormatInt(connected.Identifier, 10))
+	}
+	return all
+}
+
+// Bug 272. The stub finds a row for any read, so every pasted key is live.
+func TestEveryCallersPastedKeysAreChecked(t *testing.T) {
+	g, _, _ := withStringKeys(t)
+	g.hits = oneHit(`{}`)
+	g.catalog.Named("named").FormerKeys = []string{"sku"}
+	api := milvuspb.NewMilvusServiceClient(dial(t, g))
+	for name, ctx := range callers(t, api) {
+		for _, source := range []string{`id in ["a","shop\new"]`, `id in ['shop\\1']`, `sku in ["a"]`} {
+			reply, err := api.Delete(ctx, &milvuspb.DeleteRequest{CollectionName: "named", Expr: source})
+			if !strings.Contains(reply.GetStatus().GetReason(), "in a template") || g.mutation != nil {
+				t.Errorf("%s: a delete by %s gave %v, %v", name, source, reply, err)
+			}
+		}
+		for _, source := range []string{`id in ["shop\new"]`, `id > "shop\new"`, `id > "shop\new" and ( n > 1 )`, `(n > 1) and id > "shop\new"`, `n > 1 and id > "shop\new"`} {
+			reply, err := api.Query(ctx, pageOf("named", source))
+			if !strings.Contains(reply.GetStatus().GetReason(), "does not escape") {
+				t.Errorf("%s: a query by %s gave %v, %v", name, source, reply, err)
+			}
+		}
+	}
+}
+
+func TestOnlyAnSDKNeedsAFilterOrALimit(t *testing.T) {
+	g, _ := newStub(t)
+	api := milvuspb.NewMilvusServiceClient(dial(t, g))
+	for name, ctx := range callers(t, api) {
+		reply, err := api.Query(ctx, &milvuspb.QueryRequest{CollectionName: "items"})
+		if err != nil || (reply.Status.Code == 0) != strings.HasPrefix(name, "plain") {
+			t.Errorf("%s: a query for every row gave %v, %v", name, reply, err)
 		}
 	}
 }
