@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -31,6 +32,7 @@ type column struct {
 	name     string
 	unsigned bool
 	isJSON   bool
+	ignored  bool
 	field    *schema.Field // nil for the vector, and for an extra
 	into     *schema.Value
 }
@@ -48,6 +50,8 @@ func newDecoder(file *parquet.Schema, s *schema.Schema, exported bool) (*decoder
 		c := column{name: path[0], unsigned: strings.HasPrefix(kind, "INT(") && strings.HasSuffix(kind, "false)"), isJSON: kind == "JSON"}
 		repeated := slices.ContainsFunc(d.columns, func(other column) bool { return other.name == c.name })
 		switch attr := s.Attr(c.name); {
+		case attr < 0 && c.name != s.Key.Name && c.name != s.Vector && pandasIndex.MatchString(c.name):
+			c.ignored = true
 		case c.name == s.Vector && (repeated || leaf.MaxRepetitionLevel > 1):
 			return nil, fmt.Errorf("column %q must be one list of floats", c.name)
 		case c.name == s.Vector:
@@ -59,15 +63,35 @@ func newDecoder(file *parquet.Schema, s *schema.Schema, exported bool) (*decoder
 			c.field, c.into = &s.Key, &d.key
 		case attr >= 0:
 			c.field, c.into = &s.Attrs[attr], &d.attrs[attr]
+		case unfilledField(file, s, c.name) != "":
+			return nil, fmt.Errorf("column %q differs from field %q only in case or spaces; rename it", c.name, unfilledField(file, s, c.name))
 		case !s.Dynamic:
 			return nil, fmt.Errorf("the collection has no field %q, and no dynamic fields", c.name)
 		}
-		if c.name != s.Vector && !keepsMeaning(kind, c.field) {
+		if c.name != s.Vector && !c.ignored && !keepsMeaning(kind, c.field) {
 			return nil, fmt.Errorf("column %q has the type %s, which would not keep its meaning; make it a string, an integer or a float", c.name, kind)
 		}
 		d.columns = append(d.columns, c)
 	}
 	return d, nil
+}
+
+// pandasIndex matches the name under which pandas saves a frame's unnamed index, which only numbers its rows.
+var pandasIndex = regexp.MustCompile(`^__index_level_\d+__$`)
+
+// unfilledField returns the field that a column was probably meant for, if no column has that field's exact name.
+func unfilledField(file *parquet.Schema, s *schema.Schema, column string) string {
+	fields := []string{s.Key.Name, s.Vector}
+	for _, f := range s.Attrs {
+		fields = append(fields, f.Name)
+	}
+	for _, field := range fields {
+		filled := slices.ContainsFunc(file.Fields(), func(f parquet.Field) bool { return f.Name() == field })
+		if !filled && strings.EqualFold(field, strings.TrimSpace(column)) {
+			return field
+		}
+	}
+	return ""
 }
 
 // keepsMeaning reports whether the values of a Parquet type mean the same in a field, which is nil for a
@@ -89,7 +113,7 @@ func keepsMeaning(kind string, field *schema.Field) bool {
 
 // decode returns a row whose vector is valid until the next call.
 func (d *decoder) decode(values parquet.Row) (row schema.Row, err error) {
-	d.vector = d.vector[:0]
+	d.key, d.vector = schema.Value{}, d.vector[:0]
 	clear(d.attrs)
 	clear(d.extras)
 	for _, v := range values {
@@ -107,6 +131,7 @@ func (d *decoder) decode(values parquet.Row) (row schema.Row, err error) {
 
 func (d *decoder) take(c *column, v parquet.Value) (err error) {
 	switch isVector := c.name == d.schema.Vector; {
+	case c.ignored:
 	case isVector && v.Kind() == parquet.Float:
 		d.vector = append(d.vector, v.Float())
 	case isVector && v.Kind() == parquet.Double:

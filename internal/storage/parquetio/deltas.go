@@ -1,15 +1,10 @@
 package parquetio
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"strings"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -19,55 +14,14 @@ var (
 	errDamagedPage = errors.New("a page is damaged")
 )
 
-// checkDeltas returns an error if an INT32 column has a DELTA_BINARY_PACKED page whose deltas are wider
-// than 32 bits. DuckDB writes such pages, and the Parquet library decodes them to wrong numbers without an error.
-func checkDeltas(file *parquet.File) error {
-	for _, group := range file.Metadata().RowGroups {
-		for i := range group.Columns {
-			chunk := &group.Columns[i].MetaData
-			if chunk.Type != format.Int32 {
-				continue
-			}
-			err := checkChunk(file, chunk)
-			if err != nil {
-				return fmt.Errorf("column %q: %w", strings.Join(chunk.PathInSchema, "."), err)
-			}
-		}
+// checkDeltas returns an error if a page of an INT32 column is DELTA_BINARY_PACKED with deltas wider than
+// 32 bits. DuckDB writes such pages, and the Parquet library decodes them to wrong numbers without an error.
+func checkDeltas(header *format.PageHeader, page []byte, codec format.CompressionCodec, leaf parquet.LeafColumn) error {
+	values, err := deltaValues(header, page, codec, leaf)
+	if err == nil && hasWideDeltas(values) {
+		return errWideDeltas
 	}
-	return nil
-}
-
-// checkChunk walks the pages of a column chunk itself, because the library shows only decoded ones.
-func checkChunk(file *parquet.File, chunk *format.ColumnMetaData) error {
-	start := chunk.DataPageOffset
-	if chunk.DictionaryPageOffset != 0 {
-		start = chunk.DictionaryPageOffset
-	}
-	leaf, _ := file.Schema().Lookup(chunk.PathInSchema...)
-	pages := bufio.NewReader(io.NewSectionReader(file, start, chunk.TotalCompressedSize))
-	headers := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(pages))
-	for {
-		_, err := pages.Peek(1)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		var header format.PageHeader
-		err = headers.Decode(&header)
-		if err != nil {
-			return err
-		}
-		page, err := io.ReadAll(io.LimitReader(pages, int64(header.CompressedPageSize)))
-		if err != nil {
-			return err
-		}
-		values, err := deltaValues(&header, page, chunk.Codec, leaf)
-		if err != nil {
-			return err
-		}
-		if hasWideDeltas(values) {
-			return errWideDeltas
-		}
-	}
+	return err
 }
 
 // deltaValues returns a page's encoded values, decompressed and without the repetition and

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -22,15 +23,22 @@ type File struct {
 	Collection *catalog.Collection
 	Rows       int64
 	file       *parquet.File
+	verify     func() error // checks every page, the first time that it is called
 }
 
 // Open reads a file's footer.
-func Open(r io.ReaderAt, size int64) (*File, error) {
-	file, err := parquet.OpenFile(r, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+func Open(r io.ReaderAt, size int64) (_ *File, err error) {
+	defer reportPanic(&err)
+	file, err := parquet.OpenFile(r, size,
+		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.FileCompressionCodecs(snappyCodec{&parquet.Snappy}))
 	if err != nil {
 		return nil, fmt.Errorf("not a readable Parquet file: %w", err)
 	}
+	if err := verifyFooter(file); err != nil {
+		return nil, fmt.Errorf("the file's footer is damaged: %w", err)
+	}
 	f := &File{Rows: file.NumRows(), file: file}
+	f.verify = sync.OnceValue(func() error { return verifyPages(file) })
 	if v, ours := file.Lookup(versionKey); !ours {
 		return f, nil
 	} else if v != version {
@@ -40,12 +48,15 @@ func Open(r io.ReaderAt, size int64) (*File, error) {
 	return f, json.Unmarshal([]byte(text), &f.Collection)
 }
 
-// Keys passes to visit the key of each row of an exported file. It reads no other column.
+// Keys passes to visit the key of each row of an exported file.
 func (f *File) Keys(visit func(schema.Key)) error {
 	name := f.Collection.Schema.Key.Name
 	leaf, ok := f.file.Schema().Lookup(name)
 	if !ok {
 		return fmt.Errorf("the file has no column %q", name)
+	}
+	if err := f.verify(); err != nil {
+		return err
 	}
 	for _, group := range f.file.RowGroups() {
 		if err := readKeys(group.ColumnChunks()[leaf.ColumnIndex], visit); err != nil {
@@ -55,7 +66,8 @@ func (f *File) Keys(visit func(schema.Key)) error {
 	return nil
 }
 
-func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) error {
+func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) (err error) {
+	defer reportPanic(&err)
 	reader := parquet.NewColumnChunkValueReader(chunk)
 	defer reader.Close()
 	buffer := make([]parquet.Value, 1024)
@@ -79,12 +91,13 @@ func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) error {
 
 // Read passes the rows after the first skip to visit, which owns them, in order
 // and a batch at a time. Columns are matched to the fields of s by name.
+// A file with a damaged page is refused before any row is passed on.
 func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error) error {
 	d, err := newDecoder(f.file.Schema(), s, f.Collection != nil)
 	if err != nil {
 		return err
 	}
-	err = checkDeltas(f.file)
+	err = f.verify()
 	if err != nil {
 		return err
 	}
@@ -92,7 +105,7 @@ func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error
 	defer reader.Close()
 	batch, size, buffer := &schema.Rows{}, 0, make([]parquet.Row, 64)
 	for number := int64(0); number < f.Rows; {
-		n, err := reader.ReadRows(buffer)
+		n, err := readRows(reader, buffer)
 		if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
 			return fmt.Errorf("after row %d: %w", number, err)
 		}
@@ -114,4 +127,9 @@ func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error
 		}
 	}
 	return nil
+}
+
+func readRows(reader parquet.RowReader, buffer []parquet.Row) (n int, err error) {
+	defer reportPanic(&err)
+	return reader.ReadRows(buffer)
 }
