@@ -49,6 +49,7 @@ type Collection[K Key] struct {
 	key, vector *schemapb.FieldSchema
 	scalars     []*schemapb.FieldSchema
 	dynamic     bool
+	autoID      bool // the cluster chooses the keys of new rows
 
 	token atomic.Uint64 // the latest write or snapshot that the session has seen
 }
@@ -88,7 +89,7 @@ func Open[K Key](ctx context.Context, c *Client, name string) (*Collection[K], e
 	for _, f := range reply.Schema.GetFields() {
 		switch {
 		case f.IsPrimaryKey:
-			collection.key = f
+			collection.key, collection.autoID = f, f.AutoID
 		case f.DataType == schemapb.DataType_FloatVector:
 			collection.vector = f
 		default:

@@ -2,7 +2,7 @@ package client
 
 import (
 	"bytes"
-	"encoding/base64"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -130,8 +130,7 @@ func convert(value, into any) (valid bool, err error) {
 	v := reflect.Indirect(reflect.ValueOf(value))
 	switch into.(type) {
 	case *string, *json.RawMessage:
-		isBytes := v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8
-		if isBytes && string(text) == `"`+base64.StdEncoding.EncodeToString(v.Bytes())+`"` {
+		if hasBytes(reflect.ValueOf(value)) {
 			return false, errors.New("a []byte would be stored in base64; convert it to a string or a json.RawMessage")
 		}
 	case *int32, *int64:
@@ -141,6 +140,38 @@ func convert(value, into any) (valid bool, err error) {
 		}
 	}
 	return true, json.Unmarshal(text, into)
+}
+
+// hasBytes reports whether the JSON encoder would write any part of a value in base64.
+func hasBytes(v reflect.Value) bool {
+	if !v.IsValid() || encodesItself(v.Type()) || v.CanAddr() && encodesItself(reflect.PointerTo(v.Type())) {
+		return false
+	}
+	switch v.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		return hasBytes(v.Elem())
+	case reflect.Slice, reflect.Array, reflect.Map:
+		element := v.Type().Elem()
+		if v.Kind() == reflect.Slice && element.Kind() == reflect.Uint8 && !encodesItself(reflect.PointerTo(element)) {
+			return v.Len() > 0
+		}
+		for _, member := range v.Seq2() {
+			if hasBytes(member) {
+				return true
+			}
+		}
+	case reflect.Struct:
+		for field, member := range v.Fields() {
+			if (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" && hasBytes(member) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func encodesItself(t reflect.Type) bool {
+	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
 }
 
 func keysIn[K Key](ints *schemapb.LongArray, strings *schemapb.StringArray) []K {

@@ -85,3 +85,27 @@ func TestNilSliceIsJSONNullInAFieldThatCannotBeNull(t *testing.T) {
 		t.Errorf("a nil slice and a missing field are sent as %v", tags)
 	}
 }
+
+// Bytes in base64 would not match a takedown by their text (bug 268).
+func TestBytesAreRefusedAtAnyDepthOfADynamicField(t *testing.T) {
+	c := &Collection[int64]{key: &schemapb.FieldSchema{DataType: schemapb.DataType_Int64}, vector: &schemapb.FieldSchema{}, dynamic: true}
+	write := func(value any) error {
+		_, err := c.columns([]Row[int64]{{Fields: map[string]any{"seller": value}}})
+		return err
+	}
+	type seller struct {
+		Name   []byte
+		Unsent []byte `json:"-"`
+	}
+	name := []byte("mallory")
+	for _, value := range []any{name, &name, sql.RawBytes(name), []any{1, name}, [1][]byte{name}, map[string]any{"a": &seller{Name: name}}} {
+		if err := write(value); !errors.Is(err, ErrRefused) {
+			t.Errorf("%#v gives %v", value, err)
+		}
+	}
+	for _, value := range []any{nil, json.RawMessage(`"a"`), []net.IP{net.IPv4(10, 0, 0, 1)}, [2]byte{1, 2}, seller{Unsent: name}} {
+		if err := write(value); err != nil {
+			t.Errorf("%#v gives %v", value, err)
+		}
+	}
+}

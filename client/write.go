@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,15 +26,48 @@ type Row[K Key] struct {
 	Fields map[string]any
 }
 
+func (r Row[K]) lacksKey() bool { return r.Key == *new(K) }
+
 // Insert writes rows, each replacing any with its key, and returns the write's
 // timestamp. It is atomic on each shard.
+//
+// In a collection with auto IDs, rows with the zero key are new, and are written as by InsertNew.
 func (c *Collection[K]) Insert(ctx context.Context, rows ...Row[K]) (Timestamp, error) {
+	if c.autoID && slices.ContainsFunc(rows, Row[K].lacksKey) {
+		_, at, err := c.InsertNew(ctx, rows...)
+		return at, err
+	}
 	columns, err := c.columns(rows)
 	if err != nil {
 		return 0, err
 	}
 	request := &milvuspb.UpsertRequest{CollectionName: c.name, FieldsData: columns, NumRows: uint32(len(rows))}
 	return c.write(identified(ctx), "Upsert", repeatable, request)
+}
+
+// InsertNew writes rows without keys to a collection with auto IDs, and returns the keys that they were given, in order.
+// It is not retried once an attempt may have applied, since the next would store the rows again.
+func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Timestamp, error) {
+	if !c.autoID {
+		return nil, 0, refuse("collection %q has no auto IDs; give the rows keys, and call Insert", c.name)
+	}
+	for i, row := range rows {
+		if !row.lacksKey() {
+			return nil, 0, refuse("row %d has the key %v, but collection %q chooses new rows' keys; write rows with keys in an Insert of their own", i, row.Key, c.name)
+		}
+	}
+	columns, err := c.columns(rows)
+	if err != nil {
+		return nil, 0, err
+	}
+	columns = slices.DeleteFunc(columns, func(column *schemapb.FieldData) bool { return column.FieldName == c.key.Name })
+	request := &milvuspb.InsertRequest{CollectionName: c.name, FieldsData: columns, NumRows: uint32(len(rows))}
+	var reply milvuspb.MutationResult
+	if err := c.client.call(dated(ctx), "Insert", once, request, &reply); err != nil {
+		return nil, 0, err
+	}
+	c.Observe(Timestamp(reply.Timestamp))
+	return keysIn[K](reply.IDs.GetIntId(), reply.IDs.GetStrId()), Timestamp(reply.Timestamp), nil
 }
 
 // Delete removes rows. Once it has succeeded no later read returns them, through
