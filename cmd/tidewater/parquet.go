@@ -54,7 +54,8 @@ func importCommand() *cobra.Command {
 		Long: "Upsert the rows of a Parquet file, in order, matching columns to fields by name. Other columns\n" +
 			"become dynamic fields. If the file came from 'tidewater export', a missing collection is created.",
 	}
-	skip := cmd.Flags().Int64("skip", 0, "how many rows an earlier attempt has done")
+	var skip backup.ResumePoint
+	cmd.Flags().Var(&skip, "skip", "the number that an earlier attempt printed, or a count of rows to leave out unchecked")
 	transfer(cmd, func(job backup.Job, path string) error {
 		in, err := os.Open(path)
 		if err != nil {
@@ -69,13 +70,16 @@ func importCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		done, err := job.Import(cmd.Context(), file, *skip)
-		if err != nil && done > 0 {
-			return fmt.Errorf("%w; to resume, add --skip %d", err, done)
+		done, err := job.Import(cmd.Context(), file, skip)
+		if err != nil && done.Rows > 0 && !errors.Is(err, backup.ErrFileChanged) {
+			return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
 		} else if err != nil {
 			return err
 		}
-		say(cmd, "Imported %d rows.", done-*skip)
+		say(cmd, "Imported %d rows.", done.Rows-skip.Rows)
+		if skip.Rows > 0 && !skip.Checked() {
+			say(cmd, "Left out the first %d, without checking that they were ever imported.", skip.Rows)
+		}
 		return nil
 	})
 	return cmd

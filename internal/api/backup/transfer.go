@@ -7,6 +7,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,9 +59,9 @@ func (j Job) Export(ctx context.Context, out io.Writer) (at hlc.Timestamp, rows 
 	return s.Time, rows, w.Close()
 }
 
-// Import upserts a file's rows, in order, after the first skip. It returns how many
-// of the file's rows are certainly done, which is where to resume after an error.
-func (j Job) Import(ctx context.Context, file *parquetio.File, skip int64) (done int64, err error) {
+// Import upserts a file's rows, in order, after those that an earlier attempt has done. It returns the
+// point up to which they are certainly done, which is where to resume after an error.
+func (j Job) Import(ctx context.Context, file *parquetio.File, skip ResumePoint) (ResumePoint, error) {
 	def, err := j.Gateway.Describe(ctx, j.Collection)
 	switch missing := errors.Is(err, failure.NotFound); {
 	case missing && file.Collection != nil:
@@ -82,14 +83,19 @@ func (j Job) Import(ctx context.Context, file *parquetio.File, skip int64) (done
 			err = fmt.Errorf("collection %q chooses its own IDs, which could collide with the file's; import into a new one", def.Name)
 		}
 	}
-	if done = skip; err != nil {
-		return done, err
+	if err != nil {
+		return skip, err
 	}
-	err = j.load(ctx, def, func(write func(*schema.Rows) error) error { return file.Read(&def.Schema, skip, write) }, func(n int) {
-		done += int64(n)
-		j.Progress(done, float64(done)/float64(file.Rows))
+	progress := newImportProgress(skip)
+	source := func(write func(*schema.Rows) error) error {
+		err := file.Read(&def.Schema, 0, func(rows *schema.Rows) error { return progress.read(rows, write) })
+		return cmp.Or(err, progress.end())
+	}
+	err = j.load(ctx, def, source, func(int) {
+		progress.wrote()
+		j.Progress(progress.done.Rows, float64(progress.done.Rows)/float64(file.Rows))
 	})
-	return done, err
+	return progress.done, err
 }
 
 // load writes one batch at a time, so that the last row with a key wins, while the

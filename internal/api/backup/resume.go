@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// ErrFileChanged means that an import was resumed on a file that does not begin with the rows already done.
+var ErrFileChanged = errors.New("the file does not begin with the rows that --skip stands for; " +
+	"put those back as they were and edit only later ones, or import the file without --skip")
+
+// ResumePoint is how far an import has got. Its text is one number: the count of rows done, and then twelve digits
+// of their checksum. That covers no later row, so a bad one can be mended. A shorter number is a bare count.
+type ResumePoint struct {
+	Rows     int64
+	checksum string
+}
+
+const checksumDigits, checksumModulus = 12, 1_000_000_000_000
+
+// Checked reports whether the point tells which rows are done, and not only how many.
+func (p *ResumePoint) Checked() bool { return p.checksum != "" }
+
+func (p *ResumePoint) String() string { return strconv.FormatInt(p.Rows, 10) + p.checksum }
+
+// Type names the flag's value in a command's help.
+func (p *ResumePoint) Type() string { return "number" }
+
+// Set parses what String returned.
+func (p *ResumePoint) Set(text string) error {
+	count, checksum := text, ""
+	if cut := len(text) - checksumDigits; cut > 0 {
+		count, checksum = text[:cut], text[cut:]
+	}
+	rows, err := strconv.ParseUint(count, 10, 63)
+	*p = ResumePoint{int64(rows), checksum}
+	return err
+}
+
+// importProgress follows a file's rows from the goroutine that reads them to the one that writes them.
+type importProgress struct {
+	skip ResumePoint
+	done ResumePoint // belongs to the writer
+
+	// These belong to the reader.
+	rows    int64
+	hash    *xxhash.Digest
+	encoded codec.Writer
+
+	mu        sync.Mutex
+	unwritten []ResumePoint // the end of each batch between the two; guarded by mu
+}
+
+func newImportProgress(skip ResumePoint) *importProgress {
+	return &importProgress{skip: skip, done: skip, hash: xxhash.New()}
+}
+
+// read takes the file's next batch, and passes to write the rows that are not skipped.
+func (p *importProgress) read(batch *schema.Rows, write func(*schema.Rows) error) error {
+	skipped := int(min(max(p.skip.Rows-p.rows, 0), int64(batch.Len())))
+	for i := range batch.Len() {
+		p.add(batch.Row(i))
+		if p.rows == p.skip.Rows && p.skip.Checked() && p.point() != p.skip {
+			return ErrFileChanged
+		}
+	}
+	if skipped == batch.Len() {
+		return nil
+	}
+	p.mu.Lock()
+	p.unwritten = append(p.unwritten, p.point())
+	p.mu.Unlock()
+	return write(&schema.Rows{Keys: batch.Keys[skipped:], Vectors: batch.Vectors[skipped*batch.Dim():], Attrs: batch.Attrs[skipped:]})
+}
+
+func (p *importProgress) add(row schema.Row) {
+	p.encoded.Buf = p.encoded.Buf[:0]
+	row.Key.Encode(&p.encoded)
+	p.encoded.Floats(row.Vector)
+	p.encoded.Bytes(row.Attrs)
+	p.hash.Write(p.encoded.Buf)
+	p.rows++
+}
+
+func (p *importProgress) point() ResumePoint {
+	return ResumePoint{p.rows, fmt.Sprintf("%0*d", checksumDigits, p.hash.Sum64()%checksumModulus)}
+}
+
+// end returns an error if the file has ended among the rows to skip.
+func (p *importProgress) end() error {
+	if p.rows < p.skip.Rows {
+		return ErrFileChanged
+	}
+	return nil
+}
+
+// wrote records that the oldest unwritten batch has been acknowledged.
+func (p *importProgress) wrote() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.done, p.unwritten = p.unwritten[0], p.unwritten[1:]
+}
