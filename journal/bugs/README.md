@@ -309,3 +309,8 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [274](bug-274-compaction-leaves-one-copy.md) | A compaction during a brief fault replaced two copies of a region with one | fixed |
 | [275](bug-275-delete-by-a-misspelt-field.md) | A delete by a misspelt dynamic field removed every row | fixed |
 | [276](bug-276-older-pymilvus-could-not-read.md) | pymilvus up to 2.6.2 failed every query | fixed |
+| [267](bug-267-go-client-with-auto-ids.md) | The Go client stored every new row of a collection with auto IDs under the key 0 | fixed |
+| [268](bug-268-go-client-nested-bytes.md) | The Go client stored a dynamic field's bytes in base64 | fixed |
+| [269](bug-269-skip-on-a-changed-file.md) | An import that was resumed on an edited file skipped rows | fixed |
+| [278](bug-278-damaged-parquet.md) | A damaged Parquet file stored wrong values, lost rows or exhausted memory | fixed |
+| [279](bug-279-column-in-other-capitals.md) | A column `Price` left the field `price` null | fixed |
