@@ -51,6 +51,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A layout for filters: lists by value](search/filter-layout.md), which replaced most of [filtered search, and ranges](search/filters.md)
 - [Get by ID](search/get-by-id.md)
 - [Exact search by error bounds](search/exact-search.md)
+- [One order for rows with equal scores](search/equal-scores.md)
 - [Queries with a limit](search/queries-with-a-limit.md)
 - [The query node](search/query-node.md)
 - [Memory a live row](search/memory.md)

@@ -75,7 +75,7 @@ type options struct {
 	limit, offset, decimals int64
 	vectorField, metric     string
 	exact, tracksReads      bool
-	iterator                bool
+	iterator, retainOrder   bool
 	collectionID            int64 // that an iterator began on, or 0
 	recall                  float64
 	radius, rangeFilter     scoreBound
@@ -121,6 +121,10 @@ func (o *options) set(p param) (err error) {
 	// with each other. See journal/api/pinned-snapshots.md.
 	case "iterator":
 		o.iterator, err = p.boolean()
+	// Milvus promises that pages never overlap when this is set. An approximate search for a later page may find
+	// a row that an earlier one missed, so this makes the search exact. See journal/search/equal-scores.md.
+	case "page_retain_order":
+		o.retainOrder, err = p.boolean()
 	case "collection_id":
 		o.collectionID, err = p.integer(0, math.MaxInt64)
 	case "max_staleness_ms":
@@ -136,7 +140,7 @@ func (o *options) set(p param) (err error) {
 			err = invalid("recall must be over 0 and at most 1, not %.40q", p.value)
 		}
 	case "ef", "nprobe", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
-		"reduce_stop_for_best", "page_retain_order":
+		"reduce_stop_for_best":
 		// These tune how Milvus finds an answer. Here recall does that.
 	default:
 		if !isOff(p.value) {

@@ -77,7 +77,8 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o
 		return q, err
 	}
 	request := read.Request{Metric: out.Metric, Limit: int(o.limit + o.offset), WantAttrs: out.wantAttrs, WantVector: out.wantVector}
-	if q.Recall = float32(o.recall); o.exact || out.exact || o.recall == 1 {
+	q.Recall = float32(o.recall)
+	if o.exact || o.retainOrder || out.exact || o.recall == 1 {
 		request.Mode = read.Exact
 	}
 	if request.Floor, err = o.floor(out.Metric); err != nil {

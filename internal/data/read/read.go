@@ -93,6 +93,10 @@ func (b Bound) Admits(distance float32) bool { return !b.Set || distance >= b.Di
 type Hit struct {
 	schema.Row
 	Distance float32 // as vector.Metric.Distance gives it; zero in a Scan
+	// Error bounds how far Distance may be from the true one. It is zero if the row's vector was read.
+	Error float32
+	// Fingerprint is that of the row's vector, or zero if the hits are not ranked by distance.
+	Fingerprint vector.Fingerprint
 	// A sealed row that a Nearest found through its codes also has the distance to its cell's
 	// centroid, and the length of its residual from that centroid. The stopping rule uses them.
 	// Residual is zero in any other hit, and only then.
@@ -181,6 +185,8 @@ func (a *Result) Encode(w *codec.Writer) {
 		hit := &a.Hits[i]
 		hit.Key.Encode(w)
 		w.Float32(hit.Distance)
+		w.Float32(hit.Error)
+		w.Uint32(uint32(hit.Fingerprint))
 		w.Float32(hit.CentroidDistance)
 		w.Float32(hit.Residual)
 		w.Floats(hit.Vector)
@@ -198,7 +204,8 @@ func (a *Result) Decode(r *codec.Reader) {
 	for i := range a.Hits {
 		hit := &a.Hits[i]
 		hit.Key.Decode(r)
-		hit.Distance, hit.CentroidDistance, hit.Residual = r.Float32(), r.Float32(), r.Float32()
+		hit.Distance, hit.Error, hit.Fingerprint = r.Float32(), r.Float32(), vector.Fingerprint(r.Uint32())
+		hit.CentroidDistance, hit.Residual = r.Float32(), r.Float32()
 		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
 	}
 }

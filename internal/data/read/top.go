@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -21,6 +22,11 @@ func NewTop(limit int) Top { return Top{limit: limit} }
 // can pass over most rows before it looks at anything else.
 func (t *Top) Admits(distance float32) bool { return !t.full || distance <= t.worst.Distance }
 
+// Keeps reports whether Offer would keep a hit with that distance and key.
+func (t *Top) Keeps(distance float32, key schema.Key) bool {
+	return !t.full || cmp.Or(cmp.Compare(distance, t.worst.Distance), key.Compare(t.worst.Key)) < 0
+}
+
 // AdmitsKey is Admits for a scan, whose hits are ordered by key alone.
 func (t *Top) AdmitsKey(key schema.Key) bool { return !t.full || key.Compare(t.worst.Key) < 0 }
 
@@ -29,7 +35,7 @@ func (t *Top) Last() (last Hit, full bool) { return t.worst, t.full }
 
 // Offer considers a hit.
 func (t *Top) Offer(hit Hit) {
-	if t.full && Compare(hit, t.worst) >= 0 {
+	if !t.Keeps(hit.Distance, hit.Key) {
 		return
 	}
 	if t.hits = append(t.hits, hit); len(t.hits) == 2*t.limit {

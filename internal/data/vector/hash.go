@@ -4,8 +4,19 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelbright/tidewater/internal/base/codec"
 )
+
+// Fingerprint is a cheap hash of a vector's bits, and is never zero. It finds the copies of a vector among
+// rows that are about equally far from a query. Unlike a Digest, it does not prove that two vectors are equal.
+type Fingerprint uint32
+
+// FingerprintOf returns a vector's fingerprint.
+func FingerprintOf(v []float32) Fingerprint {
+	return max(1, Fingerprint(xxhash.Sum64(codec.FloatBytes(v))))
+}
 
 // Digest identifies a vector. Vectors with equal digests are taken to be equal, and writers choose their
 // vectors, so it is the first 128 bits of a SHA-256. Its words let it lie among float32s.

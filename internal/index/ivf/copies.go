@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -79,6 +80,26 @@ func countCells(tied []tiedCells) int {
 		return 0
 	}
 	return tied[len(tied)-1].end
+}
+
+// AppendRepeats appends to buf every cell whose centroid is repeated, and is that of one of the probes.
+// A route includes such cells only from the regions that it opens.
+func (t *Table) AppendRepeats(buf, probes []Probe) []Probe {
+	var done []string
+	for _, probe := range probes {
+		for _, centroid := range t.pieces[probe.Region].repeated {
+			if _, has := slices.BinarySearch(centroid.cells, probe.Cell); !has || slices.Contains(done, centroid.bits) {
+				continue
+			}
+			done = append(done, centroid.bits)
+			for _, tied := range t.repeated[centroid.bits] {
+				for _, cell := range tied.cells {
+					buf = append(buf, Probe{tied.region, cell, probe.Distance})
+				}
+			}
+		}
+	}
+	return buf
 }
 
 // chooseCell returns the cell that a hash falls on, of some that tie.

@@ -105,3 +105,18 @@ func TestARowScoresARepeatedCentroidOnceInEachRegion(t *testing.T) {
 		t.Errorf("%d of %d cells were scored, to find one at %v", len(d.found), table.Cells(), home.Distance)
 	}
 }
+
+func TestOneCellOfCopiesLeadsToAllTheOthers(t *testing.T) {
+	placeholder := slices.Repeat([]float32{0.3}, 32)
+	table := tableOfCopies(vector.L2, placeholder, 100)
+	repeats := table.AppendRepeats(nil, []Probe{table.Assign(placeholder, 1), table.Assign(placeholder, 2)})
+	want := countCells(table.repeated[bitsOf(slices.Concat(placeholder, make([]float32, table.width-32)))])
+	if len(repeats) != want {
+		t.Fatalf("got %d cells, want %d", len(repeats), want)
+	}
+	for hash := uint64(0); hash < uint64(want); hash += 97 {
+		if cell := table.Assign(placeholder, hash); !includes(repeats, cell) {
+			t.Fatalf("copies go to %v, which is not listed", cell)
+		}
+	}
+}

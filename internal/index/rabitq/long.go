@@ -75,9 +75,6 @@ func (s *Searcher) PickLongRows(source int, probed []uint32, wanted func(row uin
 		if slices.Contains(probed, uint32(row.cell)) || wanted != nil && !wanted(x.Row(row.cell, row.place)) {
 			continue
 		}
-		first := len(s.picked)
-		s.picked = append(s.picked, make([]uint32, row.place/32+1)...)
-		s.picked[first+row.place/32] = 1 << (row.place % 32)
-		s.probes = append(s.probes, probe{source: source, cell: &x.cells[row.cell], centre: x.centre(row.cell), picked: s.picked[first:], picks: 1})
+		s.PickRow(source, row.cell, row.place)
 	}
 }

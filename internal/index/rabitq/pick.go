@@ -35,6 +35,14 @@ func (s *Searcher) Pick(source, cell int, places []uint32, n int) {
 	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: n})
 }
 
+// PickRow is Pick for the row at one place.
+func (s *Searcher) PickRow(source, cell, place int) {
+	x, first := s.sources[source].index, len(s.picked)
+	s.picked = append(s.picked, make([]uint32, place/32+1)...)
+	s.picked[first+place/32] = 1 << (place % 32)
+	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: 1})
+}
+
 func (p *probe) sparse() bool { return p.picked != nil && p.picks*sparseShare < p.rows }
 
 // includes reports whether a place in the probe's cell is to be searched.

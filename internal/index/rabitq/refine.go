@@ -22,10 +22,11 @@ type Refinement []float32
 
 // refinementHeader precedes the low bytes, and for a wide row the high step and the high bytes.
 type refinementHeader struct {
-	hash  vector.Digest
-	cell  uint32
-	step  float32 // of the low bytes
-	codes uint32  // the checksum of the row's codes in memory; see Index.Verify
+	hash        vector.Digest
+	fingerprint vector.Fingerprint
+	cell        uint32
+	step        float32 // of the low bytes
+	codes       uint32  // the checksum of the row's codes in memory; see Index.Verify
 }
 
 const headerFloats = int(unsafe.Sizeof(refinementHeader{})) / 4
@@ -44,6 +45,9 @@ func (r Refinement) header() *refinementHeader { return (*refinementHeader)(unsa
 
 // Hash returns the vector.Hash of the row's original vector.
 func (r Refinement) Hash() vector.Digest { return r.header().hash }
+
+// Fingerprint returns the fingerprint of the row's original vector.
+func (r Refinement) Fingerprint() vector.Fingerprint { return r.header().fingerprint }
 
 func (r Refinement) low(width int) []int8 { return int8s(r[headerFloats:][:width/4]) }
 
@@ -67,7 +71,7 @@ func (x *Index) Refine(dst Refinement, cell int, vec []float32) {
 	}
 	kernel.AddCode(x.residual, x.expanded, -step)
 	*dst.header() = refinementHeader{
-		hash: vector.Hash(vec), cell: uint32(cell), codes: codes,
+		hash: vector.Hash(vec), fingerprint: vector.FingerprintOf(vec), cell: uint32(cell), codes: codes,
 		step: kernel.Encode(dst.low(x.width), x.residual, kernel.BytePeak).Step,
 	}
 }
@@ -129,6 +133,13 @@ func (s *Searcher) queryHash() vector.Digest {
 	return s.hash
 }
 
+func (s *Searcher) queryFingerprint() vector.Fingerprint {
+	if s.fingerprint == 0 {
+		s.fingerprint = vector.FingerprintOf(s.query)
+	}
+	return s.fingerprint
+}
+
 // AddRefined adds one row of a source to the search, given its refinement. It is for a caller that
 // has found its rows without the codes, such as by their keys.
 func (s *Searcher) AddRefined(source int, row uint32, r Refinement) {
@@ -149,7 +160,7 @@ const leastCrowd = 4
 
 // doubtCrowded moves refined candidates from the shortlist to s.doubtful if they lie too close
 // together for their refinements to rank them. The test is that of closeCall. Exact duplicates
-// are no crowd, since any order of them is right.
+// are no crowd, since their keys order them.
 func (s *Searcher) doubtCrowded() {
 	if !slices.ContainsFunc(s.best.candidates, func(c candidate) bool { return c.refined != 0 }) {
 		return

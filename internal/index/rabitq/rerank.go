@@ -55,7 +55,7 @@ func (s *Searcher) rerankWaiting() {
 			if w.probe.listed {
 				c.centroidDistance = s.centreDistance(w.probe)
 			}
-			s.best.add(c)
+			s.best.addScanned(c, w.bound)
 		}
 	}
 	s.scanner.waiting = s.scanner.waiting[:0]
@@ -104,10 +104,11 @@ func (s *Searcher) settle(read ReadOriginal) error {
 	contenders := s.withoutUnlikely(s.best.drain())
 	closeCall := s.closeCall(contenders)
 	s.markTies(contenders)
+	s.markCrowds(contenders)
 	s.foretold, s.doubtful = 0, s.doubtful[:0]
 	for i, c := range contenders {
-		if i >= s.best.k+maxTies && s.best.limit <= s.best.own {
-			break // The rest were kept in case one equals the query, and k rows are already as good as that.
+		if i >= s.best.k+maxTies && s.best.limit <= justAbove(s.best.own) && !c.copy {
+			continue // It was kept in case it equals the query, and k rows are already as good as that.
 		}
 		if !s.mayPlace(c) {
 			continue
@@ -161,9 +162,10 @@ func (s *Searcher) markTies(contenders []candidate) {
 // settled reports whether the local disk has nothing more to say about a candidate.
 func (c candidate) settled() bool { return c.sigma == 0 || c.refined != 0 }
 
-// mayPlace reports whether a candidate could still enter the result.
+// mayPlace reports whether a candidate could still enter the result. Under L2, once k rows equal the
+// query, only another copy of it can.
 func (s *Searcher) mayPlace(c candidate) bool {
-	return s.best.wants(c) && (s.metric == vector.IP || s.best.limit != 0)
+	return s.best.wants(c) && (s.metric != vector.L2 || s.best.limit > math.SmallestNonzeroFloat32 || c.fingerprint == s.queryFingerprint())
 }
 
 // improve scores a candidate from the local disk, which has its refinement or its original.

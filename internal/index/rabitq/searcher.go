@@ -10,9 +10,11 @@ import (
 
 // Hit is a row that a search found.
 type Hit struct {
-	Source   int // which call to Scan found it, counting from 0 since Reset
-	Row      uint32
-	Distance float32 // as Metric.Distance, to within 1%
+	Source      int // which call to Scan found it, counting from 0 since Reset
+	Row         uint32
+	Distance    float32            // as Metric.Distance, to within 1%
+	Error       float32            // bounds the error of Distance
+	Fingerprint vector.Fingerprint // zero unless Searcher.Rows is set
 	// CentroidDistance is the same distance to the centroid of the row's cell, and Residual is
 	// the Euclidean distance between that centroid and the row.
 	CentroidDistance, Residual float32
@@ -45,15 +47,18 @@ type Searcher struct {
 	Expect func(source int, row uint32)
 	// Stored, if set, is tried before any original is read.
 	Stored Stored
+	// Rows, if set, lets a search break ties by key. Otherwise it breaks them in any way.
+	Rows Rows
 
 	layout
-	metric   vector.Metric
-	query    []float32     // as given
-	hash     vector.Digest // of query, or zero until it is needed
-	placed   []float32
-	length   float32 // of placed
-	rounding float32 // see roundingError
-	work     Work
+	metric      vector.Metric
+	query       []float32          // as given
+	hash        vector.Digest      // of query, or zero until it is needed
+	fingerprint vector.Fingerprint // likewise
+	placed      []float32
+	length      float32 // of placed
+	rounding    float32 // see roundingError
+	work        Work
 
 	probed, cells int // cells named, out of those that the sources have
 	insisted      bool
@@ -116,10 +121,10 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
 	s.listScan.reset()
-	s.hash = vector.Digest{}
+	s.hash, s.fingerprint = vector.Digest{}, 0
 	s.best.shrink()
 	s.best.reset(k, infinity)
-	s.best.own = 0
+	s.best.rows, s.best.own = s.Rows, 0
 	if metric == vector.IP {
 		s.best.own = metric.Distance(query, query)
 	}
@@ -140,10 +145,13 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 	s.sources = append(s.sources, source{index: x, accept: accept})
 }
 
+// CountProbed says that the caller searches so many more cells by itself. See thorough.
+func (s *Searcher) CountProbed(cells int) { s.probed += cells }
+
 // SetMaxDistance lets the search leave out the rows that are farther than a distance. It must
 // come before any scanning.
 func (s *Searcher) SetMaxDistance(distance float32) {
-	s.best.ceiling = distance * s.stretch()
+	s.best.ceiling = justAbove(distance * s.stretch())
 	s.best.limit = s.best.ceiling
 }
 
@@ -197,7 +205,8 @@ func (s *Searcher) rotateFor(x *Index) rotated {
 func (s *Searcher) queryIn(source int) []float32 { return s.sources[source].query }
 
 // Finish returns the k nearest accepted rows, nearest first, or all of them if
-// there are fewer. It calls read for the rare rows whose codes are too coarse
+// there are fewer. After those come any further copies of their vectors, whose estimates may differ,
+// for the caller to score alike and choose among by key. It calls read for the rare rows whose codes are too coarse
 // to score or rank, or with wide vectors for all that may be in the result. A caller
 // who wants more may Scan further cells and Finish again. The result is valid
 // until the next call of any method.
@@ -208,9 +217,22 @@ func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
 	}
 	s.hits = s.hits[:0]
 	for _, c := range s.best.top() {
-		s.hits = append(s.hits, Hit{int(c.source), c.row, c.distance / s.stretch(), c.centroidDistance / s.stretch(), c.residual})
+		s.hits = append(s.hits, s.hit(c))
+	}
+	for _, c := range s.best.candidates[len(s.hits):] {
+		if c.copy {
+			s.hits = append(s.hits, s.hit(c))
+		}
 	}
 	return s.hits, nil
+}
+
+func (s *Searcher) hit(c candidate) Hit {
+	stretch := s.stretch()
+	return Hit{
+		Source: int(c.source), Row: c.row, Distance: c.distance / stretch, Error: scoreSigmas * c.sigma / stretch,
+		Fingerprint: c.fingerprint, CentroidDistance: c.centroidDistance / stretch, Residual: c.residual,
+	}
 }
 
 // thorough reports whether the search probes every cell, or so many that the

@@ -1,8 +1,10 @@
 package rabitq
 
 import (
+	"math"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
@@ -21,6 +23,9 @@ type candidate struct {
 	refined uint32
 	// tied says that its order against a neighbour in the result is in doubt. See markTies.
 	tied bool
+	// These are set by thinCopies. A copy has the same vector as another candidate.
+	copy, surplus bool
+	fingerprint   vector.Fingerprint
 }
 
 // ownSigmas is the doubt allowed for in deciding that a row is not the query itself.
@@ -33,9 +38,10 @@ func (l *shortlist) mayBeQuery(c candidate) bool {
 
 // shortlist keeps the candidates that may yet be among the k nearest.
 type shortlist struct {
-	k int
-	// limit is a distance within which k candidates surely lie, or the ceiling,
-	// beyond which none is wanted.
+	k    int
+	rows Rows // may be nil
+	// limit is just above a distance within which k candidates surely lie, or is the ceiling, from which on
+	// none is wanted. A row that ties with the kth is therefore below it.
 	limit, ceiling float32
 	uppers         []float32 // a max-heap of the k least upper bounds
 	candidates     []candidate
@@ -46,6 +52,9 @@ type shortlist struct {
 	distances []float32
 	order     []uint32
 	unsorted  []candidate
+	// These are the working memory of thinCopies.
+	entries []uint64
+	lowest  []keyed
 }
 
 func (l *shortlist) reset(k int, ceiling float32) {
@@ -57,12 +66,23 @@ func (l *shortlist) wants(c candidate) bool {
 	return c.distance-rankSigmas*c.sigma < l.limit || len(l.uppers) < l.k && l.ceiling == infinity
 }
 
-func (l *shortlist) add(c candidate) {
+// justAbove returns the next float32, so that a test for less than it admits x.
+func justAbove(x float32) float32 { return math.Nextafter32(x, infinity) }
+
+func (l *shortlist) add(c candidate) { l.addScanned(c, -infinity) }
+
+// addScanned adds a candidate whose short code gave a lower bound. About one such bound in seventy is
+// too high. The limit stays above it, or the scan would pass over the row's copies, which have the same code.
+func (l *shortlist) addScanned(c candidate, bound float32) {
 	if len(l.candidates) >= 2*max(l.k+maxTies, l.kept) {
-		l.trim()
+		l.trim(true)
 	}
 	l.candidates = append(l.candidates, c)
-	switch upper := c.distance + rankSigmas*c.sigma; {
+	upper := c.distance + rankSigmas*c.sigma
+	if bound > upper {
+		upper = bound
+	}
+	switch {
 	case len(l.uppers) < l.k:
 		if l.uppers = append(l.uppers, upper); len(l.uppers) < l.k {
 			return
@@ -72,8 +92,11 @@ func (l *shortlist) add(c candidate) {
 		}
 	case upper < l.uppers[0]:
 		l.sink(0, upper)
+	default:
+		return
 	}
-	if l.limit = l.uppers[0]; l.limit > l.ceiling {
+	l.limit = justAbove(l.uppers[0])
+	if l.limit > l.ceiling {
 		l.limit = l.ceiling
 	}
 }
@@ -93,13 +116,17 @@ func (l *shortlist) sink(i int, x float32) {
 	heap[i] = x
 }
 
-// trim drops the candidates that the limit has overtaken, and sorts the rest.
-func (l *shortlist) trim() {
+// trim drops the candidates that the limit has overtaken, and surplus copies if thin is set. It sorts the rest.
+func (l *shortlist) trim(thin bool) {
 	l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool {
 		return c.distance-rankSigmas*c.sigma > l.limit
 	})
+	if thin {
+		l.thinCopies()
+	}
 	l.sort()
 	if most := l.k + maxTies; len(l.candidates) > most {
+		l.orderTieAt(most)
 		rest := slices.DeleteFunc(l.candidates[most:], func(c candidate) bool { return !l.mayBeQuery(c) })
 		l.candidates = l.candidates[:most+len(rest)]
 	}
@@ -134,7 +161,7 @@ func (l *shortlist) sort() {
 // drain empties the list and returns its candidates, nearest first. They share
 // its memory, which is safe for a caller who adds each back at most once, in order.
 func (l *shortlist) drain() []candidate {
-	l.trim()
+	l.trim(true)
 	all := l.candidates
 	l.reset(l.k, l.ceiling)
 	return all
@@ -142,6 +169,9 @@ func (l *shortlist) drain() []candidate {
 
 // top returns the k nearest candidates, in order.
 func (l *shortlist) top() []candidate {
-	l.trim()
+	l.trim(false)
+	if l.k > 0 && len(l.candidates) > l.k {
+		l.orderTieAt(l.k)
+	}
 	return l.candidates[:min(l.k, len(l.candidates))]
 }

@@ -66,7 +66,7 @@ func ceilingOf(results []read.Result, limit int) (ceiling read.Bound) {
 		if len(result.Hits) < limit {
 			continue
 		}
-		last := result.Hits[limit-1].Distance
+		last := result.Hits[limit-1].Reach()
 		if !ceiling.Set || last < ceiling.Distance {
 			ceiling = read.Bound{Set: true, Distance: last}
 		}

@@ -50,7 +50,7 @@ func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 		for i := range ceilings {
 			var want read.Bound
 			if i != likeliest && rowsOfLikeliest == limit { // Too few rows rule nothing out.
-				want = read.Bound{Set: true, Distance: limit}
+				want = read.Bound{Set: true, Distance: (&read.Hit{Distance: limit}).Reach()}
 			}
 			if got := <-ceilings[i]; got != want {
 				t.Errorf("node %d was sent the ceiling %v after %d rows, want %v", i, got, rowsOfLikeliest, want)

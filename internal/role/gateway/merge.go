@@ -66,7 +66,7 @@ func (f *findings) reach() float32 {
 	reach := float32(math.Inf(1))
 	for _, result := range f.sealed.results {
 		if n := len(result.Hits); n > 0 && n == f.asked {
-			reach = min(reach, result.Hits[n-1].Distance)
+			reach = min(reach, result.Hits[n-1].Reach())
 		}
 	}
 	return reach
@@ -107,6 +107,7 @@ func (f *findings) merge(limit int, m *mask) merged {
 	for _, result := range f.grown {
 		lists = append(lists, result.Hits)
 	}
+	read.ScoreCopiesAlike(lists...)
 	out := merged{hits: make([]read.Hit, 0, min(limit, 128)), complete: true}
 	taken := append(make([]int, 0, 16), make([]int, len(lists))...)
 	seen := make(map[schema.Key]struct{}, min(limit, 128))

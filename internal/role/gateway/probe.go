@@ -92,7 +92,7 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 	for rounds, before := 1, 0; ; rounds++ {
 		growth := p.growth()
 		if growth == 1 {
-			return p.answer(p.cells, rounds), nil
+			return p.answerWithCopies(ctx, rounds)
 		}
 		more := int(float64(len(p.distances))*(growth-1)) + recall.MinNProbe
 		if p.shouldSweep(more) {
@@ -115,6 +115,26 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 			return sealedAnswer{}, err
 		}
 	}
+}
+
+// answerWithCopies ends a search that may stop. If it has found copies of a vector that fills many cells,
+// it first probes the rest of those cells, because any of them may have the copies with the lowest keys.
+func (p *prober) answerWithCopies(ctx context.Context, rounds int) (sealedAnswer, error) {
+	var repeats []ivf.Probe
+	if read.HasCopies(p.hits) {
+		repeats = p.view.atlas.Table.AppendRepeats(nil, p.lastRing)
+	}
+	nprobe := len(p.distances) // The calibrator must not take these cells for ones that recall needed.
+	if len(repeats) > 0 {
+		if parts := p.withoutSearched(p.view.parts(repeats)); len(parts) > 0 {
+			if err := p.round(ctx, repeats, parts, false); err != nil {
+				return sealedAnswer{}, err
+			}
+		}
+	}
+	answer := p.answer(p.cells, rounds)
+	answer.nprobe = nprobe
+	return answer, nil
 }
 
 func (p *prober) answer(cells []schema.Tag, rounds int) sealedAnswer {
@@ -207,7 +227,7 @@ func (p *prober) merge(results []read.Result) {
 	}
 	if limit := p.asking.Limit; len(p.hits) >= limit {
 		p.hits = p.hits[:limit]
-		p.asking.MaxDistance = read.Bound{Set: true, Distance: p.hits[limit-1].Distance}
+		p.asking.MaxDistance = read.Bound{Set: true, Distance: p.hits[limit-1].Reach()}
 	}
 }
 
@@ -223,6 +243,7 @@ func (p *prober) bestOf(results []read.Result) []read.Hit {
 	for _, result := range results {
 		lists, total = append(lists, result.Hits), total+len(result.Hits)
 	}
+	read.ScoreCopiesAlike(lists...)
 	hits := make([]read.Hit, 0, min(total, p.asking.Limit))
 	for len(hits) < p.asking.Limit {
 		hit, from := takeNearest(lists)

@@ -79,7 +79,11 @@ func writeShopOf(t *testing.T, store blob.Store, vectors []float32) *view.View {
 // serveShop has two nodes serve half the regions each, with codes made for a metric. It
 // returns a function that makes the scalar indexes which the searches so far would have used.
 func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric) (index func()) {
-	shelf := sealed.NewHost(store, t.TempDir()).NewShelf(shopSchema)
+	return serveShopFrom(t, sealed.NewHost(store, t.TempDir()), v, codes)
+}
+
+func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.Metric) (index func()) {
+	shelf := host.NewShelf(shopSchema)
 	var regions []*sealed.Region
 	for i := range v.Regions {
 		r, err := shelf.Load(t.Context(), &v.Regions[i], codes)

@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
 // Read answers q from the rows written in (after, through] and live at through.
@@ -118,7 +119,7 @@ func (r *reading) offer(c *Change, i int, distance float32) {
 }
 
 func (r *reading) wants(row schema.Row, distance float32) bool {
-	return r.q.Floor.Admits(distance) && r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs)
+	return r.top.Keeps(distance, row.Key) && r.q.Floor.Admits(distance) && r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs)
 }
 
 // take adds a row to the answer.
@@ -127,13 +128,17 @@ func (r *reading) take(row schema.Row, distance float32) {
 		r.count++
 		return
 	}
+	var fingerprint vector.Fingerprint
+	if r.q.Ranked() {
+		fingerprint = vector.FingerprintOf(row.Vector)
+	}
 	if !r.q.WantVector {
 		row.Vector = nil
 	}
 	if !r.q.WantAttrs {
 		row.Attrs = nil
 	}
-	r.top.Offer(read.Hit{Row: row, Distance: distance})
+	r.top.Offer(read.Hit{Row: row, Distance: distance, Fingerprint: fingerprint})
 }
 
 // finish returns the answer, unless the meter stopped the read, or a trim took part of

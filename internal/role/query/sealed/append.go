@@ -54,15 +54,20 @@ func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 			r.shelf.keys.expect(min(keysAhead, b.Len()-i), func(j int) schema.Key { return b.Keys[i+j] })
 		}
 		row := first + uint32(i)
-		r.columns.append(key, b.Attrs[i])
 		if b.encoded == nil {
-			codes.Add(int(b.Cells[i]), row, b.Vectors[i*dim:][:dim])
+			vec := b.Vectors[i*dim:][:dim]
+			r.columns.append(key, b.Attrs[i], vector.FingerprintOf(vec))
+			codes.Add(int(b.Cells[i]), row, vec)
 		} else {
+			refinement, _ := codes.Split(b.encodedRow(i))
+			r.columns.append(key, b.Attrs[i], refinement.Fingerprint())
 			codes.AddEncoded(int(b.Cells[i]), row, b.encodedRow(i))
 		}
+		r.uniform.note(&r.columns, b.Cells[i])
 		r.shelf.keys.add(key, placeOf(r.slot, row))
 		a.step()
 	}
+	r.uniform.publish(&r.columns)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
@@ -20,29 +21,31 @@ const (
 // zoneRows is how many rows share an entry of the zone map. It is one word of a bitmap.
 const zoneRows = 64
 
-// columns holds a region's keys and attributes. It only grows, so a copy of the
+// columns holds a region's keys, attributes and fingerprints. It only grows, so a copy of the
 // struct goes on reading the rows it had while the original is appended to.
 type columns struct {
 	rows       uint32
 	stringKeys bool
 	hasRecords bool // string keys or attributes
 
-	ints    words    // each row's key, unless stringKeys
-	starts  words    // each row's record, as chunk<<32 | offset, if hasRecords
-	records [][]byte // a record is the string key and the attributes, each after its length
-	used    int      // of the last chunk of records
+	fingerprints words[vector.Fingerprint] // of each row's vector
+
+	ints    words[uint64] // each row's key, unless stringKeys
+	starts  words[uint64] // each row's record, as chunk<<32 | offset, if hasRecords
+	records [][]byte      // a record is the string key and the attributes, each after its length
+	used    int           // of the last chunk of records
 
 	zones  []uint8    // for each full zone of rows, the position in it of its lowest key
 	lowest schema.Key // of the full zones, by which a Scan orders regions
 }
 
-type words [][]uint64
+type words[T ~uint32 | uint64] [][]T
 
-func (w words) at(i uint32) uint64 { return w[i/chunkWords][i%chunkWords] }
+func (w words[T]) at(i uint32) T { return w[i/chunkWords][i%chunkWords] }
 
-func (w *words) push(i uint32, v uint64) {
+func (w *words[T]) push(i uint32, v T) {
 	if i%chunkWords == 0 {
-		*w = append(*w, allocate[uint64](chunkWords))
+		*w = append(*w, allocate[T](chunkWords))
 	}
 	(*w)[i/chunkWords][i%chunkWords] = v
 }
@@ -52,7 +55,8 @@ func newColumns(s *schema.Schema) columns {
 	return columns{stringKeys: stringKeys, hasRecords: stringKeys || len(s.Attrs) > 0}
 }
 
-func (c *columns) append(key schema.Key, attrs []byte) {
+func (c *columns) append(key schema.Key, attrs []byte, fingerprint vector.Fingerprint) {
+	c.fingerprints.push(c.rows, fingerprint)
 	if !c.stringKeys {
 		c.ints.push(c.rows, uint64(key.Int))
 	}
@@ -119,6 +123,8 @@ func (c *columns) prefetchRecord(row uint32) {
 	}
 }
 
+func (c *columns) fingerprint(row uint32) vector.Fingerprint { return c.fingerprints.at(row) }
+
 // key returns a row's key, which like row's results points into the region.
 func (c *columns) key(row uint32) schema.Key {
 	if !c.stringKeys {
@@ -157,11 +163,11 @@ func cutField(b []byte) (field, rest []byte) {
 
 // bytes counts only the pages that have been written.
 func (c *columns) bytes() int64 {
-	n := int64(c.used + len(c.zones))
+	n := int64(c.used+len(c.zones)) + 4*int64(c.rows)
 	for i := range len(c.records) - 1 {
 		n += int64(len(c.records[i]))
 	}
-	for _, w := range []words{c.ints, c.starts} {
+	for _, w := range []words[uint64]{c.ints, c.starts} {
 		if w != nil {
 			n += 8 * int64(c.rows)
 		}
@@ -170,6 +176,9 @@ func (c *columns) bytes() int64 {
 }
 
 func (c *columns) free() {
+	for _, chunk := range c.fingerprints {
+		release(chunk)
+	}
 	for _, chunk := range c.ints {
 		release(chunk)
 	}

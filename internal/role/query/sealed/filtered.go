@@ -220,6 +220,9 @@ func (r *Reader) runPlan(cost int) ([]rabitq.Hit, error) {
 			return nil, err
 		}
 	}
+	if err := r.pickCopies(); err != nil {
+		return nil, err
+	}
 	return r.searcher.Finish(r.original)
 }
 
@@ -272,6 +275,7 @@ func (r *Reader) plan(s *source, takeOffer bool) error {
 	if len(cells) == 0 {
 		return nil
 	}
+	cells = r.setAsideUniform(s, cells)
 	source := r.addToSearch(s)
 	for _, cell := range cells {
 		s.codes.PrefetchCell(int(cell))
@@ -411,6 +415,11 @@ func (s *source) prefetchLists() {
 // flush does the work that the searcher has put off, and decides whether the read goes on.
 func (r *Reader) flush() error {
 	r.searcher.Flush()
+	return r.checkMatches()
+}
+
+// checkMatches decides whether a read goes on after it has matched more rows against its filter.
+func (r *Reader) checkMatches() error {
 	if !r.Patient && r.filtering.matches > quickMatches {
 		return ErrSlow
 	}

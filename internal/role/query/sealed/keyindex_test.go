@@ -48,7 +48,7 @@ func TestColumnsCrossChunks(t *testing.T) {
 		return strings.Repeat("y", int(row%50))
 	}
 	for row := range uint32(3 * chunkWords) {
-		c.append(schema.Key{Str: text(row + 1)}, []byte(text(row)))
+		c.append(schema.Key{Str: text(row + 1)}, []byte(text(row)), 1)
 	}
 	for row := range c.rows {
 		if key, attrs := c.row(row); key.Str != text(row+1) || string(attrs) != text(row) {

@@ -35,18 +35,23 @@ func (r *Reader) nearest() error {
 		if err != nil {
 			return err
 		}
-		r.searcher.Scan(s.codes.Index, cells, s.shows)
+		mixed := r.setAsideUniform(s, cells)
+		r.searcher.Scan(s.codes.Index, mixed, s.shows)
 		if r.q.LongRows {
 			r.searcher.PickLongRows(len(r.scanned), cells, nil)
 		}
 		r.scanned = append(r.scanned, s)
 		r.countProbes(s, len(cells))
-		if pending += len(cells); pending > sliceCells {
+		pending += len(mixed)
+		if pending > sliceCells {
 			if err := r.finishSlice(); err != nil {
 				return err
 			}
 			pending = 0
 		}
+	}
+	if err := r.pickCopies(); err != nil {
+		return err
 	}
 	return r.collect()
 }
@@ -73,7 +78,7 @@ func (r *Reader) prefetchCodes() {
 func (r *Reader) beginSearch() {
 	if r.original == nil {
 		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
-		r.searcher.Stored = (*searchedRows)(r)
+		r.searcher.Stored, r.searcher.Rows = (*searchedRows)(r), (*searchedRows)(r)
 	}
 	r.resetSearcher()
 	r.scanned = r.scanned[:0]
@@ -107,8 +112,22 @@ func (r *Reader) offerHits(hits []rabitq.Hit) {
 		r.scanned[hit.Source].columns.prefetch(hit.Row)
 	}
 	for _, hit := range hits {
-		r.offer(r.scanned[hit.Source], hit.Row, read.Hit{Distance: hit.Distance, CentroidDistance: hit.CentroidDistance, Residual: hit.Residual})
+		r.found = append(r.found, r.withRow(r.scanned[hit.Source], hit.Row, read.Hit{
+			Distance: hit.Distance, Error: hit.Error, Fingerprint: hit.Fingerprint,
+			CentroidDistance: hit.CentroidDistance, Residual: hit.Residual,
+		}))
 	}
+	// Rows that were scored in another way may be copies of these, so all are offered afresh.
+	r.found = append(r.found, r.top.Hits()...)
+	read.ScoreCopiesAlike(r.found)
+	r.top.Reset(r.q.Limit)
+	for _, hit := range r.found {
+		if r.q.Floor.Admits(hit.Distance) {
+			r.top.Offer(hit)
+		}
+	}
+	clear(r.found)
+	r.found = r.found[:0]
 }
 
 // finishSlice does the work that the searcher has put off so far.

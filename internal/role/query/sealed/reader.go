@@ -73,6 +73,8 @@ type Reader struct {
 	rows      []uint32
 	floats    []float32
 
+	found       []read.Hit // see offerHits
+	copySearch  copySearch
 	exactSearch exactSearch
 	candidates  bitmap // of a Scan, in one region
 }
@@ -177,6 +179,7 @@ func (r *Reader) forget() {
 	}
 	r.asked, r.q, r.ctx = 0, nil, nil
 	r.readAhead.reset()
+	r.copySearch.forget()
 	r.snapshot, r.stored = nil, storedVectors{count: r.stored.count}
 }
 
@@ -285,13 +288,21 @@ func (r *Reader) offer(s *source, row uint32, hit read.Hit) {
 	if r.q.Mode == read.Count {
 		r.count++
 	} else if r.top.Admits(hit.Distance) && r.q.Floor.Admits(hit.Distance) {
-		if r.q.WantAttrs {
-			hit.Key, hit.Attrs = s.columns.row(row)
-		} else {
-			hit.Key = s.columns.key(row)
+		if r.q.Ranked() {
+			hit.Fingerprint = s.columns.fingerprint(row)
 		}
-		r.top.Offer(hit)
+		r.top.Offer(r.withRow(s, row, hit))
 	}
+}
+
+// withRow gives a hit its key, and its attributes if they are wanted.
+func (r *Reader) withRow(s *source, row uint32, hit read.Hit) read.Hit {
+	if r.q.WantAttrs {
+		hit.Key, hit.Attrs = s.columns.row(row)
+	} else {
+		hit.Key = s.columns.key(row)
+	}
+	return hit
 }
 
 func (r *Reader) fillVectors(hits []read.Hit) error {

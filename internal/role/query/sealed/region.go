@@ -28,6 +28,7 @@ type Region struct {
 	metric     vector.Metric // of the codes
 	codes      atomic.Pointer[codes]
 	originals  *originals
+	uniform    uniformCells
 	probes     atomic.Uint64
 	damaged    atomic.Bool
 	buried     int // dead rows that its files have, and that it was lent without
@@ -110,6 +111,7 @@ func (s *Shelf) newRegion(spec *view.Region, index *rabitq.Index) (*Region, erro
 		columns: newColumns(s.schema), copy: rand.Uint64() | 1,
 	}
 	r.codes.Store(&codes{Index: index})
+	r.uniform.cells = make([]cellSummary, index.Cells())
 	return r, nil
 }
 
