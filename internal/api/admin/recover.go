@@ -79,7 +79,7 @@ type Loss struct {
 	// Certain is a time up to which every write is kept.
 	Certain hlc.Timestamp
 	// Seen is how far some gateway had followed the old log, or Certain if that is later. Between the two,
-	// LostRows inserted rows are lost, and KeptDeletes deletes are applied again. Nothing is known of later writes.
+	// LostRows inserted rows are lost, and KeptDeletes deletes are applied again, with their bans. Nothing is known of later writes.
 	Seen                  hlc.Timestamp
 	LostRows, KeptDeletes int
 	// EarlierForce means that the shard was once forced to go on without this log, and that the log which
@@ -429,6 +429,7 @@ func (a *assessment) weighLoss(best protocol.Inspection, sealed hlc.Timestamp, m
 				a.force.Runs = append(a.force.Runs, protocol.DeleteRun{First: len(a.force.Deletes), Positions: w.Positions})
 			}
 			a.force.Deletes = append(a.force.Deletes, w.Deletes...)
+			a.force.Bans = append(a.force.Bans, w.Bans...)
 		}
 	}
 	loss.KeptDeletes = len(a.force.Deletes)

@@ -57,11 +57,11 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 }
 
 // insertNew writes rows whose auto IDs were free at some time, and returns the keys that they ended up
-// with. The shard skips a key that has been written since, or that it cannot check. That row gets another ID.
+// with. The shard skips a key that has been written since, is banned, or that it cannot check. That row gets another ID.
 func (s *server) insertNew(ctx context.Context, c *collection, rows schema.Rows, free hlc.Timestamp, retry shardclient.Retry) (hlc.Timestamp, []schema.Key, error) {
 	keys, pending := slices.Clone(rows.Keys), rows
 	for pause := firstSkipPause; ; pause *= 2 {
-		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry}, protocol.Condition{UnchangedSince: free, AutoIDs: true})
+		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry, SkipBanned: true}, protocol.Condition{UnchangedSince: free, AutoIDs: true})
 		if err == nil && len(skipped) == 0 {
 			return t, keys, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -40,6 +41,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 	w.Count(len(m.Changes))
 	for _, c := range m.Changes {
 		c.Encode(w)
+		ban.Encode(w, c.Bans)
 		c.Positions.Encode(w)
 	}
 }
@@ -57,6 +59,7 @@ func (m *Feed) Decode(r *codec.Reader) {
 	for i := range changes {
 		c := &changes[i]
 		c.DecodeWith(r, &writes)
+		c.Bans = ban.Decode(r)
 		c.Positions = takedown.DecodePositions(r)
 		if c.Time <= last {
 			r.Fail("a feed's changes are out of order")

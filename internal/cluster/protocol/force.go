@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -46,6 +47,8 @@ type Force struct {
 	Sealed hlc.Timestamp
 	// Deletes were committed by the old log and are missing from this replica. They are applied again.
 	Deletes []schema.Key
+	// Bans are the bans and lifts of those writes. They too are applied again.
+	Bans []ban.Record
 	// Runs divide Deletes among the writes that first made them. It is empty if none of those had positions.
 	Runs []DeleteRun
 }
@@ -76,5 +79,6 @@ type MirroredWrite struct {
 	Time      hlc.Timestamp
 	Rows      int
 	Deletes   []schema.Key
+	Bans      []ban.Record
 	Positions *takedown.Positions
 }

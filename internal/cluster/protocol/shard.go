@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -71,14 +72,17 @@ type Attempt struct {
 	Takedown  bool
 	Condition Condition
 	Write     schema.Write
+	// Bans become those of the growing.Change, less any whose keys the Condition skips.
+	Bans    []ban.Record
+	BanMode BanMode
 	// Positions become those of the growing.Change.
 	Positions *takedown.Positions
 	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
 	Encoded []byte
 }
 
-// Size returns roughly how many bytes the attempt's write and condition take when encoded.
-func (a *Attempt) Size() int { return a.Write.Size() + a.Condition.OrMatches.Size() }
+// Size returns roughly how many bytes the attempt's write, condition and bans take when encoded.
+func (a *Attempt) Size() int { return a.Write.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans) }
 
 // Encode implements codec.Encoder.
 func (m *Request) Encode(w *codec.Writer) {
@@ -106,6 +110,8 @@ func (m *Request) Encode(w *codec.Writer) {
 		w.Bool(a.ClientExpiry)
 		a.Guard.Encode(w)
 		a.Condition.Encode(w)
+		ban.Encode(w, a.Bans)
+		w.Byte(byte(a.BanMode))
 		a.Positions.Encode(w)
 		a.Write.Encode(w)
 	}
@@ -130,6 +136,7 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.ClientExpiry = r.Bool()
 		a.Guard.Decode(r)
 		a.Condition.Decode(r)
+		a.Bans, a.BanMode = ban.Decode(r), BanMode(r.Byte())
 		a.Positions = takedown.DecodePositions(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
@@ -154,8 +161,10 @@ type Reply struct {
 	Full bool
 	// DiskFull asks the same, because no majority of the replicas has room for them.
 	DiskFull bool
-	Grant    Grant
-	Outcomes []Outcome
+	// MayHaveBans says that the leader might refuse an insert because of a ban.
+	MayHaveBans bool
+	Grant       Grant
+	Outcomes    []Outcome
 }
 
 // Grant answers a probe, once a majority has confirmed that the sender still led
@@ -176,7 +185,7 @@ type Outcome struct {
 	Number  uint64
 	Verdict Verdict
 	Time    hlc.Timestamp // of the write, if it is Applied
-	Skipped []schema.Key  // the keys that an Applied write left alone, because of its Condition
+	Skipped []schema.Key  // the keys that an Applied write left alone, because of its Condition or BanMode, or those that are Banned
 }
 
 // Verdict is a kind of Outcome. All but Applied and InDoubt are refusals.
@@ -184,14 +193,16 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	Applied    Verdict = iota // by this attempt or an earlier one
-	InDoubt                   // the leader was deposed with the attempt in its log
-	NotLeader                 // try another replica
-	Busy                      // too much is uncommitted or unsealed
-	Dropped                   // the collection is being dropped
-	DiskFull                  // no majority of the replicas has room for the insert
-	Expired                   // Expiry has passed, or is too far ahead to remember
-	Superseded                // the write could undo or repeat a later one: see Guard
+	Applied     Verdict = iota // by this attempt or an earlier one
+	InDoubt                    // the leader was deposed with the attempt in its log
+	NotLeader                  // try another replica
+	Busy                       // too much is uncommitted or unsealed
+	Dropped                    // the collection is being dropped
+	DiskFull                   // no majority of the replicas has room for the insert
+	Banned                     // one of the rows has a banned key
+	LoadingBans                // the leader does not yet know which keys are banned
+	Expired                    // Expiry has passed, or is too far ahead to remember
+	Superseded                 // the write could undo or repeat a later one: see Guard
 	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may
 	// resend it, before one of its keys was deleted. Several identical retries may be on their way.
 	SupersededTwins
@@ -210,6 +221,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Clock))
 	w.Bool(m.Full)
 	w.Bool(m.DiskFull)
+	w.Bool(m.MayHaveBans)
 	w.Int(int64(m.Grant.Probe))
 	w.Uint64(uint64(m.Grant.Newest))
 	w.Bool(m.Grant.Leased)
@@ -227,7 +239,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(), LogEpoch: r.Uint(),
 		Epoch: catalog.Epoch(r.Uint()),
-		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(),
+		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(), MayHaveBans: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},
 		Outcomes: make([]Outcome, r.Count(10)),
 	}

@@ -3,6 +3,7 @@ package shardclient
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -81,6 +82,9 @@ type link struct {
 	unacknowledged int           // bytes of the feed
 	gap            bool          // a piece has been dropped for want of an earlier one, and the leader not yet told
 	takedowns      []feedMark    // the last pieces of the feed for which deletes were waiting, oldest first
+
+	fedBans     bool        // the feed has brought a ban
+	withoutBans atomic.Bool // it has not, and the leader last said that the shard has none
 
 	parts  map[uint64]*part // started and not ended, by number
 	queued []*part          // to be attempted in the next request
@@ -164,6 +168,10 @@ func (l *link) apply(feed *protocol.Feed) {
 			l.mirror.Append(c)
 			l.unacknowledged += c.Size()
 		}
+		if len(c.Bans) > 0 {
+			l.fedBans = true
+			l.noteBans(true)
+		}
 	}
 	if l.mirror.Advance(feed.Through); l.mirror.Size() > maxMirrorBytes {
 		l.mirror.Trim(feed.Floor)
@@ -201,6 +209,7 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 	if from == l.leader {
 		l.full, l.diskFull = reply.Full, reply.DiskFull
 		l.setClock(now, reply.Clock)
+		l.noteBans(reply.MayHaveBans)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
@@ -45,6 +46,9 @@ type Write struct {
 	Age, ResentAge, SentAge time.Duration
 	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
 	Condition protocol.Condition
+	// Bans is nil, or has the bans and lifts of each shard. A part that has any is acknowledged as a delete is.
+	Bans    [][]ban.Record
+	BanMode protocol.BanMode
 }
 
 // ErrSuperseded is matched by the error of a write that some shard refused because of its
@@ -99,7 +103,8 @@ type Call struct {
 	dryRun    bool
 	time      hlc.Timestamp // the highest that any part was given
 	skipped   []schema.Key
-	err       error // why the first part to fail did
+	banned    []schema.Key // the keys for which shards have refused their parts
+	err       error        // why the first part to fail did
 	done      func(hlc.Timestamp, error)
 }
 
@@ -116,6 +121,7 @@ type part struct {
 	attempts      int
 	resendAt      time.Duration
 	busy          bool // the last outcome was Busy, or its window is full
+	loadingBans   bool // the last outcome was LoadingBans
 	refused       bool // some outcome has been Busy since the call's deadline was set
 }
 
@@ -125,14 +131,19 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 	c := &Call{parts: make([]part, 0, len(w.Parts)), started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
 	c.resentAge, c.sentAge, c.dryRun = w.ResentAge, w.SentAge, w.Retry.DryRun
 	for i, write := range w.Parts {
-		if takedown := w.Confirm || len(write.Deletes) > 0; takedown || write.Rows.Len() > 0 {
+		var bans []ban.Record
+		if w.Bans != nil {
+			bans = w.Bans[i]
+		}
+		if takedown := w.Confirm || len(write.Deletes)+len(bans) > 0; takedown || write.Rows.Len() > 0 {
 			if c.dryRun && !takedown {
 				write = schema.Write{Deletes: write.Rows.Keys}
 			}
 			c.parts = append(c.parts, part{
-				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size(), call: c, link: m.links[i], life: w.Retry.life(),
+				Attempt: m.newAttempt(write, takedown, w.Retry), size: write.Size() + ban.Size(bans), call: c, link: m.links[i], life: w.Retry.life(),
 			})
-			c.parts[len(c.parts)-1].Condition = w.Condition
+			p := &c.parts[len(c.parts)-1]
+			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
 			if w.Positions != nil {
 				c.parts[len(c.parts)-1].Positions = w.Positions[i]
 			}
@@ -271,6 +282,8 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.doubts++
 		p.end(failure.Invalid.Errorf("shard %s applied a write with this retry ID before it was upgraded, and one of "+
 			"these rows may have changed since; if the write is still wanted, make a new call", p.link.name))
+	case protocol.Banned:
+		p.end(p.call.noteBanned(outcome.Skipped))
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
 	case protocol.Expired:
@@ -283,7 +296,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		fallthrough
 	default:
 		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause+protocol.TransferTime(p.size)/4
-		p.refused = p.refused || p.busy
+		p.refused, p.loadingBans = p.refused || p.busy, outcome.Verdict == protocol.LoadingBans
 		if p.busy && p.largeDelete() {
 			p.resendAt += busyPause << min(p.attempts, 3) // The leader must decode it each time.
 		}
@@ -296,17 +309,18 @@ func (p *part) end(err error) {
 		return
 	}
 	p.leaveWindow()
-	p.ended, p.Write = true, schema.Write{}
+	p.ended, p.Write, p.Bans = true, schema.Write{}, nil
 	delete(p.link.parts, p.Number)
 	c := p.call
-	if c.err == nil || c.dryRun && errors.Is(err, ErrSuperseded) {
+	if c.err == nil || errors.Is(err, ErrBanned) || c.dryRun && errors.Is(err, ErrSuperseded) && c.banned == nil {
 		c.err = err
 	}
 	switch c.open--; {
 	case c.open > 0:
 	case c.err == nil:
 		c.done(c.time, nil)
-	case !c.dryRun && slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }):
+	case !c.dryRun && slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }),
+		c.banned != nil && c.time != 0: // A check of bans has found that some shard applied an earlier attempt.
 		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %w", cause{c.err}))
 	default:
 		c.done(0, c.err)
@@ -314,11 +328,11 @@ func (p *part) end(err error) {
 }
 
 // cause hides the code of the error behind an unknown outcome, which would otherwise match
-// as a refusal, and still lets callers see ErrSuperseded.
+// as a refusal, and still lets callers see ErrSuperseded and ErrBanned.
 type cause struct{ error }
 
 func (c cause) Is(target error) bool {
-	return (target == ErrSuperseded || target == ErrTwins) && errors.Is(c.error, target)
+	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned) && errors.Is(c.error, target)
 }
 
 // resend queues the parts whose last attempts have gone unanswered, or were
@@ -361,13 +375,15 @@ func (m *Machine) expireCalls(now time.Duration) time.Duration {
 
 // extend gives more time to a conditional delete that only busy shards hold up, and reports whether it did. Such a write is
 // one step of a delete by filter or a restore, which would otherwise stop half done. Its condition makes it safe however late it applies.
+// The same goes for a write of bans.
 func (c *Call) extend(now time.Duration) bool {
 	if now >= c.started+sealWait {
 		return false
 	}
 	for i := range c.parts {
 		p := &c.parts[i]
-		if !p.ended && (!p.Condition.Set() || len(p.Write.Deletes) == 0 || !p.busy && !p.refused) {
+		safeIfLate := p.Condition.Set() && len(p.Write.Deletes) > 0 || len(p.Bans) > 0
+		if !p.ended && (!safeIfLate || !p.busy && !p.refused) {
 			return false
 		}
 		p.refused = false
@@ -383,7 +399,9 @@ func (c *Call) whyStalled(now time.Duration) (err error) {
 		case p.ended:
 		case p.link.lost(now):
 			return p.link.errNoMajority()
-		case p.busy && len(p.Write.Deletes) > 0:
+		case p.loadingBans:
+			err = p.link.errLoadingBans()
+		case p.busy && len(p.Write.Deletes)+len(p.Bans) > 0:
 			err = p.link.errDeletesBusy()
 		case p.busy:
 			err = p.link.errBusy()

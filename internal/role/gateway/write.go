@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -24,6 +25,10 @@ type Mutation struct {
 	// Confirm is for a delete by filter: see shardclient.Write.
 	Confirm bool
 	Retry   shardclient.Retry
+	// Ban, unless nil, also bans the keys that are deleted. See Gateway.Ban.
+	Ban *ban.Order
+	// SkipBanned leaves out the rows whose keys are banned, and WriteIf returns those keys. Without it, one such row fails the write.
+	SkipBanned bool
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
 	// Repeats has the position of the last delete that a restore's own deletes repeat, if that is known.
@@ -63,6 +68,13 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
+	bans, banMode := m.bans(parts)
+	if banMode == protocol.RefuseBanned && m.Rows.Len() > 0 {
+		err = c.checkBans(ctx, parts, m.Retry)
+		if err != nil {
+			return 0, nil, g.explain(id, err)
+		}
+	}
 	if m.Retry.CheckFirst && spansShards(parts) {
 		err = c.dryRun(ctx, parts, m.Retry)
 		if err != nil {
@@ -72,7 +84,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	for i := range parts {
 		parts[i].Tags = newest.tag(&parts[i].Rows)
 	}
-	at, skipped, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, Positions: positions, Confirm: m.Confirm, Retry: m.Retry, Condition: condition})
+	at, skipped, err := c.logs.Write(ctx, shardclient.Write{
+		Parts: parts, Positions: positions, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
+	})
 	return at, skipped, g.explain(id, err)
 }
 

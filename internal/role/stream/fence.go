@@ -131,13 +131,16 @@ func (s *Server) forwardFence(ctx context.Context, fence protocol.Fence, leader 
 	return protocol.Ask[struct{}](ctx, s.Net, leader, protocol.KindFence, fence)
 }
 
-// recordLastDeletes stores the deletes of a dropped shard that no seal has, so that a restore
+// recordLastDeletes stores the deletes and bans of a dropped shard that no seal has, so that a restore
 // leaves those rows out, and no retry puts them in a later collection. No write follows a drop in the log, so the records are then complete.
 func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segment) error {
 	floor, newest := unsealed.Bounds()
 	changes, err := unsealed.Changes(floor, newest)
 	if err != nil {
 		return err // A seal has just raised the floor, and the caller will ask again.
+	}
+	if err := r.recordBans(ctx, changes); err != nil {
+		return err
 	}
 	if err := r.lastWrites.AddTail(ctx, floor, changes); err != nil {
 		return err

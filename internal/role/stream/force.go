@@ -28,7 +28,15 @@ func (s *Server) resume(ctx context.Context, order protocol.Resume) (struct{}, e
 }
 
 func (s *Server) force(ctx context.Context, order protocol.Force) (struct{}, error) {
-	return onReplica(ctx, s, order.Shard, func(replica *shard.Replica) (struct{}, error) { return struct{}{}, replica.Force(&order) })
+	sealed := s.sealedBans(ctx, order.Shard)
+	return onReplica(ctx, s, order.Shard, func(replica *shard.Replica) (none struct{}, err error) {
+		banned, err := replica.BannedUnconfirmed(&order, sealed)
+		if err != nil {
+			return none, err
+		}
+		order.Deletes = append(order.Deletes, banned...)
+		return none, replica.Force(&order)
+	})
 }
 
 // onReplica calls do on a replica's own goroutine. It fails with failure.NotServed only if this node

@@ -84,6 +84,7 @@ var gauges = []gauge{
 	newGauge("slow_gateways", "Gateways from which this leader withholds leases, because they keep holding up deletes.", func(r report) float64 {
 		return float64(len(r.slowGateways))
 	}),
+	newGauge("banned_keys", "Keys that have ever been banned, each of which takes memory.", func(r report) float64 { return float64(r.bannedKeys) }),
 	newGauge("lease_holders", "Gateways registered in the log.", func(r report) float64 { return float64(r.holders) }),
 	newGauge("tick_age_seconds", "Age of the newest entry applied.", func(r report) float64 {
 		_, newest := r.segment.Bounds()

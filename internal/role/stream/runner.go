@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
@@ -62,6 +63,7 @@ type runner struct {
 	collection string // its name
 	name       string
 	lastWrites lastwrite.Shard
+	bans       shardBans
 	log        *slog.Logger
 	wake       wait.Signal
 	cancel     context.CancelFunc
@@ -105,6 +107,8 @@ type report struct {
 	slowGateways            []transport.Addr
 	suspectGateways         []transport.Addr
 	holders, logBytes       int
+	bannedKeys              int
+	loadingBans             bool
 }
 
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
@@ -114,6 +118,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		shards: len(c.Shards), recordDue: wait.NewSignal(),
 	}
 	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.Name, Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration}
+	r.bans.ledger, r.bans.keys = ban.NewLedger(s.Store, c.Name), ban.ShardRange(index, len(c.Shards))
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
 		defer close(r.done)
@@ -216,6 +221,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 	replica := shard.New(shard.Config{
 		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
+		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx),
 	}, r.now())
 
 	writes := make(chan *raftlog.Write, 1) // The log has one out at a time.
@@ -322,6 +328,7 @@ func (r *runner) collect(spent []event) (events []event) {
 
 func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	status := replica.Log.Status()
+	bannedKeys, knowsBans := replica.Bans()
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == raftlog.Serving, leading: status.Leading, voter: status.Voter,
@@ -329,6 +336,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
 		suspectGateways: replica.SuspectGateways(now), refusingDeletes: replica.RefusingLargeDeletes(),
 		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(), openError: replica.Log.Unreadable(),
+		bannedKeys: bannedKeys, loadingBans: !knowsBans,
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

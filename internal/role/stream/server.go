@@ -247,7 +247,7 @@ func foldersIn(dir string) (ids []catalog.ShardID) {
 }
 
 // Ready reports whether every shard that the catalog gives this node has caught
-// up, votes and is not cut off from its peers, and the disk works.
+// up, knows its bans, votes and is not cut off from its peers, and the disk works.
 func (s *Server) Ready() bool {
 	if s.diskFailed() {
 		return false
@@ -261,7 +261,7 @@ func (s *Server) Ready() bool {
 			if r == nil || !r.report().serving || !r.report().voter || awaitsRemoval(r.report().members, s.Net.Self(), len(placed.Members)) {
 				return false
 			}
-			if r.report().leader == "" && s.cutOffFrom(r.report().members) {
+			if r.report().loadingBans || r.report().leader == "" && s.cutOffFrom(r.report().members) {
 				return false
 			}
 		}
@@ -300,7 +300,7 @@ func awaitsRemoval(members []raftlog.Member, self transport.Addr, wanted int) bo
 
 // Problems lists what is wrong with this node's replicas.
 func (s *Server) Problems() []protocol.Problem {
-	return slices.Concat(s.diskProblems(), s.rollbackProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems(), s.retiringProblems())
+	return slices.Concat(s.diskProblems(), s.rollbackProblems(), s.refusalProblems(), s.clockProblems(), s.slowProblems(), s.banProblems(), s.retiringProblems())
 }
 
 // maxClockOffset is several times the skew that a shard's replicas tolerate among themselves.

@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -37,6 +38,12 @@ func DigestOf(key schema.Key) Digest {
 	var room [64]byte
 	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(room[:0], uint64(key.Int)), key.Str...))
 	return Digest{key.Hash(), binary.LittleEndian.Uint64(sum[:])}
+}
+
+// IntKey returns the digest's key if that is an integer. No digest could hide one, since there are so few likely integers.
+func (d Digest) IntKey() (key schema.Key, ok bool) {
+	key = schema.Key{Int: int64(codec.Unmix(d.Hash))}
+	return key, DigestOf(key) == d
 }
 
 // Compare orders digests so that each shard's are adjacent.
@@ -98,6 +105,18 @@ func ParseID(text string) (ID, error) {
 		return 0, failure.Invalid.Errorf("a ban's ID has 16 hexadecimal digits, unlike %.40q", text)
 	}
 	return ID(id), nil
+}
+
+// ParseIDs is ParseID for a list.
+func ParseIDs(texts []string) (ids []ID, err error) {
+	ids = make([]ID, len(texts))
+	for i, text := range texts {
+		ids[i], err = ParseID(text)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
 }
 
 // Note says who made or lifted a ban, and why. No decision depends on it.

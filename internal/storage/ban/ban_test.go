@@ -64,6 +64,14 @@ func TestShardRangesAgreeWithKeys(t *testing.T) {
 	}
 }
 
+func TestOnlyIntegerKeysCanBeRecovered(t *testing.T) {
+	for _, key := range append(intKeys(-3, 6), schema.Key{Int: -1 << 63}, schema.Key{Str: "7"}) {
+		if got, ok := DigestOf(key).IntKey(); ok != (key.Str == "") || ok && got != key {
+			t.Errorf("the digest of %v gives %v, %v", key, got, ok)
+		}
+	}
+}
+
 func TestSetsAgreeWithAModelInAnyOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 500 {

@@ -55,6 +55,23 @@ func (s *Set) Add(records ...Record) {
 	}
 }
 
+// Merge adds the records of another set.
+func (s *Set) Merge(other *Set) {
+	for hash, held := range other.first {
+		s.Add(Record{Key: Digest{hash, held.check}, ID: held.id})
+	}
+	for key, h := range other.more {
+		for id, flag := range h.ids {
+			if flag&made != 0 {
+				s.Add(Record{Key: key, ID: id})
+			}
+			if flag&lifted != 0 {
+				s.Add(Record{Key: key, ID: id, Lifted: true})
+			}
+		}
+	}
+}
+
 func (s *Set) addToHistory(r Record, flag flags) {
 	if s.more == nil {
 		s.more = map[Digest]*history{}

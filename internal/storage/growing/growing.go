@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
@@ -24,6 +25,8 @@ type Change struct {
 	schema.Write
 	// Call, unless zero, is the fingerprint of the call that made the change. It is not encoded, so only replicas have it.
 	Call uint64
+	// Bans are the bans and lifts that the change records. Log entries and feeds encode them apart from the rest.
+	Bans []ban.Record
 	// Positions order the change with those of related collections. Log entries and feeds encode them apart from the rest.
 	Positions *takedown.Positions
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -42,7 +43,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
 			late.past, late.needs = s.past, needs{}
-			outcome.Verdict = l.judge(s.Attempt, t, overfull, &late)
+			outcome.Verdict, outcome.Skipped = l.judgeWithBans(s.Attempt, p, t, overfull, &late)
 			if outcome.Verdict != protocol.Applied && late.needs.any && l.startLookup(s, late.needs) {
 				continue
 			}
@@ -68,6 +69,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					checked += l.applyCondition(&w, &condition, e)
 				}
 				w.skipped = append(w.skipped, covered...)
+				l.enforceBans(&w, s.Attempt, p)
 				deletes := w.DeleteMemory()
 				p.deletes += deletes
 				l.proposedDeletes += deletes
@@ -75,7 +77,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				w.staged = s.staged && (len(w.skipped) == 0 || w.Rows.Len() > 0) // If every row is skipped, the chunks are not needed.
 				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
 			}
-		} else if s.Condition.Set() {
+		} else if s.Condition.Set() || s.BanMode != protocol.RefuseBanned {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && !s.Guard.DryRun && outcome.Verdict == protocol.Applied})
@@ -83,6 +85,16 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			break
 		}
 	}
+}
+
+// judgeWithBans puts the bans ahead of the guard, so that the caller of a banned write is never challenged. An expired
+// attempt may repeat one that applied before the ban, so it is not called refused.
+func (l *leader) judgeWithBans(a *protocol.Attempt, p *proposal, t hlc.Timestamp, overfull bool, late *lateCheck) (protocol.Verdict, []schema.Key) {
+	verdict, banned := l.judgeBans(a, p)
+	if verdict != protocol.Applied && !l.dropping() && !l.expired(a, t) {
+		return verdict, banned
+	}
+	return l.judge(a, t, overfull, late), nil
 }
 
 // judge says whether a write that has not been seen before may apply at t.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -17,7 +18,7 @@ func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Back
 	for _, c := range changes {
 		deletes = deletes || len(c.Deletes) > 0
 		// A write that changed nothing must be sealed too, or the log could never be trimmed past it.
-		b.Changes += max(1, c.Rows.Len()+len(c.Deletes))
+		b.Changes += max(1, c.Rows.Len()+len(c.Deletes), len(c.Bans))
 		if b.Bytes += c.Size(); b.Cut == 0 && ask.Budget > 0 && b.Bytes >= ask.Budget {
 			b.Cut = c.Time
 		}
@@ -83,7 +84,7 @@ func (l *leader) largestDelete() int {
 // roomForDeletes reports whether the backlog has room for an attempt's deletes. A dry run adds nothing to it.
 func (l *leader) roomForDeletes(a *protocol.Attempt) bool {
 	largest := l.largestDelete()
-	return largest == math.MaxInt || a.Guard.DryRun || a.Write.DeleteMemory() <= largest
+	return largest == math.MaxInt || a.Guard.DryRun || a.Write.DeleteMemory()+ban.Size(a.Bans) <= largest
 }
 
 // RefusingLargeDeletes reports whether this replica leads, and holds too many unsealed deletes to take a large one.

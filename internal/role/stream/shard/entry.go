@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
@@ -39,6 +40,12 @@ const (
 // The extensions of a write.
 const (
 	writePositions = codec.Tag(1)
+	writeBans      = codec.Tag(2) | codec.Required
+)
+
+// The extensions of a snapshot.
+const (
+	snapshotBans = codec.Tag(1) | codec.Required
 )
 
 // earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
@@ -180,6 +187,9 @@ func (x *write) encode(w *codec.Writer) {
 	} else {
 		x.Change.Encode(w)
 	}
+	if len(x.Bans) > 0 {
+		w.Extension(writeBans, func() { ban.Encode(w, x.Bans) })
+	}
 	if x.Positions != nil {
 		w.Extension(writePositions, func() { x.Positions.Encode(w) })
 	}
@@ -201,6 +211,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 	}
 	r.Extensions(func(tag codec.Tag) bool {
 		switch tag {
+		case writeBans:
+			x.Bans = ban.Decode(r)
 		case writePositions:
 			x.Positions = records.DecodePositions(r)
 		default:

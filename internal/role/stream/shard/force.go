@@ -32,7 +32,7 @@ func (r *Replica) Inspect() protocol.Inspection {
 	return in
 }
 
-// Force makes this replica the shard's only member. The entry that repeats the lost deletes, and
+// Force makes this replica the shard's only member. The entry that repeats the lost deletes and bans, and
 // moves the log's time past the lost writes, reaches the disk in the same write as that decision.
 func (r *Replica) Force(order *protocol.Force) error {
 	in := r.Inspect()
@@ -49,6 +49,10 @@ func (r *Replica) Force(order *protocol.Force) error {
 			}
 			e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: keys}, Positions: run.Positions}})
 		}
+	}
+	if len(order.Bans) > 0 {
+		e.time++
+		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Bans: order.Bans}})
 	}
 	_, err := r.Log.Force(order.LogEpoch, codec.Marshal(&e))
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
 )
@@ -49,6 +50,8 @@ type leader struct {
 	anchor reading
 	// upserts is what inserts with auto IDs are checked against.
 	upserts upsertLog
+	// banScratch is the memory of the last result of bansBefore.
+	banScratch ban.Union
 
 	queue         []submission // for the next rounds
 	queued        queued
@@ -76,7 +79,8 @@ type proposal struct {
 	index   uint64
 	writes  []write
 	size    int
-	deletes int // its part of proposedDeletes
+	deletes int      // its part of proposedDeletes
+	bans    *ban.Set // those of its writes, or nil
 	waiters []waiter
 	joined  []*gateway
 	revoked []*gateway

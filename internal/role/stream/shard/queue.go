@@ -52,6 +52,10 @@ func (q *queued) of(s *submission) *int {
 }
 
 func (l *leader) submit(g *gateway, a *protocol.Attempt) {
+	if l.passesBanCheck(a) {
+		l.tell(g, protocol.Outcome{Number: a.Number, Verdict: protocol.Applied})
+		return
+	}
 	s := submission{Attempt: a, gateway: g, size: attemptBytes + a.Size()}
 	bytes := l.queued.of(&s)
 	if *bytes+*l.lookingUp.of(&s) > maxQueueBytes {

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
@@ -54,6 +55,10 @@ type Config struct {
 	// LookUp starts to read the shard's durable record, and returns at once. A later event must call done.
 	// It is optional. Without it, whatever the replica has forgotten counts against a write.
 	LookUp func(q lastwrite.Query, done func(lastwrite.Answer))
+	// InheritsBans says that the ledger may have bans from an earlier collection of the same name.
+	InheritsBans bool
+	// LoadBans is optional. Without it, the ledger is taken to be empty.
+	LoadBans LoadBans
 }
 
 // Observer hears of a replica's notable moments.
@@ -108,10 +113,17 @@ func New(cfg Config, now Now) *Replica {
 	if cfg.ChunkBytes == 0 {
 		cfg.ChunkBytes = defaultChunkBytes
 	}
-	return &Replica{
+	if cfg.LoadBans == nil {
+		cfg.LoadBans = func(_ []ban.Record, done func(*ban.Set)) { done(new(ban.Set)) }
+	}
+	r := &Replica{
 		Config: cfg, state: state{segment: growing.New(0), ids: map[[16]byte]hlc.Timestamp{}}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
 		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
 	}
+	if cfg.InheritsBans {
+		r.reloadBans(nil)
+	}
+	return r
 }
 
 // Segment returns the writes applied so far. Anybody may read it, at any time,
@@ -225,6 +237,7 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 		r.handle(now, &out)
 		more = out.More
 	}
+	r.requestBans()
 	r.tidy(now) // Not sooner: the log may have been about to replace all that was applied.
 	wake = r.ticked + raftlog.TickEvery
 	if r.leader != nil {

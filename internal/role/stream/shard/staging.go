@@ -117,7 +117,8 @@ func (l *leader) roomForKeys() bool {
 
 // largeDelete reports whether s only deletes, and has more keys than a chunk holds.
 func (s *submission) largeDelete() bool {
-	return s.size > keyChunkBytes && !s.inserts() && len(s.Write.Deletes) > 0 && !s.Condition.Set() && !s.Guard.DryRun
+	return s.size > keyChunkBytes && !s.inserts() && len(s.Write.Deletes) > 0 && !s.Condition.Set() && !s.Guard.DryRun &&
+		s.BanMode != protocol.DeleteBanned
 }
 
 // large reports whether s must be staged if it is to apply.
@@ -128,7 +129,7 @@ func (l *leader) large(s *submission) bool {
 // needsStaging reports whether s is a large write that is likely to apply at about t.
 func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
 	return l.large(s) && l.timeOf(s.ID) == 0 && !l.expired(s.Attempt, t) && l.roomForDeletes(s.Attempt) &&
-		(s.largeDelete() || !l.overfull() && s.size <= l.budget.reported)
+		(s.largeDelete() || !l.overfull() && s.size <= l.budget.reported && !l.bans.incomplete)
 }
 
 // beginStaging chooses the next write to be staged, if any may be. Staging is serial, so gateways take

@@ -18,6 +18,7 @@ import (
 type state struct {
 	memory
 	segment *growing.Segment
+	bans    heldBans
 	// ids indexes retries, and gives each write's time. Every replica keeps it, so an election builds nothing.
 	ids map[[16]byte]hlc.Timestamp
 	// marks are the entries after which the log may be trimmed: all that it still holds,
@@ -56,9 +57,10 @@ type memory struct {
 	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
 	forgottenExpiry hlc.Timestamp
 	recentWrites
-	gaps   gaps
-	epoch  catalog.Epoch
-	former formerWrites
+	gaps     gaps
+	banMarks banMarks
+	epoch    catalog.Epoch
+	former   formerWrites
 }
 
 // formerWrites describes the writes that an earlier build may have logged. Commit 624ed7e gave them other
@@ -134,12 +136,14 @@ func (s *state) applyEntry(e *entry) {
 		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
 		s.ids[w.id] = w.Time
 		s.recentWrites.record(w)
+		s.applyBans(&w.Change)
 	}
 	s.newest, s.loggedWall, s.epoch = e.time, e.wall, max(s.epoch, e.epoch)
 	s.segment.Advance(e.time)
 	if e.floor != 0 {
 		s.segment.Trim(e.floor)
 		s.recentWrites.forgetAll(e.time) // The log may lack deletes too.
+		s.skipBansThrough(e.floor, e.time)
 	}
 	for _, h := range e.revoked {
 		s.revocations = append(s.revocations, revocation{h, e.time})
@@ -159,7 +163,7 @@ func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
 	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
 	cut := *m
 	cut.newest, cut.floor, cut.retries, cut.recentWrites = t, min(floor, t), m.retries[:retries], m.recentWrites.asOf(t)
-	cut.gaps = m.gaps.asOf(t)
+	cut.gaps, cut.banMarks = m.gaps.asOf(t), m.banMarks.asOf(t)
 	return &cut
 }
 
@@ -172,7 +176,8 @@ func after(time, t hlc.Timestamp) int {
 }
 
 func (s *state) restore(snapshot []byte) (err error) {
-	*s = state{}
+	lastBan := s.banMarks.newest()
+	*s = state{bans: s.bans}
 	if len(snapshot) > 0 {
 		err = codec.Unmarshal(snapshot, &s.memory)
 	}
@@ -182,6 +187,9 @@ func (s *state) restore(snapshot []byte) (err error) {
 	}
 	s.segment, s.recalled = growing.New(s.memory.floor), s.newest
 	s.segment.Advance(s.newest)
+	if mark := s.banMarks.newest(); mark.time != lastBan.time {
+		s.reloadBans(mark.last)
+	}
 	return err
 }
 
@@ -207,6 +215,9 @@ func (m *memory) Encode(w *codec.Writer) {
 	m.gaps.Encode(w)
 	w.Uint(uint64(m.former.last))
 	w.Bool(m.former.ended)
+	if len(m.banMarks) > 0 {
+		w.Extension(snapshotBans, func() { m.banMarks.Encode(w) })
+	}
 	w.EndExtensions()
 }
 
@@ -238,6 +249,11 @@ func (m *memory) Decode(r *codec.Reader) {
 	}
 	m.former = formerWrites{hlc.Timestamp(r.Uint()), r.Bool()}
 	if version >= snapshotFormat {
-		r.Extensions(nil)
+		r.Extensions(func(tag codec.Tag) bool {
+			if tag == snapshotBans {
+				m.banMarks.Decode(r)
+			}
+			return tag == snapshotBans
+		})
 	}
 }

@@ -98,6 +98,7 @@ func (r *Replica) trimLog(now Now) {
 	snapshot := codec.Marshal(r.asOf(floor, last.time))
 	r.Observer.Trimming(last.index)
 	r.Log.Trim(last.index, snapshot)
+	r.banMarks = r.banMarks.trim(last.time)
 	r.marks, r.trimmed = slices.Delete(r.marks, 0, n), trimmed{now.Elapsed, len(snapshot)}
 }
 

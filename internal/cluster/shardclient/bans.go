@@ -1,0 +1,68 @@
+package shardclient
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// ErrBanned is matched by the error of a write that some shard refused because it has a banned key.
+// If that is a failure.Unknown, other shards may have applied their parts.
+var ErrBanned = errors.New("a banned key cannot be written until its ban is lifted")
+
+// maxNamedBytes bounds the text of the keys that an error names.
+const maxNamedBytes = 4 << 10
+
+// BannedError is an ErrBanned with its keys.
+type BannedError struct {
+	// Keys lists the write's banned keys in order, up to protocol.MaxNamedBans for each shard.
+	Keys []schema.Key
+}
+
+func (e *BannedError) Error() string {
+	var names []string
+	size := 0
+	for _, key := range e.Keys {
+		if len(names) == protocol.MaxNamedBans || size > maxNamedBytes {
+			break
+		}
+		name := fmt.Sprintf("%.*s", maxNamedBytes, key)
+		names, size = append(names, name), size+len(name)
+	}
+	if len(names) < len(e.Keys) || len(names) == protocol.MaxNamedBans {
+		names = append(names, "and perhaps more")
+	}
+	return fmt.Sprintf("%v: %s", ErrBanned, strings.Join(names, ", "))
+}
+
+func (e *BannedError) Unwrap() error { return ErrBanned }
+
+// noteBanned adds the keys that one shard has refused to those of the others, and returns the error that names them all.
+func (c *Call) noteBanned(keys []schema.Key) error {
+	c.banned = append(c.banned, keys...)
+	slices.SortFunc(c.banned, schema.Key.Compare)
+	c.banned = slices.Compact(c.banned)
+	return failure.Invalid.Errorf("%w", &BannedError{c.banned})
+}
+
+// MayHaveBans reports whether some shard is known to have had a ban, or not to know. It is safe for concurrent use.
+// A gateway that holds the leases hears of a collection's first ban before that is acknowledged.
+func (m *Machine) MayHaveBans() bool {
+	return slices.ContainsFunc(m.links, func(l *link) bool { return !l.withoutBans.Load() })
+}
+
+// MayHaveBans is Machine.MayHaveBans.
+func (f *Follower) MayHaveBans() bool { return f.machine.MayHaveBans() }
+
+// noteBans takes a leader's word on whether the shard may have bans. A reply may be older than the feed, so a ban in the feed prevails.
+func (l *link) noteBans(mayHave bool) { l.withoutBans.Store(!mayHave && !l.fedBans) }
+
+func (l *link) errLoadingBans() error {
+	return failure.Unavailable.Errorf("shard %s takes no rows until its leader has read its bans from the object store; "+
+		"retry later, and see tidewater status", l.name)
+}

@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
+)
+
+// bansPerWrite ends one write of bans. Those are not staged, so a leader checks and logs each in a single step.
+const bansPerWrite = 8192
+
+// banBatch returns how many of the keys the next write of bans should take.
+func banBatch(keys []schema.Key) int { return ConditionalBatch(keys[:min(bansPerWrite, len(keys))]) }
+
+// bans returns the records that each of m's parts adds to its shard's log, or nil if there are none, and the mode of the write.
+func (m *Mutation) bans(parts []schema.Write) (records [][]ban.Record, mode protocol.BanMode) {
+	switch {
+	case m.SkipBanned:
+		return nil, protocol.SkipBanned
+	case m.Ban == nil:
+		return nil, protocol.RefuseBanned
+	}
+	for _, part := range parts {
+		records = append(records, m.Ban.Records(part.Deletes))
+	}
+	return records, protocol.DeleteBanned
+}
+
+// checkBans fails if a write that spans shards has a banned key. Without it, the shards that have none would apply
+// their parts. A ban that overtakes the write after this check is still enforced, but leaves the call's outcome unknown.
+func (c *collection) checkBans(ctx context.Context, parts []schema.Write, retry shardclient.Retry) error {
+	if !spansShards(parts) || !c.logs.MayHaveBans() {
+		return nil
+	}
+	// With the ID, a shard that applied an earlier attempt before the ban says so.
+	check := shardclient.Retry{ID: retry.ID, Expiry: retry.Expiry, Name: retry.Name}
+	check.DryRun = true
+	_, _, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.CheckBanned, Retry: check})
+	return err
+}
+
+// Ban deletes keys and bans them, whether or not they have rows. Repeating an order changes nothing,
+// even after it has been lifted. It then fails, so that a caller never takes a key for banned when it is not.
+func (g *Gateway) Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (at hlc.Timestamp, err error) {
+	for done := 0; done < len(keys); {
+		n := banBatch(keys[done:])
+		t, lifted, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[done : done+n], Ban: order}, protocol.Condition{})
+		if err == nil {
+			at, done = max(at, t), done+n-len(lifted)
+		}
+		if err == nil && len(lifted) > 0 {
+			err = failure.Invalid.Errorf("ban %v of key %.200s has been lifted; use a new ID to ban the key again", order.ID, lifted[0])
+		}
+		if err != nil && done > 0 {
+			return 0, failure.Unknown.Errorf("%d keys were banned, and then: %v", done, err)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return at, nil
+}
+
+// Lift lifts those bans of some keys that have one of the IDs. It returns each key's bans as they then stand.
+// It fails, and lifts nothing, if an ID is not that of any of the keys' bans.
+func (g *Gateway) Lift(ctx context.Context, def *catalog.Collection, keys []schema.Key, ids []ban.ID, note ban.Note) ([][]ban.Ban, error) {
+	snapshot, err := g.Bans(ctx, def.Name)
+	if err != nil {
+		return nil, err
+	}
+	found, err := snapshot.Find(ctx, keys)
+	if err != nil {
+		return nil, failure.Unavailable.Errorf("cannot read the bans: %v", err)
+	}
+	known := make(map[ban.ID]bool, len(ids))
+	for _, id := range ids {
+		known[id] = false
+	}
+	var lifts []ban.Record
+	for _, bans := range found {
+		for i, b := range bans {
+			if _, named := known[b.ID]; !named {
+				continue
+			}
+			known[b.ID] = true
+			if b.Lift == nil {
+				bans[i].Lift = &note
+				lifts = append(lifts, ban.Record{Key: b.Key, ID: b.ID, Lifted: true, Note: &note})
+			}
+		}
+	}
+	if i := slices.IndexFunc(ids, func(id ban.ID) bool { return !known[id] }); i >= 0 {
+		return nil, failure.Invalid.Errorf("none of these keys has a ban with the ID %v", ids[i])
+	}
+	return found, g.AddBans(ctx, def.ID, lifts)
+}
+
+// AddBans puts records in a collection's logs, even while it is being restored. It deletes no row.
+func (g *Gateway) AddBans(ctx context.Context, id catalog.ID, records []ban.Record) error {
+	return g.addBans(ctx, id, records, false)
+}
+
+// addBans can also delete, in the same writes, the rows of the integer keys that the records leave banned.
+func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Record, deleteIntegers bool) error {
+	c, err := g.awaitCollection(ctx, id)
+	if err != nil {
+		return err
+	}
+	shards, added := len(c.def.Load().Shards), 0
+	for some := range slices.Chunk(records, bansPerWrite) {
+		w := shardclient.Write{Parts: make([]schema.Write, shards), Bans: make([][]ban.Record, shards), BanMode: protocol.DeleteBanned}
+		for _, r := range some {
+			shard := r.Key.Shard(shards)
+			w.Bans[shard] = append(w.Bans[shard], r)
+			if !deleteIntegers || r.Lifted {
+				continue
+			}
+			if key, ok := r.Key.IntKey(); ok {
+				w.Parts[shard].Deletes = append(w.Parts[shard].Deletes, key)
+			}
+		}
+		_, _, err := c.logs.Write(ctx, w)
+		if err != nil && added > 0 {
+			return failure.Unknown.Errorf("%d bans were recorded, and then: %v", added, err)
+		}
+		if err != nil {
+			return g.explain(id, err)
+		}
+		added += len(some)
+	}
+	return nil
+}
+
+// Bans returns every ban and lift under a name that was acknowledged before the call. No collection need have the name now.
+func (g *Gateway) Bans(ctx context.Context, name string) (ban.Snapshot, error) {
+	snapshot := ban.Snapshot{Ledger: ban.NewLedger(g.Store, name)}
+	if err := schema.CheckName("collection", name); err != nil {
+		return snapshot, err
+	}
+	if err := g.refresh(ctx); err != nil {
+		return snapshot, err
+	}
+	def := g.State.Catalog().Named(name)
+	if def == nil {
+		return snapshot, nil
+	}
+	if def.Dropping() {
+		return snapshot, g.FinishDrop(ctx, def)
+	}
+	c, err := g.awaitCollection(ctx, def.ID)
+	if err != nil {
+		return snapshot, err
+	}
+	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+	for _, mirror := range at.Shards { // What a mirror has let go of is sealed, and the ledger is read later.
+		snapshot.Unsealed = append(snapshot.Unsealed, growing.Bans(mirror.Since(0))...)
+	}
+	return snapshot, g.explain(def.ID, err)
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// scanPageBytes is about how much text the keys of one page of a scan for banned rows may have.
+const scanPageBytes = 16 << 20
+
+// ImportBans adds records that were made elsewhere to those of a name. It deletes the rows of integer keys,
+// and leaves any others to DeleteBannedRows. No collection need have the name.
+func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Record) error {
+	own, err := g.Bans(ctx, name)
+	if err != nil {
+		return err
+	}
+	def := g.State.Catalog().Named(name)
+	if def == nil {
+		if err := own.Ledger.AddAndCompact(ctx, records); err != nil {
+			return err
+		}
+		// A collection that has been created meanwhile may have read the ledger already.
+		if err := g.refresh(ctx); err != nil {
+			return err
+		}
+		def = g.State.Catalog().Named(name)
+	}
+	if def == nil {
+		return nil
+	}
+	if def.Schema.Key.Type == schema.String {
+		if err := own.Ledger.Remind(ctx); err != nil {
+			return err
+		}
+	}
+	return g.addBans(ctx, def.ID, records, def.Schema.Key.Type != schema.String)
+}
+
+// CopyBans imports into a collection the bans and lifts that it lacks of those under other names.
+func (g *Gateway) CopyBans(ctx context.Context, id catalog.ID, names ...string) error {
+	c, err := g.awaitCollection(ctx, id)
+	if err != nil {
+		return err
+	}
+	var sources []ban.Source
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if name != c.name {
+			sources = append(sources, g.banSource(name))
+		}
+	}
+	_, err = ban.Copy(ctx, sources, g.banSource(c.name), func(records []ban.Record) error { return g.ImportBans(ctx, c.name, records) })
+	return err
+}
+
+func (g *Gateway) banSource(name string) ban.Source {
+	return func(ctx context.Context, visit func([]ban.Record) error) error {
+		snapshot, err := g.Bans(ctx, name)
+		if err != nil {
+			return err
+		}
+		return snapshot.Each(ctx, visit)
+	}
+}
+
+// DeleteBannedRows scans a collection's keys, and deletes the rows that imported bans cover. It returns how many there were.
+// Unless always is set, it does nothing if no ban has been imported since the last scan.
+func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool) (deleted int, err error) {
+	owed, clearReminders, err := ban.NewLedger(g.Store, name).Reminded(ctx)
+	if err != nil || !owed && !always {
+		return 0, err
+	}
+	set, err := g.banSource(name).Load(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if def := g.State.Catalog().Named(name); def != nil && def.Schema.Key.Type == schema.String {
+		deleted, err = g.scanForBanned(ctx, def, ban.Union{set})
+	}
+	if err != nil {
+		return deleted, err
+	}
+	return deleted, clearReminders()
+}
+
+func (g *Gateway) scanForBanned(ctx context.Context, def *catalog.Collection, bans ban.Union) (deleted int, err error) {
+	c, err := g.collection(ctx, def.ID)
+	if err != nil {
+		return 0, err
+	}
+	request := read.Request{Mode: read.Scan, Limit: min(read.MaxLimit, scanPageBytes/max(def.Schema.Key.MaxLength, 1))}
+	for {
+		answer, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{request}})
+		if err != nil {
+			return deleted, err
+		}
+		hits := answer.Results[0].Hits
+		var keys []schema.Key
+		for _, hit := range hits {
+			if bans.Banned(hit.Key) {
+				keys = append(keys, hit.Key)
+			}
+		}
+		for len(keys) > 0 {
+			// The shard spares a key whose ban has been lifted since the scan began.
+			n := banBatch(keys)
+			parts := split(Mutation{Deletes: keys[:n]}, len(def.Shards))
+			_, spared, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
+			if err != nil {
+				return deleted, g.explain(def.ID, err)
+			}
+			deleted, keys = deleted+n-len(spared), keys[n:]
+		}
+		if len(hits) < request.Limit {
+			return deleted, nil
+		}
+		request.Filter = (*filter.Expr)(nil).After(&def.Schema, hits[len(hits)-1].Key)
+	}
+}
