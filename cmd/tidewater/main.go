@@ -21,6 +21,7 @@ func main() {
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
 	root.AddCommand(statusCommand(), drainCommand(), forceCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand())
+	root.AddCommand(banCommand(), unbanCommand(), bansCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

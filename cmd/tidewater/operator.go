@@ -62,14 +62,21 @@ func operate(cmd *cobra.Command, run func(node admin.Client, args []string) erro
 	}
 }
 
-// transfer is operate, for a command whose first argument is a collection.
-func transfer(cmd *cobra.Command, run func(job backup.Job, place string) error) {
-	cmd.Args = cobra.ExactArgs(2)
+// atGateway is operate, for a command that needs a gateway.
+func atGateway(cmd *cobra.Command, run func(gateway admin.Client, args []string) error) {
 	operate(cmd, func(node admin.Client, args []string) error {
 		_, gateway, err := node.Find(cmd.Context(), "live gateway", func(m meta.Member) bool { return m.Serves(meta.GatewayRole) })
 		if err != nil {
 			return err
 		}
+		return run(gateway, args)
+	})
+}
+
+// transfer is atGateway, for a command whose first argument is a collection.
+func transfer(cmd *cobra.Command, run func(job backup.Job, place string) error) {
+	cmd.Args = cobra.ExactArgs(2)
+	atGateway(cmd, func(gateway admin.Client, args []string) error {
 		var shown time.Time
 		return run(backup.Job{Gateway: gateway, Collection: args[0], Progress: func(rows int64, share float64) {
 			if time.Since(shown) >= time.Second {

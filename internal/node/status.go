@@ -48,7 +48,7 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 		caller, _ := n.guard.Identify(auth.TokenOf(r))
 		conn.SetCaller(caller)
 		conn.Authenticated()
-		mux.ServeHTTP(w, r)
+		mux.ServeHTTP(w, r.WithContext(auth.WithCaller(r.Context(), auth.DescribeCaller(caller, r.RemoteAddr))))
 	})))
 	if n.loopbackOnly() {
 		handler = auth.RequireLoopbackHost(handler)

@@ -91,6 +91,9 @@ func (s *Server) Handler() http.Handler {
 	route("writes", s.Gateway != nil, decoded(s.writes))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
+	for name, serve := range s.banRoutes() {
+		route(name, s.Gateway != nil, serve)
+	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)
 	})

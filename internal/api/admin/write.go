@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -78,6 +79,7 @@ type writeRequest struct {
 	Rows       []byte // if there are any
 	Deletes    []byte // if there are any
 	Restore    bool
+	SkipBanned bool
 	Retry      shardclient.Retry
 	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
 	Began *clockReading
@@ -98,7 +100,13 @@ const (
 // restored, the write counts as the restore's own. Any other fails if it is held
 // up and one of its keys is deleted meanwhile, and some of its rows may then have applied.
 func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) error {
-	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)})
+	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)}, new([]schema.Key))
+}
+
+// WriteUnbanned is Write, except that it leaves out the rows whose keys are banned, and returns the key of each.
+func (c Client) WriteUnbanned(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
+	err = c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), SkipBanned: true, Rows: codec.Marshal(rows)}, &banned)
+	return banned, err
 }
 
 // Delete removes the rows that a restore wrote under some keys. It spares any that a client has written since.
@@ -106,7 +114,7 @@ func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []sche
 	for batch := range slices.Chunk(keys, keysPerDelete) {
 		var encoded codec.Writer
 		schema.EncodeKeys(&encoded, batch)
-		err := c.write(ctx, writeRequest{Collection: def.ID, Deletes: encoded.Buf})
+		err := c.write(ctx, writeRequest{Collection: def.ID, Deletes: encoded.Buf}, nil)
 		if err != nil {
 			return err
 		}
@@ -115,29 +123,23 @@ func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []sche
 }
 
 // write gives all its attempts one ID, so that none can apply after another and undo a delete.
-func (c Client) write(ctx context.Context, request writeRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
+func (c Client) write(ctx context.Context, request writeRequest, skipped *[]schema.Key) error {
 	began := time.Now()
 	request.Retry = shardclient.Retry{Expiry: hlc.At(began.Add(writePatience))}
 	rand.Read(request.Retry.ID[:])
-	for {
-		var err error
+	return persist(ctx, func(ctx context.Context) (err error) {
 		if request.Rows != nil && !request.Restore {
 			request.Began, err = c.readingAt(ctx, began)
 		}
 		if err == nil {
-			err = c.call(ctx, "write", request, nil, nil)
+			err = c.call(ctx, "write", request, skipped, nil)
 		}
-		passing := []failure.Code{failure.Overloaded, failure.Unavailable, failure.Unknown}
-		if !slices.Contains(passing, failure.CodeOf(err)) || wait.Sleep(ctx, pause) != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
-func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
-	m, def := gateway.Mutation{Restore: r.Restore}, s.State.Catalog().Get(r.Collection)
+func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
+	m, def := gateway.Mutation{Restore: r.Restore, SkipBanned: r.SkipBanned}, s.State.Catalog().Get(r.Collection)
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
 	}
@@ -154,8 +156,11 @@ func (s *Server) write(ctx context.Context, r writeRequest, _ reply) error {
 	}
 	write := func(retry shardclient.Retry) error {
 		m.Retry = retry
-		_, err := s.Gateway.Write(ctx, def.ID, m)
-		return err
+		_, banned, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{})
+		if err != nil || len(banned) == 0 {
+			return err
+		}
+		return out.answer(banned)
 	}
 	if r.Restore {
 		// No client can write until every batch has applied, and from then on its ID stops a late copy.

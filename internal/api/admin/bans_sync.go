@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// recordsPerChunk keeps a request far below maxRequest, even if every record has a note of its own.
+const recordsPerChunk = 16384
+
+func encodeRecords(records []ban.Record) []byte {
+	var w codec.Writer
+	ban.Encode(&w, records)
+	return w.Buf
+}
+
+func decodeRecords(data []byte) ([]ban.Record, error) {
+	r := codec.NewReader(data)
+	records := ban.Decode(r)
+	if err := r.Finish(); err != nil {
+		return nil, failure.Invalid.Errorf("these are not bans: %w", err)
+	}
+	return records, nil
+}
+
+// BanNames returns the names that may have bans in the cluster, in order. Some may be those of dropped collections.
+func (c Client) BanNames(ctx context.Context) (names []string, err error) {
+	err = c.call(ctx, "ban-names", struct{}{}, &names, nil)
+	return names, err
+}
+
+func (s *Server) banNames(ctx context.Context, _ struct{}, out reply) error {
+	live, err := s.Gateway.List(ctx) // First, since a collection stores its bans before it leaves the catalog.
+	if err != nil {
+		return err
+	}
+	names, err := ban.Names(ctx, s.Store)
+	if err != nil {
+		return err
+	}
+	for _, def := range live {
+		names = append(names, def.Name)
+	}
+	slices.Sort(names)
+	return out.answer(slices.Compact(names))
+}
+
+// BansOf returns the bans and lifts that the cluster has under a name.
+func (c Client) BansOf(name string) ban.Source {
+	return func(ctx context.Context, visit func([]ban.Record) error) error {
+		return c.call(ctx, "export-bans", name, nil, func(next chunk) error {
+			records, err := decodeRecords(next.Data)
+			if err != nil {
+				return err
+			}
+			return visit(records)
+		})
+	}
+}
+
+func (s *Server) exportBans(ctx context.Context, name string, out reply) error {
+	snapshot, err := s.Gateway.Bans(ctx, name)
+	if err != nil {
+		return err
+	}
+	return snapshot.Each(ctx, func(records []ban.Record) error {
+		for some := range slices.Chunk(records, recordsPerChunk) {
+			if err := out.data(encodeRecords(some), 0); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// SaveBans gives a place the records that it lacks of those that the cluster has under a name, and returns how many there were.
+func (c Client) SaveBans(ctx context.Context, name string, place blob.Store) (int, error) {
+	saved := ban.NewLedger(place, name)
+	return ban.Copy(ctx, []ban.Source{c.BansOf(name)}, saved.Source(), func(records []ban.Record) error { return saved.AddAndCompact(ctx, records) })
+}
+
+// LoadBans gives a collection that has no rows yet the records under some names, from both a place and the cluster.
+func (c Client) LoadBans(ctx context.Context, def *catalog.Collection, place blob.Store, names ...string) error {
+	var sources []ban.Source
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		sources = append(sources, ban.NewLedger(place, name).Source())
+		if name != def.Name {
+			sources = append(sources, c.BansOf(name))
+		}
+	}
+	_, err := c.copyBans(ctx, importRequest{Collection: def.Name, Empty: def.ID}, sources)
+	return err
+}
+
+// ImportBans gives the cluster, under a name, the records that it lacks of some sources. It deletes the rows
+// that they ban, and any that an interrupted import has left. It returns how many records there were.
+func (c Client) ImportBans(ctx context.Context, name string, sources ...ban.Source) (int, error) {
+	copied, err := c.copyBans(ctx, importRequest{Collection: name}, sources)
+	if err != nil {
+		return copied, err
+	}
+	return copied, c.call(ctx, "delete-banned", deleteBannedRequest{name, copied > 0}, nil, nil)
+}
+
+type importRequest struct {
+	Collection string
+	Empty      catalog.ID // unless zero, the ID of the collection, which has no row to delete
+	Records    []byte
+}
+
+func (c Client) copyBans(ctx context.Context, request importRequest, sources []ban.Source) (int, error) {
+	return ban.Copy(ctx, sources, c.BansOf(request.Collection), func(records []ban.Record) error {
+		for some := range slices.Chunk(records, recordsPerChunk) {
+			request.Records = encodeRecords(some)
+			err := persist(ctx, func(ctx context.Context) error { return c.call(ctx, "import-bans", request, nil, nil) })
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Server) importBans(ctx context.Context, r importRequest, _ reply) error {
+	records, err := decodeRecords(r.Records)
+	if err != nil {
+		return err
+	}
+	if r.Empty != 0 {
+		return s.Gateway.AddBans(ctx, r.Empty, records)
+	}
+	return s.Gateway.ImportBans(ctx, r.Collection, records)
+}
+
+type deleteBannedRequest struct {
+	Collection string
+	Always     bool
+}
+
+func (s *Server) deleteBanned(ctx context.Context, r deleteBannedRequest, _ reply) error {
+	if err := schema.CheckName("collection", r.Collection); err != nil {
+		return err
+	}
+	deleted, err := s.Gateway.DeleteBannedRows(ctx, r.Collection, r.Always)
+	if deleted > 0 {
+		s.Log.Info("deleted the rows of imported bans", "collection", r.Collection, "rows", deleted)
+	}
+	return err
+}
