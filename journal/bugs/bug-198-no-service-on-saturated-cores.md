@@ -28,7 +28,7 @@ Of about 28,500 probes sent during that minute, none failed in one run and one f
 The calls are slow because of a feedback loop in sealing.
 
 1. While two gateways are down, the deletes sent to them have unknown outcomes, and the clients do not repeat them. So the collection grows from 4,000 rows to over 55,000, in 700 or more regions, and the cores are saturated.
-2. The planner [polls the shards](../../internal/role/coordinator/planner/cut.go) for their backlogs, and begins one cut for each poll. A cut holds at most `sealBytes`, which the suite's policy of `200,150ms` makes 59 kB.
+2. The planner [polls the shards](../../internal/role/coordinator/planner/seal.go) for their backlogs, and begins one cut for each poll. A cut holds at most `sealBytes`, which the suite's policy of `200,150ms` makes 59 kB.
 3. On saturated cores a poll takes 200 to 300 ms instead of 25 ms, and the planner spends most of its time waiting for one. Three or four cuts a second are fewer than the clients fill.
 4. The backlog grows. For each view the gateways route the unsealed rows again, and the query nodes look up the unsealed keys again ([bug 157](bug-157-first-count-after-a-bulk-delete.md)). That leaves less processor time for the polls.
 

@@ -36,19 +36,30 @@ type Actions struct {
 	Miscounts int
 }
 
-// shunTime is how long a node that failed or was slow is asked only as a last
+// ejectionTime is how long a node that failed or was slow is asked only as a last
 // resort. By then etcd has noticed, if it is dead.
-const shunTime = 5 * time.Second
+const ejectionTime = 5 * time.Second
 
-// timeoutPatiences leaves a slow attempt running while three more nodes are tried.
-const timeoutPatiences = 10
+// timeoutInHedgeDelays leaves a slow attempt running while three more nodes are tried.
+const timeoutInHedgeDelays = 10
 
-type calls struct {
+// dispatcher keeps track of the calls in progress, and hedges those that several nodes could serve.
+type dispatcher struct {
+	*env
+	succeeded func(transport.Addr, transport.Kind) // is told which node won each hedged call
+
 	last    CallID
 	open    map[CallID]openCall
-	errands []*errand
-	shunned map[transport.Addr]shunning
+	hedged  []*hedgedCall
+	ejected map[transport.Addr]ejection
 	actions Actions // for the next Step to return
+}
+
+// takeActions returns the calls that have been started or cancelled since it last ran.
+func (d *dispatcher) takeActions() Actions {
+	actions := d.actions
+	d.actions = Actions{}
+	return actions
 }
 
 type openCall struct {
@@ -58,83 +69,73 @@ type openCall struct {
 	done  func(reply any, err error)
 }
 
-// Done brings a call's result: its error, or the reply that package protocol
-// lists for its kind, by value.
-func (p *Planner) Done(now time.Time, id CallID, reply any, err error) {
-	if call, ok := p.calls.open[id]; ok {
-		delete(p.calls.open, id)
-		p.now = now
-		call.done(reply, err)
-	}
-}
-
-func (p *Planner) call(c Call, done func(reply any, err error)) CallID {
-	p.calls.last++
-	c.ID = p.calls.last
-	p.calls.open[c.ID] = openCall{c.To, c.Kind, p.now, done}
-	p.calls.actions.Start = append(p.calls.actions.Start, c)
+func (d *dispatcher) call(c Call, done func(reply any, err error)) CallID {
+	d.last++
+	c.ID = d.last
+	d.open[c.ID] = openCall{c.To, c.Kind, d.now, done}
+	d.actions.Start = append(d.actions.Start, c)
 	return c.ID
 }
 
-func (p *Planner) cancel(id CallID) {
-	if _, ok := p.calls.open[id]; ok {
-		delete(p.calls.open, id)
-		p.calls.actions.Cancel = append(p.calls.actions.Cancel, id)
+func (d *dispatcher) cancel(id CallID) {
+	if _, ok := d.open[id]; ok {
+		delete(d.open, id)
+		d.actions.Cancel = append(d.actions.Cancel, id)
 	}
 }
 
-// errand is a request that any of several nodes can serve. It goes to the next
+// hedgedCall is a request that any of several nodes can serve. It goes to the next
 // node when one fails or is slow, without giving up on the slow one, and ends at
 // the first success, or when every node has failed.
-type errand struct {
-	nodes    []transport.Addr // not yet asked, best first
-	kind     transport.Kind
-	request  func() any // makes each attempt's, with file names of its own
-	patience time.Duration
-	done     func(request, reply any, err error)
-	// standIns, unless nil, returns the nodes that could take over while the errand holds up the seals, and otherwise none.
-	standIns func() []transport.Addr
+type hedgedCall struct {
+	nodes      []transport.Addr // not yet asked, best first
+	kind       transport.Kind
+	request    func() any // makes each attempt's, with file names of its own
+	hedgeDelay time.Duration
+	done       func(request, reply any, err error)
+	// backups, unless nil, returns the nodes that could take over while the hedged call holds up the seals, and otherwise none.
+	backups func() []transport.Addr
 
 	attempts     []CallID // unanswered, oldest first
 	next         time.Time
 	failed       []transport.Addr
-	refusedUntil time.Time // a stand-in was too busy, and none is asked before then
+	refusedUntil time.Time // a backup was too busy, and none is asked before then
 	straggled    bool      // it has been hedged early
 }
 
-func (p *Planner) send(e *errand) {
-	e.nodes = p.byFavour(e.nodes)
-	p.calls.errands = append(p.calls.errands, e)
-	p.attempt(e)
+func (d *dispatcher) send(e *hedgedCall) {
+	e.nodes = d.ejectedLast(e.nodes)
+	d.hedged = append(d.hedged, e)
+	d.attempt(e)
 }
 
-// byFavour returns the nodes in their order, but with the shunned ones last.
-func (p *Planner) byFavour(nodes []transport.Addr) []transport.Addr {
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b transport.Addr) int { return cmp.Compare(p.disfavour(a), p.disfavour(b)) })
+// ejectedLast returns the nodes in their order, but with the ejected ones last.
+func (d *dispatcher) ejectedLast(nodes []transport.Addr) []transport.Addr {
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b transport.Addr) int { return cmp.Compare(d.penalty(a), d.penalty(b)) })
 }
 
 // attempt asks the next node.
-func (p *Planner) attempt(e *errand) {
-	p.attemptOn(e, e.nodes[0], false)
+func (d *dispatcher) attempt(e *hedgedCall) {
+	d.attemptOn(e, e.nodes[0], false)
 	// Each further node waits longer, in case it is the work that is slow.
-	e.next = p.now.Add(e.patience << (len(e.attempts) - 1))
+	e.next = d.now.Add(e.hedgeDelay << (len(e.attempts) - 1))
 }
 
-// attemptOn asks one node. If the attempt is early, its failure leaves the errand as it was.
-func (p *Planner) attemptOn(e *errand, node transport.Addr, early bool) {
+// attemptOn asks one node. If the attempt is early, its failure leaves the hedged call as it was.
+func (d *dispatcher) attemptOn(e *hedgedCall, node transport.Addr, early bool) {
 	request, untried := e.request(), slices.Contains(e.nodes, node)
 	var id CallID
-	id = p.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutPatiences * e.patience}, func(reply any, err error) {
+	id = d.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutInHedgeDelays * e.hedgeDelay}, func(reply any, err error) {
 		overtaken := slices.Index(e.attempts, id)
 		e.attempts = slices.Delete(e.attempts, overtaken, overtaken+1)
 		switch {
 		case err == nil:
-			p.noteWinner(e, node, overtaken)
+			d.noteWinner(e, node, overtaken)
 		case !errors.Is(err, failure.Overloaded):
-			p.shun(node, shunTime)
+			d.eject(node, ejectionTime)
 			e.failed = append(e.failed, node)
 		default:
-			e.refusedUntil = p.now.Add(retryPause)
+			e.refusedUntil = d.now.Add(retryPause)
 			if early && untried {
 				e.nodes = append(e.nodes, node)
 			}
@@ -142,9 +143,9 @@ func (p *Planner) attemptOn(e *errand, node transport.Addr, early bool) {
 		switch {
 		case err != nil && early && len(e.attempts) > 0:
 		case err != nil && len(e.nodes) > 0:
-			p.attempt(e)
+			d.attempt(e)
 		case err == nil || len(e.attempts) == 0:
-			p.abandon(e)
+			d.abandon(e)
 			e.done(request, reply, err)
 		}
 	})
@@ -152,34 +153,32 @@ func (p *Planner) attemptOn(e *errand, node transport.Addr, early bool) {
 	e.attempts, e.straggled = append(e.attempts, id), e.straggled || early
 }
 
-// noteWinner learns from a success, which overtook so many of the errand's attempts.
-func (p *Planner) noteWinner(e *errand, node transport.Addr, overtaken int) {
-	if n := p.indexers.known[node]; n != nil && (e.kind == protocol.KindSealJob || e.kind == protocol.KindCompactJob) {
-		n.seasoned = true
-	}
+// noteWinner learns from a success, which overtook so many of the hedged call's attempts.
+func (d *dispatcher) noteWinner(e *hedgedCall, node transport.Addr, overtaken int) {
+	d.succeeded(node, e.kind)
 	for _, slow := range e.attempts[:overtaken] {
-		p.shunOvertaken(p.calls.open[slow])
+		d.ejectOvertaken(d.open[slow])
 	}
 	// A straggler may win by its head start every time. The next seal tries another node first.
 	if e.straggled && overtaken == 0 && len(e.attempts) > 0 && e.kind != protocol.KindCompactJob {
-		p.shun(node, shunTime)
+		d.eject(node, ejectionTime)
 	}
 }
 
-// abandon ends an errand without calling done.
-func (p *Planner) abandon(e *errand) {
+// abandon ends a hedged call without calling done.
+func (d *dispatcher) abandon(e *hedgedCall) {
 	for _, id := range e.attempts {
-		p.cancel(id)
+		d.cancel(id)
 	}
-	p.calls.errands = slices.DeleteFunc(p.calls.errands, func(other *errand) bool { return other == e })
+	d.hedged = slices.DeleteFunc(d.hedged, func(other *hedgedCall) bool { return other == e })
 }
 
-// hedge takes each errand that has run out of patience to another node.
-func (p *Planner) hedge() {
-	for _, e := range p.calls.errands {
-		for len(e.nodes) > 0 && p.due(e.next) {
-			p.attempt(e)
+// hedge takes each hedged call that has outlasted its delay to another node.
+func (d *dispatcher) hedge() {
+	for _, e := range d.hedged {
+		for len(e.nodes) > 0 && d.reachedOrWake(e.next) {
+			d.attempt(e)
 		}
-		p.hedgeStraggler(e)
+		d.hedgeStraggler(e)
 	}
 }

@@ -23,9 +23,15 @@ const (
 	maxUnwanted = 4096
 )
 
-// collecting is the state of the deletion of files. It works in rounds, each of which
+// collector deletes the files that no view in use names. It works in rounds, each of which
 // acts on what an earlier round saw, at least grace ago.
-type collecting struct {
+type collector struct {
+	*env
+	calls   *dispatcher
+	ingest  *ingest
+	damage  *damageReports
+	workers *workerPool
+
 	seen     []sighting  // from the rounds of the last grace, oldest first
 	kept     view.Number // the oldest view in use at the round before those
 	orphaned view.Number // a view that left orphans, which its successor will condemn
@@ -45,97 +51,90 @@ type sighting struct {
 	at     time.Time
 }
 
-// mustCondemn reports whether a view is needed just to condemn orphans, such as
+// hasEdit reports whether a view is needed just to condemn orphans, such as
 // those of a coordinator that died, in a collection that has since been idle.
-func (p *Planner) mustCondemn() bool {
-	return p.view.Number > 0 && p.collecting.orphaned == p.view.Number
+func (gc *collector) hasEdit() bool {
+	return gc.view.Number > 0 && gc.orphaned == gc.view.Number
 }
 
-// discardInputs deletes what a cut was made from, once its view is published. It does so only in a
-// bulk load and the compactions that follow it, when ten seconds of such files are gigabytes.
-func (p *Planner) discardInputs(c *cut) {
-	p.noteUnwanted(c.attempted)
-	if !c.full && !p.rushing() {
-		return
-	}
-	files := slices.Clone(c.seals)
-	for _, done := range c.commits {
-		files = append(files, done.remnant.File)
-	}
-	p.call(Call{Request: Discard{files}, Timeout: storeTimeout}, func(any, error) {})
+// The collector's edit is empty: any new view raises the cutoff, which makes the orphans obsolete.
+
+func (gc *collector) applyEdit(*view.View) bool                { return false }
+func (gc *collector) editPublished()                           {}
+func (gc *collector) editWithdrawn(error)                      {}
+func (gc *collector) oldestWork(limit view.Number) view.Number { return limit }
+
+// discard deletes files that no view ever names, without waiting for a round of collection.
+func (gc *collector) discard(files []string) {
+	gc.calls.call(Call{Request: Discard{files}, Timeout: storeTimeout}, func(any, error) {})
 }
 
-// discardSeals deletes the seal files of a cut that has no more use for them, after a failure. The store
-// may be too full to take the view that would condemn them, and no view ever names such a file.
-func (p *Planner) discardSeals(c *cut) {
-	if len(c.attempted) > 0 {
-		p.noteUnwanted(c.attempted)
-		p.call(Call{Request: Discard{c.attempted}, Timeout: storeTimeout}, func(any, error) {})
-		c.attempted = nil
-	}
-}
-
-// discardJobs is discardSeals for the files of index jobs that have failed, or whose results will not be used.
-func (p *Planner) discardJobs(prefixes []string) {
+// discardJobs deletes the files of index jobs that have failed, or whose results will not be used.
+func (gc *collector) discardJobs(prefixes []string) {
 	if len(prefixes) > 0 {
-		p.noteUnwanted(prefixes)
-		p.call(Call{Request: DiscardJobs{p.collection.ID, p.view.Number, prefixes}, Timeout: storeTimeout}, func(any, error) {})
+		gc.noteUnwanted(prefixes)
+		gc.calls.call(Call{Request: DiscardJobs{gc.collection.ID, gc.view.Number, prefixes}, Timeout: storeTimeout}, func(any, error) {})
 	}
 }
 
-func (p *Planner) noteUnwanted(prefixes []string) {
-	all := append(p.collecting.unwanted, prefixes...)
-	p.collecting.unwanted = all[max(0, len(all)-maxUnwanted):]
+func (gc *collector) noteUnwanted(prefixes []string) {
+	all := append(gc.unwanted, prefixes...)
+	gc.unwanted = all[max(0, len(all)-maxUnwanted):]
 }
 
 // discardUnwanted deletes the unwanted files again and again, while seals or views fail. Cancelling an attempt does not
 // stop a put that is under way, so its file may appear after the first deletion, and take the room that the next view needs.
-func (p *Planner) discardUnwanted() {
-	s := &p.collecting
-	if p.sealing.writeFailures == 0 || len(s.unwanted) == 0 || s.discarding || !p.due(s.nextDiscard) {
+func (gc *collector) discardUnwanted() {
+	if gc.ingest.writeFailures == 0 || len(gc.unwanted) == 0 || gc.discarding || !gc.reachedOrWake(gc.nextDiscard) {
 		return
 	}
-	s.discarding = true
-	p.call(Call{Request: DiscardJobs{p.collection.ID, p.view.Number, slices.Clone(s.unwanted)}, Timeout: storeTimeout}, func(any, error) {
-		s.discarding, s.nextDiscard = false, p.now.Add(discardEvery)
+	gc.discarding = true
+	gc.calls.call(Call{Request: DiscardJobs{gc.collection.ID, gc.view.Number, slices.Clone(gc.unwanted)}, Timeout: storeTimeout}, func(any, error) {
+		gc.discarding, gc.nextDiscard = false, gc.now.Add(discardEvery)
 	})
 }
 
-func (p *Planner) collect() {
-	s := &p.collecting
-	oldest, wait := max(p.oldestWork(p.view.Oldest+1), 1)-1, grace
+// collect runs a round when one is due. No unfinished work began under a view before oldestWork.
+func (gc *collector) collect(oldestWork view.Number) {
+	oldest, wait := max(oldestWork, 1)-1, grace
 	// No work reads the view before a revert, and that view would condemn the files that were brought back.
-	oldest = max(oldest, p.view.Reverted)
-	if s.kept >= oldest {
+	oldest = max(oldest, gc.view.Reverted)
+	if gc.kept >= oldest {
 		wait = sweepEvery
-	} else if p.rushing() {
+	} else if gc.workers.rushing() {
 		wait = grace / rushedRounds
 	}
-	if s.running || oldest == 0 || !p.due(s.last.Add(wait)) {
+	if gc.running || oldest == 0 || !gc.reachedOrWake(gc.last.Add(wait)) {
 		return
 	}
-	for len(s.seen) > 0 && p.now.Sub(s.seen[0].at) >= grace {
-		s.kept, s.seen = s.seen[0].oldest, s.seen[1:]
+	for len(gc.seen) > 0 && gc.now.Sub(gc.seen[0].at) >= grace {
+		gc.kept, gc.seen = gc.seen[0].oldest, gc.seen[1:]
 	}
-	s.seen, s.last = append(s.seen, sighting{oldest, p.now}), p.now
-	if p.due(s.last.Add(grace)); s.kept == 0 {
+	gc.seen, gc.last = append(gc.seen, sighting{oldest, gc.now}), gc.now
+	gc.wakeAt(gc.last.Add(grace))
+	if gc.kept == 0 {
 		return
 	}
-	s.running = true
-	work := Collect{Collection: p.collection.ID, Keep: s.kept, Now: p.now, Holds: &s.holds, Idle: s.kept == p.view.Number && p.oldestWork(s.kept+1) > s.kept}
+	gc.running = true
+	work := Collect{Collection: gc.collection.ID, Keep: gc.kept, Now: gc.now, Holds: &gc.holds, Idle: gc.kept == gc.view.Number && gc.oldestWork(gc.kept+1) > gc.kept}
 	work.Missing = new([]string)
-	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+	gc.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		// Nobody reads a file that the query nodes have loaded, so its loss would otherwise show only when they restart.
-		p.noteDamage(*work.Missing)
-		if s.running = false; errors.Is(err, ErrOrphans) {
-			s.orphaned = work.Keep
+		gc.damage.report(*work.Missing)
+		gc.running = false
+		if errors.Is(err, ErrOrphans) {
+			gc.orphaned = work.Keep
 			return
 		}
 		if err != nil {
-			s.kept = 0 // so that the next round comes soon
+			gc.kept = 0 // so that the next round comes soon
 		}
 		if err != nil && !errors.Is(err, ErrHeld) {
-			p.log.Warn("cannot delete old files", "error", err)
+			gc.log.Warn("cannot delete old files", "error", err)
 		}
 	})
 }
+
+// noteOrphans asks for a view that condemns the files of work that has failed. Otherwise,
+// while nothing succeeds, each attempt would leave the store fuller than the last.
+func (gc *collector) noteOrphans() { gc.orphaned = gc.view.Number }

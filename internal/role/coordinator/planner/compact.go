@@ -10,7 +10,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster/placement"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -41,15 +40,26 @@ const (
 	scanEvery = 250 * time.Millisecond
 )
 
-// compactions is the state of the rewriting of regions.
-type compactions struct {
+// compactor rewrites regions. It hands each finished compaction to the sealer, which commits it.
+type compactor struct {
+	*env
+	calls   *dispatcher
+	ingest  *ingest
+	stats   *regionStats
+	damage  *damageReports
+	nodes   *queryNodes
+	workers *workerPool
+	placer  *placer
+	gc      *collector
+
 	all       []*compaction
 	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore time.Time
 	backoff   backoff
 	credit    float64                // bytes that may be rewritten early; see earnCredit
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
-	placing   placing
+	// frontiersAhead is oldest first. See oldFrontier.
+	frontiersAhead []frontierSeen
 	// closed has the base files of the regions that have lately stopped taking rows, being
 	// damaged or overgrown, and the frontier of the proposed view in which each did.
 	closed map[string]hlc.Timestamp
@@ -58,10 +68,10 @@ type compactions struct {
 // compaction goes from its job, to the loading of its outputs, to a seal job
 // that finds places for its remnant, to a view. Seals carry on meanwhile.
 type compaction struct {
-	born  view.Number
-	at    hlc.Timestamp // the frontier of the view that it works from
-	input view.Region
-	live  int // the input's rows then, as an owner counted them, or -1
+	createdIn view.Number
+	at        hlc.Timestamp // the frontier of the view that it works from
+	input     view.Region
+	live      int // the input's rows then, as an owner counted them, or -1
 	// untraced has the files to whose centroids it traces none of its own, and tracesNone says that those are all.
 	untraced   []string
 	tracesNone bool
@@ -74,135 +84,155 @@ type compaction struct {
 	loaded   []transport.Addr
 	since    time.Time // when each output had a loaded copy
 	ready    bool
-	cut      *cut // that commits it
+	interval *interval // that commits it
 }
 
-func (s *compactions) inputs() map[view.RegionID]bool {
+func (c *compactor) inputs() map[view.RegionID]bool {
 	busy := map[view.RegionID]bool{}
-	for _, c := range s.all {
-		busy[c.input.ID] = true
+	for _, task := range c.all {
+		busy[task.input.ID] = true
 	}
 	return busy
 }
 
-func (p *Planner) forgetCompactions(of *cut) {
-	p.compactions.all = slices.DeleteFunc(p.compactions.all, func(c *compaction) bool { return c.cut == of })
+// want asks that no region's base be older than t.
+func (c *compactor) want(t hlc.Timestamp) { c.wanted = max(c.wanted, t) }
+
+// forgetFutureWant drops the part of a request that lies beyond the frontier.
+func (c *compactor) forgetFutureWant() { c.wanted = min(c.wanted, c.view.Frontier) }
+
+// oldestSnapshot returns the earliest frontier that a compaction in progress works from, or limit if that is lower.
+func (c *compactor) oldestSnapshot(limit hlc.Timestamp) hlc.Timestamp {
+	for _, task := range c.all {
+		limit = min(limit, task.at)
+	}
+	return limit
 }
 
-// compact moves compactions along, and starts the most urgent if there is room.
-func (p *Planner) compact() {
-	s := &p.compactions
-	running := 0
-	awaited := func(owner transport.Addr) bool { return !p.passedOver(owner) }
-	for _, c := range s.all {
-		if !c.finished {
-			running++
-		} else if !c.ready && !c.since.IsZero() && (!slices.ContainsFunc(c.loading, awaited) || p.due(c.since.Add(secondLoadWait))) {
-			c.ready, p.sealing.nextPoll = true, p.now
-			s.backoff.reset()
+// promoteLoaded makes the compactions whose outputs are loaded ready to commit, and reports whether there were any.
+func (c *compactor) promoteLoaded() (promoted bool) {
+	awaited := func(owner transport.Addr) bool { return !c.nodes.passedOver(owner) }
+	for _, task := range c.all {
+		if task.ready || task.since.IsZero() {
+			continue
+		}
+		if !slices.ContainsFunc(task.loading, awaited) || c.reachedOrWake(task.since.Add(secondLoadWait)) {
+			task.ready, promoted = true, true
+			c.backoff.reset()
 		}
 	}
-	room := min(p.compactionSlots()-running, (1+waitingPerJob)*jobsPerIndexer*len(p.crew())-len(s.all))
-	if s.backoff.failing() {
+	return promoted
+}
+
+// running counts the compactions whose jobs have not finished.
+func (c *compactor) running() (n int) {
+	for _, task := range c.all {
+		if !task.finished {
+			n++
+		}
+	}
+	return n
+}
+
+// compact starts the most urgent compactions, if there is room.
+func (c *compactor) compact() {
+	running := c.running()
+	room := min(c.workers.compactionSlots()-running, (1+waitingPerJob)*jobsPerIndexer*len(c.workers.active())-len(c.all))
+	if c.backoff.failing() {
 		room = min(room, 1-running)
 	}
-	if room <= 0 || p.cannotWrite() || len(p.healthy()) == 0 || !p.due(s.notBefore) {
+	if room <= 0 || c.ingest.cannotWrite() || len(c.nodes.healthy()) == 0 || !c.reachedOrWake(c.notBefore) {
 		return
 	}
-	if p.steady() {
-		s.notBefore = p.now.Add(scanEvery)
+	if c.workers.steady() {
+		c.notBefore = c.now.Add(scanEvery)
 	}
-	due, urgency := p.dueRegions()
+	due, urgency := c.dueRegions()
 	// A node that is being searched rations its loading of wide rows. If outputs came faster
 	// than that it would never have a view whole, and old regions would pile up everywhere.
-	if vector.Breadth(p.collection.Schema.Dim) > 1 && p.searched() {
-		due = slices.DeleteFunc(due, s.swamps)
+	if vector.Breadth(c.collection.Schema.Dim) > 1 && c.nodes.searched() {
+		due = slices.DeleteFunc(due, c.swamps)
 	}
-	room = min(room, p.pace(urgency)-running)
-	for i := 0; i < len(due) && room > 0 && p.hasMemoryFor(due[i]); i++ {
-		if !p.hasRoom(p.compactionBytes(due[i])) && !p.freesRoom(due[i]) {
-			p.due(p.now.Add(roomCheckEvery))
-		} else if !p.awaitsLender(due[i]) {
-			p.beginCompaction(due[i])
+	room = min(room, c.pace(urgency)-running)
+	for i := 0; i < len(due) && room > 0 && c.hasMemoryFor(due[i]); i++ {
+		if !c.hasRoom(c.compactionBytes(due[i])) && !c.freesRoom(due[i]) {
+			c.wakeAt(c.now.Add(roomCheckEvery))
+		} else if !c.awaitsLender(due[i]) {
+			c.begin(due[i])
 			room--
 		}
 	}
 }
 
 // hasMemoryFor reports whether r may be compacted beside the regions that already are.
-func (p *Planner) hasMemoryFor(r view.Region) bool {
+func (c *compactor) hasMemoryFor(r view.Region) bool {
 	bytes := r.Size()
-	for _, c := range p.compactions.all {
-		bytes += c.input.Size()
+	for _, task := range c.all {
+		bytes += task.input.Size()
 	}
-	return len(p.compactions.all) == 0 || bytes <= inputPerMachine*p.machines
+	return len(c.all) == 0 || bytes <= inputPerMachine*c.machines
 }
 
 // pace returns how many jobs should run at once. While the collection is being
 // searched they trickle, since each also takes the query nodes' time to load its
 // output, and they speed up only as the most urgent region falls overdue.
-func (p *Planner) pace(urgency float64) int {
+func (c *compactor) pace(urgency float64) int {
 	perIndexer := float64(jobsPerIndexer)
-	if p.searched() {
+	if c.nodes.searched() {
 		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
 	}
-	return int(math.Ceil(perIndexer * float64(len(p.crew()))))
-}
-
-func (p *Planner) searched() bool {
-	heat := p.heat * float64(vector.Breadth(p.collection.Schema.Dim))
-	return heat > searchedAbove*float64(min(len(p.hosts.all), manyHosts))
+	return int(math.Ceil(perIndexer * float64(len(c.workers.active()))))
 }
 
 // swamps reports whether an owner of r has enough outputs to load already.
-func (s *compactions) swamps(r view.Region) bool {
-	return slices.ContainsFunc(r.Owners, func(owner transport.Addr) bool { return s.loads[owner] >= swampedAt })
+func (c *compactor) swamps(r view.Region) bool {
+	return slices.ContainsFunc(r.Owners, func(owner transport.Addr) bool { return c.loads[owner] >= swampedAt })
 }
 
-func (p *Planner) beginCompaction(input view.Region) {
-	v := p.view
-	c := &compaction{born: p.birth(), at: v.Frontier, input: input, live: -1}
-	known := p.regions.of(input)
-	c.untraced, c.tracesNone = p.untracedFiles(known), known.outdated
+func (c *compactor) begin(input view.Region) {
+	v := c.view
+	task := &compaction{createdIn: c.currentNumber(), at: v.Frontier, input: input, live: -1}
+	known := c.stats.of(input)
+	task.untraced, task.tracesNone = c.untracedFiles(known), known.outdated
 	disputed := known.disputed
 	if known.stamp == v.Stamp && !disputed {
-		c.live = known.live
+		task.live = known.live
 	}
-	p.compactions.all = append(p.compactions.all, c)
-	p.spendCredit(input)
-	p.send(&errand{
-		nodes: p.idlest(), kind: protocol.KindCompactJob,
-		patience: allow(10*time.Second, 4*input.Size()),
-		standIns: func() []transport.Addr {
-			if !p.threatensSeals(c) {
+	c.all = append(c.all, task)
+	c.spendCredit(input)
+	c.calls.send(&hedgedCall{
+		nodes: c.workers.idlest(), kind: protocol.KindCompactJob,
+		hedgeDelay: allow(10*time.Second, 4*input.Size()),
+		backups: func() []transport.Addr {
+			if !c.threatensSeals(task) {
 				return nil
 			}
-			return p.readyIndexers()
+			return c.workers.readyIndexers()
 		},
 		request: func() any {
-			job := p.job(c.born)
-			c.prefixes = append(c.prefixes, job.Prefix)
-			damaged := slices.AppendSeq(slices.Clone(c.untraced), maps.Keys(p.damage))
+			job := c.workers.job(task.createdIn)
+			task.prefixes = append(task.prefixes, job.Prefix)
+			damaged := slices.AppendSeq(slices.Clone(task.untraced), maps.Keys(c.damage.byFile))
 			slices.Sort(damaged)
 			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Damaged: slices.Compact(damaged)}
 		},
 		done: func(_, reply any, err error) {
 			if err == nil {
-				p.noteDamage(reply.(protocol.Compacted).Damaged)
+				c.damage.report(reply.(protocol.Compacted).Damaged)
 			}
 			if err == nil && known.disputed != disputed {
 				err = errors.New("its owners have disagreed since it began")
 			}
 			if err == nil {
-				if err = c.finish(reply.(protocol.Compacted)); err != nil {
-					p.calls.actions.Miscounts++
+				if err = task.finish(reply.(protocol.Compacted)); err != nil {
+					c.miscounts++
 				}
 			}
 			if err != nil {
-				p.dropCompaction(c, err)
+				c.drop(task, err)
 				return
 			}
-			p.loadOutputs(c)
+			c.loadOutputs(task)
 		},
 	})
 }
@@ -222,98 +252,63 @@ func (c *compaction) finish(result protocol.Compacted) error {
 }
 
 // loadOutputs places a finished job's outputs, and has their owners load them.
-// They must be loaded somewhere in any case, so here a change of owner is free.
-func (p *Planner) loadOutputs(c *compaction) {
-	layout := p.layoutWithout(c)
-	wanted := p.copiesFor(*p.view.Region(c.input.ID))
-	for i := range c.outputs {
-		r := &c.outputs[i]
-		before := p.view.Region(c.input.ID).Owners
-		r.Owners = before
-		each := max(copies, wanted/len(c.outputs))
-		r.Owners = p.completeOwners(layout.Place(p.placeable(*r, each)), before, each)
-		if len(before) == 1 && slices.ContainsFunc(r.Owners, p.lacksRoom) && slices.Contains(p.healthy(), before[0]) {
-			r.Owners = before // A region that is waiting for room does not gain its second copy this way either.
-		}
+func (c *compactor) loadOutputs(task *compaction) {
+	c.placer.placeOutputs(task, c.all)
+	shares := view.Shares(task.outputs)
+	task.loading = slices.Sorted(maps.Keys(shares))
+	if c.loads == nil {
+		c.loads = map[transport.Addr]int{}
 	}
-	shares := view.Shares(c.outputs)
-	c.loading = slices.Sorted(maps.Keys(shares))
-	if p.compactions.loads == nil {
-		p.compactions.loads = map[transport.Addr]int{}
-	}
-	loads := p.compactions.loads
-	for _, owner := range c.loading {
+	loads := c.loads
+	for _, owner := range task.loading {
 		loads[owner]++
-		p.preload(owner, 0, shares[owner], func(err error) {
-			if loads[owner]--; loads[owner] == 0 {
+		c.nodes.preload(owner, 0, shares[owner], func(err error) {
+			loads[owner]--
+			if loads[owner] == 0 {
 				delete(loads, owner)
 			}
-			c.loading = slices.DeleteFunc(c.loading, func(o transport.Addr) bool { return o == owner })
+			task.loading = slices.DeleteFunc(task.loading, func(o transport.Addr) bool { return o == owner })
 			if err == nil {
-				c.loaded = append(c.loaded, owner)
+				task.loaded = append(task.loaded, owner)
 			}
-			p.checkLoaded(c, err)
+			c.checkLoaded(task, err)
 		})
 	}
-	p.checkLoaded(c, failure.Unavailable.Errorf("there is no query node"))
+	c.checkLoaded(task, failure.Unavailable.Errorf("there is no query node"))
 }
 
 // checkLoaded notes when every output has a loaded copy, or never will.
-func (p *Planner) checkLoaded(c *compaction, why error) {
-	lacking := slices.ContainsFunc(c.outputs, func(r view.Region) bool {
-		return !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return slices.Contains(c.loaded, o) })
+func (c *compactor) checkLoaded(task *compaction, why error) {
+	lacking := slices.ContainsFunc(task.outputs, func(r view.Region) bool {
+		return !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return slices.Contains(task.loaded, o) })
 	})
-	if !lacking && c.since.IsZero() {
-		c.since = p.now
-	} else if lacking && len(c.loading) == 0 {
-		p.dropCompaction(c, why)
+	if !lacking && task.since.IsZero() {
+		task.since = c.now
+	} else if lacking && len(task.loading) == 0 {
+		c.drop(task, why)
 	}
 }
 
-// placing is the layout on which outputs were last placed. Making one takes a pass over every
-// region, so a large cluster, where many jobs finish each second, uses it for several.
-type placing struct {
-	layout  *placement.Layout
-	nodes   []transport.Addr
-	regions []view.RegionID // the view's when it was made, which are its first
-	made    time.Time
-}
-
-// layoutWithout returns the layout as it will be after the finished compactions, less the outputs of one.
-func (p *Planner) layoutWithout(c *compaction) *placement.Layout {
-	s, nodes := &p.compactions.placing, p.healthy()
-	_, listed := slices.BinarySearch(s.regions, c.input.ID)
-	if !listed || !p.large() || !slices.Equal(nodes, s.nodes) || p.now.Sub(s.made) >= reviewEvery {
-		regions := slices.Clip(p.view.Regions)
-		*s = placing{nodes: nodes, regions: make([]view.RegionID, len(regions)), made: p.now}
-		for i := range regions {
-			s.regions[i] = regions[i].ID
-		}
-		for _, other := range p.compactions.all {
-			if other != c {
-				regions = append(regions, other.outputs...)
-			}
-		}
-		s.layout = p.layout(regions)
-	}
-	for _, other := range p.compactions.all {
-		if i, listed := slices.BinarySearch(s.regions, other.input.ID); listed && other.finished {
-			s.layout.Remove(i)
-		}
-	}
-	return s.layout
-}
-
-func (p *Planner) dropCompaction(c *compaction, err error) {
-	s := &p.compactions
-	s.all = slices.DeleteFunc(s.all, func(other *compaction) bool { return other == c })
-	s.notBefore = p.now.Add(retryPause)
+func (c *compactor) drop(task *compaction, err error) {
+	c.all = slices.DeleteFunc(c.all, func(other *compaction) bool { return other == task })
+	c.notBefore = c.now.Add(retryPause)
 	if !errors.Is(err, failure.Overloaded) {
-		p.log.Warn("compaction failed", "region", c.input.ID, "error", err)
-		p.regions.of(c.input).failure = err
-		p.regions.of(c.input).notBefore = p.now.Add(shunTime) // others get their turn
-		s.notBefore = p.now.Add(s.backoff.next())
-		p.noteOrphans()
-		p.discardJobs(c.prefixes)
+		c.log.Warn("compaction failed", "region", task.input.ID, "error", err)
+		c.stats.of(task.input).failure = err
+		c.stats.of(task.input).notBefore = c.now.Add(ejectionTime) // others get their turn
+		c.notBefore = c.now.Add(c.backoff.next())
+		c.gc.noteOrphans()
+		c.gc.discardJobs(task.prefixes)
 	}
+}
+
+// awaitsLender reports whether a region's compaction should wait until it has two owners
+// to borrow from. It would otherwise replay every delta, which takes far longer.
+func (c *compactor) awaitsLender(r view.Region) bool {
+	lenders := r.Owners[:min(len(r.Owners), copies)]
+	lendable := len(lenders) == copies && !slices.ContainsFunc(lenders, func(o transport.Addr) bool { return !c.nodes.byAddr[o].lends(r.ID) })
+	if lendable || c.stats.of(r).damaged || !c.view.WorthBorrowing(&r, c.collection.Schema.Dim) {
+		return false
+	}
+	return len(slices.DeleteFunc(c.nodes.healthy(), c.nodes.isImpaired)) >= copies
 }

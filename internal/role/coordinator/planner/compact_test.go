@@ -67,10 +67,10 @@ func TestARegionThatPredatesLineageIsDueForCompaction(t *testing.T) {
 	w.fill(500)
 	w.run(time.Minute)
 	p, r := w.planner(), w.view().Regions[0]
-	known := p.regions.of(r)
-	w.expect(p.urgency(&r, known, 0, time.Minute) < 1, "a region that was just written is due")
+	known := p.stats.of(r)
+	w.expect(p.compactor.pickerInput().score(&r, known) < 1, "a region that was just written is due")
 	r.File = view.FilePrefix(1, 0, 7) + "-0.base"
-	w.expect(p.urgency(&r, known, 0, time.Minute) >= 1, "a region of an earlier version is not due")
+	w.expect(p.compactor.pickerInput().score(&r, known) >= 1, "a region of an earlier version is not due")
 }
 
 func TestACompactionThatMiscountsIsRefused(t *testing.T) {
@@ -102,7 +102,7 @@ func TestAnOwnerCountsAsSwampedUntilItHasLoadedCommittedOutputs(t *testing.T) {
 	w := newWorld(t, 1)
 	w.fill(600)
 	slow := w.view().Regions[0].Owners[0]
-	swamped := func() bool { return w.planner().compactions.swamps(view.Region{Owners: []transport.Addr{slow}}) }
+	swamped := func() bool { return w.planner().compactor.swamps(view.Region{Owners: []transport.Addr{slow}}) }
 	w.delay(protocol.KindPreload, slow, 30*time.Second)
 	ask := protocol.Upkeep{Compact: w.clock}
 	w.until("it is done", 20*time.Second, func() bool { return w.planner().Upkeep(ask).Compacted })

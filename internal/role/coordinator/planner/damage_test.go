@@ -58,8 +58,8 @@ func TestAReportOfAFileThatNoViewNeedsIsIgnored(t *testing.T) {
 func TestASealDoesWithoutAPublishedBaseButNotANewOne(t *testing.T) {
 	w := settledWorld(t)
 	published := w.view().Regions[0].File
-	w.expect(w.planner().checkBases([]string{published}) == nil, "a published base stops the seal")
-	w.expect(w.planner().checkBases([]string{published, published + ".new"}) != nil, "a damaged output would be published")
+	w.expect(w.planner().damage.checkBases([]string{published}) == nil, "a published base stops the seal")
+	w.expect(w.planner().damage.checkBases([]string{published, published + ".new"}) != nil, "a damaged output would be published")
 }
 
 func TestASealMarksADamagedRegionUntilItIsRewritten(t *testing.T) {
@@ -116,9 +116,9 @@ func TestRowsSealedDuringTheCompactionOfADamagedRegionAreFound(t *testing.T) {
 	w := settledWorld(t)
 	before, input := w.unreachable(), w.view().Regions[0]
 	w.delay(protocol.KindPreload, "", 10*time.Second)
-	w.planner().beginCompaction(input)
+	w.planner().compactor.begin(input)
 	w.think(w.planner())
-	w.until("the job ends", time.Second, func() bool { return w.planner().compactions.all[0].finished })
+	w.until("the job ends", time.Second, func() bool { return w.planner().compactor.all[0].finished })
 
 	w.fails = func(c Call) bool { return c.Kind == protocol.KindCompactJob }
 	w.worker = indexer.NewWorker(storeWithout{w.store, input.File})
@@ -158,7 +158,7 @@ func TestRowsAreFoundIfAnotherRegionIsFoundDamagedDuringACompaction(t *testing.T
 	for i := range int64(3) { // until every region's rows have been compared with the category's centroids
 		w.insert(400+i, 401+i)
 		w.untilSealed(time.Minute)
-		w.planner().compactions.wanted = w.view().Frontier
+		w.planner().compactor.wanted = w.view().Frontier
 		w.run(time.Minute)
 	}
 	category := []float32{20.1, 20.1, 20.1, 20.1}
@@ -180,7 +180,7 @@ func TestRowsAreFoundIfAnotherRegionIsFoundDamagedDuringACompaction(t *testing.T
 	}
 	w.untilSealed(5 * time.Second)
 	w.until("the job ends", 5*time.Second, func() bool {
-		return slices.ContainsFunc(w.planner().compactions.all, func(c *compaction) bool { return c.input.ID == input.ID && c.finished })
+		return slices.ContainsFunc(w.planner().compactor.all, func(c *compaction) bool { return c.input.ID == input.ID && c.finished })
 	})
 
 	w.fails = func(c Call) bool {

@@ -45,7 +45,7 @@ func newGrowth(t *testing.T) *growth {
 			g.held[owner][r.ID] = true
 		}
 	}
-	g.hosts = hosts{}
+	g.nodes.all, g.nodes.byAddr = nil, nil
 	g.SetMembers(g.members)
 	return g
 }
@@ -87,7 +87,7 @@ func (g *growth) tick() {
 	}
 	if !g.writes.IsZero() {
 		g.floorAge = max(g.floorAge, now.Sub(later(g.writes, g.view.Floor.Time())))
-		g.pause = max(g.pause, now.Sub(later(g.writes, g.publishing.last)))
+		g.pause = max(g.pause, now.Sub(later(g.writes, g.publisher.last)))
 	}
 }
 
@@ -130,7 +130,7 @@ func (g *growth) loan(from, to transport.Addr, begins time.Time) time.Time {
 	}
 	ends := begins.Add(900 * time.Millisecond)
 	for _, node := range link {
-		g.busy[node] = later(g.busy[node], g.now).Add(250 * time.Millisecond / time.Duration(g.hosts.byAddr[node].cores))
+		g.busy[node] = later(g.busy[node], g.now).Add(250 * time.Millisecond / time.Duration(g.nodes.byAddr[node].cores))
 		ends = later(ends, g.busy[node])
 	}
 	g.used[link] = ends
@@ -170,11 +170,11 @@ func (g *growth) settle(what string, within time.Duration, moves int) {
 	}
 	var loads []int
 	for owner, regions := range view.Shares(g.view.Regions) {
-		loads = append(loads, len(regions)/g.hosts.byAddr[owner].cores)
+		loads = append(loads, len(regions)/g.nodes.byAddr[owner].cores)
 	}
 	g.t.Logf("%s: %v, %d moves; %d owners with %d to %d regions a core; floor %v old, views %v apart at most",
 		what, g.now.Sub(began)-2*reviewEvery, g.moves, len(loads), slices.Min(loads), slices.Max(loads), g.floorAge, g.pause)
-	if g.moves > moves || g.replays > 0 || len(loads) != len(g.hosts.all)-len(g.drained) {
+	if g.moves > moves || g.replays > 0 || len(loads) != len(g.nodes.all)-len(g.drained) {
 		g.t.Fatalf("%s: at most %d moves were expected, and no region without a copy (%d)", what, moves, g.replays)
 	}
 	g.moves, g.floorAge, g.pause = 0, 0, 0
@@ -184,10 +184,10 @@ func (g *growth) settle(what string, within time.Duration, moves int) {
 func (g *growth) grow(nodes int, within time.Duration) {
 	g.add(nodes)
 	cores := 0
-	for _, h := range g.hosts.all {
+	for _, h := range g.nodes.all {
 		cores += h.cores
 	}
-	g.settle(fmt.Sprint(len(g.hosts.all), " nodes"), within, copies*len(g.view.Regions)*nodes/cores*3/2)
+	g.settle(fmt.Sprint(len(g.nodes.all), " nodes"), within, copies*len(g.view.Regions)*nodes/cores*3/2)
 }
 
 // stop silences some members for about d, not all at the same moment, and has etcd notice.
@@ -240,7 +240,7 @@ func TestGrowthOnAPoorNetwork(t *testing.T) {
 	for range *crowdRegions / 1600 {
 		g.grow(130, time.Minute)
 	}
-	if crew, couriers := g.crew(), g.Couriers("query-100"); len(crew) != maxCrew || crew[0] != "index" || slices.Contains(crew, couriers[0]) {
+	if crew, couriers := g.workers.active(), g.Couriers("query-100"); len(crew) != maxWorkers || crew[0] != "index" || slices.Contains(crew, couriers[0]) {
 		t.Errorf("jobs go to %v, and parcels come from %v", crew, couriers)
 	}
 
@@ -251,7 +251,7 @@ func TestGrowthOnAPoorNetwork(t *testing.T) {
 	g.wantPace(12*time.Second, 6*time.Second)
 	g.settle("a minute of writes", 0, 0)
 
-	share := all / len(g.hosts.all)
+	share := all / len(g.nodes.all)
 	g.stop(g.members[40:41], 15*time.Second)
 	g.wantPace(20*time.Second, 6*time.Second)
 	g.settle("a long pause", time.Minute, 4*share)
@@ -293,10 +293,10 @@ func TestALostZonesCopiesArriveInSmallBatches(t *testing.T) {
 	seen := false
 	for range time.Minute / crowdTick {
 		g.tick()
-		for _, b := range g.moving.batches {
+		for _, b := range g.placer.batches {
 			gains := slices.DeleteFunc(slices.Clone(b.moves), func(m move) bool { return m.from != "" })
 			seen = seen || len(gains) > 0
-			if held := len(g.hosts.byAddr[b.to].loaded); len(gains) > max(moveRegions, held/10) {
+			if held := len(g.nodes.byAddr[b.to].loaded); len(gains) > max(moveRegions, held/10) {
 				t.Fatalf("%s holds %d regions, and was given %d more at once", b.to, held, len(gains))
 			}
 		}

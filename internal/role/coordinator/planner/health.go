@@ -17,7 +17,7 @@ type Health struct {
 	Stage   string
 	Err     error
 
-	// Damaged has the files that await mending, and when each was first reported.
+	// Damaged has the files that await repair, and when each was first reported.
 	Damaged map[string]time.Time
 
 	Overgrown []OvergrownRegion
@@ -36,31 +36,31 @@ type Laggard struct {
 
 // Health describes the planner as of its last Step.
 func (p *Planner) Health() Health {
-	health := Health{Waiting: p.sealing.due, Err: p.sealing.err, Damaged: p.damagedSince(), Overgrown: p.overgrownRegions()}
-	for _, h := range p.hosts.all {
+	health := Health{Waiting: p.sealer.waitingSince, Err: p.sealer.err, Damaged: p.damage.damagedSince(), Overgrown: p.compactor.overgrownRegions()}
+	for _, h := range p.nodes.all {
 		health.Silent = health.Silent || h.silent && !h.unlisted
-		if !h.behind.IsZero() && !h.down && slices.Contains(p.losses.owners, h.addr) {
+		if !h.behind.IsZero() && !h.down && slices.Contains(p.nodes.losses.owners, h.addr) {
 			health.Lagging = append(health.Lagging, Laggard{h.addr, h.behind, h.trouble()})
 		}
 	}
 	if health.Waiting.IsZero() {
 		return health
 	}
-	switch cuts := p.sealing.cuts; {
-	case p.publishing.final != nil:
+	switch intervals := p.sealer.intervals; {
+	case p.final != nil:
 		health.Stage = "the object store to take the next view"
-	case p.publishing.next != nil || len(p.healthy()) == 0:
+	case p.draft != nil || len(p.nodes.healthy()) == 0:
 		health.Stage = "query nodes to load a copy of every region"
-		for _, h := range p.hosts.all {
+		for _, h := range p.nodes.all {
 			if err := h.trouble(); err != nil {
 				health.Err = err
 			}
 		}
-	case len(cuts) == 0 || !cuts[0].written():
+	case len(intervals) == 0 || !intervals[0].written():
 		health.Stage = "the stream nodes to write seal files"
-	case len(p.indexers.alive) == 0:
+	case len(p.workers.alive) == 0:
 		health.Stage = "an index node, since none is alive"
-	case cuts[0].first == nil && p.outrunsCompaction():
+	case intervals[0].first == nil && p.compactor.outrunsCompaction():
 		health.Stage = "the index nodes to finish a compaction"
 	default:
 		health.Stage = "the index nodes to make a delta"
@@ -77,19 +77,19 @@ func (h *host) trouble() error {
 }
 
 // noteDue records that the frontier should advance, and why it has not, if that is known.
-func (p *Planner) noteDue(err error) {
-	if p.sealing.due.IsZero() {
-		p.sealing.due = p.now
+func (s *sealer) noteDue(err error) {
+	if s.waitingSince.IsZero() {
+		s.waitingSince = s.now
 	}
 	if err != nil {
-		p.sealing.err = err
+		s.err = err
 	}
 }
 
 // noteProgress ends the wait, and begins another if work remains.
-func (p *Planner) noteProgress() {
-	p.sealing.due, p.sealing.err, p.sealing.writeFailures = time.Time{}, nil, 0
-	if len(p.sealing.cuts) > 0 {
-		p.noteDue(nil)
+func (s *sealer) noteProgress() {
+	s.waitingSince, s.err, s.ingest.writeFailures = time.Time{}, nil, 0
+	if len(s.intervals) > 0 {
+		s.noteDue(nil)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	// than the moves would.
 	downAfter = 5 * time.Second
 	// silentDownAfter takes its place for a node that does not answer at all. That one may be only cut off
-	// or paused, and would return with its regions loaded. A call takes 4 s to fail, so this covers a cut of 10 s.
+	// or paused, and would return with its regions loaded. A call takes 4 s to fail, so this covers a partition of 10 s.
 	silentDownAfter = 9 * time.Second
 	// loadTimeout is the deadline of a load. A node that is still at it carries on.
 	loadTimeout = time.Minute
@@ -27,8 +27,17 @@ const (
 	askAgain       = 10 * time.Millisecond
 )
 
-// hosts are the query nodes that etcd lists as alive, or that still answer.
-type hosts struct {
+// queryNodes tracks the health of the query nodes that etcd lists as alive, or that still
+// answer, and brings each of them to the newest view.
+type queryNodes struct {
+	*env
+	calls  *dispatcher
+	ingest *ingest
+	stats  *regionStats
+	damage *damageReports
+
+	losses  losses
+	changed bool // some node has come, gone or changed state; see takeChanged
 	all     []*host
 	byAddr  map[transport.Addr]*host
 	settled bool // a node that is not listed by now is down
@@ -39,17 +48,17 @@ type hosts struct {
 }
 
 // sharesOf returns v's regions by owner. A draft and the view that it becomes have the same.
-func (s *hosts) sharesOf(v *view.View) map[transport.Addr][]view.Region {
-	if s.shared == nil || s.shared.Number != v.Number || s.shared.Stamp != v.Stamp {
-		s.shared, s.shares = v, view.Shares(v.Regions)
+func (q *queryNodes) sharesOf(v *view.View) map[transport.Addr][]view.Region {
+	if q.shared == nil || q.shared.Number != v.Number || q.shared.Stamp != v.Stamp {
+		q.shared, q.shares = v, view.Shares(v.Regions)
 	}
-	return s.shares
+	return q.shares
 }
 
 // shareOf returns v with only one node's regions.
-func (s *hosts) shareOf(v *view.View, node transport.Addr) *view.View {
+func (q *queryNodes) shareOf(v *view.View, node transport.Addr) *view.View {
 	share := *v
-	share.Regions = s.sharesOf(v)[node]
+	share.Regions = q.sharesOf(v)[node]
 	return &share
 }
 
@@ -76,95 +85,115 @@ type host struct {
 	probes  map[string]uint64 // each region's count, by file
 	counted time.Time         // when it gave them
 
-	err    error     // of the last Prepare
-	failed uint64    // the stamp of the last view that it failed to prepare
-	since  time.Time // when it began to fail
-	silent bool      // some Prepare since then has had no answer, not even a refusal
-	down   bool
-	reborn bool // it has restarted, and has had no view whole since
+	err       error     // of the last Prepare
+	failed    uint64    // the stamp of the last view that it failed to prepare
+	since     time.Time // when it began to fail
+	silent    bool      // some Prepare since then has had no answer, not even a refusal
+	down      bool
+	restarted bool // it has restarted, and has had no view whole since
 
 	unlisted bool // etcd takes it for dead
 	suspect  bool // and it has not been asked since
 }
 
-func (p *Planner) listHosts(members []meta.Member) {
-	old := p.hosts.all
+func (q *queryNodes) list(members []meta.Member) {
+	old := q.all
 	listed := map[transport.Addr]*host{}
-	p.hosts.all = nil
+	q.all = nil
 	for _, m := range members {
 		if !m.Serves(meta.QueryRole) || listed[m.Addr] != nil {
 			continue
 		}
-		h := p.hosts.byAddr[m.Addr]
+		h := q.byAddr[m.Addr]
 		if h == nil || h.incarnation != m.Incarnation {
-			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores, reborn: h != nil}
+			h = &host{addr: m.Addr, incarnation: m.Incarnation, cores: m.Cores, restarted: h != nil}
 		}
-		p.hosts.all, listed[m.Addr], h.unlisted = append(p.hosts.all, h), h, false
+		q.all, listed[m.Addr], h.unlisted = append(q.all, h), h, false
 	}
 	// When etcd falters, hundreds of leases can lapse together. So a node that holds
 	// regions is asked again, and keeps them until it fails to answer.
 	for _, h := range old {
 		if listed[h.addr] == nil && (h.err == nil || h.silent) && len(h.loaded) > 0 {
 			h.unlisted, h.suspect = true, h.suspect || !h.unlisted
-			p.hosts.all, listed[h.addr] = append(p.hosts.all, h), h
+			q.all, listed[h.addr] = append(q.all, h), h
 		}
 	}
-	p.hosts.byAddr = listed
+	q.byAddr = listed
 	for _, h := range old {
 		if listed[h.addr] != h {
-			p.cancel(h.call)
+			q.calls.cancel(h.call)
 		}
 	}
-	if !slices.Equal(old, p.hosts.all) {
-		p.moving.review()
+	if !slices.Equal(old, q.all) {
+		q.changed = true
 	}
+}
+
+// watch updates the state of every node.
+func (q *queryNodes) watch() {
+	q.watchHosts()
+	q.watchLag()
+	q.watchLosses()
+}
+
+// takeChanged reports whether the nodes that can hold regions have changed since it last ran.
+func (q *queryNodes) takeChanged() bool {
+	changed := q.changed
+	q.changed = false
+	return changed
+}
+
+// notePublished takes account of a new view, which replaced prev.
+func (q *queryNodes) notePublished(prev *view.View) {
+	for _, h := range q.all {
+		if h.has(q.view) {
+			h.serves, h.restarted = q.view, false
+		}
+	}
+	q.stats.notePublished(prev)
+	q.damage.forgetRepaired()
 }
 
 // watchHosts decides which nodes are down.
-func (p *Planner) watchHosts() {
-	if !p.hosts.settled && p.due(p.started.Add(downAfter)) {
-		p.hosts.settled = true
-		p.moving.review()
+func (q *queryNodes) watchHosts() {
+	if !q.settled && q.reachedOrWake(q.started.Add(downAfter)) {
+		q.settled = true
+		q.changed = true
 	}
-	p.hosts.cutOff = p.mostZonesAreSilent()
-	awaited := p.awaitedHosts()
-	p.hosts.all = slices.DeleteFunc(p.hosts.all, func(h *host) bool {
+	q.cutOff = q.mostZonesAreSilent()
+	awaited := q.awaitedHosts()
+	q.all = slices.DeleteFunc(q.all, func(h *host) bool {
 		gone := h.unlisted && h.err != nil && !awaited[h.addr]
 		if gone {
-			p.log.Info("query node is gone", "node", h.addr, "error", h.err)
-			delete(p.hosts.byAddr, h.addr)
-			p.cancel(h.call)
-			p.moving.review()
+			q.log.Info("query node is gone", "node", h.addr, "error", h.err)
+			delete(q.byAddr, h.addr)
+			q.calls.cancel(h.call)
+			q.changed = true
 		}
 		return gone
 	})
-	for _, h := range p.hosts.all {
+	for _, h := range q.all {
 		// With no view to prepare, a node has no way to show that it has recovered.
-		if h.err != nil && p.view.Number == 0 && p.publishing.next == nil && p.due(h.retry) {
+		if h.err != nil && q.view.Number == 0 && q.draft == nil && q.reachedOrWake(h.retry) {
 			h.err = nil
 		}
-		down := h.err != nil && !awaited[h.addr] && (h.down || !p.hosts.cutOff) && p.due(h.since.Add(downAfter))
+		down := h.err != nil && !awaited[h.addr] && (h.down || !q.cutOff) && q.reachedOrWake(h.since.Add(downAfter))
 		if down != h.down {
-			p.log.Info("query node changed state", "node", h.addr, "down", down, "error", h.err)
+			q.log.Info("query node changed state", "node", h.addr, "down", down, "error", h.err)
 			h.down = down
-			p.moving.review()
+			q.changed = true
 		}
 	}
 }
 
-// CutOff reports whether the planner seems to be on the smaller side of a partition between zones,
-// although etcd has yet to depose it. It then gives up on no node and proposes no view, since it would
-// move every region to its own zone, where most gateways cannot reach them. Another node should coordinate.
-func (p *Planner) CutOff() bool { return p.hosts.cutOff }
-
 // mostZonesAreSilent counts the zones in which etcd lists query nodes as alive, and reports whether in most of them none answers.
-func (p *Planner) mostZonesAreSilent() bool {
-	if !slices.ContainsFunc(p.hosts.all, func(h *host) bool { return h.silent }) {
+func (q *queryNodes) mostZonesAreSilent() bool {
+	if !slices.ContainsFunc(q.all, func(h *host) bool { return h.silent }) {
 		return false
 	}
 	answers := map[string]bool{}
-	for _, h := range p.hosts.all {
-		if name := p.zones[h.addr]; name != "" && !h.unlisted {
+	for _, h := range q.all {
+		if name := q.zones[h.addr]; name != "" && !h.unlisted {
 			answers[name] = answers[name] || !h.silent
 		}
 	}
@@ -179,10 +208,10 @@ func (p *Planner) mostZonesAreSilent() bool {
 
 // awaitedHosts returns the silent nodes that keep their regions for now. A node is not
 // waited for if one of its regions has no other owner that works.
-func (p *Planner) awaitedHosts() map[transport.Addr]bool {
+func (q *queryNodes) awaitedHosts() map[transport.Addr]bool {
 	awaited := map[transport.Addr]bool{}
-	for _, h := range p.hosts.all {
-		if h.err != nil && h.silent && !h.down && !p.due(h.since.Add(silentDownAfter)) {
+	for _, h := range q.all {
+		if h.err != nil && h.silent && !h.down && !q.reachedOrWake(h.since.Add(silentDownAfter)) {
 			awaited[h.addr] = true
 		}
 	}
@@ -191,10 +220,10 @@ func (p *Planner) awaitedHosts() map[transport.Addr]bool {
 	}
 	// What an owner has loaded is no guide here, since the view that it last prepared may replace the region.
 	works := func(owner transport.Addr) bool {
-		h := p.hosts.byAddr[owner]
+		h := q.byAddr[owner]
 		return h != nil && h.err == nil
 	}
-	for _, r := range p.view.Regions {
+	for _, r := range q.view.Regions {
 		if !slices.ContainsFunc(r.Owners, works) {
 			for _, owner := range r.Owners {
 				delete(awaited, owner)
@@ -206,9 +235,9 @@ func (p *Planner) awaitedHosts() map[transport.Addr]bool {
 
 // lacksRoom reports whether a node should be given no copy that a region can be served without. The loss
 // of one zone in three adds half to what the rest hold, and a lone copy is better than running out of memory.
-func (p *Planner) lacksRoom(node transport.Addr) bool {
-	h := p.hosts.byAddr[node]
-	return h != nil && h.lowMemory && p.zones[node] != ""
+func (q *queryNodes) lacksRoom(node transport.Addr) bool {
+	h := q.byAddr[node]
+	return h != nil && h.lowMemory && q.zones[node] != ""
 }
 
 // isSilence reports whether a call failed for lack of any answer.
@@ -217,11 +246,21 @@ func isSilence(err error) bool {
 }
 
 // healthy returns the nodes that may be given a region.
-func (p *Planner) healthy() (nodes []transport.Addr) {
-	for _, h := range p.hosts.all {
-		if h.err == nil && !p.hosts.cutOff {
+func (q *queryNodes) healthy() (nodes []transport.Addr) {
+	for _, h := range q.all {
+		if h.err == nil && !q.cutOff {
 			nodes = append(nodes, h.addr)
 		}
 	}
-	return p.eligible(nodes)
+	return q.eligible(nodes)
+}
+
+// standing returns the query nodes that have not been declared down, including those whose calls are failing.
+func (q *queryNodes) standing() (nodes []transport.Addr) {
+	for _, h := range q.all {
+		if !h.down {
+			nodes = append(nodes, h.addr)
+		}
+	}
+	return nodes
 }

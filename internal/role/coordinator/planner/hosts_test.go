@@ -171,14 +171,14 @@ func TestASilentNodeIsAwaitedWhileARegionOfItsIsReplaced(t *testing.T) {
 	g := newGrowth(t)
 	g.run(downAfter)
 	r := g.view.Regions[0]
-	silent, partner := g.hosts.byAddr[r.Owners[0]], g.hosts.byAddr[r.Owners[1]]
+	silent, partner := g.nodes.byAddr[r.Owners[0]], g.nodes.byAddr[r.Owners[1]]
 	silent.err, silent.silent, silent.since = transport.ErrSilent, true, g.now
 	delete(partner.loaded, r.ID) // It has prepared a view in which the region is compacted.
-	if !g.awaitedHosts()[silent.addr] {
+	if !g.nodes.awaitedHosts()[silent.addr] {
 		t.Error("the node was given up, though its regions have working owners")
 	}
 	partner.err = transport.ErrSilent
-	if g.awaitedHosts()[silent.addr] {
+	if g.nodes.awaitedHosts()[silent.addr] {
 		t.Error("the node was waited for, though a region has no working owner")
 	}
 }

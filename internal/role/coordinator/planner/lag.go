@@ -12,12 +12,12 @@ import (
 // inserts, so an owner that lags is passed over, and one that keeps lagging gives up its regions.
 // Neither can cause a wrong answer: a query node serves exactly the view that a read names, or refuses.
 const (
-	// floorPatience is how long the floor waits for an owner while the logs have room to spare.
+	// floorTimeout is how long the floor waits for an owner while the logs have room to spare.
 	// Old files are not deleted meanwhile. Once the logs are filling, it waits only for lateAfter.
-	floorPatience = 30 * time.Second
-	// bulkLoadPatience takes the place of lateAfter in a bulk load, for an owner that answers.
+	floorTimeout = 30 * time.Second
+	// bulkLoadFloorTimeout takes the place of lateAfter in a bulk load, for an owner that answers.
 	// Every copy is then somewhat behind, and the wait slows the writers to a pace that all can follow.
-	bulkLoadPatience = 5 * time.Second
+	bulkLoadFloorTimeout = 5 * time.Second
 	// impairedAfter is how long a node may answer that it cannot load, before its regions are moved.
 	impairedAfter = 2 * downAfter
 	// An impaired node is given no regions for a time that doubles with each relapse, between these.
@@ -35,93 +35,93 @@ type lag struct {
 
 // noteStruggle looks at a node's answer to a Prepare. One that is loading for the first time, or in
 // a bulk load, may have nothing to show for minutes, and counts as struggling only if it reports a failure.
-func (p *Planner) noteStruggle(h *host, failure string) {
+func (q *queryNodes) noteStruggle(h *host, failure string) {
 	h.failure = failure
-	empty := len(h.loaded) == 0 && h.serves != nil && !p.loading()
+	empty := len(h.loaded) == 0 && h.serves != nil && !q.ingest.loading()
 	if len(h.missing) == 0 || failure == "" && !empty {
 		h.struggling = time.Time{}
 	} else if h.struggling.IsZero() {
-		h.struggling = p.now
+		h.struggling = q.now
 	}
 }
 
 // watchLag notes which nodes are behind, and which of those are impaired.
-func (p *Planner) watchLag() {
+func (q *queryNodes) watchLag() {
 	struggling := 0
-	for _, h := range p.hosts.all {
-		if p.view.Number == 0 || h.serves != nil && h.serves.Number >= p.view.Number {
+	for _, h := range q.all {
+		if q.view.Number == 0 || h.serves != nil && h.serves.Number >= q.view.Number {
 			h.behind = time.Time{}
 		} else if h.behind.IsZero() {
-			h.behind = p.now
+			h.behind = q.now
 		}
 		if !h.struggling.IsZero() {
 			struggling++
 		}
 	}
 	// If many struggle, the fault is in the store or the load, and moving regions would add to it.
-	widespread := struggling > max(1, len(p.hosts.all)/3)
-	for _, h := range p.hosts.all {
+	widespread := struggling > max(1, len(q.all)/3)
+	for _, h := range q.all {
 		if widespread && !h.struggling.IsZero() {
-			h.struggling = p.now
+			h.struggling = q.now
 		}
-		if !h.struggling.IsZero() && !h.behind.IsZero() && p.now.Sub(h.struggling) >= impairedAfter {
-			p.impair(h)
+		if !h.struggling.IsZero() && !h.behind.IsZero() && q.now.Sub(h.struggling) >= impairedAfter {
+			q.impair(h)
 		}
-		if !h.impaired.IsZero() && p.due(h.impaired) {
+		if !h.impaired.IsZero() && q.reachedOrWake(h.impaired) {
 			h.impaired = time.Time{}
-			p.moving.review()
+			q.changed = true
 		}
 	}
 }
 
 // impair begins a node's probation, or renews it. At most a third of the nodes are on probation. The regions
 // of one may be what fills the next one's disk or memory, and so they could all end up on the last two.
-func (p *Planner) impair(h *host) {
+func (q *queryNodes) impair(h *host) {
 	if h.impaired.IsZero() {
 		others := 0
-		for _, other := range p.hosts.all {
+		for _, other := range q.all {
 			if !other.impaired.IsZero() {
 				others++
 			}
 		}
-		if others >= max(1, len(p.hosts.all)/3) {
+		if others >= max(1, len(q.all)/3) {
 			return
 		}
 		h.probation = min(max(firstProbation, 2*h.probation), longestProbation)
-		p.log.Warn("query node cannot keep up, so its regions will move", "node", h.addr, "error", h.failure, "probation", h.probation.String())
-		p.moving.review()
+		q.log.Warn("query node cannot keep up, so its regions will move", "node", h.addr, "error", h.failure, "probation", h.probation.String())
+		q.changed = true
 	}
-	h.impaired = p.now.Add(h.probation)
+	h.impaired = q.now.Add(h.probation)
 }
 
-func (p *Planner) isImpaired(node transport.Addr) bool {
-	h := p.hosts.byAddr[node]
+func (q *queryNodes) isImpaired(node transport.Addr) bool {
+	h := q.byAddr[node]
 	return h != nil && !h.impaired.IsZero()
 }
 
 // eligible returns those of some query nodes that should hold regions. Impaired and drained
 // ones are left out, as long as enough remain for every copy.
-func (p *Planner) eligible(nodes []transport.Addr) []transport.Addr {
-	if slices.ContainsFunc(nodes, p.isImpaired) {
-		if rest := slices.DeleteFunc(slices.Clone(nodes), p.isImpaired); len(rest) >= copies {
+func (q *queryNodes) eligible(nodes []transport.Addr) []transport.Addr {
+	if slices.ContainsFunc(nodes, q.isImpaired) {
+		if rest := slices.DeleteFunc(slices.Clone(nodes), q.isImpaired); len(rest) >= copies {
 			nodes = rest
 		}
 	}
-	return p.spareDrained(nodes, copies)
+	return q.spareDrained(nodes, copies)
 }
 
 // passedOver reports whether an owner has lagged for so long that nothing should wait for it.
-func (p *Planner) passedOver(owner transport.Addr) bool {
-	h := p.hosts.byAddr[owner]
+func (q *queryNodes) passedOver(owner transport.Addr) bool {
+	h := q.byAddr[owner]
 	if h == nil {
-		return p.sealing.crowded // It is not listed, and will soon count as down.
+		return q.ingest.crowded // It is not listed, and will soon count as down.
 	}
-	patience := floorPatience
-	if p.sealing.crowded {
-		patience = lateAfter
-		if p.loading() && !h.falters(p.now) {
-			patience = bulkLoadPatience
+	timeout := floorTimeout
+	if q.ingest.crowded {
+		timeout = lateAfter
+		if q.ingest.loading() && !h.falters(q.now) {
+			timeout = bulkLoadFloorTimeout
 		}
 	}
-	return !h.behind.IsZero() && p.now.Sub(h.behind) >= patience
+	return !h.behind.IsZero() && q.now.Sub(h.behind) >= timeout
 }

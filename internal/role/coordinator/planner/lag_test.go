@@ -43,7 +43,7 @@ func TestTheFloorPassesALaggingCopyInTheEndThoughTheLogsHaveRoom(t *testing.T) {
 	w := newWorld(t, 1, "index-1", "query-1", "query-2")
 	w.fill(500)
 	w.node("query-2").loading = w.now.Add(time.Hour)
-	w.trickle(1, floorPatience+5*time.Second)
+	w.trickle(1, floorTimeout+5*time.Second)
 }
 
 func TestTheFloorNeverPassesTheOnlyCopy(t *testing.T) {
@@ -53,10 +53,10 @@ func TestTheFloorNeverPassesTheOnlyCopy(t *testing.T) {
 	w.crowded = true
 	w.node("query-1").failure, w.node("query-2").failure = "no store", "no store"
 	w.insert(500, 501)
-	w.run(2 * floorPatience)
+	w.run(2 * floorTimeout)
 	w.expect(w.view().Floor == before.Floor && w.view().Frontier == before.Frontier, "the logs were trimmed for a view that nobody serves")
 	health := w.planner().Health()
-	w.expect(w.now.Sub(health.Waiting) > floorPatience && strings.Contains(health.Stage, "query nodes") && health.Err != nil, "its health is %+v", health)
+	w.expect(w.now.Sub(health.Waiting) > floorTimeout && strings.Contains(health.Stage, "query nodes") && health.Err != nil, "its health is %+v", health)
 
 	w.node("query-1").failure, w.node("query-2").failure = "", ""
 	w.untilSealed(10 * time.Second)
@@ -105,7 +105,7 @@ func TestASlowSealIsHedgedBeforeTheLogsFill(t *testing.T) {
 		w.until("the slow node is asked", 2*time.Second, func() bool {
 			return slices.ContainsFunc(w.flights, func(f *flight) bool { return f.Kind == kind && f.To == node })
 		})
-		for _, e := range w.planner().calls.errands {
+		for _, e := range w.planner().calls.hedged {
 			e.next = w.now.Add(time.Minute) // as for a seal of hundreds of megabytes
 		}
 		w.untilSealed(stragglerAfter + time.Second)
@@ -126,10 +126,10 @@ func TestANodeThatIsSlowEveryTimeIsTriedLessOften(t *testing.T) {
 func (w *world) beginSlowCompaction() view.RegionID {
 	w.fill(60)
 	w.delay(protocol.KindCompactJob, "index-1", time.Minute)
-	w.planner().calls.shunned["index-2"] = shunning{w.now.Add(5 * time.Second), shunTime}
+	w.planner().calls.ejected["index-2"] = ejection{w.now.Add(5 * time.Second), ejectionTime}
 	w.delete(0, 30)
-	w.until("a job is sent", 3*time.Second, func() bool { return len(w.planner().compactions.all) > 0 })
-	c := w.planner().compactions.all[0]
+	w.until("a job is sent", 3*time.Second, func() bool { return len(w.planner().compactor.all) > 0 })
+	c := w.planner().compactor.all[0]
 	c.input.AddedBytes -= maxRerouted + 1
 	w.insert(100, 101)
 	return c.input.ID

@@ -55,8 +55,8 @@ type largeCluster struct {
 	lastSettle    *Settle
 }
 
-func largeFile(born view.Number, n uint64) string {
-	return view.BaseFile(view.FilePrefix(1, born, n), 0)
+func largeFile(createdIn view.Number, n uint64) string {
+	return view.BaseFile(view.FilePrefix(1, createdIn, n), 0)
 }
 
 // largeView returns a view whose regions are evenly spread between new and due for compaction.
@@ -229,19 +229,19 @@ func TestWhatALargeClusterCachesStaysTrue(t *testing.T) {
 	for range 2*heatEvery/time.Second + 5 {
 		c.run(time.Second)
 		heat := 0.0
-		for i, known := range c.knownOfView() {
+		for i, known := range c.stats.knownOfView() {
 			r := &c.view.Regions[i]
-			if known != c.regions[r.File] {
+			if known != c.stats.byFile[r.File] {
 				t.Fatalf("region %d is aligned with what is known of %q", r.ID, known.file)
 			}
-			heat += c.regions.heatOrZero(r)
+			heat += c.stats.heatOrZero(r)
 		}
-		if math.Abs(heat-c.heat) > 1e-3 {
-			t.Fatalf("the regions' heat adds up to %v, but the total is %v", heat, c.heat)
+		if math.Abs(heat-c.stats.heat) > 1e-3 {
+			t.Fatalf("the regions' heat adds up to %v, but the total is %v", heat, c.stats.heat)
 		}
 	}
-	if split := len(c.view.Regions) - len(first.Regions); c.heat == 0 || split < 20 {
-		t.Fatalf("the heat is %v, and only %d regions were split", c.heat, split)
+	if split := len(c.view.Regions) - len(first.Regions); c.stats.heat == 0 || split < 20 {
+		t.Fatalf("the heat is %v, and only %d regions were split", c.stats.heat, split)
 	}
 	if age := c.clock.Sub(c.view.Frontier.Time()); age > 5*time.Second {
 		t.Errorf("the frontier is %v old", age)

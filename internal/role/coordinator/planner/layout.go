@@ -29,32 +29,38 @@ func (w *Settle) Do(context.Context, blob.Store, *view.Ledger) error {
 	return nil
 }
 
-func (m *moving) review() { m.stale, m.notBefore = true, time.Time{} }
+// review has the layout worked out again at once.
+func (p *placer) review() { p.stale, p.notBefore = true, time.Time{} }
 
 // settle decides anew which owners are wanted. It starts from those wanted so far, so
 // moves carry on meanwhile.
-func (p *Planner) settle() {
-	m := &p.moving
-	if !m.stale || m.settling || !p.hosts.settled || p.losses.mass || len(p.view.Regions) == 0 || !p.due(m.notBefore) {
+func (p *placer) settle() {
+	if p.nodes.takeChanged() {
+		p.review()
+	}
+	if p.stats.takeHeatChanged() {
+		p.stale = true
+	}
+	if !p.stale || p.settling || !p.nodes.settled || p.nodes.losses.mass || len(p.view.Regions) == 0 || !p.reachedOrWake(p.notBefore) {
 		return
 	}
 	regions := p.view.Regions
-	work := &Settle{nodes: p.sized(p.eligible(p.standing())), regions: p.placeables(regions)}
-	m.settling, m.stale, m.notBefore = true, p.loading(), p.now.Add(reviewEvery)
-	m.hurry = p.large() && !p.searched()
-	p.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
-		if m.settling = false; err != nil {
-			m.review()
+	work := &Settle{nodes: p.sized(p.nodes.eligible(p.nodes.standing())), regions: p.placeables(regions)}
+	p.settling, p.stale, p.notBefore = true, p.ingest.loading(), p.now.Add(reviewEvery)
+	p.hurry = p.nodes.large() && !p.nodes.searched()
+	p.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
+		if p.settling = false; err != nil {
+			p.review()
 			return
 		}
-		m.wanted, m.order = map[view.RegionID][]transport.Addr{}, nil
+		p.wanted, p.order = map[view.RegionID][]transport.Addr{}, nil
 		for i, r := range regions {
 			if now := p.view.Region(r.ID); now != nil && work.owners[i] != nil && !sameOwners(now.Owners, work.owners[i]) {
-				m.wanted[r.ID], m.order = work.owners[i], append(m.order, r.ID)
+				p.wanted[r.ID], p.order = work.owners[i], append(p.order, r.ID)
 			}
 		}
-		if len(m.wanted) > 0 { // Outputs are placed by where regions are going.
-			p.compactions.placing = placing{}
+		if len(p.wanted) > 0 { // Outputs are placed by where regions are going.
+			p.placing = placing{}
 		}
 	})
 }
@@ -63,39 +69,36 @@ func sameOwners(a, b []transport.Addr) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(o transport.Addr) bool { return !slices.Contains(b, o) })
 }
 
-// Misplaced returns how many regions have yet to reach the owners that are wanted for them.
-func (p *Planner) Misplaced() int { return len(p.moving.wanted) }
-
 // layout returns where regions will be once the wanted moves are made.
-func (p *Planner) layout(regions []view.Region) *placement.Layout {
-	return placement.New(p.sized(p.healthy()), p.placeables(regions))
+func (p *placer) layout(regions []view.Region) *placement.Layout {
+	return placement.New(p.sized(p.nodes.healthy()), p.placeables(regions))
 }
 
-func (p *Planner) sized(addrs []transport.Addr) []placement.Node {
+func (p *placer) sized(addrs []transport.Addr) []placement.Node {
 	nodes := make([]placement.Node, len(addrs))
 	for i, addr := range addrs {
-		nodes[i] = placement.Node{Addr: addr, Cores: p.hosts.byAddr[addr].cores, Zone: p.zones[addr]}
+		nodes[i] = placement.Node{Addr: addr, Cores: p.nodes.byAddr[addr].cores, Zone: p.zones[addr]}
 	}
 	return nodes
 }
 
-func (p *Planner) placeables(regions []view.Region) []placement.Region {
-	busy := p.compactions.inputs()
+func (p *placer) placeables(regions []view.Region) []placement.Region {
+	busy := p.compacting()
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
 		placed[i] = p.placeable(r, p.copiesFor(r))
-		if wanted := p.moving.wanted[r.ID]; wanted != nil {
+		if wanted := p.wanted[r.ID]; wanted != nil {
 			placed[i].Owners = wanted
 		}
 		// A bulk load rewrites every region soon, and a move may first read all its deltas.
-		placed[i].Pinned = busy[r.ID] || p.loading() || p.regions.of(r).due && !p.borrows(&r)
+		placed[i].Pinned = busy[r.ID] || p.ingest.loading() || p.stats.of(r).due && !p.borrows(&r)
 	}
 	return placed
 }
 
 // placeable weighs a region by its bytes, expressed as a number of rows that have only a vector
 // and a key. Query nodes hold fields in memory, so wide rows must be spread as evenly as many narrow ones.
-func (p *Planner) placeable(r view.Region, copies int) placement.Region {
+func (p *placer) placeable(r view.Region, copies int) placement.Region {
 	narrowest := schema.Row{}.Size() + 4*p.collection.Schema.Dim
 	return placement.Region{Rows: max(r.Rows+r.Added, r.Size()/narrowest), Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
 }
@@ -103,13 +106,13 @@ func (p *Planner) placeable(r view.Region, copies int) placement.Region {
 // findOwners drops owners that are down, and places the regions that then have
 // none. A published region with one left waits for a move to give it another. A new one gets all
 // its owners here, since nodes may have come or gone since a compaction's outputs were placed.
-func (p *Planner) findOwners(next *view.View) {
+func (p *placer) findOwners(next *view.View) {
 	var homeless []*view.Region
 	for i := range next.Regions {
 		r := &next.Regions[i]
-		if r.Owners = p.survivors(r); len(r.Owners) == 0 {
+		if r.Owners = p.nodes.survivors(r); len(r.Owners) == 0 {
 			homeless = append(homeless, r)
-			delete(p.moving.wanted, r.ID)
+			delete(p.wanted, r.ID)
 		} else if r.ID > p.view.LastRegion {
 			r.Owners = p.completeOwners(r.Owners, nil, copies)
 		}

@@ -34,35 +34,35 @@ type losses struct {
 }
 
 // large reports whether there are hundreds of query nodes, or were when the view was made.
-func (p *Planner) large() bool { return max(len(p.hosts.all), len(p.losses.owners)) > manyHosts }
+func (q *queryNodes) large() bool { return max(len(q.all), len(q.losses.owners)) > manyHosts }
 
-func (p *Planner) watchLosses() {
-	s := &p.losses
-	if s.view != p.view {
-		s.view, s.owners = p.view, p.view.Owners()
+func (q *queryNodes) watchLosses() {
+	s := &q.losses
+	if s.view != q.view {
+		s.view, s.owners = q.view, q.view.Owners()
 	}
 	before := s.since
-	if s.since, s.mass = nil, false; !p.large() {
+	if s.since, s.mass = nil, false; !q.large() {
 		return
 	}
 	s.since = map[transport.Addr]time.Time{}
 	doubted, failing := 0, 0
 	for _, owner := range s.owners {
-		if p.seemsDown(owner) {
-			s.since[owner] = cmp.Or(before[owner], p.now)
-		} else if p.hosts.byAddr[owner].falters(p.now) {
+		if q.seemsDown(owner) {
+			s.since[owner] = cmp.Or(before[owner], q.now)
+		} else if q.byAddr[owner].falters(q.now) {
 			failing++
 		}
-		if p.doubted(owner) {
+		if q.doubted(owner) {
 			doubted++
 		}
 	}
 	// Nodes neither go nor return all at once. Those that are only failing count, so that the
 	// first are not lost before the rest, and the last have some time to follow the others back.
 	if (doubted+failing)*massLoss > max(len(s.owners), manyHosts) {
-		s.massUntil = p.now.Add(2 * downAfter)
+		s.massUntil = q.now.Add(2 * downAfter)
 	}
-	s.mass = doubted > 0 && !p.due(s.massUntil)
+	s.mass = doubted > 0 && !q.reachedOrWake(s.massUntil)
 }
 
 // falters reports whether a node shows any sign of trouble.
@@ -70,38 +70,38 @@ func (h *host) falters(now time.Time) bool {
 	return h == nil || h.err != nil || h.unlisted || h.call != 0 && now.Sub(h.asked) > lateAfter
 }
 
-func (p *Planner) seemsDown(addr transport.Addr) bool {
-	if h := p.hosts.byAddr[addr]; h != nil {
+func (q *queryNodes) seemsDown(addr transport.Addr) bool {
+	if h := q.byAddr[addr]; h != nil {
 		return h.down
 	}
-	return p.hosts.settled
+	return q.settled
 }
 
 // doubted reports whether an owner has seemed down for too short a time to be sure.
-func (p *Planner) doubted(addr transport.Addr) bool {
-	since, ok := p.losses.since[addr]
-	return ok && !p.due(since.Add(benefitOfDoubt))
+func (q *queryNodes) doubted(addr transport.Addr) bool {
+	since, ok := q.losses.since[addr]
+	return ok && !q.reachedOrWake(since.Add(benefitOfDoubt))
 }
 
 // down reports whether the copies on a node count as lost.
-func (p *Planner) down(addr transport.Addr) bool {
-	return p.seemsDown(addr) && !(p.losses.mass && p.doubted(addr))
+func (q *queryNodes) down(addr transport.Addr) bool {
+	return q.seemsDown(addr) && !(q.losses.mass && q.doubted(addr))
 }
 
 // mayLose reports whether survivors might leave out an owner. It saves asking about every region.
-func (p *Planner) mayLose(owner transport.Addr) bool {
-	h := p.hosts.byAddr[owner]
-	return p.down(owner) || h != nil && h.reborn
+func (q *queryNodes) mayLose(owner transport.Addr) bool {
+	h := q.byAddr[owner]
+	return q.down(owner) || h != nil && h.restarted
 }
 
 // survivors returns the owners that a region keeps.
-func (p *Planner) survivors(r *view.Region) []transport.Addr {
-	lost := func(owner transport.Addr) bool { return p.down(owner) || p.forfeits(owner, r) }
+func (q *queryNodes) survivors(r *view.Region) []transport.Addr {
+	lost := func(owner transport.Addr) bool { return q.down(owner) || q.forfeits(owner, r) }
 	if !slices.ContainsFunc(r.Owners, lost) {
 		return r.Owners
 	}
 	left := slices.DeleteFunc(slices.Clone(r.Owners), lost)
-	if len(left) == 0 && slices.ContainsFunc(r.Owners, p.doubted) {
+	if len(left) == 0 && slices.ContainsFunc(r.Owners, q.doubted) {
 		return r.Owners
 	}
 	return left
@@ -109,22 +109,11 @@ func (p *Planner) survivors(r *view.Region) []transport.Addr {
 
 // forfeits reports whether a node that has restarted loses a region to a move. It would
 // hold the floor down until it had borrowed them all again, one link after another.
-func (p *Planner) forfeits(owner transport.Addr, r *view.Region) bool {
-	h := p.hosts.byAddr[owner]
-	return h != nil && h.reborn && p.large() && !h.loaded[r.ID] &&
-		slices.ContainsFunc(r.Owners, func(other transport.Addr) bool { return p.hosts.byAddr[other].lends(r.ID) })
+func (q *queryNodes) forfeits(owner transport.Addr, r *view.Region) bool {
+	h := q.byAddr[owner]
+	return h != nil && h.restarted && q.large() && !h.loaded[r.ID] &&
+		slices.ContainsFunc(r.Owners, func(other transport.Addr) bool { return q.byAddr[other].lends(r.ID) })
 }
 
 // lends reports whether a node was last known to have a region, and to be well.
 func (h *host) lends(id view.RegionID) bool { return h != nil && h.err == nil && h.loaded[id] }
-
-// awaitsLender reports whether a region's compaction should wait until it has two owners
-// to borrow from. It would otherwise replay every delta, which takes far longer.
-func (p *Planner) awaitsLender(r view.Region) bool {
-	lenders := r.Owners[:min(len(r.Owners), copies)]
-	lendable := len(lenders) == copies && !slices.ContainsFunc(lenders, func(o transport.Addr) bool { return !p.hosts.byAddr[o].lends(r.ID) })
-	if lendable || p.regions.of(r).damaged || !p.view.WorthBorrowing(&r, p.collection.Schema.Dim) {
-		return false
-	}
-	return len(slices.DeleteFunc(p.healthy(), p.isImpaired)) >= copies
-}

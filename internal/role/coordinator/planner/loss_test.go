@@ -25,9 +25,9 @@ func TestACompactionWaitsForTwoLenders(t *testing.T) {
 	g := newGrowth(t)
 	g.run(downAfter)
 	r := g.view.Regions[0]
-	g.regions.of(r).dead = r.Rows
+	g.stats.of(r).dead = r.Rows
 	begins := func(err error) bool {
-		g.hosts.byAddr[r.Owners[1]].err, g.hosts.byAddr[r.Owners[1]].since = err, g.now
+		g.nodes.byAddr[r.Owners[1]].err, g.nodes.byAddr[r.Owners[1]].since = err, g.now
 		return slices.ContainsFunc(g.Step(g.now).Start, func(c Call) bool { return c.Kind == protocol.KindCompactJob })
 	}
 	if begins(failure.Unavailable) || !begins(nil) {

@@ -21,10 +21,22 @@ const (
 	trimBelow = 0.4
 )
 
+// merger rewrites runs of deltas as one.
+type merger struct {
+	*env
+	calls     *dispatcher
+	ingest    *ingest
+	workers   *workerPool
+	compactor *compactor
+
+	deltaUse deltaUse
+	merging
+}
+
 // merging is the state of the one merge of deltas that may be in progress.
 type merging struct {
 	running   bool
-	born      view.Number
+	createdIn view.Number
 	merged    *view.Delta
 	proposed  bool
 	notBefore time.Time
@@ -39,35 +51,36 @@ type mergeSearch struct {
 }
 
 // merge keeps down the number of files that it takes to load a region, and the space that they take.
-func (p *Planner) merge() {
-	m := &p.merging
-	p.deltaUse.update(p.view)
-	if m.running || len(p.indexers.alive) == 0 || !p.due(m.notBefore) {
+func (m *merger) merge() {
+	m.deltaUse.update(m.view)
+	if m.running || len(m.workers.alive) == 0 || !m.reachedOrWake(m.notBefore) {
 		return
 	}
-	search := mergeSearch{p.view.Number, len(p.settledDeltas()), p.loading()}
+	search := mergeSearch{m.view.Number, len(m.settledDeltas()), m.ingest.loading()}
 	if search == m.fruitless {
 		return
 	}
-	deltas, bytes := p.mostlyObsolete()
-	if deltas == nil && !p.loading() {
-		deltas, bytes = p.mergeable()
+	deltas, bytes := m.mostlyObsolete()
+	if deltas == nil && !m.ingest.loading() {
+		deltas, bytes = m.mergeable()
 	}
 	if deltas == nil {
 		m.fruitless = search
 	}
-	if deltas == nil || !p.hasRoom(bytes) {
+	if deltas == nil || !m.compactor.hasRoom(bytes) {
 		return
 	}
-	m.running, m.born = true, p.birth()
-	regions := p.view.Regions
-	p.send(&errand{
-		nodes: p.idlest(), kind: protocol.KindMergeJob, patience: allow(10*time.Second, 2*bytes),
-		request: func() any { return protocol.MergeJob{Job: p.job(m.born), Regions: regions, Deltas: deltas} },
+	m.running, m.createdIn = true, m.currentNumber()
+	regions := m.view.Regions
+	m.calls.send(&hedgedCall{
+		nodes: m.workers.idlest(), kind: protocol.KindMergeJob, hedgeDelay: allow(10*time.Second, 2*bytes),
+		request: func() any {
+			return protocol.MergeJob{Job: m.workers.job(m.createdIn), Regions: regions, Deltas: deltas}
+		},
 		done: func(_, reply any, err error) {
 			if err != nil {
-				p.log.Warn("cannot merge deltas", "error", err)
-				*m = merging{notBefore: p.now.Add(shunTime)}
+				m.log.Warn("cannot merge deltas", "error", err)
+				m.merging = merging{notBefore: m.now.Add(ejectionTime)}
 				return
 			}
 			m.merged = new(reply.(view.Delta))
@@ -76,14 +89,11 @@ func (p *Planner) merge() {
 }
 
 // settledDeltas returns the oldest deltas, up to the first that may not be rewritten yet.
-func (p *Planner) settledDeltas() []view.Delta {
+func (m *merger) settledDeltas() []view.Delta {
 	// Query nodes have applied what is under the floor. And no delta may straddle
 	// a compaction's time: its remnant would regain rows that its outputs have.
-	limit := p.view.Floor
-	for _, c := range p.compactions.all {
-		limit = min(limit, c.at)
-	}
-	return p.view.Deltas[:len(p.view.Deltas)-len(p.view.DeltasAfter(limit))]
+	limit := m.compactor.oldestSnapshot(m.view.Floor)
+	return m.view.Deltas[:len(m.view.Deltas)-len(m.view.DeltasAfter(limit))]
 }
 
 // deltaUse estimates how much of each delta is still needed, from how many regions have a base
@@ -124,10 +134,10 @@ func (u *deltaUse) update(v *view.View) {
 
 // mostlyObsolete returns the oldest run of large deltas that are worth rewriting just to drop the
 // sections of regions that have since been compacted, or nil.
-func (p *Planner) mostlyObsolete() (run []view.Delta, bytes int) {
-	for i, d := range p.settledDeltas() {
-		obsolete := float64(p.deltaUse.current[i]) < trimBelow*float64(p.deltaUse.initial[i])
-		if obsolete && d.Bytes >= p.sealBytes()/4 && (run == nil || bytes+d.Bytes <= mergeBytes) {
+func (m *merger) mostlyObsolete() (run []view.Delta, bytes int) {
+	for i, d := range m.settledDeltas() {
+		obsolete := float64(m.deltaUse.current[i]) < trimBelow*float64(m.deltaUse.initial[i])
+		if obsolete && d.Bytes >= m.sealBytes()/4 && (run == nil || bytes+d.Bytes <= mergeBytes) {
 			run, bytes = append(run, d), bytes+d.Bytes
 		} else if run != nil {
 			break
@@ -137,8 +147,8 @@ func (p *Planner) mostlyObsolete() (run []view.Delta, bytes int) {
 }
 
 // mergeable returns the oldest run of deltas that is worth merging, or nil.
-func (p *Planner) mergeable() (run []view.Delta, bytes int) {
-	deltas := p.settledDeltas()
+func (m *merger) mergeable() (run []view.Delta, bytes int) {
+	deltas := m.settledDeltas()
 	for first := range deltas {
 		bytes = 0
 		for n, d := range deltas[first:] {
@@ -156,15 +166,32 @@ func (p *Planner) mergeable() (run []view.Delta, bytes int) {
 	return nil, 0
 }
 
-// applyMerge swaps the merged delta for those of its inputs that are still needed.
-func (p *Planner) applyMerge(next *view.View) {
-	m := &p.merging
+// applyEdit swaps the merged delta for those of its inputs that are still needed.
+func (m *merger) applyEdit(next *view.View) bool {
 	if m.merged == nil {
-		return
+		return false
 	}
 	m.proposed = true
 	input := func(d view.Delta) bool { return d.After >= m.merged.After && d.Through <= m.merged.Through }
 	if first := slices.IndexFunc(next.Deltas, input); first >= 0 {
 		next.Deltas = slices.Insert(slices.DeleteFunc(next.Deltas, input), first, *m.merged)
 	}
+	return true
+}
+
+func (m *merger) hasEdit() bool { return m.merged != nil }
+
+func (m *merger) editPublished() { m.editWithdrawn(nil) }
+
+func (m *merger) editWithdrawn(error) {
+	if m.proposed {
+		m.merging = merging{}
+	}
+}
+
+func (m *merger) oldestWork(limit view.Number) view.Number {
+	if m.running && !m.proposed {
+		return min(limit, m.createdIn)
+	}
+	return limit
 }

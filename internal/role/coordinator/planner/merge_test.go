@@ -19,8 +19,8 @@ func TestADeltaIsRewrittenOnceMostOfItsRegionsHavePassedIt(t *testing.T) {
 		for _, base := range bases {
 			p.view.Regions = append(p.view.Regions, view.Region{Base: base})
 		}
-		p.deltaUse.update(p.view)
-		run, _ := p.mostlyObsolete()
+		p.merger.deltaUse.update(p.view)
+		run, _ := p.merger.mostlyObsolete()
 		for _, d := range run {
 			files = append(files, d.File)
 		}

@@ -22,13 +22,21 @@ const renewLoadedAfter = 30 * time.Second
 // and on one core would wait for their links in turn.
 const stagger = 100 * time.Millisecond
 
-// moving is the state of changes to the regions' owners. A new owner loads its
+// placer decides which query nodes own each region, and moves the copies. A new owner loads its
 // copy before any view names it, so a move never holds up a seal, and never
 // costs a region a loaded copy.
-type moving struct {
+type placer struct {
+	*env
+	calls      *dispatcher
+	ingest     *ingest
+	stats      *regionStats
+	nodes      *queryNodes
+	compacting func() map[view.RegionID]bool // the regions that are about to be replaced
+
+	placing placing
 	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
 	order   []view.RegionID                    // the keys of wanted, rising, and some that it has since lost
-	batches []*batch
+	batches []*moveBatch
 
 	hurry     bool // see loans
 	settling  bool
@@ -57,8 +65,8 @@ func (m move) apply(owners []transport.Addr) []transport.Addr {
 	return owners
 }
 
-// batch is the moves that one node is loading.
-type batch struct {
+// moveBatch is the moves that one node is loading.
+type moveBatch struct {
 	to               transport.Addr
 	moves            []move
 	call             CallID
@@ -86,74 +94,69 @@ func (t *traffic) count(m move, loaded bool) {
 // loans is how many regions a node lends or borrows at once. Each takes about a third of
 // a core at either end. In a large cluster each also waits for a link to open, so
 // more overlap while no search needs the cores.
-func (p *Planner) loans(h *host) int {
-	if p.moving.hurry {
+func (p *placer) loans(h *host) int {
+	if p.hurry {
 		return 3 + h.cores/2
 	}
 	return 1 + h.cores/2
 }
 
-// keep forgets the regions that v no longer has.
-func (m *moving) keep(v *view.View) {
-	maps.DeleteFunc(m.wanted, func(id view.RegionID, _ []transport.Addr) bool { return v.Region(id) == nil })
-}
-
 // futile reports whether a batch's node is down, or its regions have been compacted. The
 // node would then never answer, and would keep its lender waiting. A batch that has waited
 // long for a view is planned again too, which renews it before its node lets the regions go.
-func (p *Planner) futile(b *batch) bool {
-	if b.loaded && !b.proposed && b.moves[0].to != "" && p.due(b.loadedAt.Add(renewLoadedAfter)) {
+func (p *placer) futile(b *moveBatch) bool {
+	if b.loaded && !b.proposed && b.moves[0].to != "" && p.reachedOrWake(b.loadedAt.Add(renewLoadedAfter)) {
 		return true
 	}
-	return p.down(b.to) || !b.loaded && !slices.ContainsFunc(b.moves, func(m move) bool { return p.view.Region(m.region) != nil })
+	return p.nodes.down(b.to) || !b.loaded && !slices.ContainsFunc(b.moves, func(m move) bool { return p.view.Region(m.region) != nil })
 }
 
 // move starts every move toward the wanted owners for which there is room.
-func (p *Planner) move() {
-	m := &p.moving
-	m.batches = slices.DeleteFunc(m.batches, func(b *batch) bool {
+func (p *placer) move() {
+	p.batches = slices.DeleteFunc(p.batches, func(b *moveBatch) bool {
 		futile := p.futile(b)
 		if futile {
-			p.cancel(b.call)
+			p.calls.cancel(b.call)
 		}
 		return futile
 	})
-	if p.settle(); len(m.wanted) == 0 {
+	p.settle()
+	if len(p.wanted) == 0 {
 		return
 	}
 	t := &traffic{map[view.RegionID]bool{}, map[transport.Addr]int{}, map[transport.Addr]int{}}
-	for _, b := range m.batches {
+	for _, b := range p.batches {
 		for _, move := range b.moves {
 			t.count(move, b.loaded)
 		}
 	}
-	started, compacting := map[transport.Addr][]move{}, p.compactions.inputs()
+	started, compacting := map[transport.Addr][]move{}, p.compacting()
 	unsettled := p.unsettled()
-	for _, lone := range []bool{true, false} { // regions that lack a copy come first
+	for _, underReplicated := range []bool{true, false} { // regions that lack a copy come first
 		for _, r := range unsettled {
-			if lone != (len(r.Owners) < copies) || m.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !lone {
+			if underReplicated != (len(r.Owners) < copies) || p.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !underReplicated {
 				continue
 			}
 			if move, ok := p.nextMove(r, t); ok {
 				t.count(move, move.to == "")
 				started[move.to] = append(started[move.to], move)
-				if m.hurry && move.to != "" {
-					p.hosts.byAddr[move.to].rested = p.now.Add(stagger)
+				if p.hurry && move.to != "" {
+					p.nodes.byAddr[move.to].rested = p.now.Add(stagger)
 				}
 			}
 		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(started)) {
-		p.beginBatch(&batch{to: to, moves: started[to]})
+		p.beginBatch(&moveBatch{to: to, moves: started[to]})
 	}
 }
 
 // unsettled returns the regions of the view for which other owners are wanted, by rising ID.
-func (p *Planner) unsettled() []*view.Region {
-	m, rest := &p.moving, p.view.Regions
-	m.order = slices.DeleteFunc(m.order, func(id view.RegionID) bool { return m.wanted[id] == nil })
-	regions := make([]*view.Region, 0, len(m.order))
-	for _, id := range m.order {
+func (p *placer) unsettled() []*view.Region {
+	rest := p.view.Regions
+	p.order = slices.DeleteFunc(p.order, func(id view.RegionID) bool { return p.wanted[id] == nil })
+	regions := make([]*view.Region, 0, len(p.order))
+	for _, id := range p.order {
 		// IDs are distinct, so a region is no further along than its ID exceeds the first.
 		if len(rest) > 0 && id >= rest[0].ID {
 			at := sort.Search(min(len(rest), int(id-rest[0].ID)), func(i int) bool { return rest[i].ID >= id })
@@ -167,8 +170,8 @@ func (p *Planner) unsettled() []*view.Region {
 }
 
 // nextMove returns a region's next move, if it can be made now.
-func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
-	wanted, arrived := p.moving.wanted[r.ID], true
+func (p *placer) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
+	wanted, arrived := p.wanted[r.ID], true
 	m.region = r.ID
 	m.from = p.displaced(r, wanted, "")
 	borrowed := p.borrows(r)
@@ -182,13 +185,13 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if arrived = false; borrowed && m.lender == "" {
 			break
 		}
-		if h := p.hosts.byAddr[m.to]; h != nil && h.err == nil && !p.lacksRoom(m.to) && p.due(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
+		if h := p.nodes.byAddr[m.to]; h != nil && h.err == nil && !p.nodes.lacksRoom(m.to) && p.reachedOrWake(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
 			m.from = p.displaced(r, wanted, m.to)
 			return m, true
 		}
 	}
 	if arrived && (m.from == "" || len(r.Owners) <= copies) {
-		delete(p.moving.wanted, r.ID)
+		delete(p.wanted, r.ID)
 		return m, false
 	}
 	return move{region: r.ID, from: m.from}, arrived
@@ -196,7 +199,7 @@ func (p *Planner) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 
 // displaced returns the owner that gives up its copy when to gains one, or "" if none does. When both
 // copies are to move, the wrong choice would leave them in one zone until the second move is made.
-func (p *Planner) displaced(r *view.Region, wanted []transport.Addr, to transport.Addr) (from transport.Addr) {
+func (p *placer) displaced(r *view.Region, wanted []transport.Addr, to transport.Addr) (from transport.Addr) {
 	if len(r.Owners) < len(wanted) {
 		return ""
 	}
@@ -214,16 +217,16 @@ func (p *Planner) displaced(r *view.Region, wanted []transport.Addr, to transpor
 
 // borrows reports whether a move takes a region from an owner. Many nodes can pass rows
 // among themselves far faster than any store could hand them out.
-func (p *Planner) borrows(r *view.Region) bool {
-	return p.large() || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
+func (p *placer) borrows(r *view.Region) bool {
+	return p.nodes.large() || p.view.WorthBorrowing(r, p.collection.Schema.Dim)
 }
 
 // lender returns the owner to borrow a region from, or "" if none is free. One that is
 // to keep its copy spares those that are being emptied, who have many more to lend.
-func (p *Planner) lender(r *view.Region, wanted []transport.Addr, t *traffic) (best transport.Addr) {
+func (p *placer) lender(r *view.Region, wanted []transport.Addr, t *traffic) (best transport.Addr) {
 	keeper := false
 	for _, owner := range r.Owners {
-		h, keeps := p.hosts.byAddr[owner], slices.Contains(wanted, owner)
+		h, keeps := p.nodes.byAddr[owner], slices.Contains(wanted, owner)
 		if !h.lends(r.ID) || keeper && !keeps {
 			continue
 		}
@@ -237,8 +240,8 @@ func (p *Planner) lender(r *view.Region, wanted []transport.Addr, t *traffic) (b
 	return best
 }
 
-func (p *Planner) beginBatch(b *batch) {
-	if p.moving.batches = append(p.moving.batches, b); b.to == "" {
+func (p *placer) beginBatch(b *moveBatch) {
+	if p.batches = append(p.batches, b); b.to == "" {
 		b.to, b.loaded = b.moves[0].from, true // nothing is to be loaded
 		return
 	}
@@ -252,29 +255,30 @@ func (p *Planner) beginBatch(b *batch) {
 		}
 		regions[i] = r
 	}
-	h := p.hosts.byAddr[b.to]
-	b.call = p.preload(b.to, p.view.Number, regions, func(err error) {
+	h := p.nodes.byAddr[b.to]
+	b.call = p.nodes.preload(b.to, p.view.Number, regions, func(err error) {
 		b.loaded, b.loadedAt = err == nil, p.now
 		if err != nil {
 			p.log.Warn("cannot move regions", "to", b.to, "error", err)
-			p.moving.batches = slices.DeleteFunc(p.moving.batches, func(other *batch) bool { return other == b })
+			p.batches = slices.DeleteFunc(p.batches, func(other *moveBatch) bool { return other == b })
 			h.rested = p.now.Add(4 * retryPause)
 		}
 	})
 }
 
-// movesReady reports whether the next view should have different owners.
-func (p *Planner) movesReady() bool {
-	if slices.ContainsFunc(p.moving.batches, func(b *batch) bool { return b.loaded }) {
+// hasEdit reports whether the next view should have different owners.
+func (p *placer) hasEdit() bool {
+	if slices.ContainsFunc(p.batches, func(b *moveBatch) bool { return b.loaded }) {
 		return true
 	}
-	return slices.ContainsFunc(p.losses.owners, p.mayLose) &&
-		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return len(p.survivors(&r)) < len(r.Owners) })
+	return slices.ContainsFunc(p.nodes.losses.owners, p.nodes.mayLose) &&
+		slices.ContainsFunc(p.view.Regions, func(r view.Region) bool { return len(p.nodes.survivors(&r)) < len(r.Owners) })
 }
 
-func (p *Planner) applyMoves(next *view.View) {
-	for _, b := range p.moving.batches {
-		if b.proposed = b.loaded; !b.proposed {
+func (p *placer) applyEdit(next *view.View) bool {
+	for _, b := range p.batches {
+		b.proposed = b.loaded
+		if !b.proposed {
 			continue
 		}
 		for _, move := range b.moves {
@@ -283,4 +287,17 @@ func (p *Planner) applyMoves(next *view.View) {
 			}
 		}
 	}
+	return false
 }
+
+func (p *placer) editPublished() {
+	p.editWithdrawn(nil)
+	maps.DeleteFunc(p.wanted, func(id view.RegionID, _ []transport.Addr) bool { return p.view.Region(id) == nil })
+}
+
+func (p *placer) editWithdrawn(error) {
+	p.batches = slices.DeleteFunc(p.batches, func(b *moveBatch) bool { return b.proposed })
+	p.stale = true
+}
+
+func (p *placer) oldestWork(limit view.Number) view.Number { return limit }

@@ -33,17 +33,17 @@ func TestMoveOfRegionsThatAreGoneIsFutile(t *testing.T) {
 	w, _ := movingToNewNode(t, time.Hour)
 	p := w.planner()
 	gone, kept := move{region: view.RegionID(1 << 30), to: "query-4"}, move{region: p.view.Regions[0].ID, to: "query-4"}
-	w.expect(p.futile(&batch{to: "query-4", moves: []move{gone}}), "a load of nothing but compacted regions goes on")
-	w.expect(!p.futile(&batch{to: "query-4", moves: []move{gone, kept}}), "a load that is still of use was given up")
+	w.expect(p.placer.futile(&moveBatch{to: "query-4", moves: []move{gone}}), "a load of nothing but compacted regions goes on")
+	w.expect(!p.placer.futile(&moveBatch{to: "query-4", moves: []move{gone, kept}}), "a load that is still of use was given up")
 }
 
 func TestLoadedMoveIsRenewedBeforeItsNodeLetsItGo(t *testing.T) {
 	w, _ := movingToNewNode(t, time.Hour)
 	p := w.planner()
-	b := &batch{to: "query-4", moves: []move{{region: p.view.Regions[0].ID, to: "query-4"}}, loaded: true, loadedAt: p.now}
-	w.expect(!p.futile(b), "a move that has just loaded was given up")
+	b := &moveBatch{to: "query-4", moves: []move{{region: p.view.Regions[0].ID, to: "query-4"}}, loaded: true, loadedAt: p.now}
+	w.expect(!p.placer.futile(b), "a move that has just loaded was given up")
 	b.loadedAt = p.now.Add(-renewLoadedAfter)
-	w.expect(p.futile(b), "a move that has waited long for a view was not planned again")
+	w.expect(p.placer.futile(b), "a move that has waited long for a view was not planned again")
 	b.proposed = true
-	w.expect(!p.futile(b), "a move that a view already names was given up")
+	w.expect(!p.placer.futile(b), "a move that a view already names was given up")
 }

@@ -13,60 +13,72 @@ import (
 // has stopped taking rows meanwhile, because it is damaged or overgrown. Such a compaction is outdated.
 
 // noteClosed records that a region takes no more rows, from the draft with that frontier onward.
-func (s *compactions) noteClosed(r *view.Region, frontier hlc.Timestamp) {
-	if s.closed == nil {
-		s.closed = map[string]hlc.Timestamp{}
+func (c *compactor) noteClosed(r *view.Region, frontier hlc.Timestamp) {
+	if c.closed == nil {
+		c.closed = map[string]hlc.Timestamp{}
 	}
-	s.closed[r.File] = max(s.closed[r.File], frontier)
+	c.closed[r.File] = max(c.closed[r.File], frontier)
 }
 
 // untracedFiles returns the files whose centroids a region's next compaction must not trace its own to. The
 // second attempt traces to none, which widens searches but cannot be outdated. Otherwise no compaction
 // would ever be committed while regions kept becoming overgrown.
-func (p *Planner) untracedFiles(known *region) []string {
-	files := slices.Collect(maps.Keys(p.damage))
+func (c *compactor) untracedFiles(known *region) []string {
+	files := slices.Collect(maps.Keys(c.damage.byFile))
 	if known.outdated {
-		for i := range p.view.Regions {
-			files = append(files, p.view.Regions[i].File)
+		for i := range c.view.Regions {
+			files = append(files, c.view.Regions[i].File)
 		}
 	}
 	return files
 }
 
-func (s *compactions) outdated(c *compaction) bool {
-	for file, at := range s.closed {
-		if c.at < at && !c.tracesNone && !slices.Contains(c.untraced, file) {
+func (c *compactor) outdated(task *compaction) bool {
+	for file, at := range c.closed {
+		if task.at < at && !task.tracesNone && !slices.Contains(task.untraced, file) {
 			return true
 		}
 	}
 	return false
 }
 
-// settleOutdatedCompactions discards the outdated compactions that await a seal. But the outputs of a damaged
+// settleOutdated discards the outdated compactions that await a seal. But the outputs of a damaged
 // region may be the only sound copy of its rows. Those are marked as damaged, so that their cells are never used.
-func (p *Planner) settleOutdatedCompactions(next *view.View) {
-	s := &p.compactions
+func (c *compactor) settleOutdated(next *view.View) {
 	var prefixes []string
-	s.all = slices.DeleteFunc(s.all, func(c *compaction) bool {
-		if !c.ready || c.cut != nil || !s.outdated(c) {
+	c.all = slices.DeleteFunc(c.all, func(task *compaction) bool {
+		if !task.awaitsSeal() || !c.outdated(task) {
 			return false
 		}
-		if _, reported := p.damage[c.input.File]; reported || next.Region(c.input.ID).Damaged {
-			for i := range c.outputs {
-				c.outputs[i].Damaged = true
+		if _, reported := c.damage.byFile[task.input.File]; reported || next.Region(task.input.ID).Damaged {
+			for i := range task.outputs {
+				task.outputs[i].Damaged = true
 			}
 			return false
 		}
-		p.log.Info("compacting again, since a region has become damaged or overgrown meanwhile", "region", c.input.ID)
-		p.regions.of(c.input).outdated = true
-		prefixes = append(prefixes, c.prefixes...)
+		c.log.Info("compacting again, since a region has become damaged or overgrown meanwhile", "region", task.input.ID)
+		c.stats.of(task.input).outdated = true
+		prefixes = append(prefixes, task.prefixes...)
 		return true
 	})
-	p.discardJobs(prefixes)
+	c.gc.discardJobs(prefixes)
 
-	oldest := p.view.Frontier
-	for _, c := range s.all {
-		oldest = min(oldest, c.at)
+	oldest := c.oldestSnapshot(c.view.Frontier)
+	maps.DeleteFunc(c.closed, func(_ string, at hlc.Timestamp) bool { return at <= oldest })
+}
+
+// markDamaged marks the regions of a draft whose base files a seal could not read, or any node has reported. Some
+// of the seal's rows may belong in their cells and yet lie elsewhere, where a search that used those cells would not look.
+func (c *compactor) markDamaged(next *view.View, unread []string) {
+	if len(c.damage.byFile) == 0 && len(unread) == 0 {
+		return
 	}
-	maps.DeleteFunc(s.closed, func(_ string, at hlc.Timestamp) bool { return at <= oldest })
+	for i := range next.Regions {
+		r := &next.Regions[i]
+		_, reported := c.damage.byFile[r.File]
+		if !r.Damaged && (reported || slices.Contains(unread, r.File)) {
+			r.Damaged = true
+			c.noteClosed(r, next.Frontier)
+		}
+	}
 }

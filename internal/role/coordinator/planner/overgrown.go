@@ -16,22 +16,22 @@ type OvergrownRegion struct {
 	Err   error // why it has not been compacted, or nil if it only has to wait its turn
 }
 
-func (p *Planner) overgrownRegions() (list []OvergrownRegion) {
-	for i := range p.view.Regions {
-		if r := &p.view.Regions[i]; r.Overgrown() {
-			list = append(list, OvergrownRegion{r.ID, r.Size(), p.obstacleTo(*r)})
+func (c *compactor) overgrownRegions() (list []OvergrownRegion) {
+	for i := range c.view.Regions {
+		if r := &c.view.Regions[i]; r.Overgrown() {
+			list = append(list, OvergrownRegion{r.ID, r.Size(), c.obstacleTo(*r)})
 		}
 	}
 	return list
 }
 
 // obstacleTo returns what keeps a region from being compacted, or nil.
-func (p *Planner) obstacleTo(r view.Region) error {
+func (c *compactor) obstacleTo(r view.Region) error {
 	switch {
-	case len(p.indexers.alive) == 0:
+	case len(c.workers.alive) == 0:
 		return errors.New("no index node is alive")
-	case !p.compactions.inputs()[r.ID] && !p.hasRoom(p.compactionBytes(r)) && !p.freesRoom(r):
+	case !c.inputs()[r.ID] && !c.hasRoom(c.compactionBytes(r)) && !c.freesRoom(r):
 		return errors.New("the object store has no room to rewrite it")
 	}
-	return p.regions.of(r).failure
+	return c.stats.of(r).failure
 }

@@ -6,12 +6,16 @@
 // calls to make, and Done brings their results, so that a simulator can run it
 // as the coordinator does.
 //
+// Each kind of work is a type that owns its state. The sealer, the merger, the placer
+// and the garbage collector propose edits to one publisher, which drafts the next view
+// from them. A compaction is committed by a seal, which finds regions for the rows
+// that it evicted. Which region to compact is a pure function: see pickCompactions.
+//
 // Invariant: all that must outlive a Planner is in the published views. Any
 // work in progress may be abandoned at any moment, at the cost of orphaned files.
 package planner
 
 import (
-	"cmp"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -37,53 +41,62 @@ type Config struct {
 	Log  *slog.Logger
 }
 
-// Planner plans for one collection, from one goroutine.
+// Planner plans for one collection, from one goroutine. It only connects its parts, and runs them in order.
 type Planner struct {
-	collection *catalog.Collection
-	view       *view.View // the newest published
-	policy     Policy
-	rand       *rand.Rand
-	log        *slog.Logger
+	*env
 
-	started, now time.Time
-	drained      []transport.Addr
-	zones        zone.Map // of every node ever listed, since a rebuilt etcd forgets some for a while
-	deposed      bool
-	machines     int        // that the cluster's nodes are on
-	store        disk.Space // see SetStoreSpace
+	// What is known of the cluster and the collection.
+	calls   *dispatcher
+	ingest  *ingest
+	stats   *regionStats
+	damage  *damageReports
+	nodes   *queryNodes
+	workers *workerPool
 
-	calls       calls
-	sealing     sealing
-	compactions compactions
-	merging     merging
-	deltaUse    deltaUse
-	regions     regions
-	alignedTo   *view.View
-	aligned     []*region // see knownOfView
-	heat        float64   // the sum of regions.heatOf over the view, kept up to date as either changes
-	indexers    indexers
-	hosts       hosts
-	losses      losses
-	moving      moving
-	publishing  publishing
-	collecting  collecting
-	damage      map[string]damageReport // by file
-	// frontiersAhead is oldest first. See oldFrontier.
-	frontiersAhead []frontierSeen
+	// The background work.
+	sealer    *sealer
+	compactor *compactor
+	merger    *merger
+	placer    *placer
+	gc        *collector
+
+	publisher *publisher
 }
 
 // New returns a planner that carries on from c.View.
 func New(now time.Time, c Config) *Planner {
-	return &Planner{
+	e := &env{
 		collection: c.Collection, view: c.View, policy: c.Policy, rand: c.Rand, log: c.Log,
 		started: now, now: now, store: disk.Unlimited, zones: zone.Map{},
-		calls:      calls{open: map[CallID]openCall{}, shunned: map[transport.Addr]shunning{}},
-		sealing:    sealing{since: now, written: now, newest: c.View.Frontier, leaders: make([]transport.Addr, len(c.Collection.Shards))},
-		regions:    regions{},
-		damage:     map[string]damageReport{},
-		indexers:   indexers{known: map[transport.Addr]*indexNode{}},
-		publishing: publishing{changed: c.View.Number},
 	}
+	p := &Planner{env: e}
+	p.calls = &dispatcher{env: e, open: map[CallID]openCall{}, ejected: map[transport.Addr]ejection{}}
+	p.ingest = &ingest{env: e, written: now, newest: c.View.Frontier}
+	p.stats = &regionStats{env: e, byFile: map[string]*region{}}
+	p.damage = &damageReports{env: e, stats: p.stats, byFile: map[string]damageReport{}}
+	p.nodes = &queryNodes{env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage}
+	p.workers = &workerPool{env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, known: map[transport.Addr]*indexNode{}}
+
+	p.gc = &collector{env: e, calls: p.calls, ingest: p.ingest, damage: p.damage, workers: p.workers}
+	p.placer = &placer{env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, nodes: p.nodes}
+	p.compactor = &compactor{
+		env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage,
+		nodes: p.nodes, workers: p.workers, placer: p.placer, gc: p.gc,
+	}
+	p.merger = &merger{env: e, calls: p.calls, ingest: p.ingest, workers: p.workers, compactor: p.compactor}
+	p.sealer = &sealer{
+		env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage, workers: p.workers, compactor: p.compactor, gc: p.gc,
+		since: now, leaders: make([]transport.Addr, len(c.Collection.Shards)),
+	}
+	p.publisher = &publisher{
+		env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, sealer: p.sealer, placer: p.placer,
+		editors: []editor{p.placer, p.merger, p.sealer, p.gc}, changed: c.View.Number,
+	}
+
+	p.calls.succeeded = p.workers.noteSuccess
+	p.placer.compacting = p.compactor.inputs
+	p.workers.compactions = func() int { return len(p.compactor.all) }
+	return p
 }
 
 // SetCollection gives the planner a newer definition of its collection.
@@ -93,56 +106,61 @@ func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
 func (p *Planner) SetMembers(members []meta.Member) {
 	p.machines = meta.Machines(members)
 	maps.Copy(p.zones, meta.Zones(members))
-	p.indexers.list(members, p.zones)
-	p.listHosts(members)
+	p.workers.list(members)
+	p.nodes.list(members)
 }
 
 // Notice tells the planner of a published view, its own or not. Query nodes
 // refuse to prepare a number that is taken, so without this a planner that a
 // rival had overtaken would never get as far as the put that deposes it.
 func (p *Planner) Notice(v *view.View) {
-	if own := p.publishing.final; v.Number > p.view.Number && (own == nil || own.Stamp != v.Stamp) {
-		p.deposed = true
+	if own := p.final; v.Number > p.view.Number && (own == nil || own.Stamp != v.Stamp) {
+		p.publisher.deposed = true
 	}
 }
 
-// Upkeep asks for a seal, a compaction or the mending of files, and says whether the first two have happened.
+// Upkeep asks for a seal, a compaction or the repair of files, and says whether the first two have happened.
 func (p *Planner) Upkeep(u protocol.Upkeep) protocol.UpkeepState {
-	p.noteDamage(u.Damaged)
-	p.sealing.want(max(u.Seal, u.Compact), p.view.Frontier)
-	p.compactions.wanted = max(p.compactions.wanted, u.Compact)
+	p.damage.report(u.Damaged)
+	p.sealer.want(max(u.Seal, u.Compact))
+	p.compactor.want(u.Compact)
 	older := func(r view.Region) bool { return r.Base < u.Compact }
 	return protocol.UpkeepState{
 		Sealed:      p.view.Frontier >= u.Seal,
 		Compacted:   p.view.Frontier >= u.Compact && !slices.ContainsFunc(p.view.Regions, older),
-		PendingRows: p.pendingRows(),
+		PendingRows: p.compactor.pendingRows(),
 	}
 }
 
 // Step decides what to do now. Call it after any other method, and at the time
 // that it names.
 func (p *Planner) Step(now time.Time) Actions {
-	p.now, p.calls.actions.Wake = now, now.Add(time.Hour)
-	if !p.deposed {
-		p.watchHosts()
-		p.watchLag()
-		p.watchLosses()
-		p.watchDamage()
-		p.makeRoom()
-		p.discardUnwanted()
-		p.compact()
-		p.cut()
-		p.merge()
-		p.move()
-		p.propose()
-		p.index() // a proposal lets the next wave begin
-		p.prepare()
-		p.publish()
-		p.collect()
-		p.hedge()
+	p.now, p.wake = now, now.Add(time.Hour)
+	if !p.Deposed() {
+		p.nodes.watch()
+		p.damage.expire()
+		p.compactor.makeRoom()
+		p.gc.discardUnwanted()
+
+		if p.compactor.promoteLoaded() {
+			p.sealer.pollNow()
+		}
+		p.compactor.compact()
+		p.sealer.poll()
+		p.merger.merge()
+		p.placer.move()
+
+		p.publisher.propose()
+		p.sealer.index() // A draft lets the next batch begin.
+		p.nodes.prepare()
+		p.publisher.publish()
+
+		p.gc.collect(p.publisher.oldestWork(p.view.Oldest + 1))
+		p.calls.hedge()
 	}
-	actions := p.calls.actions
-	p.calls.actions = Actions{}
+	actions := p.calls.takeActions()
+	actions.Wake, actions.Miscounts = p.wake, p.miscounts
+	p.miscounts = 0
 	return actions
 }
 
@@ -150,52 +168,33 @@ func (p *Planner) Step(now time.Time) Actions {
 func (p *Planner) View() *view.View { return p.view }
 
 // Deposed reports whether a rival has published. The planner then does no more.
-func (p *Planner) Deposed() bool { return p.deposed }
+func (p *Planner) Deposed() bool { return p.publisher.deposed }
 
-// due reports whether t has come. If not, it sees that Step is called then.
-func (p *Planner) due(t time.Time) bool {
-	if !p.now.Before(t) {
-		return true
-	}
-	if t.Before(p.calls.actions.Wake) {
-		p.calls.actions.Wake = t
-	}
-	return false
-}
-
-func (p *Planner) sealBytes() int { return p.policy.sealBytes(p.collection.Schema.Dim) }
-
-// job returns the common part of a new attempt at a job that began under view born.
-func (p *Planner) job(born view.Number) protocol.Job {
-	return protocol.Job{
-		Dim: p.collection.Schema.Dim, Metric: p.collection.Metric,
-		CellRows: p.policy.cellRows(), RegionRows: p.policy.regionRows(), RegionBytes: p.regionBytes(),
-		Prefix: view.FilePrefix(p.collection.ID, born, p.rand.Uint64()),
-		// A store that can be measured is a folder, and the page cache already holds its new files.
-		Offer: p.rushing() && p.store == disk.Unlimited,
+// SetDrained tells the planner which nodes the operator wants emptied.
+func (p *Planner) SetDrained(nodes []transport.Addr) {
+	if !slices.Equal(nodes, p.drained) {
+		p.drained = nodes
+		p.placer.review()
 	}
 }
 
-// birth returns the birth of work that begins now. A view that is on its way to
-// the store counts as published, since it is too late to lower its cutoff.
-func (p *Planner) birth() view.Number { return cmp.Or(p.publishing.final, p.view).Number }
+// SetStoreSpace describes the disk under the object store, if that is a folder.
+func (p *Planner) SetStoreSpace(s disk.Space) { p.store = s }
 
-// oldestWork returns the birth of the oldest unfinished work, or limit if that
-// is lower. Such work may yet add files born then, and may be reading the files
-// of the view before.
-func (p *Planner) oldestWork(limit view.Number) view.Number {
-	for _, c := range p.sealing.cuts {
-		if !c.proposed {
-			limit = min(limit, c.born)
-		}
+// Done brings a call's result: its error, or the reply that package protocol
+// lists for its kind, by value.
+func (p *Planner) Done(now time.Time, id CallID, reply any, err error) {
+	if call, ok := p.calls.open[id]; ok {
+		delete(p.calls.open, id)
+		p.now = now
+		call.done(reply, err)
 	}
-	for _, c := range p.compactions.all {
-		if c.cut == nil || !c.cut.proposed {
-			limit = min(limit, c.born)
-		}
-	}
-	if m := &p.merging; m.running && !m.proposed {
-		limit = min(limit, m.born)
-	}
-	return limit
 }
+
+// CutOff reports whether the planner seems to be on the smaller side of a partition between zones,
+// although etcd has yet to depose it. It then gives up on no node and proposes no view, since it would
+// move every region to its own zone, where most gateways cannot reach them. Another node should coordinate.
+func (p *Planner) CutOff() bool { return p.nodes.cutOff }
+
+// Misplaced returns how many regions have yet to reach the owners that are wanted for them.
+func (p *Planner) Misplaced() int { return len(p.placer.wanted) }

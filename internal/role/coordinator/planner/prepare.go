@@ -14,39 +14,39 @@ import (
 
 // prepare brings each node to the newest view, proposed or published. A node
 // has one Prepare at a time, so a slow one skips views and builds no queue.
-func (p *Planner) prepare() {
-	v := cmp.Or(p.publishing.next, p.view)
-	for _, h := range p.hosts.all {
-		if v.Number == 0 || h.call != 0 || h.has(v) && !h.suspect && !p.wantsHeat(h) || !p.due(h.retry) {
+func (q *queryNodes) prepare() {
+	v := cmp.Or(q.draft, q.view)
+	for _, h := range q.all {
+		if v.Number == 0 || h.call != 0 || h.has(v) && !h.suspect && !q.wantsHeat(h) || !q.reachedOrWake(h.retry) {
 			continue
 		}
-		h.suspect, h.asked = false, p.now
-		share := p.hosts.shareOf(v, h.addr)
-		h.call = p.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
+		h.suspect, h.asked = false, q.now
+		share := q.shareOf(v, h.addr)
+		h.call = q.calls.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {
-				p.observe(h, v, share, reply.(protocol.Prepared))
-				p.noteFailedLoads(share, reply.(protocol.Prepared))
-				p.excuse(h, v, reply.(protocol.Prepared))
-				err = h.note(p.now, share, reply.(protocol.Prepared))
-				p.noteStruggle(h, reply.(protocol.Prepared).Failure)
+				q.observe(h, v, share, reply.(protocol.Prepared))
+				q.damage.noteFailedLoads(share, reply.(protocol.Prepared))
+				q.excuse(h, v, reply.(protocol.Prepared))
+				err = h.note(q.now, share, reply.(protocol.Prepared))
+				q.noteStruggle(h, reply.(protocol.Prepared).Failure)
 				if err != nil && !h.behind.IsZero() {
-					p.impair(h) // It would otherwise seem well again as soon as it had lost its regions.
+					q.impair(h) // It would otherwise seem well again as soon as it had lost its regions.
 				}
 			} else {
 				h.struggling, h.failure = time.Time{}, ""
 			}
 			if h.err == nil {
-				h.since = p.now
+				h.since = q.now
 			}
 			h.call, h.err = 0, err
 			h.silent = err != nil && (h.silent || isSilence(err))
 			switch {
 			case err != nil:
-				h.failed, h.retry = v.Stamp, p.now.Add(retryPause)
+				h.failed, h.retry = v.Stamp, q.now.Add(retryPause)
 			case !h.has(v):
-				h.retry = p.now.Add(askAgain)
-			case p.publishing.recent(v) || v.Stamp == p.view.Stamp:
-				h.serves, h.reborn = v, false
+				h.retry = q.now.Add(askAgain)
+			case q.recent(v) || v.Stamp == q.view.Stamp:
+				h.serves, h.restarted = v, false
 			}
 		})
 	}
@@ -55,13 +55,13 @@ func (p *Planner) prepare() {
 // excuse counts any step of a long load as headway, while the node lacks a region that
 // no other has either. When a whole cluster starts, they all take minutes, and the first
 // to finish must not be given the regions of all the rest.
-func (p *Planner) excuse(h *host, v *view.View, prepared protocol.Prepared) {
+func (q *queryNodes) excuse(h *host, v *view.View, prepared protocol.Prepared) {
 	unserved := func(id view.RegionID) bool {
 		r := v.Region(id)
-		return r != nil && !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return p.hosts.byAddr[o].lends(id) })
+		return r != nil && !slices.ContainsFunc(r.Owners, func(o transport.Addr) bool { return q.byAddr[o].lends(id) })
 	}
 	if prepared.Steps != h.steps && slices.ContainsFunc(h.missing, unserved) {
-		h.headway = p.now
+		h.headway = q.now
 	}
 }
 
@@ -105,11 +105,11 @@ func (h *host) answered(v *view.View) bool {
 
 // slowest returns the oldest view on which any of v's owners relies: v if they all have it,
 // and nil if there is one of which nothing is known. It ignores those that are passed over.
-func (p *Planner) slowest(v *view.View, owners iter.Seq[transport.Addr]) *view.View {
+func (q *queryNodes) slowest(v *view.View, owners iter.Seq[transport.Addr]) *view.View {
 	oldest := v
 	for owner := range owners {
-		switch h := p.hosts.byAddr[owner]; {
-		case h.has(v) || p.passedOver(owner):
+		switch h := q.byAddr[owner]; {
+		case h.has(v) || q.passedOver(owner):
 		case h == nil || h.serves == nil:
 			return nil
 		case h.serves.Number < oldest.Number:
@@ -121,7 +121,54 @@ func (p *Planner) slowest(v *view.View, owners iter.Seq[transport.Addr]) *view.V
 
 // preload has a node load regions, which need not be in a view yet. If they are
 // moving, a published view lists them, and otherwise that number is 0.
-func (p *Planner) preload(node transport.Addr, moving view.Number, regions []view.Region, done func(error)) CallID {
-	draft := &view.View{Collection: p.collection.ID, Number: moving, Regions: regions}
-	return p.call(Call{To: node, Kind: protocol.KindPreload, Request: draft, Timeout: loadTimeout}, func(_ any, err error) { done(err) })
+func (q *queryNodes) preload(node transport.Addr, moving view.Number, regions []view.Region, done func(error)) CallID {
+	draft := &view.View{Collection: q.collection.ID, Number: moving, Regions: regions}
+	return q.calls.call(Call{To: node, Kind: protocol.KindPreload, Request: draft, Timeout: loadTimeout}, func(_ any, err error) { done(err) })
+}
+
+// unservable returns the first region of v that no owner has loaded or is still loading, or nil.
+// It runs at every step while a view is prepared, so it looks only at the shares of nodes that have failed.
+func (q *queryNodes) unservable(v *view.View) (first *view.Region) {
+	for owner, share := range q.sharesOf(v) {
+		if h := q.byAddr[owner]; h != nil && h.failed != v.Stamp {
+			continue
+		}
+		for i := range share {
+			loaded, loading := q.copiesOf(v, share[i])
+			if !loaded && !loading && (first == nil || share[i].ID < first.ID) {
+				first = &share[i]
+			}
+		}
+	}
+	return first
+}
+
+// coverage reports whether every region of v has a loaded copy, and if so whether any copy is still
+// loading. Only a node that lacks some of its share can make either answer differ from the usual.
+func (q *queryNodes) coverage(v *view.View) (covered, waiting bool) {
+	for owner, share := range q.sharesOf(v) {
+		if q.byAddr[owner].has(v) {
+			continue
+		}
+		for _, r := range share {
+			loaded, loading := q.copiesOf(v, r)
+			if !loaded {
+				return false, false
+			}
+			waiting = waiting || loading
+		}
+	}
+	return true, waiting
+}
+
+// copiesOf reports whether an owner has loaded r, and whether one is still loading it.
+func (q *queryNodes) copiesOf(v *view.View, r view.Region) (loaded, loading bool) {
+	for _, owner := range r.Owners {
+		if h := q.byAddr[owner]; h.holds(v, r.ID) {
+			loaded = true
+		} else if h != nil && h.failed != v.Stamp {
+			loading = true
+		}
+	}
+	return loaded, loading
 }

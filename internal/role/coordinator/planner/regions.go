@@ -1,11 +1,11 @@
 package planner
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -18,12 +18,19 @@ const (
 	hotShare, hotFloor = 0.5, 2000
 )
 
-// regions holds what the planner has learnt of regions and views do not say, by
-// file. It guides decisions but none is wrong without it, so it is not stored.
-type regions map[string]*region
+// regionStats holds what the planner has learnt of regions and views do not say.
+// It guides decisions but none is wrong without it, so it is not stored.
+type regionStats struct {
+	*env
+	byFile      map[string]*region
+	alignedTo   *view.View
+	aligned     []*region // see knownOfView
+	heat        float64   // the sum of heatOf over the view, kept up to date as either changes
+	heatChanged bool      // see takeHeatChanged
+}
 
 type region struct {
-	file string        // its key in regions, or empty once it is forgotten
+	file string        // its key in byFile, or empty once it is forgotten
 	id   view.RegionID // as align last saw it
 
 	// The counts are from an owner of the view with this number and stamp.
@@ -43,18 +50,18 @@ type region struct {
 	failure   error                      // of the last attempt that failed
 }
 
-func (s regions) of(r view.Region) *region {
-	known := s[r.File]
+func (s *regionStats) of(r view.Region) *region {
+	known := s.byFile[r.File]
 	if known == nil {
 		known = &region{file: r.File, live: r.Rows + r.Added, crowds: map[uint32]int{}, heat: map[transport.Addr]float64{}}
-		s[r.File] = known
+		s.byFile[r.File] = known
 	}
 	return known
 }
 
 // align returns what is known of each of some regions. Most will be in last, its result for an earlier
 // list. Walking that is several times quicker than looking up their files.
-func (s regions) align(list []view.Region, last []*region) []*region {
+func (s *regionStats) align(list []view.Region, last []*region) []*region {
 	aligned := make([]*region, len(list))
 	for i := range list {
 		r := &list[i]
@@ -72,37 +79,48 @@ func (s regions) align(list []view.Region, last []*region) []*region {
 }
 
 // knownOfView returns what is known of each of the view's regions.
-func (p *Planner) knownOfView() []*region {
-	if p.alignedTo != p.view {
-		p.alignedTo, p.aligned = p.view, p.regions.align(p.view.Regions, p.aligned)
+func (s *regionStats) knownOfView() []*region {
+	if s.alignedTo != s.view {
+		s.alignedTo, s.aligned = s.view, s.align(s.view.Regions, s.aligned)
 	}
-	return p.aligned
+	return s.aligned
 }
 
-// keep forgets the regions that v lacks. That takes a pass over all of them, so it waits until there are enough.
-func (s regions) keep(v *view.View) {
-	if len(s) <= len(v.Regions)+len(v.Regions)/16 {
-		return
-	}
-	files := v.Files()
-	for file, known := range s {
-		if !files[file] {
-			known.file = ""
-			delete(s, file)
+// notePublished takes account of a new view, which replaced prev.
+func (s *regionStats) notePublished(prev *view.View) {
+	for before, after := range s.view.Pairs(prev) {
+		if ownersDiffer(before, after) {
+			s.heat += s.heatOrZero(after) - s.heatOrZero(before)
 		}
 	}
+	// Forgetting the regions that are gone takes a pass over all of them, so it waits until there are enough.
+	if regions := len(s.view.Regions); len(s.byFile) <= regions+regions/16 {
+		return
+	}
+	files := s.view.Files()
+	for file, known := range s.byFile {
+		if !files[file] {
+			known.file = ""
+			delete(s.byFile, file)
+		}
+	}
+}
+
+// ownersDiffer reports whether a region has come, gone or moved between two views.
+func ownersDiffer(before, after *view.Region) bool {
+	return before == nil || after == nil || !slices.Equal(before.Owners, after.Owners)
 }
 
 func (r *region) deadShare() float64 { return float64(r.dead) / float64(max(r.live, 1)) }
 
 // observe learns from a node's answer to the Prepare of its share of v.
-func (p *Planner) observe(h *host, v, share *view.View, prepared protocol.Prepared) {
+func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Prepared) {
 	if prepared.LowMemory != h.lowMemory {
-		p.log.Warn("query node's memory changed state", "node", h.addr, "low", prepared.LowMemory)
+		q.log.Warn("query node's memory changed state", "node", h.addr, "low", prepared.LowMemory)
 		h.lowMemory = prepared.LowMemory
 	}
-	elapsed, probes := p.now.Sub(h.counted), map[string]uint64{}
-	h.known = p.regions.align(share.Regions, h.known)
+	elapsed, probes := q.now.Sub(h.counted), map[string]uint64{}
+	h.known = q.stats.align(share.Regions, h.known)
 	for i, state := range prepared.Regions {
 		var r *view.Region
 		var known *region
@@ -113,10 +131,10 @@ func (p *Planner) observe(h *host, v, share *view.View, prepared protocol.Prepar
 			if r == nil {
 				continue
 			}
-			known = p.regions.of(*r)
+			known = q.stats.of(*r)
 		}
 		if known.stamp == v.Stamp && (known.live != state.Live || known.digest != state.Digest) {
-			p.dispute(r, h)
+			q.stats.dispute(r, h)
 		}
 		if v.Number >= known.number {
 			known.number, known.stamp, known.live, known.digest = v.Number, v.Stamp, state.Live, state.Digest
@@ -127,44 +145,51 @@ func (p *Planner) observe(h *host, v, share *view.View, prepared protocol.Prepar
 		}
 		probes[r.File] = state.Probes
 		if before, ok := h.probes[r.File]; ok && state.Probes >= before {
-			p.setHeat(r, h.addr, float64(state.Probes-before)/elapsed.Seconds())
+			q.stats.setHeat(r, h.addr, float64(state.Probes-before)/elapsed.Seconds())
 		}
 	}
 	if elapsed >= heatEvery {
-		h.probes, h.counted = probes, p.now
+		h.probes, h.counted = probes, q.now
 	}
 }
 
 // setHeat records the probes a second on one copy of a region, which may be of any view.
-func (p *Planner) setHeat(r *view.Region, owner transport.Addr, heat float64) {
-	known := p.regions.of(*r)
-	p.moving.stale = p.moving.stale || heat != known.heat[owner]
-	if current := p.view.Region(r.ID); current != nil && current.File == r.File && slices.Contains(current.Owners, owner) {
-		p.heat += heat - known.heat[owner]
+func (s *regionStats) setHeat(r *view.Region, owner transport.Addr, heat float64) {
+	known := s.of(*r)
+	s.heatChanged = s.heatChanged || heat != known.heat[owner]
+	if current := s.view.Region(r.ID); current != nil && current.File == r.File && slices.Contains(current.Owners, owner) {
+		s.heat += heat - known.heat[owner]
 	}
 	known.heat[owner] = heat
 }
 
+// takeHeatChanged reports whether any region's heat has changed since it last ran.
+func (s *regionStats) takeHeatChanged() bool {
+	changed := s.heatChanged
+	s.heatChanged = false
+	return changed
+}
+
 // dispute has a region rewritten from its files. Owners are compared at every view, and
 // not just by compaction, since by then one may have been replaced by a copy of the other.
-func (p *Planner) dispute(r *view.Region, h *host) {
-	if known := p.regions.of(*r); !known.disputed {
+func (s *regionStats) dispute(r *view.Region, h *host) {
+	if known := s.of(*r); !known.disputed {
 		known.disputed = true
-		p.calls.actions.Miscounts++
-		p.log.Error("the owners of a region disagree about its rows", "region", r.ID, "owners", r.Owners, "last", h.addr)
+		s.miscounts++
+		s.log.Error("the owners of a region disagree about its rows", "region", r.ID, "owners", r.Owners, "last", h.addr)
 	}
 }
 
 // wantsHeat reports whether to ask a node for its counts although no view is new.
-func (p *Planner) wantsHeat(h *host) bool {
-	wanted := len(p.hosts.all) > copies && len(h.loaded) > 0 || p.lacksRoom(h.addr)
-	return wanted && p.publishing.next == nil && p.due(h.counted.Add(heatEvery))
+func (q *queryNodes) wantsHeat(h *host) bool {
+	wanted := len(q.all) > copies && len(h.loaded) > 0 || q.lacksRoom(h.addr)
+	return wanted && q.draft == nil && q.reachedOrWake(h.counted.Add(heatEvery))
 }
 
-// noteSeal learns from a cut whose view has just been published.
-func (p *Planner) noteSeal(c *cut) {
-	for _, section := range c.sealed.Sections {
-		known := p.regions.of(*p.view.Region(section.Region))
+// noteSeal learns from a seal whose view has just been published.
+func (s *regionStats) noteSeal(sealed *protocol.Sealed) {
+	for _, section := range sealed.Sections {
+		known := s.of(*s.view.Region(section.Region))
 		known.crowds[section.Busiest] += section.Crowd
 		known.crowd = max(known.crowd, known.crowds[section.Busiest])
 	}
@@ -172,8 +197,8 @@ func (p *Planner) noteSeal(c *cut) {
 
 // heatOf returns the probes a second on all of a region's copies, and whether
 // every copy has been measured.
-func (s regions) heatOf(r view.Region) (heat float64, measured bool) {
-	known, measured := s[r.File], true
+func (s *regionStats) heatOf(r view.Region) (heat float64, measured bool) {
+	known, measured := s.byFile[r.File], true
 	if known == nil {
 		return 0, false
 	}
@@ -184,20 +209,14 @@ func (s regions) heatOf(r view.Region) (heat float64, measured bool) {
 	return heat, measured
 }
 
-func (s regions) heatOrZero(r *view.Region) (heat float64) {
+func (s *regionStats) heatOrZero(r *view.Region) (heat float64) {
 	if r != nil {
 		heat, _ = s.heatOf(*r)
 	}
 	return heat
 }
 
-// copiesFor returns how many copies a region should have. It keeps those it has
-// until it is measured to need only half of them.
-func (p *Planner) copiesFor(r view.Region) int {
-	heat, measured := p.regions.heatOf(r)
-	if !measured {
-		return max(copies, len(r.Owners))
-	}
-	needed := heat / max(hotFloor, hotShare*p.heat/float64(max(len(p.hosts.all), 1)))
-	return max(copies, int(math.Ceil(needed)), min(len(r.Owners), int(math.Ceil(2*needed))))
+func (q *queryNodes) searched() bool {
+	heat := q.stats.heat * float64(vector.Breadth(q.collection.Schema.Dim))
+	return heat > searchedAbove*float64(min(len(q.all), manyHosts))
 }

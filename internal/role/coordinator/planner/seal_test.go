@@ -115,7 +115,7 @@ func TestADeposedCoordinatorIsFenced(t *testing.T) {
 	w := newWorld(t, 1)
 	old := w.planner()
 	w.insert(0, 50)
-	w.until("it is about to publish", 2*time.Second, func() bool { return old.publishing.putting })
+	w.until("it is about to publish", 2*time.Second, func() bool { return old.publisher.putting })
 	old.paused = true
 
 	w.elect()
@@ -133,7 +133,7 @@ func TestACoordinatorCarriesOnAfterItsPredecessorsLatePut(t *testing.T) {
 	w := newWorld(t, 1)
 	old := w.planner()
 	w.insert(0, 50)
-	w.until("it is about to publish", 2*time.Second, func() bool { return old.publishing.putting })
+	w.until("it is about to publish", 2*time.Second, func() bool { return old.publisher.putting })
 	w.elect() // from view 0
 	w.until("the put lands", time.Second, func() bool { return w.view().Number == 1 })
 	old.paused = true
@@ -158,7 +158,7 @@ func TestSealsWaitForACompactionThatTheyHaveOutrun(t *testing.T) {
 	w.delay(protocol.KindCompactJob, "", 8*time.Second)
 	w.delete(0, 30)
 	w.untilSealed(2 * time.Second)
-	running := w.planner().compactions.all[0]
+	running := w.planner().compactor.all[0]
 	running.input.AddedBytes -= maxRerouted + 1 // as if the region had since gained too much
 	w.insert(100, 110)
 	w.run(4 * time.Second)
@@ -210,23 +210,23 @@ func TestALoadThatASlowCopyHoldsUpIsNotTakenToHaveEnded(t *testing.T) {
 	w.untilSealed(time.Minute)
 	p := w.planner()
 	for w.view().Floor < w.clock {
-		w.expect(p.loading() && w.now.Sub(p.sealing.written) < quietSeals*w.policy.SealAge, "it should still be loading")
+		w.expect(p.ingest.loading() && w.now.Sub(p.ingest.written) < quietSeals*w.policy.SealAge, "it should still be loading")
 		w.run(100 * time.Millisecond)
 	}
-	w.until("the load is over", time.Minute, func() bool { return !p.loading() })
+	w.until("the load is over", time.Minute, func() bool { return !p.ingest.loading() })
 }
 
 func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
 	w := newWorld(t, 1)
 	p := w.planner()
-	p.policy, p.sealing.flooded = DefaultPolicy, w.now
+	p.policy, p.ingest.flooded = DefaultPolicy, w.now
 	for _, dim := range []int{128, 768, 4096} {
 		w.collection.Schema.Dim = dim
 		rows := min(p.policy.regionRows(), p.policy.regionBytes()/(4*dim))
 		r := view.Region{File: "f", Rows: rows, Bytes: rows * 4 * dim, Added: maxOverfill / (4 * dim), AddedBytes: maxOverfill}
-		w.expect(p.urgency(&r, p.regions.of(r), 0, 0) >= 1, "at %d dimensions it is overfull but not due", dim)
+		w.expect(p.compactor.pickerInput().score(&r, p.stats.of(r)) >= 1, "at %d dimensions it is overfull but not due", dim)
 		r.Added = 100
-		w.expect(p.urgency(&r, p.regions.of(r), 0, 0) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
+		w.expect(p.compactor.pickerInput().score(&r, p.stats.of(r)) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
 	}
 }
 
@@ -244,15 +244,15 @@ func TestALoadsSealFilesGoAsSoonAsTheirViewIsPublished(t *testing.T) {
 func TestCompactionsOnOneMachineAreBoundedInBytes(t *testing.T) {
 	p := newWorld(t, 1).planner()
 	large := view.Region{Bytes: inputPerMachine, AddedBytes: 1}
-	if !p.hasMemoryFor(large) {
+	if !p.compactor.hasMemoryFor(large) {
 		t.Error("a region must be compacted however large it is")
 	}
-	p.compactions.all = []*compaction{{input: large}}
-	if p.hasMemoryFor(view.Region{Bytes: 1}) {
+	p.compactor.all = []*compaction{{input: large}}
+	if p.compactor.hasMemoryFor(view.Region{Bytes: 1}) {
 		t.Error("one machine was given more than its share")
 	}
 	p.machines = 3
-	if !p.hasMemoryFor(large) {
+	if !p.compactor.hasMemoryFor(large) {
 		t.Error("three machines have room for two such regions")
 	}
 }

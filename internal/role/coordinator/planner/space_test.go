@@ -34,7 +34,7 @@ func TestARegionCanBeRewrittenOnADiskThatRefusesInserts(t *testing.T) {
 		full := disk.Space{Total: total}
 		full.Free = full.Reserve()
 		p.SetStoreSpace(full)
-		if size := p.job(1).RegionBytes; !p.hasRoom((1 + copies) * 2 * size) {
+		if size := p.workers.job(1).RegionBytes; !p.compactor.hasRoom((1 + copies) * 2 * size) {
 			t.Errorf("a disk of %d bytes has no room to rewrite a region of twice %d", total, size)
 		}
 	}
@@ -47,7 +47,7 @@ func TestSealsThatKeepFailingBackOff(t *testing.T) {
 	w.fails = func(c Call) bool { return c.Kind == protocol.KindSealJob }
 	w.delete(0, 10)
 	w.run(time.Minute)
-	attempts, indexers := len(w.started(protocol.KindSealJob))-before, len(w.planner().indexers.alive)
+	attempts, indexers := len(w.started(protocol.KindSealJob))-before, len(w.planner().workers.alive)
 	w.expect(attempts > 0 && attempts <= indexers*(5+int(time.Minute/maxBackoff)), "%d seal jobs began in a minute", attempts)
 	w.fails = nil
 	w.untilSealed(2 * maxBackoff)
@@ -70,7 +70,7 @@ func TestSealsThatKeepFailingLeaveNoFilesAndHoldBackCompactions(t *testing.T) {
 	w.untilSealed(time.Minute)
 	w.fails = func(c Call) bool { return c.Kind == protocol.KindSealJob }
 	w.insert(300, 310)
-	w.until("it gives up its compactions", time.Minute, func() bool { return w.planner().cannotWrite() && len(w.planner().compactions.all) == 0 })
+	w.until("it gives up its compactions", time.Minute, func() bool { return w.planner().ingest.cannotWrite() && len(w.planner().compactor.all) == 0 })
 	compactions := w.started(protocol.KindCompactJob)
 	w.run(time.Minute)
 	w.expect(len(w.started(protocol.KindCompactJob)) == len(compactions), "a compaction began that no seal could commit")
@@ -96,10 +96,10 @@ func TestAFailedSealsFilesGoWithoutAView(t *testing.T) {
 		return publishes, !publishes
 	}
 	w.until("a compaction has written files", time.Minute, func() bool {
-		return slices.ContainsFunc(w.planner().compactions.all, func(c *compaction) bool { return c.finished })
+		return slices.ContainsFunc(w.planner().compactor.all, func(c *compaction) bool { return c.finished })
 	})
 	w.insert(300, 310)
-	w.until("it gives up", time.Minute, w.planner().cannotWrite)
+	w.until("it gives up", time.Minute, w.planner().ingest.cannotWrite)
 	w.until("no new file is left", time.Minute, func() bool {
 		return !slices.ContainsFunc(w.files(), func(file string) bool { return !slices.Contains(before, file) })
 	})
@@ -147,7 +147,7 @@ func TestFilesThatArriveAfterTheirDiscardGoWithoutAView(t *testing.T) {
 		return publishes, !publishes
 	}
 	w.insert(300, 310)
-	w.until("it gives up", time.Minute, w.planner().cannotWrite)
+	w.until("it gives up", time.Minute, w.planner().ingest.cannotWrite)
 	abandoned := slices.Clone(w.calls[before:])
 	w.run(time.Minute)
 	var late []string
@@ -195,8 +195,8 @@ func TestNoPublishedSealIsDiscardedFromAStoreThatWasRolledBack(t *testing.T) {
 	w.fill(300)
 	w.run(time.Minute)
 	w.insert(300, 310)
-	w.until("a seal is written", time.Minute, func() bool { return slices.ContainsFunc(w.planner().sealing.cuts, (*cut).written) })
-	seals, snapshot := w.planner().sealing.cuts[0].seals, blob.NewMemory()
+	w.until("a seal is written", time.Minute, func() bool { return slices.ContainsFunc(w.planner().sealer.intervals, (*interval).written) })
+	seals, snapshot := w.planner().sealer.intervals[0].seals, blob.NewMemory()
 	objects, err := w.store.List(t.Context(), w.collection.ID.Folder())
 	w.expect(err == nil, "cannot list the store: %v", err)
 	for _, object := range objects {

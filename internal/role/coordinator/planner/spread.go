@@ -14,8 +14,8 @@ import (
 const (
 	// creditPerRow is just under what growth costs in any case: 1/ln(1.9) rows rewritten for each added.
 	creditPerRow = 1.5
-	// earlyUrgency is the least urgency at which a region is worth rewriting early.
-	earlyUrgency = 0.1
+	// earlyScore is the least urgency at which a region is worth rewriting early.
+	earlyScore = 0.1
 	// The credit is at most creditRegions full regions, so that it cannot be saved up for a wave. The debt
 	// is at most debtShare of the collection, so that an ordinary lull does not lead to extra work.
 	creditRegions, debtShare = 4, 0.05
@@ -23,38 +23,36 @@ const (
 
 // earnCredit accounts for a cut whose view has just been published. A bulk load earns
 // nothing, since it puts compaction off on purpose.
-func (p *Planner) earnCredit(c *cut) {
-	if p.loading() {
+func (c *compactor) earnCredit(bytes int) {
+	if c.ingest.loading() {
 		return
 	}
-	s := &p.compactions
-	s.credit = min(s.credit+creditPerRow*float64(c.bytes), creditRegions*float64(p.fullRegionBytes()))
+	c.credit = min(c.credit+creditPerRow*float64(bytes), creditRegions*float64(c.fullRegionBytes()))
 }
 
 // spendCredit accounts for a compaction of r, whether it is due or early.
-func (p *Planner) spendCredit(r view.Region) {
+func (c *compactor) spendCredit(r view.Region) {
 	total := 0
-	for _, other := range p.view.Regions {
+	for _, other := range c.view.Regions {
 		total += other.Size()
 	}
-	s := &p.compactions
-	s.credit = max(s.credit-float64(r.Size()), -debtShare*float64(total))
+	c.credit = max(c.credit-float64(r.Size()), -debtShare*float64(total))
 }
 
 // affordsEarly reports whether r may be compacted before it is due. Outputs go only to healthy
 // nodes, so it waits while an owner is in doubt, or a short cut would move the region away.
-func (p *Planner) affordsEarly(r view.Region, urgency float64) bool {
-	if urgency < earlyUrgency || float64(r.Size()) > p.compactions.credit {
+func (c *compactor) affordsEarly(r view.Region, urgency float64) bool {
+	if urgency < earlyScore || float64(r.Size()) > c.credit {
 		return false
 	}
-	healthy := p.healthy()
+	healthy := c.nodes.healthy()
 	return !slices.ContainsFunc(r.Owners, func(owner transport.Addr) bool { return !slices.Contains(healthy, owner) })
 }
 
 // fullRegionBytes is the size of the largest region, or of a seal if that is more.
-func (p *Planner) fullRegionBytes() int {
-	most := p.sealBytes()
-	for _, r := range p.view.Regions {
+func (c *compactor) fullRegionBytes() int {
+	most := c.sealBytes()
+	for _, r := range c.view.Regions {
 		most = max(most, r.Size())
 	}
 	return most

@@ -94,7 +94,7 @@ func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *
 	}
 	prev, err := views.Get(ctx, v.Number-1)
 	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, view.ErrInvalid) {
-		return nil, nil // Only the query nodes could mend a missing file then.
+		return nil, nil // Only the query nodes could repair a missing file then.
 	} else if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func revertTarget(ctx context.Context, store blob.Store, views *view.Ledger, v *
 		return nil, nil
 	}
 	// The query nodes give up their rows for the files of prev. They may have the only
-	// sound copy of one that is missing, or of a damaged one that v has just mended.
+	// sound copy of one that is missing, or of a damaged one that v has just repaired.
 	named := v.Files()
 	for file := range prev.Files() {
 		if !listed[file] || !named[file] && slices.Contains(damaged, file) {
@@ -326,8 +326,8 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	}
 	named := keep.Files()
 	young := func(file string) bool {
-		born, ok := view.Born(w.Collection, file)
-		return ok && born >= keep.Cutoff && !named[file]
+		createdIn, ok := view.Born(w.Collection, file)
+		return ok && createdIn >= keep.Cutoff && !named[file]
 	}
 	if slices.ContainsFunc(files, young) {
 		return errors.Join(ErrOrphans, err)
@@ -339,7 +339,7 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 const missingFilesTimeout = storeTimeout / 3
 
 // missingFiles returns some of the files that a published view names, and that are neither in a later listing nor can be read.
-// It returns none if the store has lost the view too, since no mending can help then.
+// It returns none if the store has lost the view too, since no repair can help then.
 func missingFiles(ctx context.Context, store blob.Store, views *view.Ledger, v *view.View, listed []string) []string {
 	unlisted := v.Files()
 	for _, file := range listed {
@@ -347,7 +347,7 @@ func missingFiles(ctx context.Context, store blob.Store, views *view.Ledger, v *
 	}
 	checking, cancel := context.WithTimeout(ctx, missingFilesTimeout)
 	defer cancel()
-	// The order is random, so that files which cannot be mended do not hide the rest from every round.
+	// The order is random, so that files which cannot be repaired do not hide the rest from every round.
 	suspects := slices.Collect(maps.Keys(unlisted))
 	var checks errgroup.Group
 	checks.SetLimit(checksAtOnce)

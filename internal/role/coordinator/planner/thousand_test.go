@@ -68,7 +68,7 @@ func (c *crowd) tick() {
 func (c *crowd) lend(call Call, n int) {
 	for _, r := range call.Request.(*view.View).Regions {
 		lender := r.Owners[0]
-		if c.lending[lender] += n; c.lending[lender] > c.loans(c.hosts.byAddr[lender]) {
+		if c.lending[lender] += n; c.lending[lender] > c.placer.loans(c.nodes.byAddr[lender]) {
 			c.t.Fatalf("%s is lending %d regions at once", lender, c.lending[lender])
 		}
 	}
@@ -125,15 +125,15 @@ func TestAThousandNodesJoin(t *testing.T) {
 		c.join(joining, 1)
 		clear(c.counts)
 		before, began := c.view, c.now
-		for c.now.Sub(began) < 2*downAfter || len(c.moving.wanted) > 0 {
+		for c.now.Sub(began) < 2*downAfter || len(c.placer.wanted) > 0 {
 			if c.tick(); c.now.Sub(began) > time.Duration(*crowdRegions)*20*time.Millisecond {
-				t.Fatalf("%d regions have yet to move after %v", len(c.moving.wanted), c.now.Sub(began))
+				t.Fatalf("%d regions have yet to move after %v", len(c.placer.wanted), c.now.Sub(began))
 			}
 			if age := c.now.Sub(c.view.Floor.Time()); age > 20*time.Second && c.view.Oldest > 0 || c.now.Sub(c.view.Frontier.Time()) > 5*time.Second {
 				t.Fatalf("the floor or the frontier is held up, at view %d", c.view.Number)
 			}
 		}
-		took, views, nodes, moved := c.now.Sub(began), int(c.view.Number-before.Number), len(c.hosts.all), 0
+		took, views, nodes, moved := c.now.Sub(began), int(c.view.Number-before.Number), len(c.nodes.all), 0
 		for i, r := range c.view.Regions {
 			moved += len(slices.DeleteFunc(slices.Clone(r.Owners), func(o transport.Addr) bool { return slices.Contains(before.Regions[i].Owners, o) }))
 		}

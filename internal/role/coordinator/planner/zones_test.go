@@ -76,7 +76,7 @@ func TestRegionsSeparateWhenZonesAreAddedOrChanged(t *testing.T) {
 		w.run(time.Minute)
 		began := w.view().Number
 		w.setZones(letters)
-		w.planner().moving.review() // A real node restarts to change its zone, which has this effect.
+		w.planner().placer.review() // A real node restarts to change its zone, which has this effect.
 		w.until("no region is in one zone", time.Minute, w.separated)
 		w.run(time.Minute)
 		w.expectNoNewlyConfined(began)
@@ -85,7 +85,7 @@ func TestRegionsSeparateWhenZonesAreAddedOrChanged(t *testing.T) {
 }
 
 func TestMovingBothCopiesNeverPassesThroughOneZone(t *testing.T) {
-	p := &Planner{zones: letterZones("a1", "a2", "b1", "b2")}
+	p := &placer{env: &env{zones: letterZones("a1", "a2", "b1", "b2")}}
 	r := &view.Region{Owners: []transport.Addr{"a1", "b1"}}
 	for to, want := range map[transport.Addr]transport.Addr{"a2": "a1", "b2": "b1"} {
 		if from := p.displaced(r, []transport.Addr{"b2", "a2"}, to); from != want {
@@ -228,10 +228,10 @@ func TestIndexJobsAndDeltaRelaysSpanTheZones(t *testing.T) {
 	c := newCrowd(t)
 	c.join(100, 1)
 	c.SetMembers(append(c.members[1:], zonedMembers("a1 a2 a3 a4 a5 a6 a7 a8 a9 b1 b2 c1 c2 c3 c4 c5", meta.IndexRole)...))
-	if _, most := c.zones.Fullest(c.crew()); len(c.crew()) != maxCrew || most > 3 {
-		t.Errorf("jobs go to %v", c.crew())
+	if _, most := c.zones.Fullest(c.workers.active()); len(c.workers.active()) != maxWorkers || most > 3 {
+		t.Errorf("jobs go to %v", c.workers.active())
 	}
-	for _, h := range c.hosts.all {
+	for _, h := range c.nodes.all {
 		if chosen := c.Couriers(h.addr); len(chosen) != 2 || c.zones.Confined(chosen) {
 			t.Fatalf("%s is sent its deltas by %v", h.addr, chosen)
 		}
@@ -284,7 +284,7 @@ func TestALargeClusterLosesAZoneAndRegainsIt(t *testing.T) {
 		}
 	}
 	g.SetMembers(g.members)
-	g.moving.review()
+	g.placer.review()
 	total := copies * len(g.view.Regions)
 	expectSeparated := func(when string) {
 		t.Helper()

@@ -1,0 +1,87 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// pickerInput gathers the statistics for the picker.
+func (c *compactor) pickerInput() *pickerInput {
+	return &pickerInput{
+		regions: c.view.Regions, stats: c.stats.knownOfView(), metric: c.collection.Metric,
+		cellRows: c.policy.cellRows(), regionBytes: c.regionBytes(),
+		oldestBase:  max(c.oldestBase(), c.erasureBase(), c.damage.repairBase()),
+		newestWrite: c.ingest.newest,
+		quietSeals:  float64(c.now.Sub(c.ingest.written)) / float64(c.policy.SealAge),
+		bulkLoad:    c.ingest.loading(),
+	}
+}
+
+// dueRegions returns the regions that should be rewritten, most urgent first, and
+// the score of the first. If none is due, it may return one to be rewritten early.
+func (c *compactor) dueRegions() (regions []view.Region, most float64) {
+	in, busy := c.pickerInput(), c.inputs()
+	eligible := func(r *view.Region, stats *region) bool { return !busy[r.ID] && !c.now.Before(stats.notBefore) }
+	for i, stats := range in.stats {
+		if !busy[in.regions[i].ID] && c.reachedOrWake(stats.notBefore) {
+			stats.due = false
+		}
+	}
+	due, next := pickCompactions(in, eligible)
+	// When writes have stopped there is no surge to prevent, and the index should come to rest.
+	writing := in.quietSeals <= quietSeals && !in.bulkLoad
+	if len(due) == 0 && writing && next.region != nil && c.affordsEarly(*next.region, next.score) {
+		return []view.Region{*next.region}, 1
+	}
+	for _, candidate := range due {
+		candidate.stats.due = true
+		regions, most = append(regions, *candidate.region), max(most, candidate.score)
+	}
+	if c.workers.rushing() && !in.bulkLoad {
+		// A load's deltas can go as its oldest bases do, which makes room in the store for the new ones.
+		slices.SortStableFunc(regions, func(a, b view.Region) int { return cmp.Compare(a.Base, b.Base) })
+	}
+	return regions, most
+}
+
+// pendingRows counts the rows of the regions that are being compacted, are due, or will be due
+// once writes have paused. Without the last, a load would look finished just before its splits began.
+func (c *compactor) pendingRows() (rows int) {
+	in, busy := c.pickerInput(), c.inputs()
+	in.quietSeals = max(in.quietSeals, quietSeals+1)
+	for i, stats := range in.stats {
+		r := &in.regions[i]
+		if busy[r.ID] || in.score(r, stats) >= 1 {
+			rows += r.Rows + r.Added
+		}
+	}
+	return rows
+}
+
+// oldestBase returns the time before which no region's base should lie. Every
+// region keeps all the deltas since its base, so one that nobody writes to would
+// keep them for ever. They may weigh as much as the base files, and no more.
+func (c *compactor) oldestBase() (oldest hlc.Timestamp) {
+	if wanted := c.wanted; wanted <= c.view.Frontier {
+		oldest = wanted
+	}
+	allowance := c.sealBytes()
+	for _, r := range c.view.Regions {
+		allowance += r.Bytes
+	}
+	if c.ingest.loading() { // Most of what they hold is then in no base yet.
+		allowance *= 2
+	}
+	for _, d := range slices.Backward(c.view.Deltas) {
+		if d.Earliest == 0 {
+			continue // Compaction made it. To count it could chase its rows round for ever.
+		}
+		if allowance -= d.Bytes; allowance < 0 {
+			return max(oldest, d.After+1)
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,118 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// What makes a region worth rewriting. A rewrite at share s writes 1/s rows for
+// each one changed, so these trade bytes written against disk and cell quality.
+// Where there is a range each region draws its own figure, or else regions that
+// fill at the same rate would all come due together.
+const (
+	// Dead rows for each live one. The mean of 0.35 costs about three rows written
+	// a delete, and leaves half that share dead on average. Query nodes free most
+	// of a dead row's memory without waiting for this.
+	deadLow, deadHigh = 0.15, 0.55
+	// Rows added for each in the base. Growth is geometric, so however large a
+	// collection gets, each row is rewritten about twice on the way.
+	addedLow, addedHigh = 0.6, 1.2
+	// The same shares apply to bytes, since a few wide rows can outweigh a base of narrow ones.
+	// They count once the added bytes are minAddedShare of a full region.
+	minAddedShare = 0.125
+	// addedWhenQuiet is the share at which cells are redrawn once writes have
+	// stopped for quietSeals, as after a bulk load.
+	addedWhenQuiet, quietSeals = 0.3, 3
+	// Until settleSeals, that goes for rows that the redrawing itself evicts, too.
+	settleSeals = 15
+	// A cell that has gained crowdedCell times the usual size, from near-duplicates
+	// or a new category, has its region redrawn at addedWhenCrowded.
+	crowdedCell, addedWhenCrowded = 4, 0.15
+	// disputedScore puts a region that may be giving wrong answers ahead of those merely overdue.
+	disputedScore = 10
+)
+
+// pickerInput is all that the choice of compactions depends on.
+type pickerInput struct {
+	regions []view.Region
+	stats   []*region // of each region
+	metric  vector.Metric
+
+	cellRows, regionBytes int // the usual size of a cell, and the greatest of a region
+
+	oldestBase  hlc.Timestamp // a region with an older base must be rewritten, however little it has changed
+	newestWrite hlc.Timestamp
+	quietSeals  float64 // how long nothing has been written, in units of the seal age
+	bulkLoad    bool
+}
+
+// candidate is a region with a score, which is 1 or more if the region is due for compaction.
+type candidate struct {
+	region *view.Region
+	stats  *region
+	score  float64
+}
+
+// pickCompactions scores the regions that are eligible. It returns those that are due, highest score
+// first, and the best of the others, whose region is nil if there is none. It changes nothing.
+func pickCompactions(in *pickerInput, eligible func(*view.Region, *region) bool) (due []candidate, next candidate) {
+	for i, stats := range in.stats {
+		r := &in.regions[i]
+		if !eligible(r, stats) {
+			continue
+		}
+		c := candidate{r, stats, in.score(r, stats)}
+		if c.score >= 1 {
+			due = append(due, c)
+		} else if c.score > next.score {
+			next = c
+		}
+	}
+	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	return due, next
+}
+
+// score returns how far a region has gone toward the nearest of its thresholds.
+func (in *pickerInput) score(r *view.Region, stats *region) float64 {
+	if !r.Suits(in.metric) {
+		return math.Inf(1) // every query scans it whole
+	}
+	if stats.disputed {
+		return disputedScore
+	}
+	jitter := float64(xxhash.Sum64String(r.File)) / math.MaxUint64
+	added := in.addedThreshold(r, stats, addedLow+jitter*(addedHigh-addedLow))
+	score := max(
+		stats.deadShare()/(deadLow+jitter*(deadHigh-deadLow)),
+		float64(r.Added)/max(added*float64(r.Rows), float64(in.cellRows)),
+		float64(r.AddedBytes)/max(added*float64(r.Bytes), minAddedShare*float64(in.regionBytes)),
+	)
+	if r.Base < in.oldestBase || stats.damaged || r.PredatesLineage() {
+		return max(score, 1)
+	}
+	return score
+}
+
+// addedThreshold adjusts the usual share of added rows at which a region is due.
+func (in *pickerInput) addedThreshold(r *view.Region, stats *region, usual float64) float64 {
+	switch {
+	case r.Base >= in.newestWrite && in.quietSeals > settleSeals:
+		return usual // It has gained only evicted rows. Hurrying could pass them round for ever.
+	case in.bulkLoad && in.quietSeals <= quietSeals:
+		// A region of wide rows must still come due well before it is overfull.
+		most := maxOverfill / 2 / (usual * float64(max(r.Bytes, 1)))
+		return usual * max(1, min(bulkLoadStretch, most))
+	case stats.crowd >= crowdedCell*in.cellRows:
+		return addedWhenCrowded
+	case in.quietSeals > quietSeals:
+		return addedWhenQuiet
+	}
+	return usual
+}

@@ -1,0 +1,273 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// usualIntervals lets the shards write one seal while the one before is indexed and
+	// loaded. Beyond that only intervals of the greatest size are made, as in a bulk
+	// load, up to maxIntervals: a batch being loaded, one being indexed and the next.
+	usualIntervals, maxIntervals = 2, 3 * maxBatch
+	// intervalsAtOnce may be being written. One alone moves little more than 100 MB/s.
+	intervalsAtOnce = 4
+	// replicaHedgeDelay is how long a replica may take over a trivial request
+	// before another is asked.
+	replicaHedgeDelay = 500 * time.Millisecond
+)
+
+// sealer moves writes from the logs to the sealed side. It divides the logs into intervals, has the shards
+// write each as seal files, and has index nodes turn those into a delta.
+type sealer struct {
+	*env
+	calls     *dispatcher
+	ingest    *ingest
+	stats     *regionStats
+	damage    *damageReports
+	workers   *workerPool
+	compactor *compactor
+	gc        *collector
+
+	intervals    []*interval      // consecutive, from the view's frontier
+	leaders      []transport.Addr // of each shard, as last heard
+	polling      bool
+	nextPoll     time.Time
+	backoff      backoff
+	retryAt      time.Time     // after a failure; unlike nextPoll, nothing brings it forward
+	since        time.Time     // no write above the last interval is older than this
+	wanted       hlc.Timestamp // by Upkeep
+	waitingSince time.Time     // see Health.Waiting
+	err          error         // see Health.Err
+}
+
+// interval is a stretch of all the shards' logs, on its way to the sealed side.
+type interval struct {
+	after, through hlc.Timestamp
+	createdIn      view.Number
+	bytes          int
+	full           bool          // it was made for its size
+	seals          []string      // each shard's file, once it is written
+	attempted      []string      // the seal files of every attempt, until they are deleted
+	prefixes       []string      // of every attempt at its job
+	hedged         []*hedgedCall // all that were sent for it
+	first          *interval     // of its batch, once it is in one
+	sent, indexed  time.Time     // when its job began and ended
+	commits        []*compaction // that its batch completes, if it is the first
+	sealed         *protocol.Sealed
+	proposed       bool
+}
+
+// want asks that every write up to t be sealed at once.
+func (s *sealer) want(t hlc.Timestamp) {
+	if t > max(s.wanted, s.view.Frontier) {
+		s.wanted = t
+		s.pollNow()
+	}
+}
+
+func (s *sealer) pollNow() { s.nextPoll = time.Time{} }
+
+func (s *sealer) setIntervals(intervals []*interval) {
+	s.intervals, s.ingest.sealingBytes = intervals, 0
+	for _, c := range intervals {
+		s.ingest.sealingBytes += c.bytes
+	}
+}
+
+// plannedThrough returns where the next interval begins.
+func (s *sealer) plannedThrough() hlc.Timestamp {
+	if intervals := s.intervals; len(intervals) > 0 {
+		return intervals[len(intervals)-1].through
+	}
+	return s.view.Frontier
+}
+
+// poll asks every shard what it holds above the last interval, when it is time to.
+func (s *sealer) poll() {
+	if s.polling || !s.roomForInterval() || !s.reachedOrWake(s.nextPoll) || !s.reachedOrWake(s.retryAt) {
+		return
+	}
+	s.polling, s.nextPoll = true, s.now.Add(s.policy.SealAge/2)
+	shards, after, wanted := len(s.collection.Shards), s.plannedThrough(), s.wanted
+	var backlogs []protocol.Backlog
+	answers := 0
+	for i := range shards {
+		ask := protocol.AskBacklog{Shard: s.shard(i), After: after, Budget: s.sealBytes() / shards}
+		if s.backoff.failing() {
+			ask.NetLimit = s.sealBytes()
+		}
+		s.calls.send(&hedgedCall{
+			nodes: s.replicas(i), kind: protocol.KindBacklog, hedgeDelay: replicaHedgeDelay,
+			request: func() any { return ask },
+			done: func(_, reply any, err error) {
+				if err == nil {
+					backlogs = append(backlogs, reply.(protocol.Backlog))
+					s.heardLeader(i, reply.(protocol.Backlog).Leader)
+				} else {
+					s.noteDue(err)
+				}
+				answers++
+				s.polling = answers < shards
+				if len(backlogs) == shards && after == s.plannedThrough() {
+					s.consider(backlogs, wanted)
+				}
+			},
+		})
+	}
+}
+
+func (s *sealer) roomForInterval() bool {
+	intervals, writing := s.intervals, 0
+	for _, c := range intervals {
+		if !c.written() {
+			writing++
+		}
+	}
+	if len(intervals) < usualIntervals && writing == 0 {
+		return true
+	}
+	return !s.backoff.failing() && len(intervals) < maxIntervals && writing < intervalsAtOnce && (intervals[len(intervals)-1].full && !s.compactor.overfull() || s.commitsNeedInterval())
+}
+
+// replicas returns a shard's replicas, the likeliest leader first.
+func (s *sealer) replicas(shard int) []transport.Addr {
+	members := s.collection.Shards[shard].Members
+	first := max(0, slices.Index(members, s.leaders[shard]))
+	return slices.Concat(members[first:], members[:first])
+}
+
+func (s *sealer) heardLeader(shard int, leader transport.Addr) {
+	// A replica that knows of no leader may be cut off, and would report an
+	// empty backlog for ever. Try its neighbour next.
+	if replicas := s.replicas(shard); !slices.Contains(replicas, leader) {
+		leader = replicas[1%len(replicas)]
+	}
+	s.leaders[shard] = leader
+}
+
+// consider begins an interval if the backlogs, which were asked for after wanted was,
+// are large enough or old enough.
+func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
+	after := s.plannedThrough()
+	changes, bytes, newest, limit := 0, 0, after, hlc.Max
+	s.ingest.crowded = false
+	net := 0
+	for _, b := range backlogs {
+		net += b.NetBytes
+		s.ingest.crowded = s.ingest.crowded || b.Crowded
+		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
+		if b.Cut > after {
+			limit = min(limit, b.Cut)
+		}
+	}
+	if changes == 0 && len(s.intervals) == 0 && s.final == nil {
+		s.noteProgress()
+	}
+	if wanted > newest && wanted == s.wanted {
+		// No log has got there. Sealing to a client's guess at the future would
+		// drag the shards' clocks along, so wait to be asked again.
+		s.wanted = 0
+		s.compactor.forgetFutureWant()
+	}
+	full := changes >= s.policy.SealRows || limit != hlc.Max
+	if s.backoff.failing() && net < bytes && net <= s.sealBytes() {
+		// There may be no room for the oldest writes. Sealed together with the deletes that
+		// followed them they need little, and the deletes then free more.
+		limit = hlc.Max
+	}
+	old := changes > 0 && s.now.Sub(s.since) >= s.policy.SealAge
+	if changes > 0 {
+		s.ingest.written, s.ingest.newest = s.now, newest
+	} else if s.ingest.loading() && s.view.Floor < s.ingest.newest {
+		// A slow copy may be keeping the logs full. The load has not ended, and a rush of
+		// compactions would only slow that node further.
+		s.ingest.written, s.ingest.flooded = s.now, s.now
+	}
+	switch {
+	case len(s.intervals) >= usualIntervals && limit == hlc.Max && (changes > 0 || !s.commitsNeedInterval()):
+		s.nextPoll = s.now.Add(s.policy.SealAge / 16)
+	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && s.commitsNeedInterval():
+		// No delta spans an empty interval, so an idle log is made to tick.
+		s.beginInterval(&interval{
+			after: after, through: max(after+1, min(newest, limit)), full: full,
+			bytes: min(bytes, s.sealBytes()),
+		})
+		s.since = s.now
+		if full || s.wanted > newest || s.commitsNeedInterval() {
+			s.nextPoll = s.now
+		}
+	case changes == 0:
+		s.since = s.now
+	default:
+		s.nextPoll = s.now.Add(min(s.policy.SealAge/4, s.since.Add(s.policy.SealAge).Sub(s.now)))
+	}
+}
+
+// beginInterval has a replica of each shard write its seal file.
+func (s *sealer) beginInterval(c *interval) {
+	c.createdIn, c.seals = s.currentNumber(), make([]string, len(s.collection.Shards))
+	s.setIntervals(append(s.intervals, c))
+	s.noteDue(nil)
+	for i := range c.seals {
+		e := &hedgedCall{
+			nodes: s.replicas(i), kind: protocol.KindSeal, hedgeDelay: allow(2*replicaHedgeDelay, c.bytes),
+			backups: func() []transport.Addr {
+				if !s.ingest.sealsAreLate() {
+					return nil
+				}
+				return s.replicas(i)
+			},
+			request: func() any {
+				file := s.filePrefix(c.createdIn) + ".seal"
+				c.attempted = append(c.attempted, file)
+				return protocol.Seal{Shard: s.shard(i), After: c.after, Through: c.through, File: file}
+			},
+			done: func(request, _ any, err error) {
+				if err != nil {
+					s.ingest.noteWriteFailure(err)
+					s.sealAgain(c, "no replica of "+s.collection.ShardName(i)+" could seal", err)
+					return
+				}
+				c.seals[i] = request.(protocol.Seal).File
+			},
+		}
+		c.hedged = append(c.hedged, e)
+		s.calls.send(e)
+	}
+}
+
+func (c *interval) written() bool { return !slices.Contains(c.seals, "") }
+
+// sealAgain forgets an interval and those after it. The logs still hold their writes,
+// so this repairs anything that can go wrong before a view is published.
+func (s *sealer) sealAgain(from *interval, why string, err error) {
+	s.log.Warn("sealing again: "+why, "after", from.after, "error", err)
+	s.noteDue(fmt.Errorf("%s: %w", why, cmp.Or(err, error(failure.Unavailable))))
+	first := slices.Index(s.intervals, from)
+	var prefixes []string
+	for _, c := range s.intervals[first:] {
+		prefixes = append(prefixes, c.prefixes...)
+		for _, done := range c.commits {
+			prefixes = append(prefixes, done.prefixes...)
+		}
+		for _, e := range c.hedged {
+			s.calls.abandon(e)
+		}
+		s.compactor.release(c)
+		s.discardSeals(c)
+	}
+	s.gc.discardJobs(prefixes)
+	s.setIntervals(s.intervals[:first])
+	s.since, s.nextPoll = time.Time{}, s.now
+	s.retryAt = s.now.Add(s.backoff.next())
+	s.gc.noteOrphans()
+}

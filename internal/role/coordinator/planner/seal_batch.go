@@ -1,0 +1,140 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// maxBatch bounds the intervals that are indexed at once, and that one view adds. A bulk
+	// load moves a batch in the time that it takes to index, load and publish one interval.
+	// Three batches of the largest intervals are about what the shards may leave unsealed.
+	maxBatch = 16
+	// intervalsPerWorker jobs of a batch take about 2 GB of a node.
+	intervalsPerWorker = 3
+	// regionsPerInterval keeps a young collection's batches from swamping its few regions.
+	regionsPerInterval = 4
+	// maxCarriers bounds the jobs of a batch that place remnants, about a seal's weight
+	// of them each. Each must read the keys of all the intervals before it.
+	maxCarriers = 10
+)
+
+// batch returns the oldest batch: intervals that are being indexed together, or whose deltas
+// await one view.
+func (s *sealer) batch() []*interval {
+	n := 0
+	for n < len(s.intervals) && s.intervals[n].first == s.intervals[0] {
+		n++
+	}
+	return s.intervals[:n]
+}
+
+// waiting returns the intervals that are in no batch yet.
+func (s *sealer) waiting() []*interval {
+	n := 0
+	for n < len(s.intervals) && s.intervals[n].first != nil {
+		n++
+	}
+	return s.intervals[n:]
+}
+
+// index has index nodes turn the waiting intervals' seal files into deltas. Which regions
+// there are changes only between batches, so each job can route rows to exactly the
+// regions of the view that will name its delta. A batch may begin once the one before
+// is in a proposed view, since it is sealed again if that view is withdrawn.
+func (s *sealer) index() {
+	intervals, next := s.waiting(), *s.view
+	if ahead := len(s.intervals) - len(intervals); ahead > 0 {
+		if !s.intervals[ahead-1].proposed || !s.workers.rushing() {
+			return
+		}
+		next = *s.draft
+	}
+	if len(intervals) == 0 || len(s.workers.alive) == 0 || !intervals[0].written() || s.compactor.outrunsCompaction() {
+		return
+	}
+	if unwritten := slices.IndexFunc(intervals, func(c *interval) bool { return !c.written() }); unwritten >= 0 {
+		intervals = intervals[:unwritten]
+	}
+	if len(intervals) >= floodIntervals && intervals[floodIntervals-1].full {
+		s.ingest.flooded = s.now
+	}
+	intervals = intervals[:min(len(intervals), maxBatch, intervalsPerWorker*len(s.workers.active()))]
+	first := intervals[0]
+	commits, load := s.compactor.claim(first, &next, min(len(intervals), maxCarriers)*s.sealBytes())
+	first.commits = commits
+	next.Regions = slices.Clone(next.Regions)
+	first.commit(&next)
+	routable := 0 // with none, the first job makes the regions that the others will need
+	for _, r := range next.Regions {
+		if r.Suits(s.collection.Metric) {
+			routable++
+		}
+	}
+	intervals = intervals[:min(len(intervals), max(1, routable/regionsPerInterval))]
+	s.indexBatch(intervals, &next, min(len(intervals), maxCarriers, 1+load/s.sealBytes()))
+}
+
+// indexBatch shares the remnants of the batch's compactions among its first few jobs.
+func (s *sealer) indexBatch(intervals []*interval, next *view.View, carriers int) {
+	jobs, loads := make([]protocol.SealJob, len(intervals)), make([]int, len(intervals))
+	for _, done := range intervals[0].commits {
+		i := slices.Index(loads, slices.Min(loads[:carriers]))
+		jobs[i].Remnants, loads[i] = append(jobs[i].Remnants, done.remnant), loads[i]+s.compactor.remnantBytes(done)
+		if deltas := next.DeltasAfter(done.remnant.Base); len(deltas) > len(jobs[i].Deltas) {
+			jobs[i].Deltas = deltas
+		}
+	}
+	var earlier []string
+	for i, c := range intervals {
+		if jobs[i].Regions = next.Regions; len(jobs[i].Remnants) > 0 {
+			jobs[i].Earlier = earlier
+		}
+		c.first = intervals[0]
+		s.indexInterval(c, jobs[i], c.bytes+2*loads[i])
+		earlier = slices.Concat(earlier, c.seals)
+	}
+}
+
+func (s *sealer) indexInterval(c *interval, job protocol.SealJob, bytes int) {
+	job.After, job.Through, job.Seals = c.after, c.through, c.seals
+	e := &hedgedCall{
+		nodes: s.workers.readiest(), kind: protocol.KindSealJob, hedgeDelay: allow(2*time.Second, 2*bytes),
+		backups: func() []transport.Addr {
+			if !s.ingest.sealsAreLate() {
+				return nil
+			}
+			return s.workers.readyIndexers()
+		},
+		request: func() any {
+			job.Job = s.workers.job(c.createdIn)
+			c.prefixes = append(c.prefixes, job.Prefix)
+			return job
+		},
+		done: func(_, reply any, err error) {
+			if err == nil {
+				err = s.damage.checkBases(reply.(protocol.Sealed).Damaged)
+			}
+			if err != nil {
+				// The batch's other jobs may have routed rows to regions whose remnants this one had.
+				s.ingest.noteWriteFailure(err)
+				s.sealAgain(c.first, "no index node could use the seal files", err)
+				return
+			}
+			c.sealed, c.indexed = new(reply.(protocol.Sealed)), s.now
+		},
+	}
+	c.sent, c.hedged = s.now, append(c.hedged, e)
+	s.calls.send(e)
+}
+
+// commitsNeedInterval reports whether compactions are waiting for more seals than are coming.
+func (s *sealer) commitsNeedInterval() bool {
+	waiting, load := s.compactor.unclaimed()
+	coming := len(s.waiting())
+	return waiting > 0 && coming < maxCarriers && load >= coming*s.sealBytes()
+}

@@ -1,0 +1,155 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelbright/tidewater/internal/base/disk"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// maxWorkers index nodes keep up with a large collection, unless it is being loaded. More
+	// would each have to read the centroids of every region, a gigabyte, and keep them current.
+	maxWorkers = 8
+	// leastShare is the fewest rows of a seal, for each query node, that are worth its
+	// own requests to the object store. By default that is 66 nodes.
+	leastShare = 1500
+	// nodesPerCourier are sent about as many bytes as their courier reads.
+	nodesPerCourier = 200
+)
+
+// workerPool chooses index nodes for jobs.
+type workerPool struct {
+	*env
+	calls       *dispatcher
+	ingest      *ingest
+	nodes       *queryNodes
+	compactions func() int // how many are between their start and their commit
+
+	// Both lists have the longest known first, but are reordered so that the start of
+	// alive and the end of forCouriers each span the zones.
+	alive, forCouriers []transport.Addr
+	known              map[transport.Addr]*indexNode
+}
+
+type indexNode struct {
+	seniority   int
+	incarnation uint64
+	cores       int
+	warm        bool // it has finished a job, so it has the regions' centroids
+}
+
+func (w *workerPool) list(members []meta.Member) {
+	w.alive = nil
+	for _, m := range members {
+		if !m.Serves(meta.IndexRole) {
+			continue
+		}
+		n := cmp.Or(w.known[m.Addr], &indexNode{seniority: len(w.known)})
+		n.warm = n.warm && n.incarnation == m.Incarnation
+		n.incarnation, n.cores = m.Incarnation, m.Cores
+		w.known[m.Addr], w.alive = n, append(w.alive, m.Addr)
+	}
+	slices.SortFunc(w.alive, func(a, b transport.Addr) int { return cmp.Compare(w.known[a].seniority, w.known[b].seniority) })
+	newestFirst := slices.Clone(w.alive)
+	slices.Reverse(newestFirst)
+	w.alive, w.forCouriers = w.zones.Interleave(w.alive), w.zones.Interleave(newestFirst)
+	slices.Reverse(w.forCouriers)
+}
+
+func (w *workerPool) noteSuccess(node transport.Addr, kind transport.Kind) {
+	if n := w.known[node]; n != nil && (kind == protocol.KindSealJob || kind == protocol.KindCompactJob) {
+		n.warm = true
+	}
+}
+
+// steady reports whether jobs are kept to a few index nodes.
+func (w *workerPool) steady() bool {
+	return w.nodes.large() && (!w.ingest.loading() || w.nodes.searched())
+}
+
+// active returns the index nodes that are given jobs.
+func (w *workerPool) active() []transport.Addr {
+	active := w.spareDrained(w.alive, 1)
+	if len(active) > maxWorkers && w.steady() {
+		return active[:maxWorkers]
+	}
+	return active
+}
+
+// compactionSlots returns how many compactions the active workers would accept at once. Each that
+// is refused is offered to every node in turn.
+func (w *workerPool) compactionSlots() (slots int) {
+	for _, addr := range w.active() {
+		slots += min(jobsPerIndexer, cmp.Or(w.known[addr].cores*3/2, jobsPerIndexer))
+	}
+	return slots
+}
+
+// idlest returns the active workers, those with the fewest of our jobs first.
+func (w *workerPool) idlest() []transport.Addr {
+	jobs := map[transport.Addr]int{}
+	for _, call := range w.calls.open {
+		jobs[call.to]++
+	}
+	return slices.SortedStableFunc(slices.Values(w.active()), func(a, b transport.Addr) int { return cmp.Compare(jobs[a], jobs[b]) })
+}
+
+// readiest is idlest for a seal, which cannot wait while a new node reads the centroids.
+func (w *workerPool) readiest() []transport.Addr {
+	var ready, rest []transport.Addr
+	steady := w.steady()
+	for _, addr := range w.idlest() {
+		if w.known[addr].warm || !steady {
+			ready = append(ready, addr)
+		} else {
+			rest = append(rest, addr)
+		}
+	}
+	return append(ready, rest...)
+}
+
+// Couriers returns the index node that hands new deltas to a query node, and a backup in
+// another zone, if the query nodes are many. They are the newest, who get jobs last or
+// never, and they stay the same until the nodes change.
+func (p *Planner) Couriers(node transport.Addr) (chosen []transport.Addr) {
+	hosts, all := len(p.nodes.all), p.spareDrained(p.workers.forCouriers, 1)
+	if hosts*leastShare <= p.policy.SealRows {
+		return nil
+	}
+	couriers := all[max(0, len(all)-2-hosts/nodesPerCourier):]
+	first := int(xxhash.Sum64String(string(node)) >> 33)
+	for i := range couriers {
+		chosen = append(chosen, couriers[(first+i)%len(couriers)])
+	}
+	return p.zones.Interleave(chosen)[:min(2, len(chosen))]
+}
+
+// job returns the common part of a new attempt at a job that began under view born.
+func (w *workerPool) job(createdIn view.Number) protocol.Job {
+	return protocol.Job{
+		Dim: w.collection.Schema.Dim, Metric: w.collection.Metric,
+		CellRows: w.policy.cellRows(), RegionRows: w.policy.regionRows(), RegionBytes: w.regionBytes(),
+		Prefix: w.filePrefix(createdIn),
+		// A store that can be measured is a folder, and the page cache already holds its new files.
+		Offer: w.rushing() && w.store == disk.Unlimited,
+	}
+}
+
+// rushing reports whether handoff should be as fast as it can, at some cost in memory:
+// in a bulk load, or the crowd of compactions that follows one.
+func (w *workerPool) rushing() bool {
+	return w.ingest.loading() || w.compactions() > crowdPerIndexer*len(w.active())
+}
+
+// readyIndexers returns the active workers, less those that would first have to read the regions' centroids.
+func (w *workerPool) readyIndexers() []transport.Addr {
+	steady := w.steady()
+	return slices.DeleteFunc(w.idlest(), func(addr transport.Addr) bool { return steady && !w.known[addr].warm })
+}
