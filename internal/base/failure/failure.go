@@ -45,7 +45,10 @@ func (c Code) Errorf(format string, args ...any) error {
 
 // With returns an error that matches c and reads exactly text. It rebuilds an
 // error that crossed the network.
-func (c Code) With(text string) error { return &remote{c, text} }
+func (c Code) With(text string) error { return c.WithReason(0, text) }
+
+// WithReason is With for an error that also matches a reason, unless that is zero.
+func (c Code) WithReason(reason Reason, text string) error { return &remote{c, reason, text} }
 
 // CodeOf returns the outermost code in err, or Internal if there is none.
 func CodeOf(err error) Code {
@@ -54,9 +57,11 @@ func CodeOf(err error) Code {
 }
 
 type remote struct {
-	code Code
-	text string
+	code   Code
+	reason Reason
+	text   string
 }
 
-func (e *remote) Error() string { return e.text }
-func (e *remote) Unwrap() error { return e.code }
+func (e *remote) Error() string        { return e.text }
+func (e *remote) Unwrap() error        { return e.code }
+func (e *remote) Is(target error) bool { return e.reason != 0 && target == e.reason }

@@ -11,9 +11,6 @@ import (
 // StoreNoticeEvery is a quarter of the time after which a gateway gives up on a silent query node.
 const StoreNoticeEvery = 100 * time.Millisecond
 
-// StoreFailure is in the text of every error with which a query node fails a read for want of the object store.
-const StoreFailure = "cannot read vectors from the object store"
-
 // The kinds of message. The numbers are part of the wire format.
 const (
 	// KindRaft is a message between stream nodes: Raft.

@@ -273,7 +273,8 @@ func (c *conn) finish(f frame) {
 	switch done := c.take(f.call); {
 	case done == nil: // cancelled
 	case f.verb == verbFail:
-		done(nil, failure.Code(f.kind).With(string(f.body)))
+		r := codec.NewReader(f.body)
+		done(nil, failure.Code(f.kind).WithReason(failure.Reason(r.Byte()), string(r.Take(r.Len()))))
 	default:
 		done(f.body, nil)
 	}

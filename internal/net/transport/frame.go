@@ -15,7 +15,7 @@ type verb uint8
 const (
 	verbRequest verb = iota + 1 // a call, or a message if its number is 0
 	verbReply
-	verbFail // kind is the failure.Code, and the body is the text
+	verbFail // kind is the failure.Code, and the body is the failure.Reason and the text; a refused hello has only the text
 	verbPing // a call if it is timed, and otherwise its number is 0
 	verbPong
 	verbHello

@@ -61,9 +61,10 @@ func (r Request) Reply(body []byte) {
 	r.answer(frame{verb: verbReply, body: body})
 }
 
-// Fail answers a call with an error, which keeps its text and its failure.Code.
+// Fail answers a call with an error, which keeps its text, its failure.Code and its failure.Reason.
 func (r Request) Fail(err error) {
-	r.answer(frame{verb: verbFail, kind: Kind(failure.CodeOf(err)), body: []byte(err.Error())})
+	body := append([]byte{byte(failure.ReasonOf(err))}, err.Error()...)
+	r.answer(frame{verb: verbFail, kind: Kind(failure.CodeOf(err)), body: body})
 }
 
 func (r Request) answer(f frame) {

@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -156,7 +156,7 @@ func (f *flight) hedgeEarly(ctx context.Context) {
 
 // isStoreFailure reports whether a query node failed a read for want of the object store.
 func isStoreFailure(err error) bool {
-	return err != nil && strings.Contains(err.Error(), protocol.StoreFailure)
+	return errors.Is(err, failure.VectorsUnreadable)
 }
 
 // errStoreTooSlow ends a read just before its deadline, so that the caller learns why.

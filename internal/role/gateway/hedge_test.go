@@ -89,7 +89,7 @@ func TestASilentNodeIsNotHedgedOntoTheSameSlowStore(t *testing.T) {
 }
 
 func TestAFailureOfTheStoreIsNotHiddenByAStandInThatLacksTheView(t *testing.T) {
-	s, first := twoOwners(t, func(r transport.Request) { r.Fail(failure.Unavailable.Errorf("%s", protocol.StoreFailure)) }, refusing)
+	s, first := twoOwners(t, func(r transport.Request) { r.Fail(failure.Unavailable.Errorf("%w", failure.VectorsUnreadable)) }, refusing)
 	_, err := s.call(t.Context(), []share{first}, nil)
 	if !isStoreFailure(err) || errors.Is(err, failure.NotServed) {
 		t.Errorf("got %v", err)

@@ -29,7 +29,7 @@ import (
 func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 	refused := failure.NotServed.Errorf("the node does not have the view")
 	down := failure.Unavailable.Errorf("the node is down")
-	noStore := failure.Unavailable.Errorf("%s", protocol.StoreFailure)
+	noStore := failure.Unavailable.Errorf("%w", failure.VectorsUnreadable)
 	for name, c := range map[string]struct {
 		heldLater []uint64
 		failures  map[uint64]error // by view

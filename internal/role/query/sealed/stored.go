@@ -1,12 +1,10 @@
 package sealed
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
@@ -20,7 +18,7 @@ var (
 	// ErrNeedsStore is how a quick Reader turns down a read that would wait for the object store.
 	ErrNeedsStore = fmt.Errorf("%w: it needs vectors from the object store", ErrSlow)
 	// ErrBadStore means that the object store did not give a vector that a read needed.
-	ErrBadStore = errors.New(protocol.StoreFailure)
+	ErrBadStore error = failure.VectorsUnreadable
 )
 
 // batchFloats bounds the vectors that are fetched together to 8 MiB.
