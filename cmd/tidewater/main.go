@@ -19,7 +19,7 @@ func main() {
 	}
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
-	root.AddCommand(statusCommand(), drainCommand(), forceCommand())
+	root.AddCommand(statusCommand(), drainCommand(), forceCommand(), clusterVersionCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand())
 	root.AddCommand(banCommand(), unbanCommand(), bansCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

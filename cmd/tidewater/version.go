@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 )
 
 func versionCommand() *cobra.Command {
@@ -32,5 +32,5 @@ func describeBuild(info *debug.BuildInfo) string {
 	if settings["vcs.modified"] == "true" {
 		commit += " with local changes"
 	}
-	return fmt.Sprintf("tidewater %s, commit %s, node protocol %d", cmp.Or(info.Main.Version, "(devel)"), commit, transport.Version)
+	return fmt.Sprintf("tidewater %s, commit %s, node protocol %v", cmp.Or(info.Main.Version, "(devel)"), commit, compat.Supported())
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -122,18 +123,23 @@ func (s *State) start(ctx context.Context, f *follower, q queues, running *sync.
 	})
 }
 
-// Run follows the store until ctx ends.
+// Run follows the store until ctx ends, or until the cluster's version is raised beyond this program's.
 func (s *State) Run(ctx context.Context) error {
 	s.mu.Lock()
 	s.set(ctx, s.Catalog(), s.known.Load().views)
 	s.mu.Unlock()
 	var running sync.WaitGroup
 	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	s.start(ctx, s.catalogFollower, newQueues(), &running)
 	q := newQueues()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for poll := true; ; {
+		if _, _, err := s.catalogFollower.state(); errors.Is(err, compat.ErrUnsupported) {
+			return err
+		}
 		heard, more := s.notices.Notices()
 		spared := s.readShares(ctx, heard)
 		k := s.known.Load()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/console"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -172,6 +173,10 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	if err := n.persist(ctx, state.Refresh); err != nil {
 		return err
 	}
+	if err := n.upgradeUnversioned(ctx, state, p.meta); err != nil {
+		return err
+	}
+	state.Subscribe(func(context.Context) { network.RequireVersion(state.Catalog().ClusterVersion) })
 	if n.has(meta.MetaRole) {
 		state.ServeShares(network, p.meta.Members)
 	} else if n.only(meta.QueryRole) {
@@ -248,7 +253,7 @@ func (n *node) etcdTLS() *tls.Config {
 func (n *node) persist(ctx context.Context, step func(context.Context) error) error {
 	for pause := 10 * time.Millisecond; ; pause = min(pause*3/2, time.Second) {
 		err := step(ctx)
-		if err == nil || ctx.Err() != nil || errors.Is(err, errRefused) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, errRefused) || errors.Is(err, compat.ErrUnsupported) {
 			return err
 		}
 		if pause == time.Second {

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/golden"
 	_ "github.com/parcelbright/tidewater/internal/cluster/protocol" // so that the test cache sees its changes
-	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
 const internalPath = "github.com/parcelbright/tidewater/internal/"
@@ -122,7 +122,7 @@ func (w wire) describe(t types.Type) string {
 }
 
 func TestTheGuideGivesTheCurrentMessageVersion(t *testing.T) {
-	if want := fmt.Sprintf("Messages between nodes are at version %d,", transport.Version); !strings.Contains(read(t, "docs/operations.md"), want) {
-		t.Errorf("docs/operations.md must say %q", want)
+	if want := fmt.Sprintf("This release supports cluster version %v.", compat.Supported()); !strings.Contains(read(t, "docs/reference/formats.md"), want) {
+		t.Errorf("docs/reference/formats.md must say %q", want)
 	}
 }

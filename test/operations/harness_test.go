@@ -33,7 +33,7 @@ type site struct {
 func start(t *testing.T, o local.Options) *site {
 	t.Helper()
 	s := &site{t: t}
-	o.Security, o.Meta, o.Gateways = t.TempDir(), 1, 1
+	o.Security, o.Meta, o.Gateways = t.TempDir(), 1, max(o.Gateways, 1)
 	o.Env = append([]string{"TIDEWATER_SEAL=500,200ms"}, o.Env...)
 	s.check(auth.Create(o.Security, nil))
 	s.Cluster = localtest.Start(t, o)

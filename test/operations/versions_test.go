@@ -15,7 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-// The formats that are private to one package are tested there: docs/operations.md lists them.
+// The formats that are private to one package are tested there: docs/reference/formats.md lists them.
 func TestFilesOfAnUnknownVersionAreRefusedByName(t *testing.T) {
 	ctx, store := t.Context(), blob.NewMemory()
 	refused := func(_ any, err error) {

@@ -77,6 +77,7 @@ func (s *Server) Handler() http.Handler {
 			_ = out.out.Encode(end) // fails only if the asker has gone
 		})
 	}
+	route("cluster-version", true, decoded(s.clusterVersion))
 	route("drain", true, decoded(s.drain))
 	route("recover", true, decoded(s.recoverShards))
 	route("recover-etcd", true, decoded(s.recoverEtcd))

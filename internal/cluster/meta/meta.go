@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
@@ -50,7 +51,10 @@ type Member struct {
 	Cores       int            `json:"cores"`
 	StatusURL   string         `json:"status_url"`
 	Incarnation uint64         `json:"incarnation"` // differs at each start; Join sets it
-	Alive       bool           `json:"alive"`
+	// OldestVersion and NewestVersion are set by Join. See Supports.
+	OldestVersion compat.Version `json:"oldest_version,omitempty"`
+	NewestVersion compat.Version `json:"newest_version,omitempty"`
+	Alive         bool           `json:"alive"`
 	// Retiring says that the node was started without the stream role, and has kept it only because its folder
 	// holds logs. They may have the only copy of a write, and only a running replica erases deleted rows from them.
 	// Its replicas move to other nodes, as a drained node's do.
@@ -60,6 +64,11 @@ type Member struct {
 // IsRetiring reports whether the member at addr is giving up the stream role.
 func IsRetiring(members []Member, addr transport.Addr) bool {
 	return slices.ContainsFunc(members, func(m Member) bool { return m.Retiring && m.Addr == addr })
+}
+
+// Supports returns the cluster versions that the member's program supports.
+func (m Member) Supports() compat.Range {
+	return compat.Range{Oldest: max(m.OldestVersion, compat.Unversioned), Newest: max(m.NewestVersion, compat.Unversioned)}
 }
 
 // Has reports whether the member has a role.
@@ -99,6 +108,7 @@ type Client struct {
 // registered until ctx ends or Close is called. It returns at once.
 func Join(ctx context.Context, endpoints []string, secure *tls.Config, self Member, log *slog.Logger) *Client {
 	self.Incarnation, self.Alive = rand.Uint64N(1<<53), true // exact in any JSON reader
+	self.OldestVersion, self.NewestVersion = compat.Oldest, compat.Newest
 	c := &Client{
 		self: self, log: log, wake: wait.NewSignal(),
 		members: map[string]Member{}, notices: map[string]uint64{}, announced: map[string]uint64{},

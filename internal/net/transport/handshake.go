@@ -9,18 +9,15 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 )
 
 const (
-	// Version covers the frames and every message in them. It is the kind of a
-	// hello frame, whose header must never change.
-	Version = 33
-
 	// connectLimit is under the kernel's one second between SYNs: after a
 	// partition heals, a fresh attempt gets through before an old one would.
 	connectLimit = 500 * time.Millisecond
@@ -33,29 +30,60 @@ const (
 	maxGreeting = 1024
 )
 
-var errRefused = errors.New("handshake refused")
+var (
+	errRefused        = errors.New("handshake refused")
+	errMalformedHello = errors.New("malformed hello")
+)
 
-// hello is the first frame from whoever dials. The answer is a reply or a failure.
+// hello is the first frame from whoever dials. Its kind is the oldest version that the dialler accepts.
+// The answer is a failure, or a reply whose kind is the newest version that both ends accept.
+// The header and the fields of a hello must never change, though it may gain extensions.
 type hello struct {
 	route      // the dialler's address, and the lane
 	cluster    string
 	boot, dial uint64
+	versions   compat.Range
 }
 
 func (h hello) frame() frame {
-	body := append(wire.AppendUint64(nil, h.boot), byte(h.lane))
-	return frame{verb: verbHello, kind: Version, call: h.dial, body: fmt.Appendf(body, "%s %s", h.peer, h.cluster)}
+	var w codec.Writer
+	w.Uint64(h.boot)
+	w.Byte(byte(h.lane))
+	w.Byte(byte(h.versions.Newest))
+	w.Text(string(h.peer))
+	w.Text(h.cluster)
+	return frame{verb: verbHello, kind: Kind(h.versions.Oldest), call: h.dial, body: w.Buf}
 }
 
-func parseHello(f frame) (hello, error) {
-	if f.verb == verbHello && f.kind != Version {
-		return hello{}, fmt.Errorf("protocol version %d is not this node's %d", f.kind, Version)
+// parseHello reads a hello, and returns the newest version that is both the dialler's and ours.
+func parseHello(f frame, ours compat.Range) (hello, compat.Version, error) {
+	oldest := compat.Version(f.kind)
+	h := hello{dial: f.call, versions: compat.Range{Oldest: oldest, Newest: oldest}}
+	if f.verb != verbHello {
+		return hello{}, 0, errMalformedHello
 	}
-	if f.verb != verbHello || len(f.body) < 9 || int(f.body[8]) >= len(lanes) {
-		return hello{}, errors.New("malformed hello")
+	if oldest > compat.Unversioned && oldest <= ours.Newest {
+		r := codec.NewReader(f.body)
+		h.boot, h.lane, h.versions.Newest = r.Uint64(), Lane(r.Byte()), compat.Version(r.Byte())
+		h.peer, h.cluster = Addr(r.Text()), r.Text()
+		r.TrailingExtensions(nil)
+		if r.Finish() != nil || int(h.lane) >= len(lanes) {
+			return hello{}, 0, errMalformedHello
+		}
 	}
-	peer, cluster, _ := strings.Cut(string(f.body[9:]), " ")
-	return hello{route{Addr(peer), Lane(f.body[8])}, cluster, wire.Uint64(f.body), f.call}, nil
+	common, ok := ours.Common(h.versions)
+	if !ok {
+		return hello{}, 0, fmt.Errorf("protocol version %v is not this node's %v", h.versions, ours)
+	}
+	return h, common, nil
+}
+
+// RequireVersion refuses new connections to and from nodes that lack a version, once it is the cluster's active one.
+// It must not be called concurrently with itself.
+func (n *Network) RequireVersion(active compat.Version) {
+	if accepted := n.versions.Load(); active > accepted.Oldest {
+		n.versions.Store(&compat.Range{Oldest: active, Newest: accepted.Newest})
+	}
 }
 
 // abruptConn closes without TLS's farewell, which can wait seconds for a paused peer.
@@ -78,7 +106,7 @@ func (n *Network) connect(r route, limit time.Duration) (net.Conn, error) {
 		socket = abruptConn{tls.Client(socket, n.tls)}
 	}
 	err = within(ctx, socket, func() error {
-		if err := writeOne(socket, hello{route{n.self, r.lane}, n.cluster, n.boot, n.dials.Add(1)}.frame()); err != nil {
+		if err := writeOne(socket, hello{route{n.self, r.lane}, n.cluster, n.boot, n.dials.Add(1), *n.versions.Load()}.frame()); err != nil {
 			return err
 		}
 		answer, err := readOne(socket)
@@ -111,7 +139,9 @@ func (n *Network) greet(limited *connlimit.Listener, socket net.Conn) (_ net.Con
 		if err != nil {
 			return err
 		}
-		if from, err = parseHello(first); err == nil && from.cluster != n.cluster {
+		var common compat.Version
+		from, common, err = parseHello(first, *n.versions.Load())
+		if err == nil && from.cluster != n.cluster {
 			err = errors.New("the node belongs to another cluster")
 		}
 		if err != nil {
@@ -122,7 +152,7 @@ func (n *Network) greet(limited *connlimit.Listener, socket net.Conn) (_ net.Con
 			return failpoint.ErrInjected
 		}
 		record.Exempt()
-		return writeOne(socket, frame{verb: verbReply})
+		return writeOne(socket, frame{verb: verbReply, kind: Kind(common)})
 	})
 	return socket, from, err
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
@@ -41,6 +42,7 @@ type Config struct {
 	Cluster string // nodes that differ in this refuse each other
 
 	// The rest are optional.
+	Versions compat.Range // compat.Supported, unless a test imitates another release
 	Listener net.Listener
 	TLS      *tls.Config // for both ends of every connection
 	Log      *slog.Logger
@@ -51,8 +53,9 @@ type Config struct {
 type Network struct {
 	self      Addr
 	cluster   string
-	boot      uint64        // differs at each start
-	dials     atomic.Uint64 // orders this start's connections
+	boot      uint64                       // differs at each start
+	dials     atomic.Uint64                // orders this start's connections
+	versions  atomic.Pointer[compat.Range] // those that a peer must share one of
 	listener  net.Listener
 	tls       *tls.Config
 	log       *slog.Logger
@@ -100,6 +103,7 @@ func Listen(cfg Config) (_ *Network, err error) {
 		outbound: map[route]*conn{}, inbound: map[route]*conn{}, gaps: map[route]time.Duration{},
 		links: map[Addr]*watchedLink{}, coalescer: coalescer{wake: wait.NewSignal()},
 	}
+	n.versions.Store(new(cmp.Or(cfg.Versions, compat.Supported())))
 	n.SetRelays(func() []Addr { return nil })
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.running.Go(n.acceptAll)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/net/ports/portstest"
@@ -228,7 +229,7 @@ func TestStrangersAreRefused(t *testing.T) {
 		t.Errorf("another cluster's call gave %v", err)
 	}
 	future := hello{route: route{peer: "x:1"}, cluster: "test"}.frame()
-	future.kind++
+	future.kind = Kind(compat.Newest + 1)
 	var newer bytes.Buffer
 	writeOne(&newer, future)
 	for greeting, want := range map[string]string{"GET / HTTP/1.1\r\nHost: x\r\n\r\n": "", newer.String(): "protocol version"} {
@@ -274,10 +275,10 @@ func TestPulse(t *testing.T) {
 
 func FuzzFrame(f *testing.F) {
 	var seed bytes.Buffer
-	writeOne(&seed, hello{route{"a:1", Log}, "test", 1, 2}.frame())
+	writeOne(&seed, hello{route{"a:1", Log}, "test", 1, 2, compat.Supported()}.frame())
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		parseHello(frame{verb: verbHello, kind: Version, body: b})
+		parseHello(frame{verb: verbHello, kind: Kind(compat.Oldest), body: b}, compat.Supported())
 		if got, err := readFrame(bufio.NewReader(bytes.NewReader(b)), 1024); err == nil {
 			var again bytes.Buffer
 			if writeOne(&again, got); !bytes.HasPrefix(b, again.Bytes()) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -43,7 +44,16 @@ type Catalog struct {
 	ForgottenDrops uint64
 	// NextAutoID is the lowest auto ID that no gateway has reserved, or 0 before the first reservation.
 	NextAutoID int64
+	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
+	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
+	ClusterVersion compat.Version
+
+	// unread, if set, names a field of the stored record that this program does not know.
+	unread error
 }
+
+// Allows reports whether nodes may write the formats that a version introduced.
+func (c *Catalog) Allows(v compat.Version) bool { return v <= max(c.ClusterVersion, compat.Oldest) }
 
 // Collection is one collection's definition.
 type Collection struct {

@@ -1,22 +1,31 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
-// format is the version of a record's encoding.
-const format = 1
+// The formats of a record. It gains fields without a new one, since no program rewrites a record that has
+// fields which it does not know. Those that wrote unversionedFormat did, and so must refuse the present one.
+const (
+	unversionedFormat = 1
+	format            = 2
+)
 
 type record struct {
-	Format int `json:"Format"`
+	Format         int            `json:"Format"`
+	ClusterVersion compat.Version `json:"ClusterVersion"`
 	// Nonce keeps two rivals that make the same edit from both thinking they won.
 	Nonce       uint64           `json:"Nonce"`
 	Collections []*Collection    `json:"Collections"`
@@ -58,33 +67,72 @@ func (l *Ledger) Nonce(ctx context.Context, version uint64) (uint64, error) {
 }
 
 func decode(version uint64, data []byte) (*Catalog, error) {
-	var r record
-	if err := json.Unmarshal(data, &r); err != nil {
-		return nil, fmt.Errorf("catalog %d: %w", version, err)
+	// A newer release's record may not fit this one's types at all, so its versions are read first.
+	var head struct {
+		Format         int
+		ClusterVersion compat.Version
 	}
-	if r.Format != format {
-		return nil, fmt.Errorf("catalog %d has format %d, and this program reads only %d", version, r.Format, format)
+	err := json.Unmarshal(data, &head)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("catalog %d: %w", version, err)
+	case head.Format == unversionedFormat:
+		head.ClusterVersion = compat.Unversioned
+	case head.Format == format:
+		err = compat.Supported().Check(head.ClusterVersion)
+	default:
+		err = fmt.Errorf("%w: catalog %d has format %d, and this program reads only up to %d", compat.ErrUnsupported, version, head.Format, format)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	var r record
+	strict := json.NewDecoder(bytes.NewReader(data))
+	if head.Format == format { // In the earlier format, an unknown field is one that has been retired.
+		strict.DisallowUnknownFields()
+	}
+	unread := strict.Decode(&r)
+	if unread != nil {
+		r = record{}
+		if err := json.Unmarshal(data, &r); err != nil {
+			return nil, fmt.Errorf("catalog %d: %w", version, err)
+		}
 	}
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID,
+		ClusterVersion: head.ClusterVersion, unread: unread,
 	}, nil
+}
+
+func (c *Catalog) encode() ([]byte, error) {
+	return json.Marshal(record{
+		Format: format, ClusterVersion: c.ClusterVersion, Nonce: rand.Uint64(),
+		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks,
+		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID,
+	})
 }
 
 // Update publishes the catalog that edit makes of the newest, starting again if
 // somebody else gets in first. Edit is given a copy that bears the next version.
 // It fails with failure.Unknown if the edit may have been published, or may be yet.
+// It refuses to edit a catalog that has a field which this program does not know, and would erase.
 func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalog, error) {
 	for {
 		next, err := l.Latest(ctx)
 		if err != nil {
 			return nil, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
 		}
+		if next.unread != nil {
+			return nil, failure.Unavailable.Errorf("this node must be upgraded before it changes the catalog, which was %w: %v", codec.ErrTooNew, next.unread)
+		}
 		next.Version++
 		if err := edit(next); err != nil {
 			return nil, err
 		}
-		data, err := json.Marshal(record{format, rand.Uint64(), next.Collections, next.Drained, next.FailedDisks, next.Drops, next.NextAutoID, next.ForgottenDrops})
+		next.ClusterVersion = max(cmp.Or(next.ClusterVersion, compat.Newest), compat.Extensible)
+		data, err := next.encode()
 		if err != nil {
 			return nil, err
 		}

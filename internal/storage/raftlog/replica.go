@@ -126,6 +126,7 @@ func (r *Replica) Receive(from transport.Addr, data []byte) error {
 	var e envelope
 	in := codec.NewReader(data)
 	e.Decode(in)
+	in.TrailingExtensions(nil)
 	if err := in.Finish(); err != nil {
 		return fmt.Errorf("message for shard %s from %s: %w", r.cfg.Shard, from, err)
 	}

@@ -1,0 +1,77 @@
+// Package compat lists the cluster versions. A version stands for a set of formats: of the
+// messages between nodes, and of everything that they store.
+//
+// A program supports a range of versions. The catalog holds the cluster's active version, which
+// an operator raises once every node supports the next. Until then a node can go back to the
+// release before.
+//
+// Invariant: a node sends and stores only what a program whose newest version is the active one can read.
+package compat
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Version is a cluster version.
+type Version uint8
+
+// The versions, in order. Once a version is released its formats never change. To change one, add a
+// version here, say what it changes, and write the new format only if catalog.Catalog.Allows it.
+const (
+	// Unversioned stands for the releases up to ef1d3e8. They had no active version, and needed every
+	// node to have the same protocol, of which 32 was the last. Their stored data is still read.
+	Unversioned Version = 32 + iota
+
+	// Extensible begins rolling upgrades. It becomes active by itself, when no Unversioned node is left.
+	//   - The handshake carries a range of versions, and a failure carries a reason.
+	//   - Messages, log entries (format 5), log snapshots (4), views (6) and the parts of
+	//     segment files may have tagged extensions.
+	//   - The catalog (format 2) holds the active version.
+	Extensible
+
+	// Add new versions above this line.
+
+	afterNewest
+)
+
+// This program can be a node of a cluster whose active version is from Oldest to Newest.
+const (
+	Oldest = Extensible
+	Newest = afterNewest - 1
+)
+
+// Range is the versions from Oldest to Newest.
+type Range struct{ Oldest, Newest Version }
+
+// Supported returns this program's range.
+func Supported() Range { return Range{Oldest, Newest} }
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint(r.Oldest)
+	}
+	return fmt.Sprintf("%d to %d", r.Oldest, r.Newest)
+}
+
+// Common returns the newest version in both ranges, if there is one.
+func (r Range) Common(other Range) (Version, bool) {
+	newest := min(r.Newest, other.Newest)
+	return newest, newest >= max(r.Oldest, other.Oldest)
+}
+
+// ErrUnsupported means that this program cannot be a node of the cluster. Waiting will not cure it.
+var ErrUnsupported = errors.New("this release cannot join the cluster")
+
+// Check fails with ErrUnsupported unless the range includes a cluster's active version.
+func (r Range) Check(active Version) error {
+	switch {
+	case active > r.Newest:
+		return fmt.Errorf("%w: the cluster is at version %d, and this program supports only %v. Install the release that the other nodes run",
+			ErrUnsupported, active, r)
+	case active < r.Oldest:
+		return fmt.Errorf("%w: the cluster is at version %d, and this program supports only %v. First upgrade to a release "+
+			"that supports both, and run 'tidewater cluster-version --raise'", ErrUnsupported, active, r)
+	}
+	return nil
+}
