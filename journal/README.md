@@ -67,6 +67,9 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The object store, and ledgers in it](cluster/object-store.md)
 - [An etcd that can be thrown away](cluster/metadata.md)
 - [Messages between nodes](cluster/transport.md)
+- [Letting binary formats gain fields](cluster/extensions.md)
+- [One cluster version, raised by the operator](cluster/cluster-version.md)
+- [Pruning the catalog](cluster/catalog-pruning.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
 - [Past saturation, and the cost of waking up](cluster/overload.md)
 - [Queries a core, in a steady state](performance/steady-state.md)

@@ -111,6 +111,11 @@ func (s *State) Update(ctx context.Context, edit func(*catalog.Catalog) error) e
 	return err
 }
 
+// PruneCatalog is catalog.Ledger.Prune.
+func (s *State) PruneCatalog(ctx context.Context, keep uint64) error {
+	return s.catalogs.Prune(ctx, keep)
+}
+
 // Published announces a view that this node has just published.
 func (s *State) Published(v *view.View) {
 	s.notices.Announce(viewTopic(v.Collection), uint64(v.Number))

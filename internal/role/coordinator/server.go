@@ -109,6 +109,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 	repair, sweep := wait.NewSignal(), wait.NewSignal()
 	surveys := make(chan map[transport.Addr]protocol.Standings)
 	running.Go(func() { s.surveyDisks(ctx, surveys) })
+	running.Go(func() { s.pruneCatalog(ctx) })
 	running.Go(func() { s.repairReplicas(ctx, repair, surveys) })
 	running.Go(func() { s.spreadLeaders(ctx) })
 	running.Go(func() { s.watchFitness(ctx, resign) })

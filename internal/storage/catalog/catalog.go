@@ -48,6 +48,7 @@ type Catalog struct {
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version
 
+	nonce uint64 // see Ledger.Nonce
 	// unread, if set, names a field of the stored record that this program does not know.
 	unread error
 }

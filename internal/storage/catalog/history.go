@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -48,19 +46,13 @@ func (h *History) read(ctx context.Context, store blob.Store, version uint64, sk
 	for n := h.version + 1; n <= version; n++ {
 		wanted = append(wanted, n)
 	}
-	records := NewLedger(store).records
+	ledger := NewLedger(store)
 	for some := range slices.Chunk(wanted, versionsAtOnce) {
 		catalogs, failed := make([]*Catalog, len(some)), make([]bool, len(some))
 		var reads errgroup.Group
 		for i, n := range some {
-			reads.Go(func() error {
-				data, err := records.Get(ctx, n)
-				if errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrNotFound) {
-					return nil
-				}
-				if err == nil {
-					catalogs[i], err = decode(n, data)
-				}
+			reads.Go(func() (err error) {
+				catalogs[i], err = ledger.recall(ctx, n)
 				failed[i] = err != nil
 				return err
 			})
@@ -76,7 +68,7 @@ func (h *History) read(ctx context.Context, store blob.Store, version uint64, sk
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(h.last), func(a, b *Collection) int { return cmp.Compare(a.ID, b.ID) }), nil
+	return byID(h.last), nil
 }
 
 // add takes the next version of the catalog, or one that was skipped. It is nil if it is lost.
@@ -94,7 +86,12 @@ func (h *History) add(version uint64, c *Catalog) {
 	}
 	for _, def := range c.Collections {
 		if known := h.last[def.ID]; next || known == nil || known.Name == "" {
-			h.last[def.ID] = &Collection{ID: def.ID, Name: def.Name, Shards: def.Shards, Origin: def.Origin, Notes: def.historyNotes()}
+			h.last[def.ID] = def.outline()
 		}
 	}
+}
+
+// outline returns the part of a definition that History keeps.
+func (c *Collection) outline() *Collection {
+	return &Collection{ID: c.ID, Name: c.Name, Shards: c.Shards, Origin: c.Origin, Notes: c.historyNotes()}
 }

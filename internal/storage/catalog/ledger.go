@@ -38,10 +38,12 @@ type record struct {
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
-type Ledger struct{ records *blob.Ledger }
+type Ledger struct{ records, summaries *blob.Ledger }
 
 // NewLedger returns the ledger in store.
-func NewLedger(store blob.Store) *Ledger { return &Ledger{blob.NewLedger(store, "catalog/")} }
+func NewLedger(store blob.Store) *Ledger {
+	return &Ledger{blob.NewLedger(store, "catalog/"), blob.NewLedger(store, "catalog/summaries/")}
+}
 
 // Latest returns the newest catalog, in memory that is the caller's own.
 func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
@@ -53,17 +55,13 @@ func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
 }
 
 // Nonce returns the random number of a version, which tells it from the same version in another history
-// of the catalog. It returns 0 if that record is missing, damaged or pruned.
+// of the catalog. It returns 0 if that record is missing or damaged.
 func (l *Ledger) Nonce(ctx context.Context, version uint64) (uint64, error) {
-	data, err := l.records.Get(ctx, version)
-	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) {
-		return 0, nil
-	} else if err != nil {
+	c, err := l.recall(ctx, version)
+	if c == nil {
 		return 0, err
 	}
-	var r record
-	err = json.Unmarshal(data, &r)
-	return r.Nonce, err
+	return c.nonce, nil
 }
 
 func decode(version uint64, data []byte) (*Catalog, error) {
@@ -102,13 +100,13 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID,
-		ClusterVersion: head.ClusterVersion, unread: unread,
+		ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
 
 func (c *Catalog) encode() ([]byte, error) {
 	return json.Marshal(record{
-		Format: format, ClusterVersion: c.ClusterVersion, Nonce: rand.Uint64(),
+		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID,
 	})
@@ -132,6 +130,7 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 			return nil, err
 		}
 		next.ClusterVersion = max(cmp.Or(next.ClusterVersion, compat.Newest), compat.Extensible)
+		next.nonce = rand.Uint64()
 		data, err := next.encode()
 		if err != nil {
 			return nil, err
@@ -141,7 +140,7 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 			_ = l.records.Duplicate(ctx) // the change stands, with a spare or without
 			return next, nil
 		}
-		if !errors.Is(err, blob.ErrExists) {
+		if !errors.Is(err, blob.ErrExists) || errors.Is(err, blob.ErrPruned) { // Nobody can tell whose a pruned record was.
 			return nil, failure.Unknown.Errorf("catalog %d may have been published: %v", next.Version, err)
 		}
 	}
