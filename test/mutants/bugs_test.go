@@ -60,7 +60,7 @@ var bugs = []bug{
 		in("cluster/shardclient/snapshot.go", "s.staleAt = h.began + min(want.Bound, never-max(h.began, 0))", "want.Bound = max(want.Bound, time.Second)")},
 	{3, "ignore the session token", simulator, noToken},
 
-	{4, "overlap the two sides without the guard", "handoff-races", []edit{overlap, {"role/gateway/merge.go", "; twice {", "; twice && false {"}}},
+	{4, "overlap the two sides without the guard", "handoff-races", []edit{overlap, {"data/read/collector.go", "case listed.has(", "case false && listed.has("}}},
 	{4, "overlap the two sides behind the guard", "handoff-races", []edit{overlap}},
 	{4, "keep a row that a delta replaces", simulator, in("storage/segment/track.go", "r.key == c.Key", "r.key == c.Key && r.row%8 != 7")},
 

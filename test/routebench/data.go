@@ -97,7 +97,8 @@ func (d *data) findNeighbours(source *workload.Synthetic, cells [][][]float32) {
 	table := d.table()
 	d.Queries, d.Neighbours = make([][]float32, queries), make([][][]float32, queries)
 	inParallel(queries, func(i int) {
-		query, top := source.Query(uint64(i)), read.NewTop(neighbours)
+		query, top := source.Query(uint64(i)), read.Partial{}
+		top.Reset(read.Collector{Limit: neighbours})
 		for _, p := range table.Route(query, effort, nil) {
 			for row := range slices.Chunk(cells[p.Region][p.Cell], dim) {
 				if distance := vector.SquaredL2(query, row); top.Admits(distance) {

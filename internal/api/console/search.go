@@ -41,7 +41,11 @@ func (c *Console) search(ctx context.Context, name, like, where string) (found, 
 	if err != nil {
 		return found{}, err
 	}
-	request := read.Request{Metric: def.Metric, Limit: 10, WantAttrs: true}
+	request := read.Request{
+		Source:     read.Source{Metric: def.Metric},
+		Collector:  read.Collector{Limit: 10},
+		Projection: read.Projection{WantAttrs: true},
+	}
 	if request.Filter, err = filter.Parse(where, &def.Schema, nil); err != nil {
 		return found{}, err
 	}
@@ -84,7 +88,12 @@ func (c *Console) vector(ctx context.Context, def *catalog.Collection, like stri
 	if err != nil {
 		return nil, errors.New("give a row's key, or a vector in brackets")
 	}
-	rows, err := c.read(ctx, def, read.Request{Mode: read.Scan, Limit: 1, Filter: byKey, WantVector: true})
+	rows, err := c.read(ctx, def, read.Request{
+		Source:     read.Source{From: read.AllRows},
+		Filter:     byKey,
+		Collector:  read.Collector{Limit: 1},
+		Projection: read.Projection{WantVector: true},
+	})
 	if len(rows) == 0 {
 		return nil, errors.Join(errors.New("there is no such row"), err)
 	}

@@ -133,7 +133,7 @@ func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gate
 // mayRunLong reports whether a read is anything but an approximate search or a get.
 func mayRunLong(r *read.Request) bool {
 	_, byKey, _ := r.Filter.Keys()
-	return r.Filter.Costly() || r.Mode != read.Nearest && !byKey
+	return r.Filter.Costly() || !r.Approximate() && !byKey
 }
 
 // maxDrops is how often one call starts again because its collection was dropped.

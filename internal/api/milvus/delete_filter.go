@@ -181,7 +181,7 @@ func pageLimit(keyLength int) int { return min(read.MaxLimit, pageKeyBytes/max(k
 
 // find returns the lowest keys whose rows pass a filter, and the Strong snapshot at which they do.
 func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
-	request := read.Request{Mode: read.Scan, Limit: limit, Filter: which}
+	request := read.Scan(which, limit)
 	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}, Reserve: callOf(ctx).reserveScratch})
 	if err == nil && d.began == 0 {
 		d.began = answer.Snapshot

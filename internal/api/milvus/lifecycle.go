@@ -258,7 +258,7 @@ func (s *server) liveRows(ctx context.Context, name string) (int64, error) {
 		if err != nil {
 			return 0, err
 		}
-		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Count}}})
+		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Count(nil)}})
 		if err != nil {
 			return 0, err
 		}

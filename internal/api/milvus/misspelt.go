@@ -20,7 +20,7 @@ func (d *filterDelete) checkSpelling(ctx context.Context) error {
 	}
 	var absent []filter.Path
 	for _, path := range d.which.PassesIfAbsent(s) {
-		found, err := ask(read.Request{Mode: read.Scan, Limit: 1, Filter: path.Present()})
+		found, err := ask(read.Scan(path.Present(), 1))
 		if err != nil {
 			return err
 		}
@@ -32,7 +32,7 @@ func (d *filterDelete) checkSpelling(ctx context.Context) error {
 		return nil
 	}
 	// Both counts are of one snapshot, and the second filter passes a subset of the first's rows.
-	counts, err := ask(read.Request{Mode: read.Count, Filter: d.which}, read.Request{Mode: read.Count, Filter: d.which.Without(s, absent)})
+	counts, err := ask(read.Count(d.which), read.Count(d.which.Without(s, absent)))
 	if err != nil || counts[0].Count == counts[1].Count {
 		return err
 	}

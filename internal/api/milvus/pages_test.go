@@ -2,8 +2,6 @@ package milvus
 
 import (
 	"testing"
-
-	"github.com/parcelbright/tidewater/internal/data/read"
 )
 
 func TestPageRetainOrderMakesASearchExact(t *testing.T) {
@@ -12,7 +10,7 @@ func TestPageRetainOrderMakesASearchExact(t *testing.T) {
 		if _, err := s.search(t.Context(), validSearch(nil, "params", params)); err != nil {
 			t.Fatal(err)
 		}
-		if got := g.query.Requests[0].Mode == read.Exact; got != exact {
+		if got := g.query.Requests[0].Exact; got != exact {
 			t.Errorf("with %s, the search is exact: %t", params, got)
 		}
 	}

@@ -62,12 +62,12 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		if r.Expr == "" && o.limit == unset && mayOmitEmptyIDs(ctx) {
 			return nil, invalid("give some ids, a filter or a limit: an SDK may send an empty list of ids as a query for every row")
 		}
-		return s.scan(ctx, c, q, read.Request{Filter: which}, r.OutputFields, o)
+		return s.scan(ctx, c, q, read.Scan(which, 0), r.OutputFields, o)
 	}
 	if len(r.OutputFields) > 1 || o.limit != unset || o.offset != 0 {
 		return nil, invalid("%s cannot have other output fields, a limit or an offset", countField)
 	}
-	return s.count(ctx, c, q, read.Request{Mode: read.Count, Filter: which})
+	return s.count(ctx, c, q, read.Count(which))
 }
 
 func (s *server) count(ctx context.Context, c *collection, q gateway.Query, request read.Request) (*milvuspb.QueryResults, error) {
@@ -95,7 +95,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 	out.add(c.key)
 	request.WantAttrs, request.WantVector = out.wantAttrs, out.wantVector
 	var whole bool
-	if request.Mode = read.Scan; o.limit != unset {
+	if o.limit != unset {
 		request.Limit, whole = int(o.limit+o.offset), true
 	} else {
 		request.Limit, whole = firstLimit(request.Filter)

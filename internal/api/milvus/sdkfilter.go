@@ -78,7 +78,7 @@ func (s *server) anyLive(ctx context.Context, c *collection, keys []schema.Value
 	if err != nil {
 		return false, err
 	}
-	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: freshness, Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: meant}}})
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: freshness, Requests: []read.Request{read.Scan(meant, 1)}})
 	switch {
 	case failure.CodeOf(err) == failure.Overloaded, errors.Is(err, shardclient.ErrDropped), errors.Is(err, gateway.ErrDropped):
 		return false, err

@@ -76,11 +76,13 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o
 	if err := out.checkSearch(r, o); err != nil {
 		return q, err
 	}
-	request := read.Request{Metric: out.Metric, Limit: int(o.limit + o.offset), WantAttrs: out.wantAttrs, WantVector: out.wantVector}
-	q.Recall = float32(o.recall)
-	if o.exact || o.retainOrder || out.exact || o.recall == 1 {
-		request.Mode = read.Exact
+	request := read.Request{
+		Source:     read.Source{Metric: out.Metric},
+		Collector:  read.Collector{Limit: int(o.limit + o.offset)},
+		Projection: read.Projection{WantAttrs: out.wantAttrs, WantVector: out.wantVector},
 	}
+	q.Recall = float32(o.recall)
+	request.Exact = o.exact || o.retainOrder || out.exact || o.recall == 1
 	if request.Floor, err = o.floor(out.Metric); err != nil {
 		return q, err
 	}

@@ -232,6 +232,6 @@ func possibleKeys(keys []schema.Key) []schema.Key {
 // noneMatch reports whether it is known that no live row passes a filter. If the read fails, a
 // resent delete is therefore not repeated. A new call still is, so takedowns do not depend on the query nodes.
 func (s *server) noneMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
-	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{{Mode: read.Scan, Limit: 1, Filter: which}}})
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Scan(which, 1)}})
 	return err == nil && len(answer.Results[0].Hits) == 0
 }

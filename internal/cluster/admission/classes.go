@@ -135,7 +135,7 @@ func (s *SlowQueues) First(q *read.Request) *Queue {
 		return s.Long
 	case q.Filter.Complex() || q.Batch:
 		return s.Heavy
-	case q.Mode == read.Nearest:
+	case q.Approximate():
 		return s.Search
 	}
 	return s.Slow

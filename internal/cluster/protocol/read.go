@@ -23,7 +23,7 @@ type ReadSealed struct {
 	Timeout time.Duration
 }
 
-// RegionCells names a region, and the cells of it that a read.Nearest is to search,
+// RegionCells names a region, and the cells of it that an approximate search is to search,
 // without repeats. No cells means all of them. Under a filter the node may search the
 // whole region instead, if so few rows pass that this is cheaper, and then says so in
 // read.Result.Complete. Otherwise it is for the asker to widen a search that finds too little.

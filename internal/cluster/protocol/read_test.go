@@ -6,13 +6,14 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
 // FuzzReadSealed also checks that a reused message keeps nothing of the last one.
 func FuzzReadSealed(f *testing.F) {
 	earlier := codec.Marshal(&ReadSealed{
 		Regions: []RegionCells{{ID: 1, Cells: []uint32{4, 200}}, {ID: 2, Cells: []uint32{9}}},
-		Request: read.Request{Vector: []float32{1, 2}, Limit: 10},
+		Request: read.Nearest(vector.L2, []float32{1, 2}, 10),
 	})
 	f.Add(earlier)
 	f.Add(codec.Marshal(&ReadSealed{Regions: []RegionCells{{ID: 3}}}))

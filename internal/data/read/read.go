@@ -1,27 +1,14 @@
 // Package read is the question that growing and sealed segments both answer,
-// and the rule by which their answers are merged.
+// and the collector that reduces their rows and merges their answers.
 package read
 
 import (
-	"cmp"
-
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
-)
-
-// Mode is a kind of question.
-type Mode uint8
-
-// The modes.
-const (
-	Nearest Mode = iota // the Limit rows nearest Vector, approximately
-	Exact               // the same, as a comparison with every row's original vector would give them
-	Scan                // the Limit rows with the lowest keys
-	Count               // how many rows there are
 )
 
 // MaxLimit is the most rows that a client may ask for, as in Milvus.
@@ -40,29 +27,83 @@ const (
 // ErrTooLarge refuses a read whose results are over MaxBytes.
 var ErrTooLarge = failure.TooLarge.Errorf("the result is over %d MiB; ask for fewer rows or fields, or use a query iterator", MaxBytes>>20)
 
-// Request is a question about the live rows that pass Filter, less those that Exclude, Masked or DeletedThrough hide.
+// Request is a question about a collection's live rows. Source yields and scores rows, Filter
+// selects among them, Collector reduces them to a Result, and Projection says what its hits carry.
+// Those four are the client's. The other two are filled in on the way to the rows.
 type Request struct {
-	Mode   Mode
-	Metric vector.Metric
-	Vector []float32
-	Limit  int
+	Source
 	Filter *filter.Expr
-	// MaxDistance lets a Nearest or an Exact leave out the rows that are farther.
-	MaxDistance Bound
-	// Precise has a Nearest rank its rows by their raw vectors, and prune less by their codes.
-	Precise bool
-	// LongRows has a Nearest under IP also consider each region's unusually long rows, whatever their cells.
-	LongRows bool
-	// Floor leaves the nearest rows out of an Exact.
-	Floor Bound
-	// Exclude lists keys, some perhaps twice, whose sealed rows the asker knows to be stale.
+	Collector
+	Projection
+
+	Visibility
+	Hints
+}
+
+// Nearest returns a request for the rows nearest to a vector, approximately.
+func Nearest(metric vector.Metric, query []float32, limit int) Request {
+	return Request{Source: Source{Metric: metric, Vector: query}, Collector: Collector{Limit: limit}}
+}
+
+// Scan returns a request for the rows with the lowest keys among those that pass a filter, which may be nil.
+func Scan(which *filter.Expr, limit int) Request {
+	return Request{Source: Source{From: AllRows}, Filter: which, Collector: Collector{Limit: limit}}
+}
+
+// Count returns a request for the number of rows that pass a filter, which may be nil.
+func Count(which *filter.Expr) Request {
+	return Request{Source: Source{From: AllRows}, Filter: which, Collector: Collector{Count: true}}
+}
+
+// SourceKind is a way to find and score rows.
+type SourceKind uint8
+
+// The kinds of source.
+const (
+	ByVector SourceKind = iota // each row is at its distance from Source.Vector
+	AllRows                    // every row is at distance zero, so they are in the order of their keys
+)
+
+// Source says which rows a read considers, and gives each a distance. All but From are for ByVector.
+type Source struct {
+	From   SourceKind
+	Metric vector.Metric
+	// Exact asks for what a comparison with every row's original vector would give.
+	Exact bool
+	// Floor leaves out the rows that are nearer. Only an exact search of a segment can have one.
+	Floor  Bound
+	Vector []float32
+}
+
+// Ranked reports whether the rows are ordered by their distance from Vector.
+func (s *Source) Ranked() bool { return s.From == ByVector }
+
+// Approximate reports whether the source may miss rows, and estimate their distances.
+func (s *Source) Approximate() bool { return s.From == ByVector && !s.Exact }
+
+// Projection says what a Hit carries beside its key and its distance.
+type Projection struct {
+	WantAttrs, WantVector bool
+}
+
+// Visibility names rows that a part holds, but must treat as absent. It is applied before the collector.
+type Visibility struct {
+	// Exclude lists keys, some perhaps twice, whose sealed rows the caller knows to be stale.
 	Exclude []schema.Key
 	// Masked takes the place of Exclude when there are too many keys to send with each request.
 	Masked []Changes
 	// DeletedThrough hides the growing rows that were deleted after the snapshot, up to that time. It is not encoded.
 	DeletedThrough hlc.Timestamp
-	// WantAttrs and WantVector say what a Hit carries beside its key.
-	WantAttrs, WantVector bool
+}
+
+// Hints say how to run a read. They change its cost, and the recall of an approximate source, but not its meaning.
+type Hints struct {
+	// MaxDistance lets a ranked source leave out the rows that are farther.
+	MaxDistance Bound
+	// Precise has an approximate source rank its rows by their raw vectors, and prune less by their codes.
+	Precise bool
+	// LongRows has an approximate source under IP also consider each region's unusually long rows, whatever their cells.
+	LongRows bool
 	// Batch says that the request is one of many in a client's call. If it proves slow, it
 	// gives way to those of other calls.
 	Batch bool
@@ -77,9 +118,6 @@ type Changes struct {
 	Snapshot, Through hlc.Timestamp
 }
 
-// Ranked reports whether q's hits are ordered by their distance from Vector.
-func (q *Request) Ranked() bool { return q.Mode == Nearest || q.Mode == Exact }
-
 // Bound is a distance, or if not Set, none.
 type Bound struct {
 	Set      bool
@@ -89,62 +127,23 @@ type Bound struct {
 // Admits reports whether a row is no nearer than b.
 func (b Bound) Admits(distance float32) bool { return !b.Set || distance >= b.Distance }
 
-// Hit is one row of an answer.
-type Hit struct {
-	schema.Row
-	Distance float32 // as vector.Metric.Distance gives it; zero in a Scan
-	// Error bounds how far Distance may be from the true one. It is zero if the row's vector was read.
-	Error float32
-	// Fingerprint is that of the row's vector, or zero if the hits are not ranked by distance.
-	Fingerprint vector.Fingerprint
-	// A sealed row that a Nearest found through its codes also has the distance to its cell's
-	// centroid, and the length of its residual from that centroid. The stopping rule uses them.
-	// Residual is zero in any other hit, and only then.
-	CentroidDistance, Residual float32
-}
-
-// Compare orders hits by distance and then by key.
-func Compare(a, b Hit) int {
-	if c := cmp.Compare(a.Distance, b.Distance); c != 0 {
-		return c
-	}
-	return a.Key.Compare(b.Key)
-}
-
-// Result is an answer: a Count, or Hits in the order of Compare.
-type Result struct {
-	Hits  []Hit
-	Count int64
-	// Complete lists the regions that a Nearest searched whole, though it was not asked to.
-	Complete []uint32
-}
-
-// Size returns about how much memory a takes, which is more than its encoding does.
-func (a *Result) Size() (size int64) {
-	for i := range a.Hits {
-		hit := &a.Hits[i]
-		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs))
-	}
-	return size + int64(4*len(a.Complete))
-}
-
 // Encode implements codec.Encoder.
 func (q *Request) Encode(w *codec.Writer) {
-	w.Byte(byte(q.Mode))
+	w.Byte(byte(q.From))
 	w.Byte(byte(q.Metric))
+	w.Bool(q.Exact)
+	q.Floor.encode(w)
 	w.Floats(q.Vector)
-	w.Uint(uint64(q.Limit))
 	q.Filter.Encode(w)
-	schema.EncodeKeys(w, q.Exclude)
+	w.Uint(uint64(q.Limit))
+	w.Bool(q.Count)
 	w.Bool(q.WantAttrs)
 	w.Bool(q.WantVector)
-	w.Bool(q.Floor.Set)
-	w.Float32(q.Floor.Distance)
-	w.Bool(q.MaxDistance.Set)
-	w.Float32(q.MaxDistance.Distance)
+	q.MaxDistance.encode(w)
 	w.Bool(q.Precise)
-	w.Bool(q.Batch)
 	w.Bool(q.LongRows)
+	w.Bool(q.Batch)
+	schema.EncodeKeys(w, q.Exclude)
 	w.Count(len(q.Masked))
 	for _, c := range q.Masked {
 		w.Uint64(c.Mirror)
@@ -156,56 +155,31 @@ func (q *Request) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (q *Request) Decode(r *codec.Reader) {
 	*q = Request{
-		Mode: Mode(r.Byte()), Metric: vector.Metric(r.Byte()), Vector: r.Floats(), Limit: int(r.Uint()),
-		Filter: filter.Decode(r), Exclude: schema.DecodeKeys(r), WantAttrs: r.Bool(), WantVector: r.Bool(),
-		Floor: Bound{r.Bool(), r.Float32()}, MaxDistance: Bound{r.Bool(), r.Float32()}, Precise: r.Bool(), Batch: r.Bool(),
-		LongRows: r.Bool(),
+		Source:     Source{From: SourceKind(r.Byte()), Metric: vector.Metric(r.Byte()), Exact: r.Bool(), Floor: decodeBound(r), Vector: r.Floats()},
+		Filter:     filter.Decode(r),
+		Collector:  Collector{Limit: int(r.Uint()), Count: r.Bool()},
+		Projection: Projection{WantAttrs: r.Bool(), WantVector: r.Bool()},
+		Hints:      Hints{MaxDistance: decodeBound(r), Precise: r.Bool(), LongRows: r.Bool(), Batch: r.Bool()},
+		Visibility: Visibility{Exclude: schema.DecodeKeys(r)},
 	}
 	for range r.Count(24) {
 		q.Masked = append(q.Masked, Changes{r.Uint64(), hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())})
 	}
-	most := MaxLimit // and a gateway asks for up to twice that, since it may hide some
-	if q.Mode == Scan {
+	most := MaxLimit // and a part is asked for up to twice that, since some may be hidden
+	if !q.Ranked() {
 		most = maxScan
 	}
-	if q.Mode > Count || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most {
-		r.Fail("mode, metric or limit out of range")
+	switch {
+	case q.From > AllRows || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most:
+		r.Fail("source, metric or limit out of range")
+	case q.Ranked() && q.Aggregates():
+		r.Fail("an aggregate needs a source that yields every row")
 	}
 }
 
-// Encode implements codec.Encoder.
-func (a *Result) Encode(w *codec.Writer) {
-	w.Int(a.Count)
-	w.Count(len(a.Complete))
-	for _, id := range a.Complete {
-		w.Uint(uint64(id))
-	}
-	w.Count(len(a.Hits))
-	for i := range a.Hits {
-		hit := &a.Hits[i]
-		hit.Key.Encode(w)
-		w.Float32(hit.Distance)
-		w.Float32(hit.Error)
-		w.Uint32(uint32(hit.Fingerprint))
-		w.Float32(hit.CentroidDistance)
-		w.Float32(hit.Residual)
-		w.Floats(hit.Vector)
-		w.Bytes(hit.Attrs)
-	}
+func (b Bound) encode(w *codec.Writer) {
+	w.Bool(b.Set)
+	w.Float32(b.Distance)
 }
 
-// Decode implements codec.Decoder.
-func (a *Result) Decode(r *codec.Reader) {
-	a.Count, a.Complete = r.Int(), nil
-	for range r.Count(1) {
-		a.Complete = append(a.Complete, uint32(r.Uint()))
-	}
-	a.Hits = make([]Hit, r.Count(8))
-	for i := range a.Hits {
-		hit := &a.Hits[i]
-		hit.Key.Decode(r)
-		hit.Distance, hit.Error, hit.Fingerprint = r.Float32(), r.Float32(), vector.Fingerprint(r.Uint32())
-		hit.CentroidDistance, hit.Residual = r.Float32(), r.Float32()
-		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
-	}
-}
+func decodeBound(r *codec.Reader) Bound { return Bound{Set: r.Bool(), Distance: r.Float32()} }

@@ -380,7 +380,7 @@ func (c *collection) skipRows(ctx context.Context, next, end int64) (_ int64, at
 		var answer Answer
 		answer, err = c.g.Read(ctx, def.ID, Query{
 			Freshness: shardclient.Freshness{Level: shardclient.Eventually},
-			Requests:  []read.Request{{Mode: read.Scan, Limit: autoIDPage, Filter: rest}},
+			Requests:  []read.Request{read.Scan(rest, autoIDPage)},
 		})
 		if err != nil {
 			break

@@ -96,7 +96,7 @@ func (g *Gateway) scanForBanned(ctx context.Context, def *catalog.Collection, ba
 	if err != nil {
 		return 0, err
 	}
-	request := read.Request{Mode: read.Scan, Limit: min(read.MaxLimit, scanPageBytes/max(def.Schema.Key.MaxLength, 1))}
+	request := read.Scan(nil, min(read.MaxLimit, scanPageBytes/max(def.Schema.Key.MaxLength, 1)))
 	for {
 		answer, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{request}})
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -40,7 +41,7 @@ func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 			parts = append(parts, part{id: view.RegionID(i + 1), owners: owners, cells: []uint32{0}, worth: worth})
 		}
 
-		request := read.Request{Vector: make([]float32, 1024), Limit: limit}
+		request := read.Nearest(vector.L2, make([]float32, 1024), limit)
 		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}}, request: request, patience: slow.patience}
 		results, err := s.scatter(request, quick).askLikeliestFirst(t.Context(), request, parts)
 		must(t, err)

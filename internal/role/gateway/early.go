@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
-	"github.com/parcelbright/tidewater/internal/data/read"
 )
 
 // headStart is the sealed side's first answer to a search, asked for while the
@@ -38,7 +37,7 @@ func (q Query) startsEarly() bool {
 		return false
 	}
 	r := &q.Requests[0]
-	return r.Mode == read.Nearest && !byKey(r.Filter) && !r.Floor.Set
+	return r.Approximate() && !byKey(r.Filter) && !r.Floor.Set
 }
 
 // startEarly returns nil for a search that is too slow to gain by it.
@@ -52,7 +51,7 @@ func (s *search) startEarly(ctx context.Context, target float64) *headStart {
 		s.hasSlot = true
 		defer s.releaseSlot()
 		request := s.request
-		request.Limit = firstAsk(request.Limit)
+		request.Collector = request.FirstAsk()
 		head.sealed, head.err = s.askSealed(ctx, request)
 	}
 	head.searchPlan = s.searchPlan

@@ -34,9 +34,9 @@ func TestOnlyOneApproximateStrongSearchStartsEarly(t *testing.T) {
 		"plain":         {shardclient.Strong, []read.Request{{}}, true},
 		"bounded":       {shardclient.Bounded, []read.Request{{}}, false},
 		"two vectors":   {shardclient.Strong, []read.Request{{}, {}}, false},
-		"exact":         {shardclient.Strong, []read.Request{{Mode: read.Exact}}, false},
+		"exact":         {shardclient.Strong, []read.Request{{Source: read.Source{Exact: true}}}, false},
 		"filtered":      {shardclient.Strong, []read.Request{{Filter: where}}, true},
-		"above a floor": {shardclient.Strong, []read.Request{{Floor: read.Bound{Set: true}}}, false},
+		"above a floor": {shardclient.Strong, []read.Request{{Source: read.Source{Floor: read.Bound{Set: true}}}}, false},
 	} {
 		q := Query{Freshness: shardclient.Freshness{Level: c.level}, Requests: c.requests}
 		if got := q.startsEarly(); got != c.want {
@@ -60,7 +60,7 @@ func newEarlyShop(t *testing.T) *earlyShop {
 	must(t, err)
 	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}}
 	return &earlyShop{c, c.hold(v, &catalog.Collection{Schema: *shopSchema}, cells), Query{
-		Requests: []read.Request{{Vector: shopData.Query(0), Limit: 10}}, patience: slow.patience,
+		Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, patience: slow.patience,
 	}}
 }
 

@@ -15,7 +15,7 @@ import (
 // with a filter is not, because the approximate search may have to test as many rows, and would have indexes built.
 func (s *search) gainsFromBound() bool {
 	q := &s.request
-	return q.Mode == read.Exact && q.Filter == nil && q.Metric == s.view.metric && s.view.atlas.Table.Cells() > boundedFromCells
+	return q.Exact && q.Filter == nil && q.Metric == s.view.metric && s.view.atlas.Table.Cells() > boundedFromCells
 }
 
 // boundedFromCells is the size of collection at which an approximate search probes a small part of it.
@@ -29,7 +29,7 @@ const boundedFromCells = 8 * exhaustiveCells
 // enough rows within it, it is made again with none.
 func (s *search) answerWithinBound(ctx context.Context, target float64) (read.Result, error) {
 	asked := s.request
-	s.request.Mode, s.request.WantAttrs, s.request.WantVector = read.Nearest, false, false
+	s.request.Exact, s.request.Projection = false, read.Projection{}
 	guess, err := s.answer(ctx, recall.Default)
 	if err != nil {
 		return read.Result{}, err
@@ -58,7 +58,7 @@ func boundAbove(distance float32) read.Bound {
 // No such row scores more than MinNorm times the query's length, and an ordinary row hardly ever scores so little unless it
 // scores zero. A row that scores zero counts only if it lies among tiny rows, where the search may have stopped at it.
 func reachesTinyRows(q *read.Request, hits []read.Hit) bool {
-	if q.Mode != read.Nearest || q.Metric != vector.IP {
+	if !q.Approximate() || q.Metric != vector.IP {
 		return false
 	}
 	var squares float64

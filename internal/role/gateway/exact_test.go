@@ -22,7 +22,11 @@ func TestABoundFromAnApproximateSearchChangesNoExactAnswer(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.IP} {
 		s := newShopper(t, store, v, metric, metric)
 		for query := range uint64(30) {
-			request := read.Request{Mode: read.Exact, Metric: metric, Vector: shopData.Query(query), Limit: []int{1, 10, 500}[query%3], WantAttrs: true}
+			request := read.Request{
+				Source:     read.Source{Metric: metric, Vector: shopData.Query(query), Exact: true},
+				Collector:  read.Collector{Limit: []int{1, 10, 500}[query%3]},
+				Projection: read.Projection{WantAttrs: true},
+			}
 			newSearch := func() *search {
 				shards := []*growing.Segment{growing.New(v.Frontier)}
 				return &search{collection: s.collection, view: s.view, request: request, mask: mask{shards: shards, frontier: v.Frontier, snapshot: v.Frontier}, patience: slow.patience}
@@ -46,7 +50,10 @@ func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
 	store := blob.NewMemory()
 	v := writeShop(t, store)
 	serveShop(t, store, v, vector.L2)
-	shard, request := growing.New(v.Frontier), read.Request{Mode: read.Exact, Vector: shopData.Query(1), Limit: deleted + limit}
+	shard, request := growing.New(v.Frontier), read.Request{
+		Source:    read.Source{Vector: shopData.Query(1), Exact: true},
+		Collector: read.Collector{Limit: deleted + limit},
+	}
 	newSearch := func() *search {
 		s := newGatewayFor(t, store, v, vector.L2)
 		m := mask{shards: []*growing.Segment{shard}, frontier: v.Frontier, snapshot: v.Frontier}
@@ -67,7 +74,7 @@ func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
 		v.Regions[i].Owners = []transport.Addr{proxy.Self()}
 		proxy.Handle(protocol.KindReadSealed, func(r transport.Request) {
 			var m protocol.ReadSealed
-			if codec.Unmarshal(r.Body, &m) == nil && m.Request.Mode == read.Exact && m.Request.MaxDistance.Set {
+			if codec.Unmarshal(r.Body, &m) == nil && m.Request.Exact && m.Request.MaxDistance.Set {
 				bounded.Store(true)
 				once.Do(func() { shard.Append(deletion) })
 			}
@@ -105,7 +112,7 @@ func TestOnlyAnAnswerThatReachesTinyRowsIsMadeExact(t *testing.T) {
 		{"a tiny row and a long query", 1e15, read.Hit{Distance: -1e-10}, true},
 		{"a zero row among tiny ones", 1, read.Hit{CentroidDistance: 1e-27}, true},
 	} {
-		q := read.Request{Mode: read.Nearest, Metric: vector.IP, Vector: []float32{c.query, 0}}
+		q := read.Request{Source: read.Source{Metric: vector.IP, Vector: []float32{c.query, 0}}}
 		if got := reachesTinyRows(&q, []read.Hit{c.hit}); got != c.want {
 			t.Errorf("%s: got %t", c.name, got)
 		}

@@ -111,7 +111,7 @@ func TestBothSidesOfACountHonourTheSameDeletes(t *testing.T) {
 	hidden := s.mask.exclusion(new(sharedMirrors))
 	defer hidden.release()
 	remove(14, 1)
-	results, err := s.askGrowing(t.Context(), &read.Request{Mode: read.Count}, hidden, nil, 0, quick)
+	results, err := s.askGrowing(t.Context(), &read.Request{Source: read.Source{From: read.AllRows}, Collector: read.Collector{Count: true}}, hidden, nil, 0, quick)
 	if err != nil || results[0].Count != 2 {
 		t.Errorf("got %+v and %v, want a count of 2", results, err)
 	}

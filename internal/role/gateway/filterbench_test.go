@@ -285,7 +285,11 @@ func TestCostOfFilters(t *testing.T) {
 		inParallel(len(all[i]), func(n int) {
 			e, err := filter.Parse(d.where(name, uint64(n)), d.schema, nil)
 			must(t, err)
-			all[i][n] = read.Request{Metric: d.metric, Vector: d.Query(uint64(n)), Filter: e, Limit: 10}
+			all[i][n] = read.Request{
+				Source:    read.Source{Metric: d.metric, Vector: d.Query(uint64(n))},
+				Filter:    e,
+				Collector: read.Collector{Limit: 10},
+			}
 		})
 		shoppers[i].search(all[i][0], recall.Default)
 	}

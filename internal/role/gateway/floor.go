@@ -25,7 +25,7 @@ func (s *search) answerAbove(ctx context.Context, target float64) (read.Result, 
 	if asked.WantVector {
 		most = maxVectorsSkipped
 	}
-	for limit := 4 * asked.Limit; asked.Mode == read.Nearest && limit <= most; limit *= 8 {
+	for limit := 4 * asked.Limit; asked.Approximate() && limit <= most; limit *= 8 {
 		s.request.Limit = limit
 		found, err := s.answer(ctx, target)
 		if err != nil {
@@ -37,6 +37,7 @@ func (s *search) answerAbove(ctx context.Context, target float64) (read.Result, 
 			return read.Result{Hits: above[:min(len(above), asked.Limit)]}, nil
 		}
 	}
-	s.request, s.request.Mode = asked, read.Exact
+	s.request = asked
+	s.request.Exact = true
 	return s.answer(ctx, target)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
-	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
@@ -162,7 +161,7 @@ func (c *collection) answerPinned(ctx context.Context, current shardclient.Snaps
 	defer v.readers.Add(-1)
 	answer, err := c.answerFrom(ctx, v, shardclient.Snapshot{Time: q.pinned, Shards: shards}, q, nil)
 	if err == nil && q.Page.Snapshot != 0 {
-		c.renewPin(q.pinned, q.Requests[0].Mode == read.Scan && len(answer.Results[0].Hits) == 0)
+		c.renewPin(q.pinned, q.Requests[0].Limit > 0 && len(answer.Results[0].Hits) == 0)
 	}
 	return answer, err
 }

@@ -19,7 +19,7 @@ const keysOnlyAsk = 4096
 
 // gainsFromKeysOnly reports whether the request is a scan whose later rounds should ask for keys alone.
 func (s *search) gainsFromKeysOnly() bool {
-	return s.request.Mode == read.Scan && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
+	return !s.request.Ranked() && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
 }
 
 // fillRows gives attributes and vectors to those hits that came from the sealed side without them.
@@ -38,7 +38,7 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 		return nil
 	}
 	request := s.request
-	request.Filter, request.Limit = request.Filter.Among(s.view.schema, keys), len(keys)
+	request.Filter, request.Collector = request.Filter.Among(s.view.schema, keys), read.Collector{Limit: len(keys)}
 	found, err := s.askSealed(ctx, request)
 	if err != nil {
 		return err

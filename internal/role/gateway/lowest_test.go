@@ -34,8 +34,12 @@ func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 		mirror.Append(change)
 		scan := search{
 			collection: s.collection, view: iterator.view, patience: slow.patience,
-			request: read.Request{Mode: read.Scan, Limit: 10, WantAttrs: true, WantVector: true},
-			mask:    mask{shards: []*growing.Segment{mirror}, frontier: frontier, snapshot: change.Time},
+			request: read.Request{
+				Source:     read.Source{From: read.AllRows},
+				Collector:  read.Collector{Limit: 10},
+				Projection: read.Projection{WantAttrs: true, WantVector: true},
+			},
+			mask: mask{shards: []*growing.Segment{mirror}, frontier: frontier, snapshot: change.Time},
 		}
 		result, err := scan.answer(t.Context(), recall.Default)
 		must(t, err)

@@ -43,20 +43,20 @@ func TestMerge(t *testing.T) {
 		duplicates int
 		token      hlc.Timestamp
 	}{
-		"a replaced row comes from the growing side alone": {findings{sealedAnswer{results: result(1, 2, 5)}, result(2), 5}, []int64{2, 5}, true, 0, 20},
-		"a later replacement is not seen":                  {findings{sealedAnswer{results: result(4, 5)}, nil, 5}, []int64{4, 5}, true, 0, 20},
-		"a later delete hides a sealed row":                {findings{sealedAnswer{results: result(3, 5)}, nil, 5}, []int64{5}, true, 0, 21},
-		"a later delete hides a growing row":               {findings{sealedAnswer{results: nil}, result(3, 5), 5}, []int64{5}, true, 0, 21},
-		"a full list that the mask used up is asked again": {findings{sealedAnswer{results: result(1, 2, 5)}, result(8, 9), 3}, []int64{5}, false, 0, 20},
-		"a row found twice is dropped and counted":         {findings{sealedAnswer{results: result(5, 6)}, result(5), 5}, []int64{5, 6}, true, 1, 20},
+		"a replaced row comes from the growing side alone": {findings{sealedAnswer{results: result(1, 2, 5)}, result(2), read.Collector{Limit: 5}}, []int64{2, 5}, true, 0, 20},
+		"a later replacement is not seen":                  {findings{sealedAnswer{results: result(4, 5)}, nil, read.Collector{Limit: 5}}, []int64{4, 5}, true, 0, 20},
+		"a later delete hides a sealed row":                {findings{sealedAnswer{results: result(3, 5)}, nil, read.Collector{Limit: 5}}, []int64{5}, true, 0, 21},
+		"a later delete hides a growing row":               {findings{sealedAnswer{results: nil}, result(3, 5), read.Collector{Limit: 5}}, []int64{5}, true, 0, 21},
+		"a full list that the mask used up is asked again": {findings{sealedAnswer{results: result(1, 2, 5)}, result(8, 9), read.Collector{Limit: 3}}, []int64{5}, false, 0, 20},
+		"a row found twice is dropped and counted":         {findings{sealedAnswer{results: result(5, 6)}, result(5), read.Collector{Limit: 5}}, []int64{5, 6}, true, 1, 20},
 	} {
 		m := testMask()
-		got := c.found.merge(2, m)
+		got := c.found.merge(read.Collector{Limit: 2}, m)
 		var keys []int64
-		for _, hit := range got.hits {
+		for _, hit := range got.Hits {
 			keys = append(keys, hit.Key.Int)
 		}
-		if !slices.Equal(keys, c.want) || got.complete != c.complete || got.duplicates != c.duplicates || m.token != c.token {
+		if !slices.Equal(keys, c.want) || got.More == c.complete || got.Duplicates != c.duplicates || m.token != c.token {
 			t.Errorf("%s: got %v, %+v, token %v", name, keys, got, m.token)
 		}
 	}
@@ -69,15 +69,5 @@ func TestMaskNoticesATrim(t *testing.T) {
 	}
 	if m.shards[0].Trim(11); m.intact() == nil {
 		t.Error("a mask that has forgotten a delete claims to be intact")
-	}
-}
-
-func TestASecondAskIsSizedByTheShareThatWasHidden(t *testing.T) {
-	for _, c := range []struct{ limit, visible, least, most int }{
-		{10, 9, 40, 52}, {10, 0, 52, 52}, {500, 450, 700, 1000}, {500, 50, 2256, 2256},
-	} {
-		if got := nextAsk(firstAsk(c.limit), c.visible, c.limit); got < c.least || got > c.most {
-			t.Errorf("with %d of %d rows visible, the next ask is for %d", c.visible, c.limit, got)
-		}
 	}
 }

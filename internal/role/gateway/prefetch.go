@@ -63,7 +63,11 @@ func (c *collection) prefetchMask(ctx context.Context) bool {
 	if len(hidden.changes) > 0 {
 		// A count of no regions has a node fetch the keys, and do nothing else. It goes to every
 		// owner, since any of them may be asked next. If it fails, that read does the work.
-		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: read.Request{Mode: read.Count, Masked: hidden.changes}})
+		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: read.Request{
+			Source:     read.Source{From: read.AllRows},
+			Collector:  read.Collector{Count: true},
+			Visibility: read.Visibility{Masked: hidden.changes},
+		}})
 		for owner := range ownersOf(v.View) {
 			calls.Go(func() { _, _ = c.g.Net.Call(ctx, owner, transport.Bulk, protocol.KindReadSealed, body) })
 		}

@@ -246,7 +246,7 @@ func (p *prober) bestOf(results []read.Result) []read.Hit {
 	read.ScoreCopiesAlike(lists...)
 	hits := make([]read.Hit, 0, min(total, p.asking.Limit))
 	for len(hits) < p.asking.Limit {
-		hit, from := takeNearest(lists)
+		hit, from := read.TakeBest(lists)
 		if from < 0 {
 			break
 		}

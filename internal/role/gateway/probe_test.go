@@ -184,9 +184,13 @@ func (s *shopper) recall(queries uint64, where string, limit int, target float64
 	must(s.t, err)
 	sought, found := 0, 0
 	for query := range queries {
-		request := read.Request{Metric: s.view.metric, Vector: shopData.Query(query), Filter: e, Limit: limit}
+		request := read.Request{
+			Source:    read.Source{Metric: s.view.metric, Vector: shopData.Query(query)},
+			Filter:    e,
+			Collector: read.Collector{Limit: limit},
+		}
 		got := s.keys(request, target)
-		request.Mode = read.Exact
+		request.Exact = true
 		want := s.keys(request, target)
 		if len(got) != len(want) {
 			s.t.Errorf("%q: query %d found %d different rows, want %d", where, query, len(got), len(want))

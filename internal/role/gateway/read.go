@@ -304,9 +304,9 @@ func (s *search) answer(ctx context.Context, target float64) (read.Result, error
 	if err != nil || !reachesTinyRows(&s.request, result.Hits) {
 		return result, err
 	}
-	s.request.Mode = read.Exact
+	s.request.Exact = true
 	result, err = s.planAndRun(ctx, target)
-	s.request.Mode = read.Nearest
+	s.request.Exact = false
 	return result, err
 }
 

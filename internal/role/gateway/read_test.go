@@ -85,7 +85,7 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 				r.Reply(codec.Marshal(&read.Result{}))
 			})
 
-			q := Query{Requests: []read.Request{{Mode: read.Exact, Vector: shopData.Query(0), Limit: 10}}}
+			q := Query{Requests: []read.Request{{Source: read.Source{Vector: shopData.Query(0), Exact: true}, Collector: read.Collector{Limit: 10}}}}
 			_, err = coll.answer(t.Context(), shardclient.Snapshot{Time: 4, Shards: []*growing.Segment{mirror}}, q, nil)
 			mu.Lock()
 			defer mu.Unlock()

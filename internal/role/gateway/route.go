@@ -6,7 +6,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/panics"
-	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/recall"
@@ -30,7 +29,7 @@ type searchPlan struct {
 func (s *search) plan(target float64) {
 	s.searchPlan = searchPlan{}
 	q, cells := &s.request, s.view.atlas.Table.Cells()
-	if q.Mode != read.Nearest || byKey(q.Filter) || q.Metric != s.view.metric {
+	if !q.Approximate() || byKey(q.Filter) || q.Metric != s.view.metric {
 		return
 	}
 	s.precise = target >= preciseTarget

@@ -21,13 +21,13 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
 	s.g.samples = make(chan sample, maxWaitingSamples)
 	for query := range uint64(100) {
-		s.keys(read.Request{Vector: shopData.Query(query), Limit: 10}, recall.Default)
+		s.keys(read.Nearest(vector.L2, shopData.Query(query), 10), recall.Default)
 	}
 
 	frontier := s.view.Frontier
 	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxWaitingSamples)) {
 		search := search{
-			collection: s.collection, view: s.view, request: read.Request{Vector: shopData.Query(0), Limit: limit}, patience: slow.patience,
+			collection: s.collection, view: s.view, request: read.Nearest(vector.L2, shopData.Query(0), limit), patience: slow.patience,
 			mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
 		}
 		_, err := search.answer(t.Context(), recall.Default)
@@ -64,9 +64,9 @@ func TestTheRecallMetricSeesRowsThatRoutingCannotReach(t *testing.T) {
 	const searches = 30
 	for query := range uint64(searches) {
 		s := newGatewayFor(t, misleading, v, vector.L2)
-		request := read.Request{Vector: shopData.Query(query), Limit: 10}
+		request := read.Nearest(vector.L2, shopData.Query(query), 10)
 		got := s.keys(request, recall.Default)
-		request.Mode = read.Exact
+		request.Exact = true
 		want := s.keys(request, recall.Default)
 		truth += float64(len(slices.DeleteFunc(got, func(key int64) bool { return !slices.Contains(want, key) }))) / 10 / searches
 		estimate += s.calibrator.Estimates()[0].Recall / searches

@@ -66,7 +66,8 @@ func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(
 		if err != nil {
 			return err
 		}
-		if sum := (&findings{sealed: sealedAnswer{results: results}}).count(); sum != 0x111 {
+		counting := read.Collector{Count: true}
+		if sum := counting.Merge(counting, results, nil).Count; sum != 0x111 {
 			t.Fatalf("the parts were counted %03x times", sum)
 		}
 	}
@@ -178,7 +179,7 @@ func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
 		owner.lastReply.Store(elapsed() + int64(time.Hour))
 		must(t, g.searches.Acquire(t.Context()))
 		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}, usesStore: usesStore}, hasSlot: true}
-		_, err := s.scatter(read.Request{Filter: get, WantVector: true}, quick).ask(t.Context(), parts)
+		_, err := s.scatter(read.Request{Filter: get, Projection: read.Projection{WantVector: true}}, quick).ask(t.Context(), parts)
 		must(t, err)
 		if usesStore && s.hasSlot {
 			t.Error("the read kept its slot while it waited")

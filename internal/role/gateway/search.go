@@ -31,17 +31,6 @@ type search struct {
 	received int64         // the bytes that it has added to size.replies
 }
 
-// firstAsk returns how many rows each side is first asked for.
-func firstAsk(limit int) int { return limit + 2 + limit/8 }
-
-// nextAsk returns how many rows to ask for after an ask has left too few visible. It expects the
-// same share to be hidden again, with a quarter to spare, and a few dozen more because a small
-// limit says little about that share. Each row may cost a disk read, so it asks for no more.
-func nextAsk(asked, visible, limit int) int {
-	needed := asked * limit / max(visible, 1)
-	return min(needed+needed/4+32, 4*asked)
-}
-
 // run answers the request. If some node's reply is too long to share a lane, it
 // starts again, taking turns with the other searches of that kind.
 func (s *search) run(ctx context.Context) (read.Result, error) {
@@ -62,52 +51,45 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 // say. A few spare rows nearly always do. A mass takedown of one neighbourhood
 // needs a longer list, and in the end the whole mask goes with the question.
 func (s *search) converge(ctx context.Context) (read.Result, error) {
-	if s.request.Mode == read.Count {
-		hidden := s.mask.exclusion(&s.g.shared)
-		defer hidden.release()
-		found, err := s.ask(ctx, 0, hidden)
-		return read.Result{Count: found.count()}, err
-	}
-	limit := s.request.Limit
-	ask := firstAsk(limit)
+	ask := s.request.FirstAsk()
 	var hidden exclusion
 	defer func() { hidden.release() }()
 	s.keysOnly = false
 	for round := 0; ; round++ {
+		if round > 1 || s.request.Aggregates() {
+			hidden.release()
+			hidden = s.mask.exclusion(&s.g.shared)
+		}
 		found, err := s.ask(ctx, ask, hidden)
 		if err != nil {
 			return read.Result{}, err
 		}
-		best := found.merge(limit, &s.mask)
-		if best.duplicates > 0 {
-			s.g.metrics.duplicates.Add(float64(best.duplicates))
+		best := found.merge(s.request.Collector, &s.mask)
+		if best.Duplicates > 0 {
+			s.g.metrics.duplicates.Add(float64(best.Duplicates))
 			s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", s.mask.snapshot)
 		}
-		if best.complete {
+		if !best.More {
 			if s.nprobe > 0 {
-				s.finish(&found.sealed, best.hits)
+				s.finish(&found.sealed, best.Hits)
 			}
 			if s.keysOnly {
-				err = s.fillRows(ctx, best.hits)
+				err = s.fillRows(ctx, best.Hits)
 			}
-			return read.Result{Hits: best.hits}, err
+			return best.Result, err
 		}
 		s.g.metrics.reasks.Inc()
-		ask = min(nextAsk(ask, len(best.hits), limit), 2*max(limit, read.MaxLimit))
+		ask = best.Next
 		if s.gainsFromKeysOnly() {
-			s.keysOnly, ask = true, max(ask, keysOnlyAsk)
-		}
-		if round > 0 {
-			hidden.release()
-			hidden = s.mask.exclusion(&s.g.shared)
+			s.keysOnly, ask.Limit = true, max(ask.Limit, keysOnlyAsk)
 		}
 	}
 }
 
-// ask has each side give its best limit rows, less those excluded.
-func (s *search) ask(ctx context.Context, limit int, hidden exclusion) (found findings, err error) {
+// ask has each side run a collector over its rows, less those excluded.
+func (s *search) ask(ctx context.Context, ask read.Collector, hidden exclusion) (found findings, err error) {
 	request, pace := s.request, s.pace()
-	request.Limit, found.asked = limit, limit
+	request.Collector, found.asked = ask, ask
 	request.Exclude, request.Masked = hidden.keys, hidden.changes
 	if head := s.head; head != nil {
 		found.sealed, err, s.head = head.sealed, head.err, nil
@@ -121,7 +103,7 @@ func (s *search) ask(ctx context.Context, limit int, hidden exclusion) (found fi
 	if err != nil {
 		return found, err
 	}
-	reach := found.reach()
+	reach := ask.Reach(found.sealed.results)
 	if request.MaxDistance.Set {
 		reach = min(reach, request.MaxDistance.Distance)
 	}
@@ -185,7 +167,7 @@ func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter
 
 // pace says whether the search reads a few rows or all of them.
 func (s *search) pace() pace {
-	few := s.approximate() || s.request.Mode == read.Nearest && s.view.atlas.Table.Cells() <= smallCollection
+	few := s.approximate() || s.request.Approximate() && s.view.atlas.Table.Cells() <= smallCollection
 	if !s.request.Filter.Costly() && !s.wantsManyVectors() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
 		return quick
 	}

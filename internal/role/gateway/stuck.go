@@ -168,7 +168,7 @@ func (c *collection) testRead(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	for _, v := range c.views() {
-		request := read.Request{Mode: read.Scan, Limit: 1}
+		request := read.Scan(nil, 1)
 		request.Filter = request.Filter.Among(v.schema, []schema.Key{{}})
 		if _, err = c.g.scatter(v, request, quick).ask(ctx, v.regions); !passing(err) {
 			break

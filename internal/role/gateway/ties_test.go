@@ -165,7 +165,7 @@ func (c tiedShop) check(t *testing.T, metric vector.Metric, vectorCache int64) {
 			jitter(random, query, 0.05)
 		}
 		for _, limit := range []int{1, 20, 60, 200} {
-			for _, request := range []read.Request{{}, {Filter: even}, {Mode: read.Exact}} {
+			for _, request := range []read.Request{{}, {Filter: even}, {Source: read.Source{Exact: true}}} {
 				request.Metric, request.Vector, request.Limit = metric, query, limit
 				want := keys
 				if request.Filter != nil {
@@ -174,8 +174,8 @@ func (c tiedShop) check(t *testing.T, metric vector.Metric, vectorCache int64) {
 				hits := s.searchBothSides(mirror, request)
 				for i, key := range want[:min(limit, len(want))] {
 					if hits[i].Key.Int != key || hits[i].Distance != hits[0].Distance {
-						t.Fatalf("query %d, limit %d, mode %d, filtered %t: row %d is %d at %v, want %d at %v",
-							n, limit, request.Mode, request.Filter != nil, i, hits[i].Key.Int, hits[i].Distance, key, hits[0].Distance)
+						t.Fatalf("query %d, limit %d, exact %t, filtered %t: row %d is %d at %v, want %d at %v",
+							n, limit, request.Exact, request.Filter != nil, i, hits[i].Key.Int, hits[i].Distance, key, hits[0].Distance)
 					}
 				}
 			}

@@ -112,7 +112,7 @@ func (g *Gateway) EstimateRows(ctx context.Context, id catalog.ID) (int64, error
 	if written+deleted > maxCountedBacklog {
 		return int64(written) + c.views()[0].StoredRows(), nil
 	}
-	answer, err := g.Read(ctx, id, Query{Requests: []read.Request{{Mode: read.Count}}})
+	answer, err := g.Read(ctx, id, Query{Requests: []read.Request{read.Count(nil)}})
 	if err != nil {
 		return 0, err
 	}

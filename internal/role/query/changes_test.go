@@ -44,7 +44,7 @@ func TestNamedChangesAreFetchedOnceAndHideTheirRows(t *testing.T) {
 
 	for i := range 200 {
 		masked := read.Changes{Mirror: 7, Snapshot: runs[h.rand.IntN(changes)].Time, Through: runs[h.rand.IntN(changes)].Time}
-		q := h.randomRequest(read.Mode(i) % (read.Count + 1))
+		q := h.randomRequest(i % kindsOfRead)
 		q.Exclude = nil
 		listed := q
 		for _, run := range runs {
@@ -57,7 +57,7 @@ func TestNamedChangesAreFetchedOnceAndHideTheirRows(t *testing.T) {
 			got, err := h.read(w, w.owned(), request)
 			h.must(err)
 			if err := compare(&listed, got, h.matching(w, w.owned(), &listed)); err != nil {
-				t.Fatalf("mode %d with %+v: %v", q.Mode, request.Masked, err)
+				t.Fatalf("mode %d with %+v: %v", i%kindsOfRead, request.Masked, err)
 			}
 		}
 	}
@@ -65,7 +65,11 @@ func TestNamedChangesAreFetchedOnceAndHideTheirRows(t *testing.T) {
 		t.Errorf("%d pages were fetched for %d changes", n, changes)
 	}
 
-	_, err := h.read(w, w.owned(), read.Request{Mode: read.Count, Masked: []read.Changes{{Mirror: 8, Through: w.Frontier + 1}}})
+	_, err := h.read(w, w.owned(), read.Request{
+		Source:     read.Source{From: read.AllRows},
+		Collector:  read.Collector{Count: true},
+		Visibility: read.Visibility{Masked: []read.Changes{{Mirror: 8, Through: w.Frontier + 1}}},
+	})
 	if !errors.Is(err, failure.Unavailable) {
 		t.Errorf("with changes that cannot be fetched: got %v", err)
 	}
@@ -89,9 +93,17 @@ func TestAViewWithTheSameRowsFetchesNoChangesAgain(t *testing.T) {
 	count := func(wantPages int64) {
 		t.Helper()
 		masked := []read.Changes{{Mirror: 7, Snapshot: run.Time, Through: run.Time}}
-		got, err := h.read(w, w.owned(), read.Request{Mode: read.Count, Masked: masked})
+		got, err := h.read(w, w.owned(), read.Request{
+			Source:     read.Source{From: read.AllRows},
+			Collector:  read.Collector{Count: true},
+			Visibility: read.Visibility{Masked: masked},
+		})
 		h.must(err)
-		listed := read.Request{Mode: read.Count, Exclude: run.Keys}
+		listed := read.Request{
+			Source:     read.Source{From: read.AllRows},
+			Collector:  read.Collector{Count: true},
+			Visibility: read.Visibility{Exclude: run.Keys},
+		}
 		h.must(compare(&listed, got, h.matching(w, w.owned(), &listed)))
 		if n := pages.Load(); n != wantPages {
 			t.Fatalf("%d pages have been fetched, want %d", n, wantPages)

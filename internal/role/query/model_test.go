@@ -77,8 +77,14 @@ func (h *harness) preload(w *world) {
 	h.must(err)
 }
 
-func (h *harness) randomRequest(mode read.Mode) read.Request {
-	q := read.Request{Mode: mode, Metric: h.def.Metric, Vector: h.floats(dim), Limit: 1 + h.rand.IntN(keySpace)>>h.rand.IntN(7)}
+// kindsOfRead counts an approximate search, an exact one, a scan and a count.
+const kindsOfRead = 4
+
+func (h *harness) randomRequest(kind int) read.Request {
+	q := read.Nearest(h.def.Metric, h.floats(dim), 1+h.rand.IntN(keySpace)>>h.rand.IntN(7))
+	exact := q
+	exact.Exact = true
+	q = [kindsOfRead]read.Request{q, exact, read.Scan(nil, q.Limit), read.Count(nil)}[kind]
 	q.WantAttrs, q.WantVector = h.rand.IntN(2) == 0, h.rand.IntN(2) == 0
 	for _, n := range h.rand.Perm(keySpace)[:h.rand.IntN(2)*50] {
 		q.Exclude = append(q.Exclude, h.key(n))
@@ -102,12 +108,12 @@ func (h *harness) randomRequest(mode read.Mode) read.Request {
 func (h *harness) matching(w *world, regions []view.RegionID, q *read.Request) (hits []read.Hit) {
 	_, byKey, _ := q.Filter.Keys()
 	for key, row := range w.rows {
-		if cells := h.cells[row.region]; q.Mode == read.Nearest && !byKey && cells != nil && !slices.Contains(cells, row.cell) {
+		if cells := h.cells[row.region]; q.Approximate() && !byKey && cells != nil && !slices.Contains(cells, row.cell) {
 			continue
 		}
 		if slices.Contains(regions, row.region) && !slices.Contains(q.Exclude, key) && q.Filter.Match(key, row.Attrs) {
 			hit := read.Hit{Row: row.Row}
-			if q.Mode <= read.Exact {
+			if q.Ranked() {
 				hit.Distance = q.Metric.Distance(q.Vector, row.Vector)
 			}
 			hits = append(hits, hit)
@@ -123,9 +129,9 @@ func (h *harness) check(w *world) {
 		h.checkPages(w, owned[int(w.Number)%len(owned)])
 		h.checkKeys(w, owned)
 	} else { // Nothing else waits for a view that gives the node no region.
-		h.await("an empty view", func() bool { _, err := h.read(w, nil, read.Request{Mode: read.Count}); return err == nil })
+		h.await("an empty view", func() bool { _, err := h.read(w, nil, read.Count(nil)); return err == nil })
 	}
-	for mode := range read.Count + 1 {
+	for mode := range kindsOfRead {
 		regions := slices.DeleteFunc(w.owned(), func(view.RegionID) bool { return h.rand.IntN(5) == 0 })
 		q := h.randomRequest(mode)
 		h.cells = map[view.RegionID][]uint32{}
@@ -168,7 +174,11 @@ func (h *harness) checkPages(w *world, region view.RegionID) {
 		}
 	}
 	slices.SortFunc(got.Hits, read.Compare)
-	q := read.Request{Mode: read.Scan, Limit: keySpace, WantAttrs: true, WantVector: true}
+	q := read.Request{
+		Source:     read.Source{From: read.AllRows},
+		Collector:  read.Collector{Limit: keySpace},
+		Projection: read.Projection{WantAttrs: true, WantVector: true},
+	}
 	if err := compare(&q, got, h.matching(w, []view.RegionID{region}, &q)); err != nil {
 		h.Fatalf("view %d, pages of region %d: %v", w.Number, region, err)
 	}
@@ -203,7 +213,7 @@ func (h *harness) checkKeys(w *world, regions []view.RegionID) {
 }
 
 func compare(q *read.Request, got read.Result, all []read.Hit) error {
-	if q.Mode == read.Count {
+	if q.Count {
 		if int(got.Count) != len(all) {
 			return fmt.Errorf("counted %d rows of %d", got.Count, len(all))
 		}
@@ -214,7 +224,7 @@ func compare(q *read.Request, got read.Result, all []read.Hit) error {
 	}
 	for _, hit := range got.Hits {
 		i := slices.IndexFunc(all, func(want read.Hit) bool { return want.Key == hit.Key })
-		if i < 0 || i > 0 && q.Mode != read.Nearest {
+		if i < 0 || i > 0 && !q.Approximate() {
 			return fmt.Errorf("%v is dead, repeated or out of place", hit.Key)
 		}
 		want := all[i]

@@ -49,7 +49,11 @@ func TestARegionGainsItsVectorsOnceThereIsRoom(t *testing.T) {
 		return needs != nil && !*needs
 	})
 	h.must(h.node.Store.Delete(t.Context(), w.Regions[0].File))
-	got, err := h.read(w, w.owned(), read.Request{Mode: read.Scan, Limit: 100, WantVector: true})
+	got, err := h.read(w, w.owned(), read.Request{
+		Source:     read.Source{From: read.AllRows},
+		Collector:  read.Collector{Limit: 100},
+		Projection: read.Projection{WantVector: true},
+	})
 	h.must(err)
 	wrong := func(hit read.Hit) bool { return !slices.Equal(hit.Vector, w.rows[hit.Key].Vector) }
 	if len(got.Hits) != 80 || slices.ContainsFunc(got.Hits, wrong) {

@@ -19,7 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-var count = read.Request{Mode: read.Count}
+var count = read.Count(nil)
 
 func startWithRows(t *testing.T) *harness {
 	h := start(t, 1, schema.Int64, vector.L2)
@@ -51,12 +51,12 @@ func TestRefusesWhatItDoesNotHave(t *testing.T) {
 	if _, err := h.read(h.now, []view.RegionID{1, 1}, count); !errors.Is(err, failure.Invalid) {
 		t.Errorf("a region named twice: %v", err)
 	}
-	if _, err := h.read(h.now, h.now.owned(), read.Request{Vector: []float32{1}, Limit: 1}); !errors.Is(err, failure.Invalid) {
+	if _, err := h.read(h.now, h.now.owned(), read.Nearest(vector.L2, []float32{1}, 1)); !errors.Is(err, failure.Invalid) {
 		t.Errorf("a query of the wrong dimension: %v", err)
 	}
 	for _, cells := range [][]uint32{{cellsPerRegion}, {1, 1}} {
 		h.cells = map[view.RegionID][]uint32{1: cells}
-		if _, err := h.read(h.now, h.now.owned(), read.Request{Vector: h.floats(dim), Limit: 1}); !errors.Is(err, failure.Invalid) {
+		if _, err := h.read(h.now, h.now.owned(), read.Nearest(vector.L2, h.floats(dim), 1)); !errors.Is(err, failure.Invalid) {
 			t.Errorf("cells %v: %v", cells, err)
 		}
 	}
@@ -80,7 +80,7 @@ func TestADamagedLocalFileIsRefusedAndReloaded(t *testing.T) {
 		data, err := os.ReadFile(h.localFiles()[0])
 		h.must(err)
 		h.must(os.WriteFile(h.localFiles()[0], harm(data), 0o644))
-		if !h.refuses(h.now, h.now.owned(), read.Request{Mode: read.Exact, Vector: h.floats(dim), Limit: 1}) {
+		if !h.refuses(h.now, h.now.owned(), read.Request{Source: read.Source{Vector: h.floats(dim), Exact: true}, Collector: read.Collector{Limit: 1}}) {
 			t.Fatal("answered from a damaged file")
 		}
 		h.await("the reload", h.server.Ready)
@@ -179,7 +179,7 @@ func TestANewMetricIsServedAtOnceAndThenEncodedFor(t *testing.T) {
 		return nil
 	}))
 	h.await("the region to be loaded again", func() bool {
-		q := read.Request{Metric: vector.IP, Vector: h.floats(dim), Limit: 5}
+		q := read.Nearest(vector.IP, h.floats(dim), 5)
 		got, err := h.read(h.now, h.now.owned(), q)
 		h.must(errors.Join(err, compare(&q, got, h.matching(h.now, h.now.owned(), &q))))
 		return !slices.Contains(h.localFiles(), old)

@@ -13,7 +13,7 @@ import (
 func TestAFirstSearchOnAFieldDoesNotWaitBehindExactSearches(t *testing.T) {
 	h := start(t, 1, schema.Int64, vector.L2)
 	w := h.draft()
-	for len(w.owned()) == 0 || len(h.matching(w, w.owned(), &read.Request{Mode: read.Scan})) < 270 {
+	for len(w.owned()) == 0 || len(h.matching(w, w.owned(), &read.Request{Source: read.Source{From: read.AllRows}})) < 270 {
 		h.publish(h.seal(w))
 		w = h.draft()
 	}
@@ -26,7 +26,12 @@ func TestAFirstSearchOnAFieldDoesNotWaitBehindExactSearches(t *testing.T) {
 	// Reading so many vectors is too much for a quick worker, as testing millions of rows would be.
 	e, err := filter.Parse("price >= 0", &h.def.Schema, nil)
 	h.must(err)
-	q := read.Request{Vector: h.floats(dim), Limit: keySpace, Filter: e, WantVector: true}
+	q := read.Request{
+		Source:     read.Source{Vector: h.floats(dim)},
+		Filter:     e,
+		Collector:  read.Collector{Limit: keySpace},
+		Projection: read.Projection{WantVector: true},
+	}
 	got, err := h.read(w, w.owned(), q)
 	h.must(err)
 	h.must(compare(&q, got, h.matching(w, w.owned(), &q)))

@@ -23,7 +23,7 @@ func BenchmarkNearest(b *testing.B) {
 	}{{"10M", 250, 10_000, 150}, {"300M", 7000, 45_000, 450}, {"popular", 100, 45_000, 450}} {
 		rng := rand.New(rand.NewPCG(1, 1))
 		inRegion := func(r int) schema.Tag { return schema.Tag{Region: uint32(r), Cell: rng.Uint32N(cellsPerRegion)} }
-		q := &read.Request{Vector: make([]float32, dim), Limit: 13}
+		q := &read.Request{Source: read.Source{Vector: make([]float32, dim)}, Collector: read.Collector{Limit: 13}}
 		q.Vector[0] = 1 // A vector of length zero has no usable code.
 		var indexes [shards]*Cells
 		newest := hlc.Timestamp(size.rows / 3)

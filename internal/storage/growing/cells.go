@@ -217,13 +217,13 @@ func (r *ranking) add(c *code) {
 		return
 	}
 	least := r.query.lowerBound(c)
-	if !math.IsNaN(float64(least)) && (least > r.bound || !r.top.Admits(least)) {
+	if !math.IsNaN(float64(least)) && (least > r.bound || !r.partial.Admits(least)) {
 		return
 	}
 	f := r.rows[c.row]
 	change := r.changes[f.change]
 	distance := r.q.Metric.Distance(r.q.Vector, change.Rows.Row(int(f.row)).Vector)
-	if distance <= r.bound && r.top.Admits(distance) {
+	if distance <= r.bound && r.partial.Admits(distance) {
 		r.offer(change, int(f.row), distance)
 	}
 }

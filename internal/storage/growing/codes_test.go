@@ -16,7 +16,7 @@ func boundAndDistance(metric vector.Metric, query, row []float32) (bound, distan
 	id := a.allocate(schema.Tag{}, 0, 1, codeBytes(len(padded)))
 	c := a.chunks.extent(id).code(0, codeBytes(len(padded)))
 	c.set(padded)
-	q := newCodeQuery(&read.Request{Metric: metric, Vector: query})
+	q := newCodeQuery(&read.Request{Source: read.Source{Metric: metric, Vector: query}})
 	return q.lowerBound(c), metric.Distance(query, row)
 }
 

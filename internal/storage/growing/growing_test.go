@@ -74,18 +74,22 @@ func TestEveryIntervalMatchesAMap(t *testing.T) {
 		through := between(after, now)
 		live, fates := replay(log, after, through)
 
-		got, err := s.Read(after, through, &read.Request{Mode: read.Exact, Vector: []float32{0}, Limit: 5})
+		got, err := s.Read(after, through, &read.Request{Source: read.Source{Vector: []float32{0}, Exact: true}, Collector: read.Collector{Limit: 5}})
 		if want := live[:min(5, len(live))]; err != nil || !slices.EqualFunc(got.Hits, want, sameHit) {
 			t.Fatalf("(%v, %v]: got %v, %v; want %v", after, through, got.Hits, err, want)
 		}
-		if got, _ = s.Read(after, through, &read.Request{Mode: read.Count}); got.Count != int64(len(live)) {
+		if got, _ = s.Read(after, through, &read.Request{Source: read.Source{From: read.AllRows}, Collector: read.Collector{Count: true}}); got.Count != int64(len(live)) {
 			t.Fatalf("(%v, %v]: counted %d, want %d", after, through, got.Count, len(live))
 		}
 		deletedThrough := between(through, now)
 		left := slices.DeleteFunc(slices.Clone(live), func(hit read.Hit) bool {
 			return fates[hit.Key].Takedown != 0 && fates[hit.Key].Takedown <= deletedThrough
 		})
-		if got, _ = s.Read(after, through, &read.Request{Mode: read.Count, DeletedThrough: deletedThrough}); got.Count != int64(len(left)) {
+		if got, _ = s.Read(after, through, &read.Request{
+			Source:     read.Source{From: read.AllRows},
+			Collector:  read.Collector{Count: true},
+			Visibility: read.Visibility{DeletedThrough: deletedThrough},
+		}); got.Count != int64(len(left)) {
 			t.Fatalf("(%v, %v], less the deletes through %v: counted %d, want %d", after, through, deletedThrough, got.Count, len(left))
 		}
 		for i := range int64(testKeys) {
@@ -104,7 +108,7 @@ func TestRefusesAnIntervalThatItLacks(t *testing.T) {
 	s := New(10)
 	s.Advance(20)
 	for _, interval := range [][2]hlc.Timestamp{{9, 15}, {15, 21}} {
-		_, err := s.Read(interval[0], interval[1], &read.Request{Mode: read.Count})
+		_, err := s.Read(interval[0], interval[1], &read.Request{Source: read.Source{From: read.AllRows}, Collector: read.Collector{Count: true}})
 		if !errors.Is(err, failure.NotServed) {
 			t.Errorf("%v: got %v", interval, err)
 		}
@@ -132,7 +136,7 @@ func TestCellsHoldTheLiveRowsFiledThere(t *testing.T) {
 		through := frontier + hlc.Timestamp(rng.IntN(int(now-frontier)+1))
 		live, _ := replay(log, frontier, through)
 		want := slices.DeleteFunc(live, func(hit read.Hit) bool { return hit.Distance < 0.25 })
-		got, err := cells.Nearest(through, []schema.Tag{{Cell: 1}}, 1, &read.Request{Vector: []float32{0}, Limit: testKeys})
+		got, err := cells.Nearest(through, []schema.Tag{{Cell: 1}}, 1, &read.Request{Source: read.Source{Vector: []float32{0}}, Collector: read.Collector{Limit: testKeys}})
 		if err != nil || !slices.EqualFunc(got.Hits, want, sameHit) {
 			t.Fatalf("at %v: got %v, %v; want %v", through, got.Hits, err, want)
 		}
@@ -162,7 +166,7 @@ func TestARowIsRoutedOncePerRewriteOfItsRegion(t *testing.T) {
 	}
 	routed := 0
 	for _, region := range []uint32{7, 7, 7, 8, 8} { // five views, and two rewrites
-		q := &read.Request{Vector: []float32{0}, Limit: testKeys}
+		q := &read.Request{Source: read.Source{Vector: []float32{0}}, Collector: read.Collector{Limit: testKeys}}
 		if got, err := NewCells(s, 0, oneRegion{region, &routed}).Nearest(newest, []schema.Tag{{Region: region}}, 1, q); err != nil || len(got.Hits) == 0 {
 			t.Fatalf("got %v, %v", got, err)
 		}
@@ -222,7 +226,7 @@ func TestAFilterThatFewRowsPassFindsThemInEveryCell(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		got, err := cells.Nearest(1, search.cells, 1, &read.Request{Vector: []float32{0}, Limit: rows, Filter: e})
+		got, err := cells.Nearest(1, search.cells, 1, &read.Request{Source: read.Source{Vector: []float32{0}}, Filter: e, Collector: read.Collector{Limit: rows}})
 		if err != nil || len(got.Hits) != search.want {
 			t.Errorf("%+v: got %d rows, %v", search, len(got.Hits), err)
 		}

@@ -28,8 +28,8 @@ func TestAScanVisitsNoOverwrittenRow(t *testing.T) {
 		c.Rows.Attrs = nil
 	}
 	for _, through := range []hlc.Timestamp{versions - 1, versions} {
-		for _, mode := range []read.Mode{read.Count, read.Scan, read.Exact} {
-			got, err := s.Read(0, through, &read.Request{Mode: mode, Vector: []float32{0}, Limit: 2 * keys})
+		for mode, q := range []read.Request{read.Count(nil), read.Scan(nil, 2*keys), exactFromZero(2 * keys)} {
+			got, err := s.Read(0, through, &q)
 			if found := int(got.Count) + len(got.Hits); err != nil || found != keys {
 				t.Errorf("mode %d at %v found %d rows of %d: %v", mode, through, found, keys, err)
 			}
@@ -62,12 +62,13 @@ func TestScansMatchAMapDuringAppendsAndTrims(t *testing.T) {
 		live = slices.DeleteFunc(live, func(hit read.Hit) bool {
 			return fates[hit.Key].Takedown != 0 && fates[hit.Key].Takedown <= deletedThrough
 		})
-		for _, mode := range []read.Mode{read.Count, read.Exact} {
-			got, err := s.Read(after, through, &read.Request{Mode: mode, Vector: []float32{0}, Limit: keys, DeletedThrough: deletedThrough})
+		for mode, q := range []read.Request{read.Count(nil), exactFromZero(keys)} {
+			q.DeletedThrough = deletedThrough
+			got, err := s.Read(after, through, &q)
 			if floor, _ := s.Bounds(); err != nil && floor > after {
 				continue
 			}
-			if err != nil || int(got.Count)+len(got.Hits) != len(live) || mode == read.Exact && !slices.EqualFunc(got.Hits, live, sameHit) {
+			if err != nil || int(got.Count)+len(got.Hits) != len(live) || q.Exact && !slices.EqualFunc(got.Hits, live, sameHit) {
 				t.Errorf("mode %d in (%v, %v] found %d rows, want %d: %v", mode, after, through, int(got.Count)+len(got.Hits), len(live), err)
 			}
 		}
@@ -84,4 +85,8 @@ func TestScansMatchAMapDuringAppendsAndTrims(t *testing.T) {
 		}
 	}
 	_ = readers.Wait()
+}
+
+func exactFromZero(limit int) read.Request {
+	return read.Request{Source: read.Source{Vector: []float32{0}, Exact: true}, Collector: read.Collector{Limit: limit}}
 }

@@ -29,7 +29,11 @@ func TestALongGrowingRowIsFoundOnceWhicheverCellsAreProbed(t *testing.T) {
 			t.Fatal(err)
 		}
 		for cell := range uint32(2) {
-			q := &read.Request{Metric: vector.IP, Vector: []float32{1, 0}, Limit: 5, Filter: which}
+			q := &read.Request{
+				Source:    read.Source{Metric: vector.IP, Vector: []float32{1, 0}},
+				Filter:    which,
+				Collector: read.Collector{Limit: 5},
+			}
 			got, err := cells.Nearest(1, []schema.Tag{{Region: 1, Cell: cell}}, 0, q)
 			found := len(slices.DeleteFunc(got.Hits, func(hit read.Hit) bool { return hit.Key.Int != long }))
 			if err != nil || found != want {

@@ -28,12 +28,13 @@ type reading struct {
 	segment  *Segment
 	snapshot hlc.Timestamp
 	q        *read.Request
-	top      read.Top
-	count    int64
+	partial  read.Partial
 }
 
 func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
-	return reading{segment: s, snapshot: snapshot, q: q, top: read.NewTop(max(q.Limit, 1))}
+	r := reading{segment: s, snapshot: snapshot, q: q}
+	r.partial.Reset(q.Collector)
+	return r
 }
 
 // version returns the key's version at the snapshot, or none if the request hides a later delete of it.
@@ -66,8 +67,8 @@ const checkRows = 4096
 
 func (r *reading) scan(rows liveRows) {
 	r.hideTakedowns(&rows)
-	if r.q.Mode == read.Count && r.q.Filter == nil {
-		r.count = rows.count()
+	if !r.partial.NeedsRows() && r.q.Filter == nil {
+		r.partial.Add(rows.count())
 		return
 	}
 	distances, unchecked := make([]float32, 64), 0
@@ -85,7 +86,7 @@ func (r *reading) scan(rows liveRows) {
 			r.q.Metric.Distances(distances[:n], r.q.Vector, all.Vectors[first.row*dim:][:n*dim])
 		}
 		for i, distance := range distances[:n] {
-			if !r.top.Admits(distance) || r.q.Mode == read.Scan && !r.top.AdmitsKey(all.Keys[first.row+i]) {
+			if !r.partial.Admits(distance) || !r.partial.Keeps(distance, all.Keys[first.row+i]) {
 				continue
 			}
 			if row := all.Row(first.row + i); r.wants(row, distance) {
@@ -113,19 +114,19 @@ func (r *reading) hideTakedowns(rows *liveRows) {
 // offer takes row i of c if it is wanted, and live at the snapshot.
 func (r *reading) offer(c *Change, i int, distance float32) {
 	row := c.Rows.Row(i)
-	if r.wants(row, distance) && r.version(row.Key) == (version{c, i}) {
+	if r.partial.Keeps(distance, row.Key) && r.wants(row, distance) && r.version(row.Key) == (version{c, i}) {
 		r.take(row, distance)
 	}
 }
 
 func (r *reading) wants(row schema.Row, distance float32) bool {
-	return r.top.Keeps(distance, row.Key) && r.q.Floor.Admits(distance) && r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs)
+	return r.q.Floor.Admits(distance) && r.q.Meter.Match(r.q.Filter, row.Key, row.Attrs)
 }
 
 // take adds a row to the answer.
 func (r *reading) take(row schema.Row, distance float32) {
-	if r.q.Mode == read.Count {
-		r.count++
+	if !r.partial.NeedsRows() {
+		r.partial.Add(1)
 		return
 	}
 	var fingerprint vector.Fingerprint
@@ -138,7 +139,7 @@ func (r *reading) take(row schema.Row, distance float32) {
 	if !r.q.WantAttrs {
 		row.Attrs = nil
 	}
-	r.top.Offer(read.Hit{Row: row, Distance: distance, Fingerprint: fingerprint})
+	r.partial.Offer(read.Hit{Row: row, Distance: distance, Fingerprint: fingerprint})
 }
 
 // finish returns the answer, unless the meter stopped the read, or a trim took part of
@@ -150,5 +151,5 @@ func (r *reading) finish(after hlc.Timestamp) (read.Result, error) {
 	if _, err := r.segment.Changes(after, r.snapshot); err != nil {
 		return read.Result{}, err
 	}
-	return read.Result{Hits: r.top.Hits(), Count: r.count}, nil
+	return r.partial.Result(), nil
 }

@@ -156,12 +156,17 @@ func (f *loanFixture) compare(lender, borrower replica) {
 		query := slices.Clone(f.vectors[n])
 		query[0] += 0.5
 		for _, e := range []*filter.Expr{nil, few} {
-			q := read.Request{Mode: read.Exact, Vector: query, Limit: 5, Filter: e, WantVector: true}
+			q := read.Request{
+				Source:     read.Source{Vector: query, Exact: true},
+				Filter:     e,
+				Collector:  read.Collector{Limit: 5},
+				Projection: read.Projection{WantVector: true},
+			}
 			want := f.read(lender, q)
 			if got := f.read(borrower, q); !reflect.DeepEqual(got, want) {
 				f.Fatalf("an exact search near row %d gives other rows after a loan", n)
 			}
-			q.Mode, q.WantVector = read.Nearest, false
+			q.Exact, q.WantVector = false, false
 			for _, hit := range f.read(borrower, q) {
 				exact := float64(f.metric.Distance(query, f.vectors[hit.Key.Int]))
 				if math.Abs(float64(hit.Distance)-exact) > 0.01*math.Abs(exact) || exact > float64(want[4].Distance)+0.05*math.Abs(exact) {

@@ -31,7 +31,7 @@ func TestASearchWithinABurstCanBeInterrupted(t *testing.T) {
 	reader := &Reader{Patient: true, Interrupt: func() error { return stop }}
 	_, err = reader.Read(t.Context(), shelf.Snapshot([]*Region{loaded}, v), &protocol.ReadSealed{
 		Regions: []protocol.RegionCells{{ID: 1, Cells: []uint32{0}}},
-		Request: read.Request{Metric: vector.IP, Vector: vec, Limit: 10},
+		Request: read.Nearest(vector.IP, vec, 10),
 	})
 	if !errors.Is(err, stop) || reader.Fetches() > quickKeys {
 		t.Errorf("the search ended with %v after %d rows", err, reader.Fetches())

@@ -174,7 +174,7 @@ func (r *Reader) scoreFinalists() error {
 			return err
 		}
 		rest = rest[n:]
-		if hits := r.top.Hits(); len(hits) == k {
+		if hits := r.partial.Hits(); len(hits) == k {
 			e.last, e.full = hits[k-1], true
 			e.limit = min(e.limit, e.last.Distance)
 		}

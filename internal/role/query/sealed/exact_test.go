@@ -84,7 +84,7 @@ func (f *exactFixture) bruteForce(q *read.Request) (hits []read.Hit) {
 // check fails unless an exact search gives the same rows, distances and order as brute force.
 func (f *exactFixture) check(t *testing.T, q read.Request) {
 	t.Helper()
-	q.Mode, q.Metric = read.Exact, f.metric
+	q.Exact, q.Metric = true, f.metric
 	result, err := f.reader.Read(t.Context(), f.snapshot, &protocol.ReadSealed{Regions: f.regions, Request: q})
 	must(t, err)
 	tooFar := func(hit read.Hit) bool { return q.MaxDistance.Set && hit.Distance > q.MaxDistance.Distance }
@@ -154,7 +154,7 @@ func TestExactSearchAgreesWithBruteForce(t *testing.T) {
 
 // randomRequest puts its bounds at the very distances of rows, where an error would show.
 func (f *exactFixture) randomRequest(t *testing.T, random *rand.Rand, query []float32) read.Request {
-	q := read.Request{Vector: query, Limit: []int{1, 1, 10, 70, 500}[random.IntN(5)]}
+	q := read.Nearest(vector.L2, query, []int{1, 1, 10, 70, 500}[random.IntN(5)])
 	all := f.bruteForce(&q)
 	if random.IntN(3) == 0 {
 		q.Floor = read.Bound{Set: true, Distance: all[random.IntN(len(all))].Distance}
@@ -182,7 +182,7 @@ func TestExactSearchReadsFewOriginals(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
 		f := newExactFixture(t, random, metric, vectors, 2, 40)
 		for n := range uint64(10) {
-			f.check(t, read.Request{Vector: data.Row(1e6 + n), Limit: 10})
+			f.check(t, read.Nearest(vector.L2, data.Row(1e6+n), 10))
 			if f.reader.Fetches() > 50 {
 				t.Errorf("%v: %d reads for ten rows", metric, f.reader.Fetches())
 			}
@@ -193,8 +193,8 @@ func TestExactSearchReadsFewOriginals(t *testing.T) {
 func TestExactSearchAmongMoreCopiesThanItListsAtOnce(t *testing.T) {
 	copied := []float32{1, 2, 3, 4}
 	f := newExactFixture(t, rand.New(rand.NewPCG(1, 1)), vector.L2, slices.Repeat([][]float32{copied}, 3*maxFinalists), 4, 1)
-	f.check(t, read.Request{Vector: []float32{4, 3, 2, 1}, Limit: 10})
-	f.check(t, read.Request{Vector: copied, Limit: 10})
+	f.check(t, read.Nearest(vector.L2, []float32{4, 3, 2, 1}, 10))
+	f.check(t, read.Nearest(vector.L2, copied, 10))
 	if f.reader.Fetches() > 200 {
 		t.Errorf("%d reads among copies of the query", f.reader.Fetches())
 	}

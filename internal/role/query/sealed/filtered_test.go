@@ -41,8 +41,11 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-		ask := func(mode read.Mode, limit int) (keys []int64, count int64) {
-			m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Mode: mode, Vector: data.Query(1), Limit: limit, Filter: e}}
+		near := func(exact bool, limit int) read.Request {
+			return read.Request{Source: read.Source{Vector: data.Query(1), Exact: exact}, Filter: e, Collector: read.Collector{Limit: limit}}
+		}
+		ask := func(q read.Request) (keys []int64, count int64) {
+			m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: q}
 			result, err := (&Reader{Patient: true}).Read(t.Context(), snapshot, m)
 			if err != nil {
 				t.Error(err)
@@ -53,14 +56,19 @@ func TestFilteredSearchesAgreeWithExactOnesInEveryView(t *testing.T) {
 			slices.Sort(keys)
 			return keys, result.Count
 		}
-		want, _ := ask(read.Exact, 10)
-		if got, _ := ask(read.Nearest, 10); !slices.Equal(got, want) {
+		want, _ := ask(near(true, 10))
+		if got, _ := ask(near(false, 10)); !slices.Equal(got, want) {
 			t.Errorf("%s finds %v, want %v", source, got, want)
 		}
-		want, _ = ask(read.Exact, read.MaxLimit)
-		got, _ := ask(read.Scan, read.MaxLimit)
-		if _, count := ask(read.Count, 0); !slices.Equal(got, want) || int(count) != len(want) {
+		want, _ = ask(near(true, read.MaxLimit))
+		got, _ := ask(read.Scan(e, read.MaxLimit))
+		if _, count := ask(read.Count(e)); !slices.Equal(got, want) || int(count) != len(want) {
 			t.Errorf("%s lists %d rows and counts %d, want %d", source, len(got), count, len(want))
+		}
+		both := read.Scan(e, 3)
+		both.Count = true
+		if got, count := ask(both); !slices.Equal(got, want[:min(3, len(want))]) || int(count) != len(want) {
+			t.Errorf("%s lists %v while it counts %d rows of %d", source, got, count, len(want))
 		}
 	}
 	snapshots := []*Snapshot{shelf.Snapshot(regions, &v)}
@@ -103,10 +111,10 @@ func TestAnOptimisticSearchIsRepeatedIfARowOfItsResultFails(t *testing.T) {
 	must(t, err)
 	regions := []*Region{region}
 	defer shelf.Close(regions)
-	search := func(r *Reader, mode read.Mode, where string, query uint64) (keys []int64) {
+	search := func(r *Reader, exact bool, where string, query uint64) (keys []int64) {
 		e, err := filter.Parse(where, def, nil)
 		must(t, err)
-		request := read.Request{Mode: mode, Vector: data.Query(query), Limit: 10, Filter: e}
+		request := read.Request{Source: read.Source{Vector: data.Query(query), Exact: exact}, Filter: e, Collector: read.Collector{Limit: 10}}
 		result, err := r.Read(t.Context(), shelf.Snapshot(regions, &v), &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: request})
 		must(t, err)
 		for _, hit := range result.Hits {
@@ -115,7 +123,7 @@ func TestAnOptimisticSearchIsRepeatedIfARowOfItsResultFails(t *testing.T) {
 		slices.Sort(keys)
 		return keys
 	}
-	search(&Reader{Patient: true}, read.Nearest, "id > 5", 0)
+	search(&Reader{Patient: true}, false, "id > 5", 0)
 	shelf.Index(region)
 	must(t, segment.WriteDelta(t.Context(), store, "d", nil, []segment.Section{{Region: 1, Block: rows(base, base+added)}}))
 	v.Frontier, v.Deltas = 2, []view.Delta{{File: "d", After: 1, Through: 2}}
@@ -126,7 +134,7 @@ func TestAnOptimisticSearchIsRepeatedIfARowOfItsResultFails(t *testing.T) {
 		repeats := 0
 		for query := range uint64(20) {
 			r := &Reader{Patient: true}
-			got, want := search(r, read.Nearest, where, query), search(&Reader{Patient: true}, read.Exact, where, query)
+			got, want := search(r, false, where, query), search(&Reader{Patient: true}, true, where, query)
 			if !slices.Equal(got, want) {
 				t.Errorf("%s finds %v, want %v", where, got, want)
 			}

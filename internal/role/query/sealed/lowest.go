@@ -37,7 +37,7 @@ func (r *Reader) lowest() error {
 		}
 		for row := range r.candidates.all() {
 			key := s.columns.key(row)
-			if !r.top.AdmitsKey(key) {
+			if !r.partial.Keeps(0, key) {
 				continue
 			}
 			tested++
@@ -45,7 +45,7 @@ func (r *Reader) lowest() error {
 				r.offer(s, row, read.Hit{})
 			}
 		}
-		if last, full := r.top.Last(); full {
+		if last, full := r.partial.Last(); full {
 			keys.LimitTo(last.Key)
 		}
 		err := r.meter.Check()

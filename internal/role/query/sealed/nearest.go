@@ -118,12 +118,12 @@ func (r *Reader) offerHits(hits []rabitq.Hit) {
 		}))
 	}
 	// Rows that were scored in another way may be copies of these, so all are offered afresh.
-	r.found = append(r.found, r.top.Hits()...)
+	r.found = append(r.found, r.partial.Hits()...)
 	read.ScoreCopiesAlike(r.found)
-	r.top.Reset(r.q.Limit)
+	r.partial.Reset(r.q.Collector)
 	for _, hit := range r.found {
 		if r.q.Floor.Admits(hit.Distance) {
-			r.top.Offer(hit)
+			r.partial.Offer(hit)
 		}
 	}
 	clear(r.found)

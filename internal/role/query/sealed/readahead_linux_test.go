@@ -31,7 +31,7 @@ func TestAQuickReaderReturnsHundredsOfWideRowsWhetherOrNotTheyAreCached(t *testi
 	defer shelf.Close([]*Region{region})
 	snapshot, reader := shelf.Snapshot([]*Region{region}, v), &Reader{}
 
-	m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: wide.Query(0), Limit: limit}}
+	m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Nearest(vector.L2, wide.Query(0), limit)}
 	for _, cached := range []bool{true, false} {
 		if !cached {
 			must(t, region.originals.file.Sync())

@@ -57,8 +57,7 @@ type Reader struct {
 	asked    int
 	bySlot   []*source
 	parts    []*part // see open
-	top      read.Top
-	count    int64
+	partial  read.Partial
 	fetches  int
 	complete []uint32 // see read.Result
 
@@ -97,9 +96,9 @@ type source struct {
 // until the next Read, and only while the snapshot is.
 func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSealed) (read.Result, error) {
 	q := &m.Request
-	r.shelf, r.q, r.count, r.fetches = snap.shelf, q, 0, 0
+	r.shelf, r.q, r.fetches = snap.shelf, q, 0
 	r.filtering.matches, r.complete = 0, r.complete[:0]
-	r.top.Reset(max(q.Limit, 1))
+	r.partial.Reset(q.Collector)
 	r.ctx, r.snapshot, r.stored = ctx, snap, storedVectors{}
 	if r.meter.Pause == nil {
 		r.meter.Pause = r.pause
@@ -117,7 +116,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	switch {
 	case r.q.Ranked() && len(q.Vector) != r.shelf.schema.Dim:
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
-	case q.Mode != read.Count && q.Limit == 0:
+	case q.Limit == 0 && !q.Aggregates():
 		return read.Result{}, nil
 	case !r.Patient && (len(q.Exclude) > quickKeys || len(q.Masked) > 0 || q.Filter.Costly()):
 		return read.Result{}, ErrSlow
@@ -131,11 +130,12 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	if err := r.scoreStored(); err != nil {
 		return read.Result{}, err
 	}
-	hits := r.top.Hits()
-	if err := r.fillVectors(hits); err != nil {
+	result := r.partial.Result()
+	result.Complete = r.complete
+	if err := r.fillVectors(result.Hits); err != nil {
 		return read.Result{}, err
 	}
-	return read.Result{Hits: hits, Count: r.count, Complete: r.complete}, nil
+	return result, nil
 }
 
 // Fetches returns how many times the last Read went to the local disk.
@@ -215,20 +215,20 @@ func (r *Reader) gather() error {
 	if err := r.exclude(); err != nil {
 		return err
 	}
-	if r.q.Mode == read.Count && r.q.Filter == nil {
+	if !r.partial.NeedsRows() && r.q.Filter == nil {
 		r.countAll()
 		return nil
 	}
 	if keys, limited, _ := r.q.Filter.Keys(); limited {
 		return r.lookUp(keys)
 	}
-	if r.q.Mode == read.Nearest {
+	if r.q.Approximate() {
 		return r.nearest()
 	}
-	if r.q.Mode == read.Exact { // It uses no scalar index, so that it can serve as a check on them.
+	if r.q.Ranked() { // An exact search uses no scalar index, so that it can serve as a check on them.
 		return r.exact()
 	}
-	if r.q.Mode == read.Scan {
+	if !r.q.Aggregates() {
 		return r.lowest()
 	}
 	return r.scanSifted()
@@ -248,7 +248,7 @@ func (r *Reader) locate(key schema.Key) (*source, uint32) {
 
 func (r *Reader) countAll() {
 	for _, s := range r.sources[:r.asked] {
-		r.count += int64(s.count - s.hidden)
+		r.partial.Add(int64(s.count - s.hidden))
 	}
 }
 
@@ -285,13 +285,13 @@ func (r *Reader) passes(s *source, row uint32) bool {
 
 // offer takes a row that is visible and passes the filter, and a hit that has its distances.
 func (r *Reader) offer(s *source, row uint32, hit read.Hit) {
-	if r.q.Mode == read.Count {
-		r.count++
-	} else if r.top.Admits(hit.Distance) && r.q.Floor.Admits(hit.Distance) {
+	if !r.partial.NeedsRows() {
+		r.partial.Add(1)
+	} else if r.partial.Admits(hit.Distance) && r.q.Floor.Admits(hit.Distance) {
 		if r.q.Ranked() {
 			hit.Fingerprint = s.columns.fingerprint(row)
 		}
-		r.top.Offer(r.withRow(s, row, hit))
+		r.partial.Offer(r.withRow(s, row, hit))
 	}
 }
 

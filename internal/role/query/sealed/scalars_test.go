@@ -37,7 +37,7 @@ func TestIndexesAreMadeAfterTheFirstSearchUnlessDeclaredAndDroppedWhenIdle(t *te
 	matched := func(source string) int {
 		e, err := filter.Parse(source, def, nil)
 		must(t, err)
-		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: rows(0, 1).Vectors, Limit: 2, Filter: e}}
+		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Source: read.Source{Vector: rows(0, 1).Vectors}, Filter: e, Collector: read.Collector{Limit: 2}}}
 		var r Reader
 		result, err := r.Read(t.Context(), shelf.Snapshot([]*Region{region}, &v), m)
 		if err != nil || len(result.Hits) != 1 || result.Hits[0].Key.Int != 5 {
@@ -85,7 +85,7 @@ func TestACostlyIndexIsMadeInStepsAndHoldsUpNoDelta(t *testing.T) {
 		t.Helper()
 		e, err := filter.Parse(fmt.Sprintf(`j["n"] == %d and id >= 0`, key), def, nil)
 		must(t, err)
-		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: rows(0, 1).Vectors, Limit: 2, Filter: e}}
+		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Source: read.Source{Vector: rows(0, 1).Vectors}, Filter: e, Collector: read.Collector{Limit: 2}}}
 		result, err := (&Reader{Patient: true}).Read(t.Context(), shelf.Snapshot(regions, &v), m)
 		if err != nil || len(result.Hits) != 1 || result.Hits[0].Key.Int != key {
 			t.Fatalf("%s, the search gives %v, %v", when, result.Hits, err)

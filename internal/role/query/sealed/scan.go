@@ -38,7 +38,7 @@ func (r *Reader) lookUp(keys []schema.Key) error {
 	return nil
 }
 
-// scanSifted counts every row that passes, and reads only those that the scalar
+// scanSifted offers every row that passes, and reads only those that the scalar
 // indexes cannot rule out.
 func (r *Reader) scanSifted() error {
 	if !r.Patient {

@@ -62,7 +62,12 @@ func TestAScanGivesTheLowestKeysThatPass(t *testing.T) {
 			which, err := filter.Parse(source, s, nil)
 			must(t, err)
 			for _, c := range []struct{ limit, excluded int }{{1, 0}, {10, 0}, {10, 1000}, {300, 3}, {6000, 0}} {
-				q := read.Request{Mode: read.Scan, Limit: c.limit, Filter: which, Exclude: keys[:c.excluded]}
+				q := read.Request{
+					Source:     read.Source{From: read.AllRows},
+					Filter:     which,
+					Collector:  read.Collector{Limit: c.limit},
+					Visibility: read.Visibility{Exclude: keys[:c.excluded]},
+				}
 				result, err := (&Reader{Patient: true}).Read(t.Context(), snapshot, &protocol.ReadSealed{Regions: regions, Request: q})
 				must(t, err)
 				want := slices.DeleteFunc(slices.Clone(keys[c.excluded:]), func(key schema.Key) bool { return !which.Match(key, nil) })
@@ -87,7 +92,7 @@ func TestAScanTestsFewRowsAndUsesIndexesOnlyIfItMust(t *testing.T) {
 		which, err := filter.Parse(source, s, nil)
 		must(t, err)
 		reader := Reader{Patient: true}
-		result, err := reader.Read(t.Context(), snapshot, &protocol.ReadSealed{Regions: regions, Request: read.Request{Mode: read.Scan, Limit: 10, Filter: which}})
+		result, err := reader.Read(t.Context(), snapshot, &protocol.ReadSealed{Regions: regions, Request: read.Scan(which, 10)})
 		if err != nil || result.Hits[0].Key.Int != first {
 			t.Fatalf("%q: %v, %v", source, result.Hits, err)
 		}
@@ -134,7 +139,12 @@ func BenchmarkScanWithLimit(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Mode: read.Scan, Limit: 10, Filter: which, WantAttrs: true}}
+		m := &protocol.ReadSealed{Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{
+			Source:     read.Source{From: read.AllRows},
+			Filter:     which,
+			Collector:  read.Collector{Limit: 10},
+			Projection: read.Projection{WantAttrs: true},
+		}}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				result, err := reader.Read(b.Context(), snapshot, m)

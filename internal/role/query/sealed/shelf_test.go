@@ -108,7 +108,7 @@ func TestAQuickReaderSearchesWithoutAllocatingAndLeavesLongReads(t *testing.T) {
 	snapshot, reader, ctx := shelf.Snapshot(regions, v), &Reader{}, t.Context()
 	m := &protocol.ReadSealed{
 		Regions: []protocol.RegionCells{{ID: 1, Cells: []uint32{0}}, {ID: 2}},
-		Request: read.Request{Vector: data.Row(1150), Limit: 10},
+		Request: read.Nearest(vector.L2, data.Row(1150), 10),
 	}
 	if n := testing.AllocsPerRun(20, func() {
 		if result, err := reader.Read(ctx, snapshot, m); err != nil || result.Hits[0].Key.Int != 1150 {
@@ -118,13 +118,13 @@ func TestAQuickReaderSearchesWithoutAllocatingAndLeavesLongReads(t *testing.T) {
 		t.Errorf("%v allocations a search", n)
 	}
 	for _, q := range []read.Request{
-		{Mode: read.Exact, Vector: data.Row(1), Limit: 1},
-		{Mode: read.Scan, Limit: 1},
-		{Mode: read.Nearest, Vector: data.Row(1), Limit: 1000, WantVector: true},
+		{Source: read.Source{Vector: data.Row(1), Exact: true}, Collector: read.Collector{Limit: 1}},
+		read.Scan(nil, 1),
+		{Source: read.Source{Vector: data.Row(1)}, Collector: read.Collector{Limit: 1000}, Projection: read.Projection{WantVector: true}},
 	} {
 		m.Request = q
 		if _, err := reader.Read(ctx, snapshot, m); !errors.Is(err, ErrSlow) {
-			t.Errorf("mode %d: %v", q.Mode, err)
+			t.Errorf("%+v: %v", q, err)
 		}
 	}
 }
@@ -144,7 +144,7 @@ func TestSheddingSparesWhatAnyReadCanSee(t *testing.T) {
 	after := shelf.Snapshot(regions, &next)
 	finds := func(s *Snapshot, key int64) bool {
 		result, err := new(Reader).Read(t.Context(), s, &protocol.ReadSealed{
-			Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: data.Row(uint64(key)), Limit: 1},
+			Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Nearest(vector.L2, data.Row(uint64(key)), 1),
 		})
 		must(t, err)
 		return result.Hits[0].Key.Int == key
@@ -194,7 +194,7 @@ func TestFragmentedRegionIsRepackedOnceItIsSearched(t *testing.T) {
 	}
 	for range 40 {
 		_, err := new(Reader).Read(t.Context(), snapshots[0], &protocol.ReadSealed{
-			Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Request{Vector: data.Query(0), Limit: 1},
+			Regions: []protocol.RegionCells{{ID: 1}}, Request: read.Nearest(vector.L2, data.Query(0), 1),
 		})
 		must(t, err)
 	}

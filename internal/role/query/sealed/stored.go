@@ -113,7 +113,7 @@ func (r *Reader) fetchStored(rows []sourceRow) error {
 // scoreLater puts off scoring a row whose vector is only in the store. An approximate search can do
 // with the row's refinement. Any other read waits until a batch of vectors is worth fetching.
 func (r *Reader) scoreLater(s *source, row uint32) error {
-	if r.q.Mode == read.Nearest && s.region.metric == r.q.Metric {
+	if r.q.Approximate() && s.region.metric == r.q.Metric {
 		r.stored.refined = append(r.stored.refined, sourceRow{s, row})
 		return nil
 	}

@@ -1,0 +1,85 @@
+package read
+
+import (
+	"cmp"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+)
+
+// Hit is one row of an answer.
+type Hit struct {
+	schema.Row
+	Distance float32 // as vector.Metric.Distance gives it; zero unless the source is Ranked
+	// Error bounds how far Distance may be from the true one. It is zero if the row's vector was read.
+	Error float32
+	// Fingerprint is that of the row's vector, or zero if the hits are not ranked by distance.
+	Fingerprint vector.Fingerprint
+	// A sealed row that an approximate search found through its codes also has the distance to its cell's
+	// centroid, and the length of its residual from that centroid. The stopping rule uses them.
+	// Residual is zero in any other hit, and only then.
+	CentroidDistance, Residual float32
+}
+
+// Compare orders hits by distance and then by key.
+func Compare(a, b Hit) int {
+	if c := cmp.Compare(a.Distance, b.Distance); c != 0 {
+		return c
+	}
+	return a.Key.Compare(b.Key)
+}
+
+// Result is what a Collector has made of some rows. Hits are in the order of Compare.
+type Result struct {
+	Hits  []Hit
+	Count int64
+	// Complete lists the regions that an approximate search searched whole, though it was not asked to.
+	Complete []uint32
+}
+
+// Size returns about how much memory a takes, which is more than its encoding does.
+func (a *Result) Size() (size int64) {
+	for i := range a.Hits {
+		hit := &a.Hits[i]
+		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs))
+	}
+	return size + int64(4*len(a.Complete))
+}
+
+// Encode implements codec.Encoder.
+func (a *Result) Encode(w *codec.Writer) {
+	w.Int(a.Count)
+	w.Count(len(a.Complete))
+	for _, id := range a.Complete {
+		w.Uint(uint64(id))
+	}
+	w.Count(len(a.Hits))
+	for i := range a.Hits {
+		hit := &a.Hits[i]
+		hit.Key.Encode(w)
+		w.Float32(hit.Distance)
+		w.Float32(hit.Error)
+		w.Uint32(uint32(hit.Fingerprint))
+		w.Float32(hit.CentroidDistance)
+		w.Float32(hit.Residual)
+		w.Floats(hit.Vector)
+		w.Bytes(hit.Attrs)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (a *Result) Decode(r *codec.Reader) {
+	a.Count, a.Complete = r.Int(), nil
+	for range r.Count(1) {
+		a.Complete = append(a.Complete, uint32(r.Uint()))
+	}
+	a.Hits = make([]Hit, r.Count(8))
+	for i := range a.Hits {
+		hit := &a.Hits[i]
+		hit.Key.Decode(r)
+		hit.Distance, hit.Error, hit.Fingerprint = r.Float32(), r.Float32(), vector.Fingerprint(r.Uint32())
+		hit.CentroidDistance, hit.Residual = r.Float32(), r.Float32()
+		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
+	}
+}
