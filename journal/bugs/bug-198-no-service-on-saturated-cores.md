@@ -1,6 +1,6 @@
 # Bug 198: with very small seals on saturated cores, sealing falls behind the writes and every call slows
 
-State: open
+State: fixed
 
 Found by: the fault suite.
 
@@ -52,15 +52,16 @@ The stop of 3.0 s in strong queries did not recur, and is not explained. In the 
 
 ## Fix
 
-There is none yet. Larger cuts remove the symptom, but they would only override the suite's policy, which is there to make many seals and waves, and would change nothing by default.
-The proper fix is for one poll to yield several cuts. That changes a message and the pacing of every bulk load, and has not been tried.
+One poll now yields up to sixteen cuts, which the code calls intervals. Each shard marks its backlog at every quarter of its budget, and an interval ends at the first moment when some shard has passed four more marks.
+Marks at whole budgets would not do: cutting at every shard's marks makes as many small intervals as there are shards, and taking the earliest nth mark lets a shard that was idle at first put n budgets in one.
+Larger cuts remove the symptom too, but they would only override the suite's policy, which is there to make many seals.
 
 ## Tests
 
-`TestSealsKeepUpWhilePollsAreSlow` in `internal/role/coordinator/planner` is expected to fail. It runs the planner on a simulated clock, and shows the limit in steps 2 and 3, though not the feedback.
-After 8 s of steady writes, the seals are 0.1 s behind with quick polls and 4.4 s behind with polls of 400 ms. With cuts of up to 4 MiB it passes.
+`TestSealsKeepUpWhilePollsAreSlow` in `internal/role/coordinator/planner` fails without the fix. It runs the planner on a simulated clock, and shows the limit in steps 2 and 3, though not the feedback.
+After 8 s of steady writes, the seals were 0.1 s behind with quick polls and 4.4 s behind with polls of 400 ms.
 
-The scenario is unchanged, and shows the bug in some runs on three cores. It takes five minutes and is not part of CI.
+The scenario is unchanged, and showed the bug in some runs on three cores. It takes five minutes and is not part of CI.
 
     cd test/faults && taskset -c 0-2 go test -timeout 20m -suite full -run TestFaults/zone-long-outage -seed 10720801711297281000
 

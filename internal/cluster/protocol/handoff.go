@@ -28,10 +28,22 @@ type Backlog struct {
 	// NetBytes is at least the size of one seal of all the writes, which leaves out the rows
 	// that later ones have deleted or replaced. If that is over NetLimit, it is just Bytes.
 	NetBytes int
-	// Cut is the timestamp of the write that uses up the Budget, or 0 if none does.
-	Cut hlc.Timestamp
+	// Marks has the timestamp of the write that completes each successive part of the Budget,
+	// of which there are MarksPerBudget. From them one answer can be divided into several seals.
+	Marks []hlc.Timestamp
 	// Crowded says that the replica would soon have to refuse inserts if its log were not trimmed.
 	Crowded bool
+}
+
+// MarksPerBudget is how finely a Backlog is marked. It has marks for maxMarkedBudgets at most.
+const MarksPerBudget, maxMarkedBudgets = 4, 16
+
+// Add counts the bytes of the next write, for an asker with that budget.
+func (b *Backlog) Add(at hlc.Timestamp, bytes, budget int) {
+	b.Bytes += bytes
+	for budget > 0 && len(b.Marks) < min(b.Bytes*MarksPerBudget/budget, MarksPerBudget*maxMarkedBudgets) {
+		b.Marks = append(b.Marks, at)
+	}
 }
 
 // Seal asks any replica of a shard to store the net effect of its writes in

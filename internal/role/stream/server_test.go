@@ -163,7 +163,7 @@ func TestEveryReplicaReadsAndSeals(t *testing.T) {
 		r.expect(n, 1, 3)
 		addr := n.Net.Self()
 		backlog, err := protocol.Ask[protocol.Backlog](t.Context(), r.net, addr, protocol.KindBacklog, protocol.AskBacklog{Shard: r.shard, Budget: 1})
-		if err != nil || backlog.Changes != 4 || backlog.Newest < last || backlog.Cut != first {
+		if err != nil || backlog.Changes != 4 || backlog.Newest < last || backlog.Marks[protocol.MarksPerBudget-1] != first {
 			t.Fatalf("backlog %+v, %v", backlog, err)
 		}
 		file := "seal-" + string(addr)

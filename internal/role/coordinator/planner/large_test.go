@@ -162,8 +162,8 @@ func (c *largeCluster) answer(call Call) any {
 		const bytesPerSecond = largeInsertsPerSecond * largeRowBytes / largeShards
 		bytes := int(c.clock.Sub(request.After.Time()).Seconds() * bytesPerSecond)
 		b := protocol.Backlog{Leader: call.To, Newest: hlc.At(c.clock), Changes: bytes / largeRowBytes, Bytes: bytes}
-		if bytes > request.Budget {
-			b.Cut = hlc.At(request.After.Time().Add(time.Duration(request.Budget) * time.Second / bytesPerSecond))
+		for step, marked := request.Budget/protocol.MarksPerBudget, 1; marked*step < bytes; marked++ {
+			b.Marks = append(b.Marks, hlc.At(request.After.Time().Add(time.Duration(marked*step)*time.Second/bytesPerSecond)))
 		}
 		return b
 	case protocol.SealJob:

@@ -102,9 +102,8 @@ func (w *world) changes(shard int, after, through hlc.Timestamp) []*growing.Chan
 func (w *world) backlog(n *node, ask protocol.AskBacklog) protocol.Backlog {
 	b := protocol.Backlog{Leader: n.addr, Newest: w.clock, Crowded: w.crowded}
 	for _, c := range w.changes(ask.Shard.Index, ask.After, hlc.Max) {
-		if b.Changes, b.Bytes = b.Changes+1, b.Bytes+c.Size(); b.Bytes >= ask.Budget && b.Cut == 0 {
-			b.Cut = c.Time
-		}
+		b.Changes++
+		b.Add(c.Time, c.Size(), ask.Budget)
 	}
 	b.NetBytes = b.Bytes
 	return b

@@ -38,6 +38,7 @@ type sealer struct {
 	gc        *collector
 
 	intervals    []*interval      // consecutive, from the view's frontier
+	planned      []hlc.Timestamp  // the ends of further intervals of full size, which wait for room
 	leaders      []transport.Addr // of each shard, as last heard
 	polling      bool
 	nextPoll     time.Time
@@ -83,8 +84,8 @@ func (s *sealer) setIntervals(intervals []*interval) {
 	}
 }
 
-// plannedThrough returns where the next interval begins.
-func (s *sealer) plannedThrough() hlc.Timestamp {
+// lastEnd returns where the next interval begins.
+func (s *sealer) lastEnd() hlc.Timestamp {
 	if intervals := s.intervals; len(intervals) > 0 {
 		return intervals[len(intervals)-1].through
 	}
@@ -93,11 +94,12 @@ func (s *sealer) plannedThrough() hlc.Timestamp {
 
 // poll asks every shard what it holds above the last interval, when it is time to.
 func (s *sealer) poll() {
+	s.beginPlanned()
 	if s.polling || !s.roomForInterval() || !s.reachedOrWake(s.nextPoll) || !s.reachedOrWake(s.retryAt) {
 		return
 	}
 	s.polling, s.nextPoll = true, s.now.Add(s.policy.SealAge/2)
-	shards, after, wanted := len(s.collection.Shards), s.plannedThrough(), s.wanted
+	shards, after, wanted := len(s.collection.Shards), s.lastEnd(), s.wanted
 	var backlogs []protocol.Backlog
 	answers := 0
 	for i := range shards {
@@ -117,7 +119,7 @@ func (s *sealer) poll() {
 				}
 				answers++
 				s.polling = answers < shards
-				if len(backlogs) == shards && after == s.plannedThrough() {
+				if len(backlogs) == shards && after == s.lastEnd() {
 					s.consider(backlogs, wanted)
 				}
 			},
@@ -157,17 +159,18 @@ func (s *sealer) heardLeader(shard int, leader transport.Addr) {
 // consider begins an interval if the backlogs, which were asked for after wanted was,
 // are large enough or old enough.
 func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
-	after := s.plannedThrough()
-	changes, bytes, newest, limit := 0, 0, after, hlc.Max
+	after := s.lastEnd()
+	changes, bytes, newest := 0, 0, after
 	s.ingest.crowded = false
 	net := 0
 	for _, b := range backlogs {
 		net += b.NetBytes
 		s.ingest.crowded = s.ingest.crowded || b.Crowded
 		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
-		if b.Cut > after {
-			limit = min(limit, b.Cut)
-		}
+	}
+	ends, limit := fullIntervals(backlogs), hlc.Max
+	if len(ends) > 0 {
+		limit = ends[0]
 	}
 	if changes == 0 && len(s.intervals) == 0 && s.final == nil {
 		s.noteProgress()
@@ -201,6 +204,9 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 			after: after, through: max(after+1, min(newest, limit)), full: full,
 			bytes: min(bytes, s.sealBytes()),
 		})
+		if len(ends) > 1 && !s.backoff.failing() {
+			s.planned = ends[1:]
+		}
 		s.since = s.now
 		if full || s.wanted > newest || s.commitsNeedInterval() {
 			s.nextPoll = s.now
@@ -209,6 +215,32 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		s.since = s.now
 	default:
 		s.nextPoll = s.now.Add(min(s.policy.SealAge/4, s.since.Add(s.policy.SealAge).Sub(s.now)))
+	}
+}
+
+// fullIntervals returns the ends of consecutive intervals, in each of which some
+// shard has at least three quarters of its budget, and none has more than one write beyond it.
+func fullIntervals(backlogs []protocol.Backlog) (ends []hlc.Timestamp) {
+	for after := hlc.Timestamp(0); ; {
+		end := hlc.Max
+		for _, b := range backlogs {
+			passed, _ := slices.BinarySearch(b.Marks, after+1)
+			if last := passed + protocol.MarksPerBudget - 1; last < len(b.Marks) {
+				end = min(end, b.Marks[last])
+			}
+		}
+		if end == hlc.Max {
+			return ends
+		}
+		ends, after = append(ends, end), end
+	}
+}
+
+// beginPlanned begins the intervals that the last poll found, so that slow polls do not limit the rate of sealing.
+func (s *sealer) beginPlanned() {
+	for len(s.planned) > 0 && s.roomForInterval() {
+		s.beginInterval(&interval{after: s.lastEnd(), through: s.planned[0], full: true, bytes: s.sealBytes()})
+		s.planned = s.planned[1:]
 	}
 }
 
@@ -267,7 +299,7 @@ func (s *sealer) sealAgain(from *interval, why string, err error) {
 	}
 	s.gc.discardJobs(prefixes)
 	s.setIntervals(s.intervals[:first])
-	s.since, s.nextPoll = time.Time{}, s.now
+	s.planned, s.since, s.nextPoll = nil, time.Time{}, s.now
 	s.retryAt = s.now.Add(s.backoff.next())
 	s.gc.noteOrphans()
 }

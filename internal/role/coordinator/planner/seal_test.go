@@ -8,7 +8,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/view"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func TestAnIdleCollectionPublishesNothing(t *testing.T) {
@@ -45,8 +44,7 @@ func TestABacklogIsClearedInBoundedStepsWithoutPause(t *testing.T) {
 	w.expect(len(w.started(protocol.KindSealJob)) >= 7, "3000 rows took under 7 seals of 400")
 }
 
-// Each poll of the shards' backlogs yields one cut of a fixed size. When polls are slow, as they are on
-// saturated cores, that limits the rate of sealing, although every other step has time to spare.
+// Bug 198. Polls of the shards' backlogs are slow on saturated cores, so each must be able to yield several intervals.
 func TestSealsKeepUpWhilePollsAreSlow(t *testing.T) {
 	const pause, batch, keys = 100 * time.Millisecond, 200, 600
 	// lagAfter rewrites 2,000 rows a second for some time, and returns the age of the oldest unsealed write.
@@ -65,7 +63,7 @@ func TestSealsKeepUpWhilePollsAreSlow(t *testing.T) {
 		t.Fatalf("with quick polls, the seals were %v behind", lag)
 	}
 	if lag := lagAfter(length, 400*time.Millisecond); lag > limit {
-		regression.Fatalf(t, 198, "with polls of 400 ms, the seals were %v behind after %v of steady writes", lag, length)
+		t.Fatalf("with polls of 400 ms, the seals were %v behind after %v of steady writes", lag, length)
 	}
 }
 
@@ -254,5 +252,13 @@ func TestCompactionsOnOneMachineAreBoundedInBytes(t *testing.T) {
 	p.machines = 3
 	if !p.compactor.hasMemoryFor(large) {
 		t.Error("three machines have room for two such regions")
+	}
+}
+
+func TestIntervalsEndWhereTheBusiestShardHasUsedItsBudget(t *testing.T) {
+	early := protocol.Backlog{Marks: []hlc.Timestamp{1, 2, 3, 4, 5, 5, 5, 5, 5, 30}}
+	late := protocol.Backlog{Marks: []hlc.Timestamp{3, 10, 11, 12, 13, 14, 15}}
+	if got, want := fullIntervals([]protocol.Backlog{early, late, {}}), []hlc.Timestamp{4, 5, 13}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -187,9 +187,8 @@ func (s *study) perform(call planner.Call) (value any, delay time.Duration) {
 	case protocol.AskBacklog:
 		b := protocol.Backlog{Leader: "stream", Newest: s.clock}
 		for _, c := range must(s.log.Changes(request.After, max(s.clock, request.After))) {
-			if b.Changes, b.Bytes = b.Changes+c.Rows.Len()+len(c.Deletes), b.Bytes+c.Size(); b.Bytes >= request.Budget && b.Cut == 0 {
-				b.Cut = c.Time
-			}
+			b.Changes += c.Rows.Len() + len(c.Deletes)
+			b.Add(c.Time, c.Size(), request.Budget)
 		}
 		value = b
 	case protocol.Seal:

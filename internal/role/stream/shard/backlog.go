@@ -19,9 +19,7 @@ func Backlog(segment *growing.Segment, ask protocol.AskBacklog) (b protocol.Back
 		deletes = deletes || len(c.Deletes) > 0
 		// A write that changed nothing must be sealed too, or the log could never be trimmed past it.
 		b.Changes += max(1, c.Rows.Len()+len(c.Deletes), len(c.Bans))
-		if b.Bytes += c.Size(); b.Cut == 0 && ask.Budget > 0 && b.Bytes >= ask.Budget {
-			b.Cut = c.Time
-		}
+		b.Add(c.Time, c.Size(), ask.Budget)
 	}
 	b.NetBytes = b.Bytes
 	if deletes && ask.NetLimit > 0 {
