@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -55,4 +56,29 @@ func TestAnIndexsRowsAreExactUnlessManyChangesAreUnsealed(t *testing.T) {
 	expect("with many changes", 6097, 6200)
 	flush()
 	expect("after a seal", 6097, 6097)
+}
+
+func TestAFewUnsealedChangesAreNotPendingIndexRows(t *testing.T) {
+	t.Parallel()
+	nodes := localtest.Start(t, local.Options{Meta: 1, Stream: 1, Query: 1, Index: 1, Gateways: 1, Env: []string{"TIDEWATER_SEAL=1000000,1h"}})
+	c, api := open[int64](t, nodes, client.Spec{Name: "c", Dim: 2}), milvusStub(t, nodes.Gateways[0])
+	pendingAfter := func(first, end, want int64) {
+		var rows []client.Row[int64]
+		for key := first; key < end; key++ {
+			rows = append(rows, client.Row[int64]{Key: key, Vector: []float32{float32(key), 1}})
+		}
+		_, err := c.Insert(t.Context(), rows...)
+		must(t, err)
+		_, err = c.Count(t.Context(), client.Options{Level: client.Strong}) // The gateway has now seen the rows.
+		must(t, err)
+		waittest.Until(t, fmt.Sprint(want, " rows to be pending"), func() bool {
+			reply, err := api.DescribeIndex(t.Context(), &milvuspb.DescribeIndexRequest{CollectionName: "c"})
+			must(t, err)
+			return reply.IndexDescriptions[0].PendingIndexRows == want
+		})
+	}
+	pendingAfter(0, 1000, 1000)
+	must(t, c.Flush(t.Context()))
+	pendingAfter(1000, 1020, 0)
+	pendingAfter(1020, 1200, 200)
 }

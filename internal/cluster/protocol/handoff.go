@@ -103,4 +103,7 @@ type UpkeepState struct {
 	Sealed, Compacted bool
 	// PendingRows counts the rows of the regions that will be compacted even if nothing more is written.
 	PendingRows int
+	// OverdueRows leaves out the routine compactions of a collection that is being written steadily.
+	OverdueRows int
+	SealsLate   bool
 }

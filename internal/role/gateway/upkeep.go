@@ -68,9 +68,16 @@ func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
 	return g.State.Views(id).Latest(ctx)
 }
 
-// PendingRows returns how many rows were written or deleted above the frontier. If there are none,
-// it returns how many await compaction, so zero means that the index is in its final shape.
-// The two are not added, because under steady writes some compaction is always under way.
+const (
+	// Unsealed changes are routine while there is at most one for every routineBacklog stored rows.
+	routineBacklog = 20
+	// pendingRowsTimeout keeps a paused coordinator from delaying the description of a busy collection's index.
+	pendingRowsTimeout = 500 * time.Millisecond
+)
+
+// PendingRows returns how far the index is behind. If nothing is unsealed, it counts the rows that await
+// compaction, so zero means that the index is in its final shape. Under steady writes some seal
+// and some compaction are always under way, so it then counts only what is more than routine.
 func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
 	c, err := g.collection(ctx, id)
 	if err != nil {
@@ -78,8 +85,17 @@ func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
 	}
 	written, deleted, err := c.unsealedRows(ctx)
 	backlog := written + deleted
-	if backlog > 0 || err != nil {
+	if int64(backlog)*routineBacklog > c.views()[0].StoredRows() || err != nil {
 		return backlog, g.explain(id, err)
+	}
+	if backlog > 0 {
+		ctx, cancel := context.WithTimeout(ctx, pendingRowsTimeout)
+		defer cancel()
+		state, err := g.askCoordinator(ctx, protocol.Upkeep{Collection: id})
+		if err != nil || state.SealsLate {
+			return backlog, nil
+		}
+		return state.OverdueRows, nil
 	}
 	state, err := g.askCoordinator(ctx, protocol.Upkeep{Collection: id})
 	if err == nil {

@@ -47,18 +47,31 @@ func (c *compactor) dueRegions() (regions []view.Region, most float64) {
 	return regions, most
 }
 
-// pendingRows counts the rows of the regions that are being compacted, are due, or will be due
-// once writes have paused. Without the last, a load would look finished just before its splits began.
-func (c *compactor) pendingRows() (rows int) {
-	in, busy := c.pickerInput(), c.inputs()
-	in.quietSeals = max(in.quietSeals, quietSeals+1)
-	for i, stats := range in.stats {
-		r := &in.regions[i]
-		if busy[r.ID] || in.score(r, stats) >= 1 {
-			rows += r.Rows + r.Added
+// overdueScore is the score at which a compaction has waited for longer than routine explains.
+const overdueScore = 2
+
+// pendingRows counts the rows of the regions that are being compacted, are due, or will be due once writes
+// have paused. Without the last, a load would look finished just before its splits began.
+// Under steady writes there are always some, so it also counts those that are more than routine.
+func (c *compactor) pendingRows() (pending, overdue int) {
+	now, busy := c.pickerInput(), c.inputs()
+	paused := *now
+	paused.quietSeals = max(now.quietSeals, quietSeals+1)
+	stored := 0
+	for i, stats := range now.stats {
+		r := &now.regions[i]
+		stored += r.Size()
+		if busy[r.ID] || paused.score(r, stats) >= 1 {
+			pending += r.Rows + r.Added
+		}
+		if now.score(r, stats) >= overdueScore || stats.damaged || r.PredatesLineage() || r.Base < c.wanted {
+			overdue += r.Rows + r.Added
 		}
 	}
-	return rows
+	if c.ingest.surging(stored) {
+		return pending, pending
+	}
+	return pending, overdue
 }
 
 // oldestBase returns the time before which no region's base should lie. Every

@@ -2,10 +2,21 @@ package planner
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+)
+
+const (
+	// lateSealAfter is how long an interval may take to be published. With the 2 s for which
+	// writes gather by default, the backlog is then 5 s old.
+	lateSealAfter = 3 * time.Second
+	// writeRateWindow is the time constant of the average rate of writes.
+	writeRateWindow = 4 * time.Second
+	// Writes that would double the collection within surgeWithin are a load, and not churn.
+	surgeWithin = 2 * time.Minute
 )
 
 // ingest describes the collection's writes. The sealer keeps it up to date, and the other parts adapt to it.
@@ -17,6 +28,33 @@ type ingest struct {
 	crowded       bool          // some shard's log is filling, as of the last poll
 	sealingBytes  int           // in the intervals that are being sealed
 	writeFailures int           // in a row, of seals and of their views
+	oldestSeal    time.Time     // when the first of the intervals began, or zero if there is none
+	sealedRate    float64       // bytes a second; see noteInterval
+}
+
+// noteInterval updates the rate of writes. It goes by the logs' timestamps, so
+// seals that are catching up do not make the writes look any faster than they were.
+func (in *ingest) noteInterval(c *interval) {
+	span := max(c.through.Time().Sub(c.after.Time()), time.Millisecond).Seconds()
+	kept := math.Exp(-span / writeRateWindow.Seconds())
+	in.sealedRate = kept*in.sealedRate + (1-kept)*float64(c.bytes)/span
+}
+
+// writeRate returns how many bytes a second are being written.
+func (in *ingest) writeRate() float64 {
+	if in.oldestSeal.IsZero() && in.now.Sub(in.written) > quietSeals*in.policy.SealAge {
+		return 0
+	}
+	return in.sealedRate
+}
+
+// surging reports whether a collection of so many bytes is being loaded.
+func (in *ingest) surging(stored int) bool {
+	return in.loading() || in.writeRate()*surgeWithin.Seconds() > float64(stored)
+}
+
+func (in *ingest) sealsLate() bool {
+	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > lateSealAfter
 }
 
 // loading reports whether rows are arriving as fast as they can be taken.
@@ -24,9 +62,9 @@ func (in *ingest) loading() bool {
 	return in.now.Sub(in.flooded) < floodSeals*in.policy.SealAge
 }
 
-// sealsAreLate reports whether a slow seal would soon cost inserts. A bulk load keeps the logs full
+// logsAtRisk reports whether a slow seal would soon cost inserts. A bulk load keeps the logs full
 // on purpose, and is limited by the store, so doing its seals twice would only slow it.
-func (in *ingest) sealsAreLate() bool { return in.crowded && !in.loading() }
+func (in *ingest) logsAtRisk() bool { return in.crowded && !in.loading() }
 
 // noteWriteFailure counts a seal or a view that failed, unless the nodes were merely busy.
 func (in *ingest) noteWriteFailure(err error) {

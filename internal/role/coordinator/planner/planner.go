@@ -125,10 +125,11 @@ func (p *Planner) Upkeep(u protocol.Upkeep) protocol.UpkeepState {
 	p.sealer.want(max(u.Seal, u.Compact))
 	p.compactor.want(u.Compact)
 	older := func(r view.Region) bool { return r.Base < u.Compact }
+	pending, overdue := p.compactor.pendingRows()
 	return protocol.UpkeepState{
 		Sealed:      p.view.Frontier >= u.Seal,
 		Compacted:   p.view.Frontier >= u.Compact && !slices.ContainsFunc(p.view.Regions, older),
-		PendingRows: p.compactor.pendingRows(),
+		PendingRows: pending, OverdueRows: overdue, SealsLate: p.ingest.sealsLate(),
 	}
 }
 

@@ -140,3 +140,21 @@ func TestRowsArePendingUntilTheLastSplitAfterALoad(t *testing.T) {
 	w.run(time.Minute)
 	w.expect(len(w.started(protocol.KindCompactJob)) == jobs, "compaction went on after nothing was pending")
 }
+
+func TestUnderSteadyWritesOnlyWorkBeyondRoutineIsOverdue(t *testing.T) {
+	w := newWorld(t, 1)
+	w.fill(1000)
+	w.run(time.Minute)
+	state := func() protocol.UpkeepState { return w.planner().Upkeep(protocol.Upkeep{}) }
+	for key := int64(1000); state().PendingRows == 0; key += 4 {
+		w.insert(key, key+4)
+		w.run(time.Second)
+	}
+	w.expect(state().OverdueRows == 0 && !state().SealsLate, "routine work gives %+v", state())
+
+	w.delay(protocol.KindSealJob, "", time.Minute)
+	w.insert(0, 1)
+	w.planner().Upkeep(protocol.Upkeep{Compact: w.clock})
+	w.run(2*lateSealAfter + time.Second)
+	w.expect(state().OverdueRows >= 1000 && state().SealsLate, "a stalled seal and a manual compaction give %+v", state())
+}

@@ -54,6 +54,7 @@ type sealer struct {
 type interval struct {
 	after, through hlc.Timestamp
 	createdIn      view.Number
+	began          time.Time
 	bytes          int
 	full           bool          // it was made for its size
 	seals          []string      // each shard's file, once it is written
@@ -78,7 +79,10 @@ func (s *sealer) want(t hlc.Timestamp) {
 func (s *sealer) pollNow() { s.nextPoll = time.Time{} }
 
 func (s *sealer) setIntervals(intervals []*interval) {
-	s.intervals, s.ingest.sealingBytes = intervals, 0
+	s.intervals, s.ingest.sealingBytes, s.ingest.oldestSeal = intervals, 0, time.Time{}
+	if len(intervals) > 0 {
+		s.ingest.oldestSeal = intervals[0].began
+	}
 	for _, c := range intervals {
 		s.ingest.sealingBytes += c.bytes
 	}
@@ -247,13 +251,15 @@ func (s *sealer) beginPlanned() {
 // beginInterval has a replica of each shard write its seal file.
 func (s *sealer) beginInterval(c *interval) {
 	c.createdIn, c.seals = s.currentNumber(), make([]string, len(s.collection.Shards))
+	c.began = s.now
+	s.ingest.noteInterval(c)
 	s.setIntervals(append(s.intervals, c))
 	s.noteDue(nil)
 	for i := range c.seals {
 		e := &hedgedCall{
 			nodes: s.replicas(i), kind: protocol.KindSeal, hedgeDelay: allow(2*replicaHedgeDelay, c.bytes),
 			backups: func() []transport.Addr {
-				if !s.ingest.sealsAreLate() {
+				if !s.ingest.logsAtRisk() {
 					return nil
 				}
 				return s.replicas(i)

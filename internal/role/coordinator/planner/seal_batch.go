@@ -105,7 +105,7 @@ func (s *sealer) indexInterval(c *interval, job protocol.SealJob, bytes int) {
 	e := &hedgedCall{
 		nodes: s.workers.readiest(), kind: protocol.KindSealJob, hedgeDelay: allow(2*time.Second, 2*bytes),
 		backups: func() []transport.Addr {
-			if !s.ingest.sealsAreLate() {
+			if !s.ingest.logsAtRisk() {
 				return nil
 			}
 			return s.workers.readyIndexers()
