@@ -101,6 +101,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	// lists, against 60. It is off because the standard data already meets the aim of being as hard as SIFT. Turn it on
 	// to see whether a change to the index holds on harder data. See journal/performance/benchmark.md.
 	flags.BoolVar(&catalogue.Hard, "hard", false, "use harder synthetic data")
+	// --text shows what wide vectors really cost, which the standard data understates. It is off because the headline
+	// figures use the standard data. Turn it on with --dim 768. See journal/search/real-spectrum.md.
+	flags.BoolVar(&catalogue.Text, "text", false, "use synthetic data with the spectrum of real text embeddings")
 	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped; for a marketplace, a folder from scripts/embed-listings.py")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
 	// --state lets a later run reuse the collection, even after a crash. Starting with 100M rows takes a second or two;

@@ -27,7 +27,19 @@ type data struct {
 
 func (d *data) row(i int) []float32 { return d.vectors[i**dim:][:*dim] }
 
-func loadData(source workload.Source, metric vector.Metric) *data {
+// openSource returns the source of the rows, and the number of the row that is the first query.
+func openSource() (source workload.Source, firstQuery uint64) {
+	if *file == "" {
+		return workload.New(workload.Config{Seed: 1, Dim: *dim, Hard: *hard, Text: *text}), 1 << 40
+	}
+	source, err := workload.Open(*file, 1)
+	check(err)
+	*dim, *rows = source.Dim(), min(*rows, workload.DistinctRows(source)-*queries)
+	return source, uint64(*rows)
+}
+
+func loadData(metric vector.Metric) *data {
+	source, firstQuery := openSource()
 	generate := func(first uint64, n int) []float32 {
 		vectors := make([]float32, n**dim)
 		parallel(n, func(i int) { source.AppendRow(vectors[i**dim:][:0], first+uint64(i)) })
@@ -35,7 +47,7 @@ func loadData(source workload.Source, metric vector.Metric) *data {
 	}
 	d := &data{metric: metric}
 	d.vectors = cached("rows.f32", func() []float32 { return generate(0, *rows) })
-	d.queries = cached("queries.f32", func() []float32 { return generate(1<<40, *queries) })
+	d.queries = cached("queries.f32", func() []float32 { return generate(firstQuery, *queries) })
 	*rows, *queries = len(d.vectors) / *dim, len(d.queries) / *dim
 	d.truth = cached(fmt.Sprintf("truth-%v-%d.u32", metric, *k), d.bruteForce)
 	return d

@@ -25,7 +25,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
-	"github.com/parcelbright/tidewater/internal/lab/workload"
 )
 
 var (
@@ -35,7 +34,11 @@ var (
 	// -hard shows costs that the standard data hides: at 1M rows, a recall of 0.95 took 133 of 4,096 k-means lists,
 	// against 60. It is off because the standard data is what the benchmark uses. Turn it on before settling a constant
 	// that trades recall for speed. See journal/performance/benchmark.md, and journal/search/wide-searches.md for a use.
-	hard        = flag.Bool("hard", false, "use the harder catalogue")
+	hard = flag.Bool("hard", false, "use the harder catalogue")
+	// -text and -file show what wide vectors really cost, which the standard data understates. They are off for the same
+	// reason as -hard. Use them to judge any change to the codes. See journal/search/real-spectrum.md.
+	text        = flag.Bool("text", false, "use the catalogue that has the spectrum of text embeddings")
+	file        = flag.String("file", "", "take the rows, and then the queries, from this fvecs file")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
 	queries     = flag.Int("queries", 2000, "held-out queries")
@@ -56,8 +59,7 @@ func main() {
 		os.Exit(2)
 	}
 	check(os.MkdirAll(*dir, 0o755))
-	data := loadData(workload.New(workload.Config{Seed: 1, Dim: *dim, Hard: *hard}), metric)
-	c := buildCatalogue(data)
+	c := buildCatalogue(loadData(metric))
 	if *profile != "" {
 		f, err := os.Create(*profile)
 		check(err)
@@ -123,8 +125,9 @@ func (c *catalogue) measure(effort float64) {
 		}
 		passes = append(passes, threadTime()-start)
 	}
-	for i, hit := range answers {
-		if slices.Contains(c.truth[i / *k * *k:][:*k], hit.Row) {
+	// Each true neighbour is looked for in the answer, so a row that was found twice counts once.
+	for i, row := range c.truth {
+		if slices.ContainsFunc(answers[i / *k * *k:][:*k], func(hit rabitq.Hit) bool { return hit.Row == row }) {
 			found++
 		}
 	}

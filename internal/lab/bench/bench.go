@@ -47,6 +47,8 @@ type Catalogue struct {
 	Metric vector.Metric `json:"-"`
 	// Hard chooses the harder synthetic data.
 	Hard bool `json:"hard,omitempty"`
+	// Text chooses synthetic data with the spectrum of real text embeddings.
+	Text bool `json:"text,omitempty"`
 	// Attributes gives each row the fields that a Filter tests.
 	Attributes bool `json:"attributes,omitempty"`
 	// Marketplace chooses the marketplace workload, which has its own fields, filters and k.
@@ -65,7 +67,7 @@ func (c Catalogue) source() (workload.Source, error) {
 	if c.Dim < 1 {
 		return nil, fmt.Errorf("the dimension must be positive, not %d", c.Dim)
 	}
-	config := workload.Config{Seed: c.Seed, Dim: c.Dim, Hard: c.Hard, Drift: uint64(c.Rows)}
+	config := workload.Config{Seed: c.Seed, Dim: c.Dim, Hard: c.Hard, Text: c.Text, Drift: uint64(c.Rows)}
 	if c.Marketplace {
 		return workload.NewMarket(config), nil
 	}

@@ -135,3 +135,11 @@ func appendBlurred(dst, v []float32, r *random) []float32 {
 	r.addNormal(dst[len(dst)-len(v):], float32(blur*math.Sqrt(float64(vector.Dot(v, v))/float64(len(v)))))
 	return dst
 }
+
+// DistinctRows returns how many rows a source has before it begins to repeat them.
+func DistinctRows(s Source) int {
+	if d, finite := s.(*dataSet); finite {
+		return len(d.rows) / d.dim
+	}
+	return math.MaxInt
+}

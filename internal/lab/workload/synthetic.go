@@ -34,6 +34,8 @@ type Config struct {
 	Dim  int
 	// Hard raises the intrinsic dimension, the overlap of categories and the noise.
 	Hard bool
+	// Text gives unit vectors whose variance is spread over the axes as that of real text embeddings is.
+	Text bool
 	// Drift, unless zero, makes categories come and go. The first Drift rows
 	// come from fixed categories. After that each category gives way to a new
 	// one somewhere else once every Drift rows, each at its own moment.
@@ -49,7 +51,8 @@ type Synthetic struct {
 	cumulative []float64 // of the categories' weights
 	// Both layers are negated, so that the active units are those below zero.
 	hidden, output []float32
-	latentInputs   []uint32 // 0 to latent
+	latentInputs   []uint32   // 0 to latent
+	text           *textModel // takes the place of the layers, unless it is nil
 }
 
 // New returns the catalogue that config describes.
@@ -68,6 +71,9 @@ func New(config Config) *Synthetic {
 	s.output = randomLayer(&r, hiddenUnits, config.Dim)
 	for i := range uint32(s.latent) {
 		s.latentInputs = append(s.latentInputs, i)
+	}
+	if config.Text {
+		s.text = newTextModel(&r, s.latentInputs, config.Dim)
 	}
 	return s
 }
@@ -149,6 +155,9 @@ func (s *Synthetic) centre(point []float32, u float64, n uint64) float32 {
 }
 
 func (s *Synthetic) appendEmbedding(dst, point []float32, r *random) []float32 {
+	if s.text != nil {
+		return s.text.appendEmbedding(dst, point)
+	}
 	var (
 		hidden [hiddenUnits]float32
 		active [hiddenUnits]uint32
